@@ -1,0 +1,22 @@
+# How each call of api.proto appears over HTTP and JSON.
+type: google.api.Service
+config_version: 3
+http:
+  rules:
+    - {selector: swarmbox.v1.Swarmbox.Create, post: /v1/sandboxes, body: "*"}
+    - {selector: swarmbox.v1.Swarmbox.CreateBatch, post: "/v1/sandboxes:batchCreate", body: "*"}
+    - {selector: swarmbox.v1.Swarmbox.Get, get: "/v1/sandboxes/{id}"}
+    - {selector: swarmbox.v1.Swarmbox.GetBatch, post: "/v1/sandboxes:batchGet", body: "*"}
+    - {selector: swarmbox.v1.Swarmbox.Wait, get: "/v1/sandboxes/{id}/wait"}
+    - {selector: swarmbox.v1.Swarmbox.Kill, delete: "/v1/sandboxes/{id}"}
+    - {selector: swarmbox.v1.Swarmbox.GetResult, get: "/v1/sandboxes/{id}/result"}
+    - {selector: swarmbox.v1.Swarmbox.Exec, post: "/v1/sandboxes/{id}/exec", body: "*"}
+    - {selector: swarmbox.v1.Swarmbox.ReadFile, get: "/v1/sandboxes/{id}/file"}
+    - {selector: swarmbox.v1.Swarmbox.WriteFile, put: "/v1/sandboxes/{id}/file", body: file}
+    - {selector: swarmbox.v1.Swarmbox.ListRuns, get: /v1/runs}
+    - {selector: swarmbox.v1.Swarmbox.List, get: "/v1/runs/{run}/sandboxes"}
+    - {selector: swarmbox.v1.Swarmbox.KillRun, delete: "/v1/runs/{run}"}
+    - {selector: swarmbox.v1.Swarmbox.ReadFeed, get: "/v1/runs/{run}/results"}
+    - {selector: swarmbox.v1.Swarmbox.GetFleet, get: /v1/fleet}
+    - {selector: swarmbox.v1.Swarmbox.Drain, post: "/v1/workers/{worker}/drain"}
+    - {selector: swarmbox.v1.Swarmbox.AcceptKeyLoss, post: "/v1/cells/{cell}/accept-key-loss"}
