@@ -1,0 +1,58 @@
+// Package runtime is what a worker needs in order to run sandboxes. Package linux does it with
+// namespaces, package simulated with timers, and package runtimetest holds both to this contract.
+package runtime
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// ErrFenced means that an enclosure's deadline has passed, or that it was closed.
+var ErrFenced = errors.New("the enclosure is fenced")
+
+// A Runtime belongs to one worker. By the time it is open, whatever an earlier run of that worker
+// left behind is dead.
+type Runtime interface {
+	// Name is "linux" or "simulated".
+	Name() string
+	// Roots names the root filesystems that a spec may ask for, besides the default.
+	Roots() []string
+	// Enclose makes an empty enclosure. A worker has at most one open at a time.
+	Enclose(deadline time.Time) (Enclosure, error)
+	Close() error
+}
+
+// An Enclosure holds the sandboxes of one incarnation. They all die at its deadline, which is on
+// the monotonic clock, even if the worker has been stopped; and at once if the worker dies.
+type Enclosure interface {
+	// Extend moves the deadline. It returns ErrFenced if that came too late. It never waits
+	// behind starts or exits.
+	Extend(deadline time.Time) error
+	// Start returns once the program is running; any error but ErrFenced means that it failed to
+	// start. It is called from many goroutines at once, and limits starts in flight by itself.
+	//
+	// If Start succeeds, done is called exactly once, from another goroutine, when every process
+	// of the sandbox is gone; it does not block. Its result has the exit code, reason, output and
+	// the times of start and end, and is nil if the fence killed the sandbox. The runtime enforces
+	// the spec's timeout and max_result_bytes.
+	Start(id sandbox.ID, spec *sandbox.Spec, done func(*apiv1.Result)) (Process, error)
+	// Close kills what is left as the fence would, and returns once every done has been called.
+	Close() error
+}
+
+// A Process is a started sandbox. Its methods return errors of package sandbox: a conflict once it
+// has ended, and not found, forbidden or bad request for a path that cannot be used.
+type Process interface {
+	// Kill ends the sandbox with the reason killed, unless it has ended. It does not wait.
+	Kill()
+	// Exec runs a command inside the sandbox and passes its output to emit, one call at a time,
+	// with the exit last. The command is killed if ctx ends or emit fails.
+	Exec(ctx context.Context, req *apiv1.ExecRequest, emit func(*apiv1.ExecEvent) error) error
+	// ReadFile and WriteFile see what the sandbox sees, with its permissions and limits.
+	ReadFile(ctx context.Context, path string) (*apiv1.File, error)
+	WriteFile(ctx context.Context, file *apiv1.File) error
+}

@@ -1,0 +1,33 @@
+package sandbox
+
+import apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+
+// BadRequest is for a request that can never succeed.
+func BadRequest(format string, args ...any) *apiv1.Error {
+	return apiv1.Errorf(apiv1.Error_bad_request, format, args...)
+}
+
+// NotFound is for a sandbox, result or file that does not exist.
+func NotFound(format string, args ...any) *apiv1.Error {
+	return apiv1.Errorf(apiv1.Error_not_found, format, args...)
+}
+
+// Conflict is for a key that names a different request, or a sandbox that is no longer live.
+func Conflict(format string, args ...any) *apiv1.Error {
+	return apiv1.Errorf(apiv1.Error_conflict, format, args...)
+}
+
+// Expired is for something whose retention has passed.
+func Expired(format string, args ...any) *apiv1.Error {
+	return apiv1.Errorf(apiv1.Error_expired, format, args...)
+}
+
+// Refused promises that the call started nothing.
+func Refused(format string, args ...any) *apiv1.Error {
+	return apiv1.Errorf(apiv1.Error_refused, format, args...)
+}
+
+// Unavailable is for a call whose outcome is unknown.
+func Unavailable(format string, args ...any) *apiv1.Error {
+	return apiv1.Errorf(apiv1.Error_unavailable, format, args...)
+}

@@ -1,0 +1,37 @@
+package sandbox
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// A Key is the hash of an idempotency key and the run that scopes it.
+type Key [16]byte
+
+// KeyOf hashes a spec's run and key.
+func KeyOf(spec *Spec) Key {
+	// A run's name cannot hold a slash, so no two pairs give the same text.
+	sum := sha256.Sum256([]byte(spec.Run + "/" + spec.Key))
+	return KeyFrom(sum[:])
+}
+
+// KeyFrom reads a key from the wire.
+func KeyFrom(b []byte) (k Key) {
+	copy(k[:], b)
+	return k
+}
+
+// Home returns the cell whose witnesses decide the key.
+func (k Key) Home(cells int) uint32 {
+	return uint32(binary.BigEndian.Uint64(k[:]) % uint64(cells))
+}
+
+// SpecHash tells whether two requests with one key ask for the same thing.
+func SpecHash(spec *Spec) uint64 {
+	// Normalize has checked that the strings are UTF-8, which is all that could fail.
+	b, _ := proto.MarshalOptions{Deterministic: true}.Marshal(spec)
+	sum := sha256.Sum256(b)
+	return binary.BigEndian.Uint64(sum[:])
+}

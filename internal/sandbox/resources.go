@@ -1,0 +1,43 @@
+package sandbox
+
+import apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+
+// Resources is what a worker has, or what sandboxes take.
+type Resources struct {
+	Slots, CPUMillis, MemoryMiB int64
+}
+
+// Shape returns what one sandbox takes.
+func Shape(spec *Spec) Resources {
+	return Resources{1, int64(spec.CpuMillis), int64(spec.MemoryMib)}
+}
+
+// Plus returns r + o.
+func (r Resources) Plus(o Resources) Resources {
+	return Resources{r.Slots + o.Slots, r.CPUMillis + o.CPUMillis, r.MemoryMiB + o.MemoryMiB}
+}
+
+// Minus returns r - o.
+func (r Resources) Minus(o Resources) Resources {
+	return Resources{r.Slots - o.Slots, r.CPUMillis - o.CPUMillis, r.MemoryMiB - o.MemoryMiB}
+}
+
+// Fits reports whether r has room for o.
+func (r Resources) Fits(o Resources) bool {
+	return r.Slots >= o.Slots && r.CPUMillis >= o.CPUMillis && r.MemoryMiB >= o.MemoryMiB
+}
+
+// Holds returns how many sandboxes of one shape fit in r.
+func (r Resources) Holds(shape Resources) int64 {
+	return max(0, min(r.Slots, r.CPUMillis/shape.CPUMillis, r.MemoryMiB/shape.MemoryMiB))
+}
+
+// Proto returns r's form on the wire.
+func (r Resources) Proto() *apiv1.Resources {
+	return &apiv1.Resources{Slots: r.Slots, CpuMillis: r.CPUMillis, MemoryMib: r.MemoryMiB}
+}
+
+// ResourcesOf is the inverse of Proto.
+func ResourcesOf(p *apiv1.Resources) Resources {
+	return Resources{p.GetSlots(), p.GetCpuMillis(), p.GetMemoryMib()}
+}
