@@ -1,0 +1,144 @@
+// Package ledgerclient reaches a cell's ledger through whichever replica answers.
+package ledgerclient
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/topology"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	// Patience is how long a call usually waits for one replica before it also asks the next.
+	Patience = 500 * time.Millisecond
+	// retryAfter paces a call once every replica has failed it.
+	retryAfter = 100 * time.Millisecond
+)
+
+// Cells has a client for each cell. Nothing is dialled until it is used.
+type Cells []*Cell
+
+// New returns clients for all cells.
+func New(network rpc.Network, ledgers topology.Ledgers) Cells {
+	cells := make(Cells, len(ledgers))
+	for i, addresses := range ledgers {
+		cells[i] = &Cell{network: network, addresses: addresses, conns: make([]*grpc.ClientConn, len(addresses))}
+		cells[i].preferred.Store(rand.Int32N(int32(len(addresses))))
+	}
+	return cells
+}
+
+// Close closes every connection.
+func (cells Cells) Close() {
+	for _, c := range cells {
+		c.mu.Lock()
+		for _, conn := range c.conns {
+			if conn != nil {
+				_ = conn.Close()
+			}
+		}
+		c.mu.Unlock()
+	}
+}
+
+// A Cell is a client of one cell's replicas.
+type Cell struct {
+	network   rpc.Network
+	addresses []string
+	preferred atomic.Int32 // the replica that answered last
+
+	mu    sync.Mutex
+	conns []*grpc.ClientConn
+}
+
+// Addresses lists the replicas.
+func (c *Cell) Addresses() []string { return c.addresses }
+
+// Replica returns a client of one replica.
+func (c *Cell) Replica(i int) nodev1.LedgerClient {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.conns[i] == nil {
+		c.conns[i] = c.network.Dial(c.addresses[i])
+	}
+	return nodev1.NewLedgerClient(c.conns[i])
+}
+
+// A Method is a unary call, such as nodev1.LedgerClient.Status.
+type Method[Req, Resp any] func(nodev1.LedgerClient, context.Context, Req, ...grpc.CallOption) (Resp, error)
+
+// Call is Hedge with the usual patience.
+func Call[Req, Resp any](ctx context.Context, c *Cell, method Method[Req, Resp], req Req) (Resp, error) {
+	return Hedge(ctx, c, Patience, method, req)
+}
+
+// Hedge asks the replica that answered last, and the next one whenever that fails or patience runs
+// out. It returns the first answer or final error, and otherwise keeps trying until ctx ends. The
+// request may be carried out more than once, and must not be changed afterwards.
+func Hedge[Req, Resp any](ctx context.Context, c *Cell, patience time.Duration, method Method[Req, Resp], req Req) (Resp, error) {
+	type reply struct {
+		replica int
+		resp    Resp
+		err     error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	n := len(c.addresses)
+	replies := make(chan reply, n)
+	asking := make([]bool, n)
+	next := int(c.preferred.Load())
+	askNext := func() {
+		for range n {
+			i := next
+			next = (next + 1) % n
+			if !asking[i] {
+				asking[i] = true
+				go func() {
+					resp, err := method(c.Replica(i), ctx, req)
+					replies <- reply{i, resp, err}
+				}()
+				return
+			}
+		}
+	}
+
+	askNext()
+	timer := time.NewTimer(patience)
+	defer timer.Stop()
+	var none Resp
+	lastErr := errors.New("no answer")
+	for failures := 0; ; {
+		select {
+		case r := <-replies:
+			if r.err == nil {
+				c.preferred.Store(int32(r.replica))
+				return r.resp, nil
+			}
+			if !apiv1.ErrorOf(r.err).Retryable {
+				return none, r.err
+			}
+			asking[r.replica], lastErr = false, r.err
+			if failures++; failures < n {
+				timer.Reset(0)
+			} else {
+				timer.Reset(retryAfter)
+			}
+		case <-timer.C:
+			askNext()
+			timer.Reset(patience)
+		case <-ctx.Done():
+			return none, sandbox.Unavailable("the ledger at %v is unavailable: %s", c.addresses, apiv1.ErrorOf(lastErr).Message)
+		}
+	}
+}
