@@ -14,6 +14,9 @@ import (
 // ErrFenced means that an enclosure's deadline has passed, or that it was closed.
 var ErrFenced = errors.New("the enclosure is fenced")
 
+// ErrEnded is the conflict that a Process answers with once its sandbox has ended.
+var ErrEnded = sandbox.Conflict("the sandbox has ended")
+
 // A Runtime belongs to one worker. By the time it is open, whatever an earlier run of that worker
 // left behind is dead.
 type Runtime interface {
@@ -56,3 +59,10 @@ type Process interface {
 	ReadFile(ctx context.Context, path string) (*apiv1.File, error)
 	WriteFile(ctx context.Context, file *apiv1.File) error
 }
+
+// What every sandbox sees, whichever runtime it has.
+const (
+	WorkDir = "/work"
+	// KilledExitCode is the exit code of a program that was killed, timed out or ran out of memory.
+	KilledExitCode = 128 + 9
+)
