@@ -1,0 +1,142 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"slices"
+)
+
+// Open reads the log in dir, which it makes if need be, and passes each intact record to replay in
+// order. Whatever is replayed is durable. The records are the caller's to keep.
+func Open(fs FS, dir string, replay func(record []byte)) (*Log, error) {
+	l := newLog(fs, dir)
+	found, err := l.findFiles()
+	if err != nil {
+		return nil, fmt.Errorf("opening the log in %s: %w", dir, err)
+	}
+	for i, f := range found {
+		last := i == len(found)-1
+		if f.end = math.MaxInt64; !last {
+			f.end = found[i+1].start
+		}
+		if err := l.recoverFile(f, last, replay); err != nil {
+			return nil, fmt.Errorf("reading the log in %s: %w", dir, err)
+		}
+	}
+	l.end, l.fileStart = l.durable, l.durable
+	return l, nil
+}
+
+// Damaged reports whether Open skipped bytes that had been synced. A torn tail is not damage, and
+// damage to the last write alone cannot be told from one.
+func (l *Log) Damaged() bool { return l.damaged }
+
+func (l *Log) findFiles() ([]file, error) {
+	if err := l.fs.MakeDir(l.dir); err != nil {
+		return nil, err
+	}
+	names, err := l.fs.List(l.dir)
+	if err != nil {
+		return nil, err
+	}
+	var found []file
+	for _, name := range names {
+		var f file
+		_, err := fmt.Sscanf(name, nameFormat, &f.start, &f.salt)
+		if err == nil && f.start >= 0 && f.start < math.MaxInt64/2 && f.name() == name {
+			found = append(found, f)
+		}
+	}
+	if len(found) == 0 {
+		return nil, nil
+	}
+	// A process that was killed may have left its last write in the page cache alone.
+	tail, err := l.fs.Open(l.path(found[len(found)-1]))
+	if err != nil {
+		return nil, err
+	}
+	return found, errors.Join(tail.Sync(), tail.Close(), l.fs.SyncDir(l.dir))
+}
+
+func (l *Log) recoverFile(f file, last bool, replay func(record []byte)) error {
+	data, err := l.readFile(f, f.start, f.end, nil)
+	if err != nil {
+		return err
+	}
+	s := scanFrames(data, f.salt, f.start, func(_ Pos, record []byte) { replay(record) })
+	if last {
+		f.end = s.end
+	}
+	// A hole in a torn tail counts as damage from the next Open on, which errs on the safe side.
+	l.damaged = l.damaged || s.damaged || !last && s.gap < f.end
+	l.durable = f.end
+	if f.end == f.start {
+		return l.fs.Remove(l.path(f))
+	}
+	l.files = append(l.files, f)
+	return nil
+}
+
+// readFile returns as much of a range as the file has. It uses buffer if that is large enough.
+func (l *Log) readFile(f file, from, to Pos, buffer []byte) ([]byte, error) {
+	r, err := l.fs.Open(l.path(f))
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	size, err := r.Size()
+	if err != nil {
+		return nil, err
+	}
+	length := int(max(0, min(to, f.start+Pos(size))-from))
+	data := slices.Grow(buffer[:0], length)[:length]
+	n, err := r.ReadAt(data, int64(from-f.start))
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return data[:n], err
+}
+
+// Read visits durable records from a position on, about as many as fit in buffer, and returns the
+// position to read next. It passes over records that are damaged or gone. The records may be
+// slices of buffer.
+func (l *Log) Read(from Pos, buffer []byte, visit func(at Pos, record []byte)) (next Pos, err error) {
+	f, ok := l.fileAt(from)
+	if !ok {
+		return max(from, f.end), nil
+	}
+	from = max(from, f.start)
+	data, err := l.readFile(f, from, min(f.end, from+Pos(len(buffer))), buffer)
+	for next = from; err == nil; {
+		frame, ok := parseFrame(data[next-from:], f.salt, next)
+		if !ok {
+			break
+		}
+		visit(next, frame.record)
+		next += Pos(headerBytes + len(frame.record))
+	}
+	if next > from {
+		return next, nil
+	}
+	// The first frame is larger than the buffer, or damaged.
+	if data, err = l.readFile(f, from, f.end, buffer); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return from, err
+	}
+	scanFrames(data, f.salt, from, visit)
+	return f.end, nil
+}
+
+// fileAt returns the first file that ends after a position, or else just the durable end.
+func (l *Log) fileAt(at Pos) (file, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, f := range l.files {
+		if f.end > at {
+			return f, true
+		}
+	}
+	return file{end: l.durable}, false
+}
