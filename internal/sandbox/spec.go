@@ -28,7 +28,7 @@ const (
 const (
 	MaxNameBytes    = 128
 	MaxKeyBytes     = 512
-	MaxCommandBytes = 1 << 20 // arguments and environment together
+	MaxCommandBytes = 1536 << 10 // arguments and environment together; Linux allows 2 MiB
 	MaxLabelBytes   = 1024
 	MaxFiles        = 1024
 	MaxSpecBytes    = 16 << 20
