@@ -1,0 +1,98 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+const (
+	witnessesPerCell = 3
+	askTimeout       = 5 * time.Second
+)
+
+// WaitReady returns once every running scheduler can place on every running worker, and every cell
+// takes keys on the fast path and can store results. Nodes that are already down are left out.
+func (c *Cluster) WaitReady(ctx context.Context) error {
+	var running []*Node
+	for _, n := range c.Nodes {
+		if n.Running() {
+			running = append(running, n)
+		}
+	}
+	return c.waitFor(ctx, running)
+}
+
+func (c *Cluster) waitFor(ctx context.Context, nodes []*Node) error {
+	workers := slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return n.Role != Worker })
+	// Schedulers come last, so by their turn every other node listens.
+	for _, n := range nodes {
+		for waiting := c.probe(ctx, n, workers); waiting != nil; waiting = c.probe(ctx, n, workers) {
+			if i := slices.IndexFunc(nodes, func(n *Node) bool { return !n.Running() }); i >= 0 {
+				dead := nodes[i]
+				return fmt.Errorf("%s ended (%v) before the cluster was ready. The end of %s:\n%s",
+					dead.Name, cmp.Or[any](dead.Wait(), "exit status 0"), dead.LogPath, dead.LogTail())
+			}
+			select {
+			case <-ctx.Done():
+				return fmt.Errorf("the cluster is not ready (%s: %v): %w", n.Name, waiting, context.Cause(ctx))
+			case <-time.After(pollEvery):
+			}
+		}
+	}
+	return nil
+}
+
+// probe says what a node is still waiting for.
+func (c *Cluster) probe(ctx context.Context, n *Node, workers []*Node) error {
+	// The caller's deadline would hide the reason behind "deadline exceeded".
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTimeout)
+	defer cancel()
+	if n.Role != Scheduler {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", n.Address)
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	}
+	conn := c.Network.Dial(n.Address)
+	defer conn.Close()
+	fleet, err := apiv1.NewSwarmboxClient(conn).GetFleet(ctx, &apiv1.GetFleetRequest{})
+	if err != nil {
+		return apiv1.ErrorOf(err)
+	}
+	return c.missingFrom(fleet, workers)
+}
+
+func (c *Cluster) missingFrom(fleet *apiv1.Fleet, workers []*Node) error {
+	if len(fleet.Cells) != c.Cells {
+		return fmt.Errorf("it sees %d of %d cells", len(fleet.Cells), c.Cells)
+	}
+	hasRoom := map[string]bool{}
+	for _, w := range fleet.Workers {
+		hasRoom[w.Name] = hasRoom[w.Name] || w.Free.GetSlots() > 0
+	}
+	workersIn := map[uint32]int{}
+	for _, w := range workers {
+		if !hasRoom[w.Name] {
+			return fmt.Errorf("it sees no free slot on %s", w.Name)
+		}
+		workersIn[uint32(w.Cell)]++
+	}
+	for _, cell := range fleet.Cells {
+		switch count := workersIn[cell.Cell]; {
+		case !cell.Reachable:
+			return fmt.Errorf("it cannot reach cell %d", cell.Cell)
+		case len(cell.Collectors) == 0:
+			return fmt.Errorf("cell %d has no collector", cell.Cell)
+		case len(cell.Witnesses) < min(witnessesPerCell, count), count > 0 && !cell.FastPath:
+			return fmt.Errorf("the witnesses of cell %d have not all caught up", cell.Cell)
+		}
+	}
+	return nil
+}
