@@ -8,6 +8,7 @@ import (
 	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
+	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
 	math "math"
@@ -19,6 +20,805 @@ const (
 	// Verify that runtime/protoimpl is sufficiently up-to-date.
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
+
+func (m *Empty) CloneVT() *Empty {
+	if m == nil {
+		return (*Empty)(nil)
+	}
+	r := new(Empty)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Empty) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Error) CloneVT() *Error {
+	if m == nil {
+		return (*Error)(nil)
+	}
+	r := new(Error)
+	r.Code = m.Code
+	r.Message = m.Message
+	r.Retryable = m.Retryable
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Error) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *File) CloneVT() *File {
+	if m == nil {
+		return (*File)(nil)
+	}
+	r := new(File)
+	r.Path = m.Path
+	r.Executable = m.Executable
+	if rhs := m.Content; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Content = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *File) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *CreateRequest) CloneVT() *CreateRequest {
+	if m == nil {
+		return (*CreateRequest)(nil)
+	}
+	r := new(CreateRequest)
+	r.Run = m.Run
+	r.Key = m.Key
+	r.CpuMillis = m.CpuMillis
+	r.MemoryMib = m.MemoryMib
+	r.TimeoutS = m.TimeoutS
+	r.MaxResultBytes = m.MaxResultBytes
+	r.Root = m.Root
+	r.WritableRoot = m.WritableRoot
+	if rhs := m.Command; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Command = tmpContainer
+	}
+	if rhs := m.Env; rhs != nil {
+		tmpContainer := make(map[string]string, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.Env = tmpContainer
+	}
+	if rhs := m.Stdin; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Stdin = tmpBytes
+	}
+	if rhs := m.Files; rhs != nil {
+		tmpContainer := make([]*File, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Files = tmpContainer
+	}
+	if rhs := m.OutputFiles; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OutputFiles = tmpContainer
+	}
+	if rhs := m.Labels; rhs != nil {
+		tmpContainer := make(map[string]string, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.Labels = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *CreateRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Sandbox) CloneVT() *Sandbox {
+	if m == nil {
+		return (*Sandbox)(nil)
+	}
+	r := new(Sandbox)
+	r.Id = m.Id
+	r.Worker = m.Worker
+	r.State = m.State
+	r.Stale = m.Stale
+	r.Run = m.Run
+	r.ExitCode = m.ExitCode
+	r.Reason = m.Reason
+	r.ResultStored = m.ResultStored
+	if rhs := m.Labels; rhs != nil {
+		tmpContainer := make(map[string]string, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.Labels = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Sandbox) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *CreateBatchRequest) CloneVT() *CreateBatchRequest {
+	if m == nil {
+		return (*CreateBatchRequest)(nil)
+	}
+	r := new(CreateBatchRequest)
+	if rhs := m.Requests; rhs != nil {
+		tmpContainer := make([]*CreateRequest, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Requests = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *CreateBatchRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Answer) CloneVT() *Answer {
+	if m == nil {
+		return (*Answer)(nil)
+	}
+	r := new(Answer)
+	r.Sandbox = m.Sandbox.CloneVT()
+	r.Error = m.Error.CloneVT()
+	r.Attempts = m.Attempts
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Answer) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Answers) CloneVT() *Answers {
+	if m == nil {
+		return (*Answers)(nil)
+	}
+	r := new(Answers)
+	if rhs := m.Answers; rhs != nil {
+		tmpContainer := make([]*Answer, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Answers = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Answers) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SandboxRequest) CloneVT() *SandboxRequest {
+	if m == nil {
+		return (*SandboxRequest)(nil)
+	}
+	r := new(SandboxRequest)
+	r.Id = m.Id
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SandboxRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *GetBatchRequest) CloneVT() *GetBatchRequest {
+	if m == nil {
+		return (*GetBatchRequest)(nil)
+	}
+	r := new(GetBatchRequest)
+	if rhs := m.Ids; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Ids = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *GetBatchRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *WaitRequest) CloneVT() *WaitRequest {
+	if m == nil {
+		return (*WaitRequest)(nil)
+	}
+	r := new(WaitRequest)
+	r.Id = m.Id
+	r.WaitS = m.WaitS
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *WaitRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Result) CloneVT() *Result {
+	if m == nil {
+		return (*Result)(nil)
+	}
+	r := new(Result)
+	r.Id = m.Id
+	r.ExitCode = m.ExitCode
+	r.Reason = m.Reason
+	r.Truncated = m.Truncated
+	r.Run = m.Run
+	r.Key = m.Key
+	r.AcceptedUs = m.AcceptedUs
+	r.StartedUs = m.StartedUs
+	r.EndedUs = m.EndedUs
+	if rhs := m.Stdout; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Stdout = tmpBytes
+	}
+	if rhs := m.Stderr; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Stderr = tmpBytes
+	}
+	if rhs := m.Files; rhs != nil {
+		tmpContainer := make([]*File, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Files = tmpContainer
+	}
+	if rhs := m.Labels; rhs != nil {
+		tmpContainer := make(map[string]string, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.Labels = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Result) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ExecRequest) CloneVT() *ExecRequest {
+	if m == nil {
+		return (*ExecRequest)(nil)
+	}
+	r := new(ExecRequest)
+	r.Id = m.Id
+	r.Cwd = m.Cwd
+	r.TimeoutS = m.TimeoutS
+	if rhs := m.Command; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Command = tmpContainer
+	}
+	if rhs := m.Env; rhs != nil {
+		tmpContainer := make(map[string]string, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.Env = tmpContainer
+	}
+	if rhs := m.Stdin; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Stdin = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ExecRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ExecEvent_Exit) CloneVT() *ExecEvent_Exit {
+	if m == nil {
+		return (*ExecEvent_Exit)(nil)
+	}
+	r := new(ExecEvent_Exit)
+	r.ExitCode = m.ExitCode
+	r.Reason = m.Reason
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ExecEvent_Exit) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ExecEvent) CloneVT() *ExecEvent {
+	if m == nil {
+		return (*ExecEvent)(nil)
+	}
+	r := new(ExecEvent)
+	r.Exit = m.Exit.CloneVT()
+	if rhs := m.Stdout; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Stdout = tmpBytes
+	}
+	if rhs := m.Stderr; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Stderr = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ExecEvent) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ReadFileRequest) CloneVT() *ReadFileRequest {
+	if m == nil {
+		return (*ReadFileRequest)(nil)
+	}
+	r := new(ReadFileRequest)
+	r.Id = m.Id
+	r.Path = m.Path
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ReadFileRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *WriteFileRequest) CloneVT() *WriteFileRequest {
+	if m == nil {
+		return (*WriteFileRequest)(nil)
+	}
+	r := new(WriteFileRequest)
+	r.Id = m.Id
+	r.File = m.File.CloneVT()
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *WriteFileRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Counts) CloneVT() *Counts {
+	if m == nil {
+		return (*Counts)(nil)
+	}
+	r := new(Counts)
+	r.Running = m.Running
+	r.Exited = m.Exited
+	r.Lost = m.Lost
+	r.Stored = m.Stored
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Counts) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ListRunsRequest) CloneVT() *ListRunsRequest {
+	if m == nil {
+		return (*ListRunsRequest)(nil)
+	}
+	r := new(ListRunsRequest)
+	r.Run = m.Run
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ListRunsRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Run) CloneVT() *Run {
+	if m == nil {
+		return (*Run)(nil)
+	}
+	r := new(Run)
+	r.Name = m.Name
+	r.Counts = m.Counts.CloneVT()
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Run) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ListRunsResponse) CloneVT() *ListRunsResponse {
+	if m == nil {
+		return (*ListRunsResponse)(nil)
+	}
+	r := new(ListRunsResponse)
+	if rhs := m.Runs; rhs != nil {
+		tmpContainer := make([]*Run, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Runs = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ListRunsResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ListRequest) CloneVT() *ListRequest {
+	if m == nil {
+		return (*ListRequest)(nil)
+	}
+	r := new(ListRequest)
+	r.Run = m.Run
+	r.State = m.State
+	r.Limit = m.Limit
+	r.Cursor = m.Cursor
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ListRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ListResponse) CloneVT() *ListResponse {
+	if m == nil {
+		return (*ListResponse)(nil)
+	}
+	r := new(ListResponse)
+	r.Cursor = m.Cursor
+	if rhs := m.Sandboxes; rhs != nil {
+		tmpContainer := make([]*Sandbox, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Sandboxes = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ListResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *KillRunRequest) CloneVT() *KillRunRequest {
+	if m == nil {
+		return (*KillRunRequest)(nil)
+	}
+	r := new(KillRunRequest)
+	r.Run = m.Run
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *KillRunRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ReadFeedRequest) CloneVT() *ReadFeedRequest {
+	if m == nil {
+		return (*ReadFeedRequest)(nil)
+	}
+	r := new(ReadFeedRequest)
+	r.Run = m.Run
+	r.Cursor = m.Cursor
+	r.Partition = m.Partition
+	r.Partitions = m.Partitions
+	r.WaitS = m.WaitS
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ReadFeedRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ReadFeedResponse) CloneVT() *ReadFeedResponse {
+	if m == nil {
+		return (*ReadFeedResponse)(nil)
+	}
+	r := new(ReadFeedResponse)
+	r.Cursor = m.Cursor
+	if rhs := m.Results; rhs != nil {
+		tmpContainer := make([]*Result, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Results = tmpContainer
+	}
+	if rhs := m.Lost; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Lost = tmpContainer
+	}
+	if rhs := m.ResultLost; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ResultLost = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ReadFeedResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Resources) CloneVT() *Resources {
+	if m == nil {
+		return (*Resources)(nil)
+	}
+	r := new(Resources)
+	r.Slots = m.Slots
+	r.CpuMillis = m.CpuMillis
+	r.MemoryMib = m.MemoryMib
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Resources) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *GetFleetRequest) CloneVT() *GetFleetRequest {
+	if m == nil {
+		return (*GetFleetRequest)(nil)
+	}
+	r := new(GetFleetRequest)
+	r.CellsOnly = m.CellsOnly
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *GetFleetRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Fleet_Worker) CloneVT() *Fleet_Worker {
+	if m == nil {
+		return (*Fleet_Worker)(nil)
+	}
+	r := new(Fleet_Worker)
+	r.Name = m.Name
+	r.Cell = m.Cell
+	r.Address = m.Address
+	r.Capacity = m.Capacity.CloneVT()
+	r.Free = m.Free.CloneVT()
+	r.Witness = m.Witness
+	r.Runtime = m.Runtime
+	if rhs := m.Roots; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Roots = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Fleet_Worker) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Fleet_Cell) CloneVT() *Fleet_Cell {
+	if m == nil {
+		return (*Fleet_Cell)(nil)
+	}
+	r := new(Fleet_Cell)
+	r.Cell = m.Cell
+	r.Reachable = m.Reachable
+	r.Leader = m.Leader
+	r.Epoch = m.Epoch
+	r.FastPath = m.FastPath
+	r.Workers = m.Workers
+	r.Capacity = m.Capacity.CloneVT()
+	r.Free = m.Free.CloneVT()
+	r.Counts = m.Counts.CloneVT()
+	r.Backlog = m.Backlog
+	if rhs := m.Ledgers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Ledgers = tmpContainer
+	}
+	if rhs := m.Collectors; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Collectors = tmpContainer
+	}
+	if rhs := m.Witnesses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Witnesses = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Fleet_Cell) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Fleet) CloneVT() *Fleet {
+	if m == nil {
+		return (*Fleet)(nil)
+	}
+	r := new(Fleet)
+	if rhs := m.Cells; rhs != nil {
+		tmpContainer := make([]*Fleet_Cell, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Cells = tmpContainer
+	}
+	if rhs := m.Workers; rhs != nil {
+		tmpContainer := make([]*Fleet_Worker, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Workers = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Fleet) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *DrainRequest) CloneVT() *DrainRequest {
+	if m == nil {
+		return (*DrainRequest)(nil)
+	}
+	r := new(DrainRequest)
+	r.Worker = m.Worker
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *DrainRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *AcceptKeyLossRequest) CloneVT() *AcceptKeyLossRequest {
+	if m == nil {
+		return (*AcceptKeyLossRequest)(nil)
+	}
+	r := new(AcceptKeyLossRequest)
+	r.Cell = m.Cell
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *AcceptKeyLossRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
 
 func (m *Empty) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {

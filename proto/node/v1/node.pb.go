@@ -127,7 +127,7 @@ func (x AuditResponse_Fate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AuditResponse_Fate.Descriptor instead.
 func (AuditResponse_Fate) EnumDescriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{28, 0}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // ID is a sandbox ID; see package sandbox.
@@ -1895,6 +1895,59 @@ func (x *ListResponse) GetSandboxes() []*v1.Sandbox {
 	return nil
 }
 
+type CancelRunRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// Keeps a repeated request from killing sandboxes that were created after the first.
+	Nonce         uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelRunRequest) Reset() {
+	*x = CancelRunRequest{}
+	mi := &file_node_v1_node_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelRunRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelRunRequest) ProtoMessage() {}
+
+func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_node_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelRunRequest.ProtoReflect.Descriptor instead.
+func (*CancelRunRequest) Descriptor() ([]byte, []int) {
+	return file_node_v1_node_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *CancelRunRequest) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *CancelRunRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
 type DecideRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1906,7 +1959,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[24]
+	mi := &file_node_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +1971,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[24]
+	mi := &file_node_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +1984,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DecideRequest) GetEpoch() uint32 {
@@ -1959,7 +2012,7 @@ type DecideResponse struct {
 
 func (x *DecideResponse) Reset() {
 	*x = DecideResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[25]
+	mi := &file_node_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2024,7 @@ func (x *DecideResponse) String() string {
 func (*DecideResponse) ProtoMessage() {}
 
 func (x *DecideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[25]
+	mi := &file_node_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2037,7 @@ func (x *DecideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideResponse.ProtoReflect.Descriptor instead.
 func (*DecideResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DecideResponse) GetWinners() []*Binding {
@@ -2012,7 +2065,7 @@ type BindingsRequest struct {
 
 func (x *BindingsRequest) Reset() {
 	*x = BindingsRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[26]
+	mi := &file_node_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2077,7 @@ func (x *BindingsRequest) String() string {
 func (*BindingsRequest) ProtoMessage() {}
 
 func (x *BindingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[26]
+	mi := &file_node_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2090,7 @@ func (x *BindingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindingsRequest.ProtoReflect.Descriptor instead.
 func (*BindingsRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BindingsRequest) GetPublished() bool {
@@ -2063,7 +2116,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[27]
+	mi := &file_node_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2128,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[27]
+	mi := &file_node_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2141,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AuditRequest) GetIds() []*ID {
@@ -2109,7 +2162,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[28]
+	mi := &file_node_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2174,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[28]
+	mi := &file_node_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2187,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AuditResponse) GetFates() []AuditResponse_Fate {
@@ -2160,7 +2213,7 @@ type AdoptRequest struct {
 
 func (x *AdoptRequest) Reset() {
 	*x = AdoptRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[29]
+	mi := &file_node_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2225,7 @@ func (x *AdoptRequest) String() string {
 func (*AdoptRequest) ProtoMessage() {}
 
 func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[29]
+	mi := &file_node_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2238,7 @@ func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptRequest.ProtoReflect.Descriptor instead.
 func (*AdoptRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AdoptRequest) GetWinners() []*Binding {
@@ -2208,7 +2261,7 @@ type Shipment struct {
 
 func (x *Shipment) Reset() {
 	*x = Shipment{}
-	mi := &file_node_v1_node_proto_msgTypes[30]
+	mi := &file_node_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2273,7 @@ func (x *Shipment) String() string {
 func (*Shipment) ProtoMessage() {}
 
 func (x *Shipment) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[30]
+	mi := &file_node_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2286,7 @@ func (x *Shipment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipment.ProtoReflect.Descriptor instead.
 func (*Shipment) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Shipment) GetIncarnation() uint32 {
@@ -2267,7 +2320,7 @@ type ShipRequest struct {
 
 func (x *ShipRequest) Reset() {
 	*x = ShipRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[31]
+	mi := &file_node_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2332,7 @@ func (x *ShipRequest) String() string {
 func (*ShipRequest) ProtoMessage() {}
 
 func (x *ShipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[31]
+	mi := &file_node_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2345,7 @@ func (x *ShipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShipRequest.ProtoReflect.Descriptor instead.
 func (*ShipRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShipRequest) GetWorker() string {
@@ -2321,7 +2374,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_node_v1_node_proto_msgTypes[32]
+	mi := &file_node_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2386,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[32]
+	mi := &file_node_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2399,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Segment) GetBornMs() int64 {
@@ -2372,7 +2425,7 @@ type Segments struct {
 
 func (x *Segments) Reset() {
 	*x = Segments{}
-	mi := &file_node_v1_node_proto_msgTypes[33]
+	mi := &file_node_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2437,7 @@ func (x *Segments) String() string {
 func (*Segments) ProtoMessage() {}
 
 func (x *Segments) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[33]
+	mi := &file_node_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2450,7 @@ func (x *Segments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segments.ProtoReflect.Descriptor instead.
 func (*Segments) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Segments) GetSegments() []*Segment {
@@ -2421,7 +2474,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_node_v1_node_proto_msgTypes[34]
+	mi := &file_node_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2486,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[34]
+	mi := &file_node_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2499,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Extent) GetSegment() *Segment {
@@ -2486,7 +2539,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[35]
+	mi := &file_node_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2551,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[35]
+	mi := &file_node_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2564,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadResponse) GetData() []byte {
@@ -2532,7 +2585,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[36]
+	mi := &file_node_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2597,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[36]
+	mi := &file_node_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2610,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AnnounceRequest) GetAddress() string {
@@ -2593,7 +2646,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[37]
+	mi := &file_node_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2658,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[37]
+	mi := &file_node_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2671,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AnnounceResponse) GetClockMs() int64 {
@@ -2647,7 +2700,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[38]
+	mi := &file_node_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2712,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[38]
+	mi := &file_node_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2725,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CommitRequest) GetSegment() *Segment {
@@ -2706,7 +2759,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[39]
+	mi := &file_node_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2771,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[39]
+	mi := &file_node_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2784,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CommitResponse) GetTooOld() bool {
@@ -2746,7 +2799,7 @@ type FeedRequest struct {
 	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// Entries after this position; 0 is the start of what is kept.
 	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
-	// Only entries whose position, modulo parts, is part. No parts means all.
+	// Only the entries that fall in this one of so many parts. No parts means all.
 	Part  uint32 `protobuf:"varint,3,opt,name=part,proto3" json:"part,omitempty"`
 	Parts uint32 `protobuf:"varint,4,opt,name=parts,proto3" json:"parts,omitempty"`
 	// At least one entry is returned, however large.
@@ -2758,7 +2811,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[40]
+	mi := &file_node_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2823,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[40]
+	mi := &file_node_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2836,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FeedRequest) GetRun() string {
@@ -2841,7 +2894,7 @@ type FeedEntry struct {
 
 func (x *FeedEntry) Reset() {
 	*x = FeedEntry{}
-	mi := &file_node_v1_node_proto_msgTypes[41]
+	mi := &file_node_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +2906,7 @@ func (x *FeedEntry) String() string {
 func (*FeedEntry) ProtoMessage() {}
 
 func (x *FeedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[41]
+	mi := &file_node_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +2919,7 @@ func (x *FeedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEntry.ProtoReflect.Descriptor instead.
 func (*FeedEntry) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FeedEntry) GetPosition() uint64 {
@@ -2910,7 +2963,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[42]
+	mi := &file_node_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +2975,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[42]
+	mi := &file_node_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +2988,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FeedResponse) GetEntries() []*FeedEntry {
@@ -2970,7 +3023,7 @@ type Digest_Column struct {
 
 func (x *Digest_Column) Reset() {
 	*x = Digest_Column{}
-	mi := &file_node_v1_node_proto_msgTypes[44]
+	mi := &file_node_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2982,7 +3035,7 @@ func (x *Digest_Column) String() string {
 func (*Digest_Column) ProtoMessage() {}
 
 func (x *Digest_Column) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[44]
+	mi := &file_node_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3079,7 @@ type CommitRequest_Entry struct {
 
 func (x *CommitRequest_Entry) Reset() {
 	*x = CommitRequest_Entry{}
-	mi := &file_node_v1_node_proto_msgTypes[45]
+	mi := &file_node_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3091,7 @@ func (x *CommitRequest_Entry) String() string {
 func (*CommitRequest_Entry) ProtoMessage() {}
 
 func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[45]
+	mi := &file_node_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3104,7 @@ func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Entry.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Entry) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{38, 0}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{39, 0}
 }
 
 func (x *CommitRequest_Entry) GetIncarnation() uint32 {
@@ -3247,7 +3300,10 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x05after\x18\x03 \x01(\v2\x14.swarmbox.node.v1.IDR\x05after\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\"B\n" +
 	"\fListResponse\x122\n" +
-	"\tsandboxes\x18\x01 \x03(\v2\x14.swarmbox.v1.SandboxR\tsandboxes\"`\n" +
+	"\tsandboxes\x18\x01 \x03(\v2\x14.swarmbox.v1.SandboxR\tsandboxes\":\n" +
+	"\x10CancelRunRequest\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"`\n" +
 	"\rDecideRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x129\n" +
 	"\n" +
@@ -3335,15 +3391,15 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x05Drain\x12\x19.swarmbox.v1.DrainRequest\x1a\x12.swarmbox.v1.Empty2\x99\x01\n" +
 	"\aWitness\x12H\n" +
 	"\x05Claim\x12\x1e.swarmbox.node.v1.ClaimRequest\x1a\x1f.swarmbox.node.v1.ClaimResponse\x12D\n" +
-	"\x04Copy\x12\x1d.swarmbox.node.v1.CopyRequest\x1a\x1b.swarmbox.node.v1.CopyChunk0\x012\x82\t\n" +
+	"\x04Copy\x12\x1d.swarmbox.node.v1.CopyRequest\x1a\x1b.swarmbox.node.v1.CopyChunk0\x012\x8b\t\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
 	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x12C\n" +
 	"\x05Watch\x12\x1e.swarmbox.node.v1.WatchRequest\x1a\x18.swarmbox.node.v1.Digest0\x01\x12K\n" +
 	"\x06Status\x12\x1f.swarmbox.node.v1.StatusRequest\x1a .swarmbox.node.v1.StatusResponse\x12E\n" +
 	"\x04List\x12\x1d.swarmbox.node.v1.ListRequest\x1a\x1e.swarmbox.node.v1.ListResponse\x12G\n" +
-	"\bListRuns\x12\x1c.swarmbox.v1.ListRunsRequest\x1a\x1d.swarmbox.v1.ListRunsResponse\x12:\n" +
-	"\aKillRun\x12\x1b.swarmbox.v1.KillRunRequest\x1a\x12.swarmbox.v1.Empty\x12K\n" +
+	"\bListRuns\x12\x1c.swarmbox.v1.ListRunsRequest\x1a\x1d.swarmbox.v1.ListRunsResponse\x12C\n" +
+	"\tCancelRun\x12\".swarmbox.node.v1.CancelRunRequest\x1a\x12.swarmbox.v1.Empty\x12K\n" +
 	"\x06Decide\x12\x1f.swarmbox.node.v1.DecideRequest\x1a .swarmbox.node.v1.DecideResponse\x12L\n" +
 	"\bBindings\x12!.swarmbox.node.v1.BindingsRequest\x1a\x1b.swarmbox.node.v1.CopyChunk0\x01\x12H\n" +
 	"\x05Audit\x12\x1e.swarmbox.node.v1.AuditRequest\x1a\x1f.swarmbox.node.v1.AuditResponse\x12;\n" +
@@ -3370,7 +3426,7 @@ func file_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_node_v1_node_proto_goTypes = []any{
 	(ClaimResponse_Standing)(0), // 0: swarmbox.node.v1.ClaimResponse.Standing
 	(AuditResponse_Fate)(0),     // 1: swarmbox.node.v1.AuditResponse.Fate
@@ -3398,53 +3454,53 @@ var file_node_v1_node_proto_goTypes = []any{
 	(*StatusResponse)(nil),      // 23: swarmbox.node.v1.StatusResponse
 	(*ListRequest)(nil),         // 24: swarmbox.node.v1.ListRequest
 	(*ListResponse)(nil),        // 25: swarmbox.node.v1.ListResponse
-	(*DecideRequest)(nil),       // 26: swarmbox.node.v1.DecideRequest
-	(*DecideResponse)(nil),      // 27: swarmbox.node.v1.DecideResponse
-	(*BindingsRequest)(nil),     // 28: swarmbox.node.v1.BindingsRequest
-	(*AuditRequest)(nil),        // 29: swarmbox.node.v1.AuditRequest
-	(*AuditResponse)(nil),       // 30: swarmbox.node.v1.AuditResponse
-	(*AdoptRequest)(nil),        // 31: swarmbox.node.v1.AdoptRequest
-	(*Shipment)(nil),            // 32: swarmbox.node.v1.Shipment
-	(*ShipRequest)(nil),         // 33: swarmbox.node.v1.ShipRequest
-	(*Segment)(nil),             // 34: swarmbox.node.v1.Segment
-	(*Segments)(nil),            // 35: swarmbox.node.v1.Segments
-	(*Extent)(nil),              // 36: swarmbox.node.v1.Extent
-	(*ReadResponse)(nil),        // 37: swarmbox.node.v1.ReadResponse
-	(*AnnounceRequest)(nil),     // 38: swarmbox.node.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),    // 39: swarmbox.node.v1.AnnounceResponse
-	(*CommitRequest)(nil),       // 40: swarmbox.node.v1.CommitRequest
-	(*CommitResponse)(nil),      // 41: swarmbox.node.v1.CommitResponse
-	(*FeedRequest)(nil),         // 42: swarmbox.node.v1.FeedRequest
-	(*FeedEntry)(nil),           // 43: swarmbox.node.v1.FeedEntry
-	(*FeedResponse)(nil),        // 44: swarmbox.node.v1.FeedResponse
-	nil,                         // 45: swarmbox.node.v1.Change.LabelsEntry
-	(*Digest_Column)(nil),       // 46: swarmbox.node.v1.Digest.Column
-	(*CommitRequest_Entry)(nil), // 47: swarmbox.node.v1.CommitRequest.Entry
-	(*v1.CreateRequest)(nil),    // 48: swarmbox.v1.CreateRequest
-	(*v1.Resources)(nil),        // 49: swarmbox.v1.Resources
-	(v1.State)(0),               // 50: swarmbox.v1.State
-	(v1.Reason)(0),              // 51: swarmbox.v1.Reason
-	(*v1.Counts)(nil),           // 52: swarmbox.v1.Counts
-	(*v1.Sandbox)(nil),          // 53: swarmbox.v1.Sandbox
-	(*v1.Error)(nil),            // 54: swarmbox.v1.Error
-	(*v1.SandboxRequest)(nil),   // 55: swarmbox.v1.SandboxRequest
-	(*v1.ExecRequest)(nil),      // 56: swarmbox.v1.ExecRequest
-	(*v1.ReadFileRequest)(nil),  // 57: swarmbox.v1.ReadFileRequest
-	(*v1.WriteFileRequest)(nil), // 58: swarmbox.v1.WriteFileRequest
-	(*v1.DrainRequest)(nil),     // 59: swarmbox.v1.DrainRequest
-	(*v1.ListRunsRequest)(nil),  // 60: swarmbox.v1.ListRunsRequest
-	(*v1.KillRunRequest)(nil),   // 61: swarmbox.v1.KillRunRequest
+	(*CancelRunRequest)(nil),    // 26: swarmbox.node.v1.CancelRunRequest
+	(*DecideRequest)(nil),       // 27: swarmbox.node.v1.DecideRequest
+	(*DecideResponse)(nil),      // 28: swarmbox.node.v1.DecideResponse
+	(*BindingsRequest)(nil),     // 29: swarmbox.node.v1.BindingsRequest
+	(*AuditRequest)(nil),        // 30: swarmbox.node.v1.AuditRequest
+	(*AuditResponse)(nil),       // 31: swarmbox.node.v1.AuditResponse
+	(*AdoptRequest)(nil),        // 32: swarmbox.node.v1.AdoptRequest
+	(*Shipment)(nil),            // 33: swarmbox.node.v1.Shipment
+	(*ShipRequest)(nil),         // 34: swarmbox.node.v1.ShipRequest
+	(*Segment)(nil),             // 35: swarmbox.node.v1.Segment
+	(*Segments)(nil),            // 36: swarmbox.node.v1.Segments
+	(*Extent)(nil),              // 37: swarmbox.node.v1.Extent
+	(*ReadResponse)(nil),        // 38: swarmbox.node.v1.ReadResponse
+	(*AnnounceRequest)(nil),     // 39: swarmbox.node.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),    // 40: swarmbox.node.v1.AnnounceResponse
+	(*CommitRequest)(nil),       // 41: swarmbox.node.v1.CommitRequest
+	(*CommitResponse)(nil),      // 42: swarmbox.node.v1.CommitResponse
+	(*FeedRequest)(nil),         // 43: swarmbox.node.v1.FeedRequest
+	(*FeedEntry)(nil),           // 44: swarmbox.node.v1.FeedEntry
+	(*FeedResponse)(nil),        // 45: swarmbox.node.v1.FeedResponse
+	nil,                         // 46: swarmbox.node.v1.Change.LabelsEntry
+	(*Digest_Column)(nil),       // 47: swarmbox.node.v1.Digest.Column
+	(*CommitRequest_Entry)(nil), // 48: swarmbox.node.v1.CommitRequest.Entry
+	(*v1.CreateRequest)(nil),    // 49: swarmbox.v1.CreateRequest
+	(*v1.Resources)(nil),        // 50: swarmbox.v1.Resources
+	(v1.State)(0),               // 51: swarmbox.v1.State
+	(v1.Reason)(0),              // 52: swarmbox.v1.Reason
+	(*v1.Counts)(nil),           // 53: swarmbox.v1.Counts
+	(*v1.Sandbox)(nil),          // 54: swarmbox.v1.Sandbox
+	(*v1.Error)(nil),            // 55: swarmbox.v1.Error
+	(*v1.SandboxRequest)(nil),   // 56: swarmbox.v1.SandboxRequest
+	(*v1.ExecRequest)(nil),      // 57: swarmbox.v1.ExecRequest
+	(*v1.ReadFileRequest)(nil),  // 58: swarmbox.v1.ReadFileRequest
+	(*v1.WriteFileRequest)(nil), // 59: swarmbox.v1.WriteFileRequest
+	(*v1.DrainRequest)(nil),     // 60: swarmbox.v1.DrainRequest
+	(*v1.ListRunsRequest)(nil),  // 61: swarmbox.v1.ListRunsRequest
 	(*v1.Empty)(nil),            // 62: swarmbox.v1.Empty
 	(*v1.ExecEvent)(nil),        // 63: swarmbox.v1.ExecEvent
 	(*v1.File)(nil),             // 64: swarmbox.v1.File
 	(*v1.ListRunsResponse)(nil), // 65: swarmbox.v1.ListRunsResponse
 }
 var file_node_v1_node_proto_depIdxs = []int32{
-	48, // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
+	49, // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
 	8,  // 1: swarmbox.node.v1.PlaceRequest.panel:type_name -> swarmbox.node.v1.Panel
 	6,  // 2: swarmbox.node.v1.Placement.winner:type_name -> swarmbox.node.v1.Binding
 	4,  // 3: swarmbox.node.v1.PlaceResponse.placements:type_name -> swarmbox.node.v1.Placement
-	49, // 4: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
+	50, // 4: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
 	2,  // 5: swarmbox.node.v1.Binding.id:type_name -> swarmbox.node.v1.ID
 	7,  // 6: swarmbox.node.v1.Panel.seats:type_name -> swarmbox.node.v1.Seat
 	7,  // 7: swarmbox.node.v1.Panel.sources:type_name -> swarmbox.node.v1.Seat
@@ -3453,28 +3509,28 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	6,  // 10: swarmbox.node.v1.ClaimResponse.held:type_name -> swarmbox.node.v1.Binding
 	8,  // 11: swarmbox.node.v1.ClaimResponse.panel:type_name -> swarmbox.node.v1.Panel
 	6,  // 12: swarmbox.node.v1.CopyChunk.bindings:type_name -> swarmbox.node.v1.Binding
-	49, // 13: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	50, // 13: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
 	13, // 14: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	50, // 15: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
-	51, // 16: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
-	45, // 17: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
+	51, // 15: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
+	52, // 16: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
+	46, // 17: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
 	16, // 18: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	49, // 19: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	50, // 19: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
 	8,  // 20: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
 	13, // 21: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	46, // 22: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	46, // 23: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	46, // 24: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	47, // 22: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	47, // 23: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	47, // 24: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
 	8,  // 25: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	52, // 26: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	53, // 26: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
 	2,  // 27: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	53, // 28: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	54, // 29: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	36, // 30: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	54, // 28: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	55, // 29: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	37, // 30: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
 	22, // 31: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	50, // 32: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	51, // 32: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
 	2,  // 33: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	53, // 34: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	54, // 34: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
 	6,  // 35: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
 	6,  // 36: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
 	8,  // 37: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
@@ -3482,22 +3538,22 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	1,  // 39: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
 	6,  // 40: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
 	16, // 41: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
-	32, // 42: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
-	34, // 43: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
-	34, // 44: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
-	34, // 45: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	47, // 46: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	36, // 47: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	33, // 42: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
+	35, // 43: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
+	35, // 44: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
+	35, // 45: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	48, // 46: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	37, // 47: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
 	2,  // 48: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
 	2,  // 49: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	43, // 50: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	44, // 50: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
 	16, // 51: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
 	3,  // 52: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
-	55, // 53: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	56, // 54: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	57, // 55: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	58, // 56: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	59, // 57: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	56, // 53: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
+	57, // 54: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	58, // 55: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	59, // 56: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	60, // 57: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
 	9,  // 58: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
 	11, // 59: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
 	14, // 60: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
@@ -3505,19 +3561,19 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	19, // 62: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
 	21, // 63: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
 	24, // 64: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	60, // 65: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	61, // 66: swarmbox.node.v1.Ledger.KillRun:input_type -> swarmbox.v1.KillRunRequest
-	26, // 67: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	28, // 68: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	29, // 69: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	31, // 70: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	61, // 65: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	26, // 66: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	27, // 67: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	29, // 68: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	30, // 69: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	32, // 70: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
 	62, // 71: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	38, // 72: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	40, // 73: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	42, // 74: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	35, // 75: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	33, // 76: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	36, // 77: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	39, // 72: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	41, // 73: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	43, // 74: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	36, // 75: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	34, // 76: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	37, // 77: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
 	5,  // 78: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
 	62, // 79: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
 	63, // 80: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
@@ -3532,18 +3588,18 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	23, // 89: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
 	25, // 90: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
 	65, // 91: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	62, // 92: swarmbox.node.v1.Ledger.KillRun:output_type -> swarmbox.v1.Empty
-	27, // 93: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	62, // 92: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	28, // 93: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
 	12, // 94: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	30, // 95: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	31, // 95: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
 	62, // 96: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
 	62, // 97: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	39, // 98: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	41, // 99: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	44, // 100: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	35, // 101: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	40, // 98: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	42, // 99: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	45, // 100: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	36, // 101: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
 	62, // 102: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.v1.Empty
-	37, // 103: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	38, // 103: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
 	78, // [78:104] is the sub-list for method output_type
 	52, // [52:78] is the sub-list for method input_type
 	52, // [52:52] is the sub-list for extension type_name
@@ -3562,7 +3618,7 @@ func file_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_node_proto_rawDesc), len(file_node_v1_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -474,7 +474,7 @@ const (
 	Ledger_Status_FullMethodName        = "/swarmbox.node.v1.Ledger/Status"
 	Ledger_List_FullMethodName          = "/swarmbox.node.v1.Ledger/List"
 	Ledger_ListRuns_FullMethodName      = "/swarmbox.node.v1.Ledger/ListRuns"
-	Ledger_KillRun_FullMethodName       = "/swarmbox.node.v1.Ledger/KillRun"
+	Ledger_CancelRun_FullMethodName     = "/swarmbox.node.v1.Ledger/CancelRun"
 	Ledger_Decide_FullMethodName        = "/swarmbox.node.v1.Ledger/Decide"
 	Ledger_Bindings_FullMethodName      = "/swarmbox.node.v1.Ledger/Bindings"
 	Ledger_Audit_FullMethodName         = "/swarmbox.node.v1.Ledger/Audit"
@@ -499,7 +499,8 @@ type LedgerClient interface {
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 	ListRuns(ctx context.Context, in *v1.ListRunsRequest, opts ...grpc.CallOption) (*v1.ListRunsResponse, error)
-	KillRun(ctx context.Context, in *v1.KillRunRequest, opts ...grpc.CallOption) (*v1.Empty, error)
+	// CancelRun returns once every worker that is in touch has killed the run's sandboxes.
+	CancelRun(ctx context.Context, in *CancelRunRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 	// Decide is the key protocol's slow path.
 	Decide(ctx context.Context, in *DecideRequest, opts ...grpc.CallOption) (*DecideResponse, error)
 	// Bindings streams logged winners, or the bindings of published sandboxes.
@@ -595,10 +596,10 @@ func (c *ledgerClient) ListRuns(ctx context.Context, in *v1.ListRunsRequest, opt
 	return out, nil
 }
 
-func (c *ledgerClient) KillRun(ctx context.Context, in *v1.KillRunRequest, opts ...grpc.CallOption) (*v1.Empty, error) {
+func (c *ledgerClient) CancelRun(ctx context.Context, in *CancelRunRequest, opts ...grpc.CallOption) (*v1.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(v1.Empty)
-	err := c.cc.Invoke(ctx, Ledger_KillRun_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, Ledger_CancelRun_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -717,7 +718,8 @@ type LedgerServer interface {
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	ListRuns(context.Context, *v1.ListRunsRequest) (*v1.ListRunsResponse, error)
-	KillRun(context.Context, *v1.KillRunRequest) (*v1.Empty, error)
+	// CancelRun returns once every worker that is in touch has killed the run's sandboxes.
+	CancelRun(context.Context, *CancelRunRequest) (*v1.Empty, error)
 	// Decide is the key protocol's slow path.
 	Decide(context.Context, *DecideRequest) (*DecideResponse, error)
 	// Bindings streams logged winners, or the bindings of published sandboxes.
@@ -762,8 +764,8 @@ func (UnimplementedLedgerServer) List(context.Context, *ListRequest) (*ListRespo
 func (UnimplementedLedgerServer) ListRuns(context.Context, *v1.ListRunsRequest) (*v1.ListRunsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRuns not implemented")
 }
-func (UnimplementedLedgerServer) KillRun(context.Context, *v1.KillRunRequest) (*v1.Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method KillRun not implemented")
+func (UnimplementedLedgerServer) CancelRun(context.Context, *CancelRunRequest) (*v1.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method CancelRun not implemented")
 }
 func (UnimplementedLedgerServer) Decide(context.Context, *DecideRequest) (*DecideResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Decide not implemented")
@@ -914,20 +916,20 @@ func _Ledger_ListRuns_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Ledger_KillRun_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(v1.KillRunRequest)
+func _Ledger_CancelRun_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CancelRunRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(LedgerServer).KillRun(ctx, in)
+		return srv.(LedgerServer).CancelRun(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Ledger_KillRun_FullMethodName,
+		FullMethod: Ledger_CancelRun_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(LedgerServer).KillRun(ctx, req.(*v1.KillRunRequest))
+		return srv.(LedgerServer).CancelRun(ctx, req.(*CancelRunRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1115,8 +1117,8 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Ledger_ListRuns_Handler,
 		},
 		{
-			MethodName: "KillRun",
-			Handler:    _Ledger_KillRun_Handler,
+			MethodName: "CancelRun",
+			Handler:    _Ledger_CancelRun_Handler,
 		},
 		{
 			MethodName: "Decide",

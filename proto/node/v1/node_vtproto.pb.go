@@ -21,6 +21,1129 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+func (m *ID) CloneVT() *ID {
+	if m == nil {
+		return (*ID)(nil)
+	}
+	r := new(ID)
+	r.Cell = m.Cell
+	r.Incarnation = m.Incarnation
+	r.Seq = m.Seq
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ID) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *PlaceRequest) CloneVT() *PlaceRequest {
+	if m == nil {
+		return (*PlaceRequest)(nil)
+	}
+	r := new(PlaceRequest)
+	r.Panel = m.Panel.CloneVT()
+	if rhs := m.Specs; rhs != nil {
+		tmpContainer := make([]*v1.CreateRequest, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v1.CreateRequest }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v1.CreateRequest)
+			}
+		}
+		r.Specs = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *PlaceRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Placement) CloneVT() *Placement {
+	if m == nil {
+		return (*Placement)(nil)
+	}
+	r := new(Placement)
+	r.Winner = m.Winner.CloneVT()
+	r.Fresh = m.Fresh
+	r.Refusal = m.Refusal
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Placement) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *PlaceResponse) CloneVT() *PlaceResponse {
+	if m == nil {
+		return (*PlaceResponse)(nil)
+	}
+	r := new(PlaceResponse)
+	if rhs := m.Placements; rhs != nil {
+		tmpContainer := make([]*Placement, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Placements = tmpContainer
+	}
+	if rhs := m.Free; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Resources }); ok {
+			r.Free = vtpb.CloneVT()
+		} else {
+			r.Free = proto.Clone(rhs).(*v1.Resources)
+		}
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *PlaceResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Binding) CloneVT() *Binding {
+	if m == nil {
+		return (*Binding)(nil)
+	}
+	r := new(Binding)
+	r.Id = m.Id.CloneVT()
+	r.SpecHash = m.SpecHash
+	r.Run = m.Run
+	r.Worker = m.Worker
+	r.Epoch = m.Epoch
+	if rhs := m.Key; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Key = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Binding) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Seat) CloneVT() *Seat {
+	if m == nil {
+		return (*Seat)(nil)
+	}
+	r := new(Seat)
+	r.Name = m.Name
+	r.Address = m.Address
+	r.Boot = m.Boot
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Seat) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Panel) CloneVT() *Panel {
+	if m == nil {
+		return (*Panel)(nil)
+	}
+	r := new(Panel)
+	r.Cell = m.Cell
+	r.Epoch = m.Epoch
+	r.Base = m.Base
+	r.Rebuild = m.Rebuild
+	r.Closing = m.Closing
+	r.Fast = m.Fast
+	if rhs := m.Seats; rhs != nil {
+		tmpContainer := make([]*Seat, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Seats = tmpContainer
+	}
+	if rhs := m.Sources; rhs != nil {
+		tmpContainer := make([]*Seat, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Sources = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Panel) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ClaimRequest) CloneVT() *ClaimRequest {
+	if m == nil {
+		return (*ClaimRequest)(nil)
+	}
+	r := new(ClaimRequest)
+	r.Epoch = m.Epoch
+	r.Base = m.Base
+	r.Boot = m.Boot
+	if rhs := m.Claims; rhs != nil {
+		tmpContainer := make([]*Binding, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Claims = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ClaimRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ClaimResponse) CloneVT() *ClaimResponse {
+	if m == nil {
+		return (*ClaimResponse)(nil)
+	}
+	r := new(ClaimResponse)
+	r.Standing = m.Standing
+	r.Panel = m.Panel.CloneVT()
+	if rhs := m.Held; rhs != nil {
+		tmpContainer := make([]*Binding, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Held = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ClaimResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *CopyRequest) CloneVT() *CopyRequest {
+	if m == nil {
+		return (*CopyRequest)(nil)
+	}
+	r := new(CopyRequest)
+	r.Epoch = m.Epoch
+	r.Base = m.Base
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *CopyRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *CopyChunk) CloneVT() *CopyChunk {
+	if m == nil {
+		return (*CopyChunk)(nil)
+	}
+	r := new(CopyChunk)
+	r.Stamp = m.Stamp
+	r.Live = m.Live
+	if rhs := m.Bindings; rhs != nil {
+		tmpContainer := make([]*Binding, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Bindings = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *CopyChunk) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *WorkerInfo) CloneVT() *WorkerInfo {
+	if m == nil {
+		return (*WorkerInfo)(nil)
+	}
+	r := new(WorkerInfo)
+	r.Name = m.Name
+	r.Address = m.Address
+	r.Boot = m.Boot
+	r.Host = m.Host
+	r.PreferredWitness = m.PreferredWitness
+	r.Runtime = m.Runtime
+	r.Incarnation = m.Incarnation
+	if rhs := m.Capacity; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Resources }); ok {
+			r.Capacity = vtpb.CloneVT()
+		} else {
+			r.Capacity = proto.Clone(rhs).(*v1.Resources)
+		}
+	}
+	if rhs := m.Roots; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Roots = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *WorkerInfo) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *JoinRequest) CloneVT() *JoinRequest {
+	if m == nil {
+		return (*JoinRequest)(nil)
+	}
+	r := new(JoinRequest)
+	r.Worker = m.Worker.CloneVT()
+	r.Cell = m.Cell
+	r.Cells = m.Cells
+	r.Nonce = m.Nonce
+	r.Previous = m.Previous
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *JoinRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *JoinResponse) CloneVT() *JoinResponse {
+	if m == nil {
+		return (*JoinResponse)(nil)
+	}
+	r := new(JoinResponse)
+	r.Incarnation = m.Incarnation
+	r.Cancels = m.Cancels
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *JoinResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Change) CloneVT() *Change {
+	if m == nil {
+		return (*Change)(nil)
+	}
+	r := new(Change)
+	r.Seq = m.Seq
+	r.SpecHash = m.SpecHash
+	r.Run = m.Run
+	r.State = m.State
+	r.ExitCode = m.ExitCode
+	r.Reason = m.Reason
+	r.ResultLost = m.ResultLost
+	if rhs := m.Key; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Key = tmpBytes
+	}
+	if rhs := m.Labels; rhs != nil {
+		tmpContainer := make(map[string]string, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v
+		}
+		r.Labels = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Change) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *PublishRequest) CloneVT() *PublishRequest {
+	if m == nil {
+		return (*PublishRequest)(nil)
+	}
+	r := new(PublishRequest)
+	r.Incarnation = m.Incarnation
+	r.Name = m.Name
+	r.Number = m.Number
+	r.Echo = m.Echo
+	r.Settled = m.Settled
+	r.Stalled = m.Stalled
+	r.Draining = m.Draining
+	r.Leaving = m.Leaving
+	r.SettledEpoch = m.SettledEpoch
+	r.HandedOverEpoch = m.HandedOverEpoch
+	r.WantsEpoch = m.WantsEpoch
+	r.Cancels = m.Cancels
+	if rhs := m.Changes; rhs != nil {
+		tmpContainer := make([]*Change, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Changes = tmpContainer
+	}
+	if rhs := m.Free; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Resources }); ok {
+			r.Free = vtpb.CloneVT()
+		} else {
+			r.Free = proto.Clone(rhs).(*v1.Resources)
+		}
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *PublishRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *PublishResponse) CloneVT() *PublishResponse {
+	if m == nil {
+		return (*PublishResponse)(nil)
+	}
+	r := new(PublishResponse)
+	r.Ended = m.Ended
+	r.Renewed = m.Renewed
+	r.Panel = m.Panel.CloneVT()
+	r.Cancels = m.Cancels
+	if rhs := m.Collectors; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Collectors = tmpContainer
+	}
+	if rhs := m.CancelledRuns; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.CancelledRuns = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *PublishResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *WatchRequest) CloneVT() *WatchRequest {
+	if m == nil {
+		return (*WatchRequest)(nil)
+	}
+	r := new(WatchRequest)
+	r.Cell = m.Cell
+	r.Cells = m.Cells
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *WatchRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Digest_Column) CloneVT() *Digest_Column {
+	if m == nil {
+		return (*Digest_Column)(nil)
+	}
+	r := new(Digest_Column)
+	r.Unit = m.Unit
+	if rhs := m.Amounts; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Amounts = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Digest_Column) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Digest) CloneVT() *Digest {
+	if m == nil {
+		return (*Digest)(nil)
+	}
+	r := new(Digest)
+	r.Slots = m.Slots.CloneVT()
+	r.CpuMillis = m.CpuMillis.CloneVT()
+	r.MemoryMib = m.MemoryMib.CloneVT()
+	r.Panel = m.Panel.CloneVT()
+	r.Backlog = m.Backlog
+	r.Leader = m.Leader
+	if rhs := m.Joined; rhs != nil {
+		tmpContainer := make([]*WorkerInfo, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Joined = tmpContainer
+	}
+	if rhs := m.Left; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Left = tmpContainer
+	}
+	if rhs := m.Collectors; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Collectors = tmpContainer
+	}
+	if rhs := m.Counts; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Counts }); ok {
+			r.Counts = vtpb.CloneVT()
+		} else {
+			r.Counts = proto.Clone(rhs).(*v1.Counts)
+		}
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Digest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *StatusRequest) CloneVT() *StatusRequest {
+	if m == nil {
+		return (*StatusRequest)(nil)
+	}
+	r := new(StatusRequest)
+	if rhs := m.Ids; rhs != nil {
+		tmpContainer := make([]*ID, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Ids = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *StatusRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Status) CloneVT() *Status {
+	if m == nil {
+		return (*Status)(nil)
+	}
+	r := new(Status)
+	r.Address = m.Address
+	r.Result = m.Result.CloneVT()
+	if rhs := m.Sandbox; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Sandbox }); ok {
+			r.Sandbox = vtpb.CloneVT()
+		} else {
+			r.Sandbox = proto.Clone(rhs).(*v1.Sandbox)
+		}
+	}
+	if rhs := m.Error; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Error }); ok {
+			r.Error = vtpb.CloneVT()
+		} else {
+			r.Error = proto.Clone(rhs).(*v1.Error)
+		}
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Status) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *StatusResponse) CloneVT() *StatusResponse {
+	if m == nil {
+		return (*StatusResponse)(nil)
+	}
+	r := new(StatusResponse)
+	if rhs := m.Statuses; rhs != nil {
+		tmpContainer := make([]*Status, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Statuses = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *StatusResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ListRequest) CloneVT() *ListRequest {
+	if m == nil {
+		return (*ListRequest)(nil)
+	}
+	r := new(ListRequest)
+	r.Run = m.Run
+	r.State = m.State
+	r.After = m.After.CloneVT()
+	r.Limit = m.Limit
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ListRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ListResponse) CloneVT() *ListResponse {
+	if m == nil {
+		return (*ListResponse)(nil)
+	}
+	r := new(ListResponse)
+	if rhs := m.Sandboxes; rhs != nil {
+		tmpContainer := make([]*v1.Sandbox, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v1.Sandbox }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v1.Sandbox)
+			}
+		}
+		r.Sandboxes = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ListResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *CancelRunRequest) CloneVT() *CancelRunRequest {
+	if m == nil {
+		return (*CancelRunRequest)(nil)
+	}
+	r := new(CancelRunRequest)
+	r.Run = m.Run
+	r.Nonce = m.Nonce
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *CancelRunRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *DecideRequest) CloneVT() *DecideRequest {
+	if m == nil {
+		return (*DecideRequest)(nil)
+	}
+	r := new(DecideRequest)
+	r.Epoch = m.Epoch
+	if rhs := m.Candidates; rhs != nil {
+		tmpContainer := make([]*Binding, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Candidates = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *DecideRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *DecideResponse) CloneVT() *DecideResponse {
+	if m == nil {
+		return (*DecideResponse)(nil)
+	}
+	r := new(DecideResponse)
+	r.Panel = m.Panel.CloneVT()
+	if rhs := m.Winners; rhs != nil {
+		tmpContainer := make([]*Binding, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Winners = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *DecideResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *BindingsRequest) CloneVT() *BindingsRequest {
+	if m == nil {
+		return (*BindingsRequest)(nil)
+	}
+	r := new(BindingsRequest)
+	r.Published = m.Published
+	r.Home = m.Home
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *BindingsRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *AuditRequest) CloneVT() *AuditRequest {
+	if m == nil {
+		return (*AuditRequest)(nil)
+	}
+	r := new(AuditRequest)
+	if rhs := m.Ids; rhs != nil {
+		tmpContainer := make([]*ID, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Ids = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *AuditRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *AuditResponse) CloneVT() *AuditResponse {
+	if m == nil {
+		return (*AuditResponse)(nil)
+	}
+	r := new(AuditResponse)
+	r.RetentionMs = m.RetentionMs
+	if rhs := m.Fates; rhs != nil {
+		tmpContainer := make([]AuditResponse_Fate, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Fates = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *AuditResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *AdoptRequest) CloneVT() *AdoptRequest {
+	if m == nil {
+		return (*AdoptRequest)(nil)
+	}
+	r := new(AdoptRequest)
+	if rhs := m.Winners; rhs != nil {
+		tmpContainer := make([]*Binding, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Winners = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *AdoptRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Shipment) CloneVT() *Shipment {
+	if m == nil {
+		return (*Shipment)(nil)
+	}
+	r := new(Shipment)
+	r.Incarnation = m.Incarnation
+	r.Exit = m.Exit.CloneVT()
+	if rhs := m.Result; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Result = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Shipment) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ShipRequest) CloneVT() *ShipRequest {
+	if m == nil {
+		return (*ShipRequest)(nil)
+	}
+	r := new(ShipRequest)
+	r.Worker = m.Worker
+	if rhs := m.Shipments; rhs != nil {
+		tmpContainer := make([]*Shipment, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Shipments = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ShipRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Segment) CloneVT() *Segment {
+	if m == nil {
+		return (*Segment)(nil)
+	}
+	r := new(Segment)
+	r.BornMs = m.BornMs
+	r.Nonce = m.Nonce
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Segment) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Segments) CloneVT() *Segments {
+	if m == nil {
+		return (*Segments)(nil)
+	}
+	r := new(Segments)
+	if rhs := m.Segments; rhs != nil {
+		tmpContainer := make([]*Segment, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Segments = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Segments) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Extent) CloneVT() *Extent {
+	if m == nil {
+		return (*Extent)(nil)
+	}
+	r := new(Extent)
+	r.Segment = m.Segment.CloneVT()
+	r.Offset = m.Offset
+	r.Length = m.Length
+	r.Collector = m.Collector
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Extent) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ReadResponse) CloneVT() *ReadResponse {
+	if m == nil {
+		return (*ReadResponse)(nil)
+	}
+	r := new(ReadResponse)
+	if rhs := m.Data; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Data = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ReadResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *AnnounceRequest) CloneVT() *AnnounceRequest {
+	if m == nil {
+		return (*AnnounceRequest)(nil)
+	}
+	r := new(AnnounceRequest)
+	r.Address = m.Address
+	r.Cell = m.Cell
+	r.Cells = m.Cells
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *AnnounceRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *AnnounceResponse) CloneVT() *AnnounceResponse {
+	if m == nil {
+		return (*AnnounceResponse)(nil)
+	}
+	r := new(AnnounceResponse)
+	r.ClockMs = m.ClockMs
+	r.CellUid = m.CellUid
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *AnnounceResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *CommitRequest_Entry) CloneVT() *CommitRequest_Entry {
+	if m == nil {
+		return (*CommitRequest_Entry)(nil)
+	}
+	r := new(CommitRequest_Entry)
+	r.Incarnation = m.Incarnation
+	r.Exit = m.Exit.CloneVT()
+	r.Offset = m.Offset
+	r.Length = m.Length
+	r.Worker = m.Worker
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *CommitRequest_Entry) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *CommitRequest) CloneVT() *CommitRequest {
+	if m == nil {
+		return (*CommitRequest)(nil)
+	}
+	r := new(CommitRequest)
+	r.Segment = m.Segment.CloneVT()
+	r.Collector = m.Collector
+	if rhs := m.Entries; rhs != nil {
+		tmpContainer := make([]*CommitRequest_Entry, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Entries = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *CommitRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *CommitResponse) CloneVT() *CommitResponse {
+	if m == nil {
+		return (*CommitResponse)(nil)
+	}
+	r := new(CommitResponse)
+	r.TooOld = m.TooOld
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *CommitResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *FeedRequest) CloneVT() *FeedRequest {
+	if m == nil {
+		return (*FeedRequest)(nil)
+	}
+	r := new(FeedRequest)
+	r.Run = m.Run
+	r.After = m.After
+	r.Part = m.Part
+	r.Parts = m.Parts
+	r.MaxBytes = m.MaxBytes
+	r.WaitMs = m.WaitMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *FeedRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *FeedEntry) CloneVT() *FeedEntry {
+	if m == nil {
+		return (*FeedEntry)(nil)
+	}
+	r := new(FeedEntry)
+	r.Position = m.Position
+	r.Results = m.Results.CloneVT()
+	if rhs := m.Lost; rhs != nil {
+		tmpContainer := make([]*ID, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Lost = tmpContainer
+	}
+	if rhs := m.ResultLost; rhs != nil {
+		tmpContainer := make([]*ID, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ResultLost = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *FeedEntry) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *FeedResponse) CloneVT() *FeedResponse {
+	if m == nil {
+		return (*FeedResponse)(nil)
+	}
+	r := new(FeedResponse)
+	r.Position = m.Position
+	r.Expired = m.Expired
+	if rhs := m.Entries; rhs != nil {
+		tmpContainer := make([]*FeedEntry, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Entries = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *FeedResponse) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *ID) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1824,6 +2947,52 @@ func (m *ListResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *CancelRunRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *CancelRunRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CancelRunRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Nonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Nonce))
+		i--
+		dAtA[i] = 0x11
+	}
+	if len(m.Run) > 0 {
+		i -= len(m.Run)
+		copy(dAtA[i:], m.Run)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Run)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *DecideRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3598,6 +4767,23 @@ func (m *ListResponse) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *CancelRunRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Run)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Nonce != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8320,6 +9506,99 @@ func (m *ListResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *CancelRunRequest) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: CancelRunRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: CancelRunRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Run", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Run = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Nonce", wireType)
+			}
+			m.Nonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Nonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
