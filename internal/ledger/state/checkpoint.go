@@ -1,0 +1,94 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+)
+
+const recordBytes = 59
+
+// Checkpoint encodes the whole state.
+func (s *State) Checkpoint() []byte {
+	c := &ledgerv1.Checkpoint{Header: s.head, Logged: s.sortedLogged()}
+	for _, number := range s.Incarnations() {
+		inc := s.incarnations[number]
+		records := make([]byte, 0, len(inc.records)*recordBytes)
+		for i := range inc.records {
+			records = inc.records[i].appendTo(records)
+		}
+		c.Incarnations = append(c.Incarnations, &ledgerv1.IncarnationCheckpoint{Incarnation: inc.Incarnation, Records: records, Labels: inc.labels})
+	}
+	for _, number := range slices.Sorted(maps.Keys(s.runsByNumber)) {
+		c.Runs = append(c.Runs, s.runsByNumber[number])
+	}
+	b, _ := c.MarshalVT() // it cannot fail
+	return b
+}
+
+// Restore is the inverse of Checkpoint. Every lease is counted afresh from now.
+func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
+	var c ledgerv1.Checkpoint
+	if err := c.UnmarshalVT(checkpoint); err != nil {
+		return nil, fmt.Errorf("reading a checkpoint: %w", err)
+	}
+	if c.Header.GetPanel() == nil || c.Header.Counts == nil {
+		return nil, errors.New("reading a checkpoint: it has no header")
+	}
+	s := New(cfg)
+	s.head = c.Header
+	s.advanceClock(s.head.ClockMs, now)
+	for _, segment := range s.head.Segments {
+		s.segments[nameOf(segment.Name)] = true
+	}
+	for _, run := range c.Runs {
+		s.runs[run.Name], s.runsByNumber[run.Number] = run, run
+	}
+	for _, b := range c.Logged {
+		s.logged[sandbox.KeyFrom(b.Key)] = b
+	}
+	for _, saved := range c.Incarnations {
+		if saved.Incarnation.GetWorker() == nil || saved.Incarnation.Last == nil || len(saved.Records)%recordBytes != 0 {
+			return nil, errors.New("reading a checkpoint: an incarnation is incomplete")
+		}
+		inc := &incarnation{Incarnation: saved.Incarnation, labels: saved.Labels, heardAt: now, renewedAt: now}
+		inc.records = make([]record, 0, len(saved.Records)/recordBytes)
+		for b := range slices.Chunk(saved.Records, recordBytes) {
+			inc.records = append(inc.records, decodeRecord(b))
+		}
+		s.incarnations[inc.number()] = inc
+		if !inc.Ended {
+			s.live = append(s.live, inc)
+		}
+	}
+	return s, nil
+}
+
+var le = binary.LittleEndian
+
+func (r *record) appendTo(b []byte) []byte {
+	b = append(le.AppendUint64(le.AppendUint64(b, r.seq), r.specHash), r.key[:]...)
+	for _, n := range [...]uint32{r.run, r.segment, r.offset, r.length, r.closedS, uint32(r.exitCode)} {
+		b = le.AppendUint32(b, n)
+	}
+	var resultLost byte
+	if r.resultLost {
+		resultLost = 1
+	}
+	return append(b, r.stateByte, r.reason, resultLost)
+}
+
+func decodeRecord(b []byte) record {
+	return record{
+		seq: le.Uint64(b), specHash: le.Uint64(b[8:]), key: sandbox.KeyFrom(b[16:]),
+		run: le.Uint32(b[32:]), segment: le.Uint32(b[36:]), offset: le.Uint32(b[40:]), length: le.Uint32(b[44:]),
+		closedS: le.Uint32(b[48:]), exitCode: int32(le.Uint32(b[52:])),
+		stateByte: b[56], reason: b[57], resultLost: b[58] != 0,
+	}
+}

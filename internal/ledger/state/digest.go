@@ -1,0 +1,37 @@
+package state
+
+import (
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// Digest returns the cell's capacity, with every worker listed as joined.
+func (s *State) Digest() *nodev1.Digest {
+	d := &nodev1.Digest{Panel: s.head.Panel, Counts: s.head.Counts.CloneVT(), Backlog: s.head.Backlog}
+	free := make([]*apiv1.Resources, len(s.live))
+	for i, inc := range s.live {
+		d.Joined = append(d.Joined, inc.Worker)
+		if !s.quiet(inc) {
+			free[i] = inc.Last.Free
+		}
+	}
+	d.Slots = column(free, (*apiv1.Resources).GetSlots)
+	d.CpuMillis = column(free, (*apiv1.Resources).GetCpuMillis)
+	d.MemoryMib = column(free, (*apiv1.Resources).GetMemoryMib)
+	return d
+}
+
+// column divides by the greatest common divisor, which usually leaves one byte for each worker.
+func column(free []*apiv1.Resources, amount func(*apiv1.Resources) int64) *nodev1.Digest_Column {
+	var unit int64
+	for _, r := range free {
+		for n := max(0, amount(r)); n != 0; {
+			unit, n = n, unit%n
+		}
+	}
+	c := &nodev1.Digest_Column{Unit: max(unit, 1), Amounts: make([]uint32, len(free))}
+	for i, r := range free {
+		c.Amounts[i] = uint32(max(0, amount(r)) / c.Unit)
+	}
+	return c
+}

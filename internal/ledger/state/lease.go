@@ -1,0 +1,208 @@
+package state
+
+import (
+	"slices"
+	"time"
+
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	// lostAfter is the silence that ends an incarnation. Its sandboxes died before 10 s.
+	lostAfter = 12 * time.Second
+	// followerDelay lets the leader give a verdict first.
+	followerDelay = 400 * time.Millisecond
+	// echoAge is how old an acknowledgement may be for its echo to renew a lease.
+	echoAge = 2200 * time.Millisecond
+	// staleAfter is the silence after which reads are flagged, with a margin under the promised 5 s.
+	staleAfter = 3500 * time.Millisecond
+	// quietAfter is the silence after which a worker gets no more sandboxes, and loses its seat.
+	quietAfter = 3 * time.Second
+	// logPause is a gap between entries that means the ledger was silent, rather than its workers.
+	logPause = 1200 * time.Millisecond
+	// cancelMemory is how long a cancellation is remembered in case its request is repeated.
+	cancelMemory = time.Minute
+)
+
+type incarnation struct {
+	*ledgerv1.Incarnation
+	records []record // in order of seq
+	labels  map[uint64]*ledgerv1.Labels
+
+	// When this replica applied its last publish, and its last renewal. Both are later than the
+	// worker sent them, so a count from here outlasts the worker's own.
+	heardAt, renewedAt time.Time
+}
+
+func (inc *incarnation) number() uint32 { return inc.Worker.Incarnation }
+
+func (s *State) liveIncarnation(number uint32) *incarnation {
+	if inc := s.incarnations[number]; inc != nil && !inc.Ended {
+		return inc
+	}
+	return nil
+}
+
+func (s *State) join(req *nodev1.JoinRequest, now time.Time) {
+	if req.Worker == nil || s.Joined(req) != nil {
+		return
+	}
+	if old := s.liveIncarnation(req.Previous); old != nil && old.Worker.Name == req.Worker.Name {
+		s.end(old)
+	}
+	worker := req.Worker.CloneVT()
+	worker.Incarnation = s.head.NextIncarnation
+	s.head.NextIncarnation++
+	inc := &incarnation{
+		Incarnation: &ledgerv1.Incarnation{
+			Worker:    worker,
+			JoinNonce: req.Nonce,
+			Last:      &nodev1.PublishRequest{Cancels: s.Cancels()},
+			RenewedMs: s.head.ClockMs,
+		},
+		heardAt:   now,
+		renewedAt: now,
+	}
+	s.incarnations[inc.number()] = inc
+	s.live = append(s.live, inc)
+	s.readdress(worker)
+}
+
+// Joined answers a join that has been applied, and returns nil if it has no live incarnation.
+func (s *State) Joined(req *nodev1.JoinRequest) *nodev1.JoinResponse {
+	for _, inc := range slices.Backward(s.live) {
+		if inc.JoinNonce == req.Nonce && inc.Worker.Boot == req.Worker.GetBoot() {
+			return &nodev1.JoinResponse{Incarnation: inc.number(), Cancels: inc.Last.Cancels}
+		}
+	}
+	return nil
+}
+
+// Publish returns the command for a publish that has just arrived. It renews the lease only if it
+// echoes the latest acknowledgement, and soon: a worker that cannot hear the ledger is about to
+// fence itself, and its publishes must not put off the verdict.
+func (s *State) Publish(req *nodev1.PublishRequest, now time.Time) *ledgerv1.Command {
+	inc := s.incarnations[req.Incarnation]
+	ahead := inc == nil || req.Echo > inc.Last.Number // acknowledged by a replica that is ahead of this one
+	fresh := ahead || req.Echo == inc.Last.Number && now.Sub(inc.heardAt) < echoAge
+	return &ledgerv1.Command{Publish: &ledgerv1.Publish{Request: req, Fresh: fresh}}
+}
+
+func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
+	req := p.Request
+	inc := s.liveIncarnation(req.GetIncarnation())
+	if inc == nil || inc.Worker.Name != req.Name || req.Number < inc.Last.Number {
+		return
+	}
+	inc.heardAt = now
+	if p.Fresh && req.Number > inc.Renewed {
+		inc.Renewed, inc.RenewedMs, inc.renewedAt = req.Number, s.head.ClockMs, now
+	}
+	if req.Number == inc.Last.Number {
+		return
+	}
+	for _, change := range req.Changes {
+		s.step(inc, change)
+	}
+	changes := req.Changes
+	req.Changes = nil
+	inc.Last = req.CloneVT()
+	req.Changes = changes
+
+	s.hearWitness(inc)
+	if req.Leaving {
+		s.end(inc)
+	}
+}
+
+// Published answers a publish that has been applied.
+func (s *State) Published(req *nodev1.PublishRequest) *nodev1.PublishResponse {
+	resp := &nodev1.PublishResponse{Panel: s.head.Panel, Cancels: s.Cancels()}
+	inc := s.liveIncarnation(req.Incarnation)
+	if inc == nil || inc.Worker.Name != req.Name {
+		resp.Ended = true
+		return resp
+	}
+	resp.Renewed = inc.Renewed >= req.Number
+	for i, cancel := range s.head.Cancels {
+		if s.head.CancelsDropped+uint64(i) >= req.Cancels {
+			resp.CancelledRuns = append(resp.CancelledRuns, cancel.Request.Run)
+		}
+	}
+	return resp
+}
+
+func (s *State) verdicts(now time.Time, leader bool) (commands []*ledgerv1.Command) {
+	limit := lostAfter
+	if !leader {
+		limit += followerDelay
+	}
+	for _, inc := range s.live {
+		if now.Sub(inc.renewedAt) >= limit {
+			verdict := &ledgerv1.Verdict{Incarnation: inc.number(), Renewed: inc.Renewed}
+			commands = append(commands, &ledgerv1.Command{Verdict: verdict})
+		}
+	}
+	return commands
+}
+
+func (s *State) verdict(v *ledgerv1.Verdict) {
+	if inc := s.liveIncarnation(v.Incarnation); inc != nil && inc.Renewed == v.Renewed {
+		s.end(inc)
+	}
+}
+
+// end closes all of an incarnation's sandboxes, and tells their feeds.
+func (s *State) end(inc *incarnation) {
+	inc.Ended, inc.EndedMs = true, s.head.ClockMs
+	s.live = slices.DeleteFunc(s.live, func(other *incarnation) bool { return other == inc })
+	for i := range inc.records {
+		switch r := &inc.records[i]; r.state() {
+		case apiv1.State_running:
+			s.lose(inc, r)
+		case apiv1.State_exited:
+			s.loseResult(inc, r)
+		}
+	}
+}
+
+// quiet reports whether a worker has been silent while the ledger was listening.
+func (s *State) quiet(inc *incarnation) bool {
+	return s.appliedAt.Sub(inc.renewedAt) > quietAfter && s.appliedAt.Sub(s.resumedAt) > quietAfter
+}
+
+// stale reports whether what a live incarnation has published may be more than 5 s behind.
+func (s *State) stale(inc *incarnation, now time.Time) bool {
+	silence := time.Duration(s.ClockMs(now)-inc.RenewedMs) * time.Millisecond
+	return inc.Last.Stalled || silence > staleAfter || inc.renewedAt.Before(s.caughtUpAt)
+}
+
+// Cancels counts the run cancellations so far.
+func (s *State) Cancels() uint64 { return s.head.CancelsDropped + uint64(len(s.head.Cancels)) }
+
+func (s *State) cancelRun(req *nodev1.CancelRunRequest) {
+	if !slices.ContainsFunc(s.head.Cancels, func(c *ledgerv1.Cancel) bool { return c.Request.Nonce == req.Nonce }) {
+		s.head.Cancels = append(s.head.Cancels, &ledgerv1.Cancel{Request: req, AtMs: s.head.ClockMs})
+	}
+}
+
+// CarriedOut reports whether every worker that is in touch has carried out that many cancellations.
+// One that is silent will do so when it is back, or be fenced.
+func (s *State) CarriedOut(cancels uint64, now time.Time) bool {
+	return !slices.ContainsFunc(s.live, func(inc *incarnation) bool {
+		return inc.Last.Cancels < cancels && now.Sub(inc.renewedAt) < quietAfter
+	})
+}
+
+func (s *State) expireCancels() {
+	needed := s.Cancels()
+	for _, inc := range s.live {
+		needed = min(needed, inc.Last.Cancels)
+	}
+	for s.head.CancelsDropped < needed && s.age(s.head.Cancels[0].AtMs) > cancelMemory {
+		s.head.Cancels = s.head.Cancels[1:]
+		s.head.CancelsDropped++
+	}
+}

@@ -1,0 +1,143 @@
+package state
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// This file is the ledger's part in the key protocol, which package claim describes.
+
+// Panel returns the cell's witnesses.
+func (s *State) Panel() *nodev1.Panel { return s.head.Panel }
+
+// nextEpoch closes the fast path until every seat of the new panel has settled.
+func (s *State) nextEpoch(edit func(*nodev1.Panel)) {
+	panel := s.head.Panel.CloneVT()
+	if panel.Fast {
+		s.head.SlowSinceMs = s.head.ClockMs
+	}
+	panel.Epoch, panel.Fast, panel.Closing = panel.Epoch+1, false, false
+	edit(panel)
+	s.head.Panel, s.head.EpochBeganMs = panel, s.head.ClockMs
+}
+
+func (s *State) reseat(r *ledgerv1.Reseat) {
+	if r.Epoch == s.head.Panel.Epoch && len(r.Seats) > 0 {
+		s.nextEpoch(func(p *nodev1.Panel) { p.Seats, p.Closing = r.Seats, r.Closing })
+	}
+}
+
+// readdress keeps track of where a source's disk can be reached.
+func (s *State) readdress(worker *nodev1.WorkerInfo) {
+	for i, source := range s.head.Panel.Sources {
+		if source.Name == worker.Name && source.Address != worker.Address {
+			s.head.Panel = s.head.Panel.CloneVT()
+			s.head.Panel.Sources[i].Address = worker.Address
+		}
+	}
+}
+
+// hearWitness acts on what a worker has just published of its witness.
+func (s *State) hearWitness(inc *incarnation) {
+	panel := s.head.Panel
+	switch {
+	case panel.Fast || !seated(panel.Seats, inc):
+	case panel.Closing && inc.Last.HandedOverEpoch == panel.Epoch:
+		// Every key is in the log now, so the next witnesses have no map to copy.
+		s.nextEpoch(func(p *nodev1.Panel) { p.Base, p.Seats, p.Sources, p.Rebuild = p.Epoch, nil, nil, false })
+	case !panel.Closing && s.settledSeats() == len(panel.Seats):
+		s.head.Panel = &nodev1.Panel{
+			Cell: panel.Cell, Epoch: panel.Epoch, Seats: panel.Seats,
+			Base: panel.Epoch, Sources: panel.Seats, Fast: true,
+		}
+	}
+}
+
+func seated(seats []*nodev1.Seat, inc *incarnation) bool {
+	return slices.ContainsFunc(seats, func(seat *nodev1.Seat) bool { return seat.Boot == inc.Worker.Boot })
+}
+
+func (s *State) settledSeats() (n int) {
+	for _, seat := range s.head.Panel.Seats {
+		if inc := s.occupant(seat); inc != nil && inc.Last.SettledEpoch == s.head.Panel.Epoch {
+			n++
+		}
+	}
+	return n
+}
+
+// occupant returns the latest live incarnation of a seat's process, if there is one.
+func (s *State) occupant(seat *nodev1.Seat) *incarnation {
+	for _, inc := range slices.Backward(s.live) {
+		if inc.Worker.Boot == seat.Boot {
+			return inc
+		}
+	}
+	return nil
+}
+
+// MissingMap reports whether the cell is waiting for a map that no witness has been able to find.
+func (s *State) MissingMap() bool {
+	panel := s.head.Panel
+	return !panel.Fast && len(panel.Sources) > 0 && s.settledSeats() == 0
+}
+
+func (s *State) abandonBase(base uint32) {
+	if s.MissingMap() && s.head.Panel.Base == base {
+		s.nextEpoch(func(p *nodev1.Panel) { p.Base, p.Sources, p.Rebuild = p.Epoch, nil, true })
+	}
+}
+
+func (s *State) decide(req *nodev1.DecideRequest) {
+	if req.Epoch != s.head.Panel.Epoch {
+		return
+	}
+	for _, b := range req.Candidates {
+		if key := sandbox.KeyFrom(b.Key); b.Id != nil && s.logged[key] == nil {
+			s.logged[key] = b
+		}
+	}
+}
+
+// Decided answers a request that has been applied, or that only reads.
+func (s *State) Decided(req *nodev1.DecideRequest) *nodev1.DecideResponse {
+	resp := &nodev1.DecideResponse{Panel: s.head.Panel}
+	if req.Epoch != s.head.Panel.Epoch {
+		return resp
+	}
+	for _, b := range req.Candidates {
+		winner := s.logged[sandbox.KeyFrom(b.Key)]
+		if winner == nil {
+			winner = &nodev1.Binding{}
+		}
+		resp.Winners = append(resp.Winners, winner)
+	}
+	return resp
+}
+
+// Logged returns every logged winner, in no order.
+func (s *State) Logged() []*nodev1.Binding { return slices.Collect(maps.Values(s.logged)) }
+
+func (s *State) sortedLogged() []*nodev1.Binding {
+	logged := s.Logged()
+	slices.SortFunc(logged, func(a, b *nodev1.Binding) int { return bytes.Compare(a.Key, b.Key) })
+	return logged
+}
+
+// forget waits while witnesses are settling. One of them may have read a winner that it is yet to
+// lay over its map, where it would contradict the key's next winner.
+func (s *State) forget(expired []*nodev1.Binding) {
+	if panel := s.head.Panel; !panel.Fast && len(panel.Seats) > 0 {
+		return
+	}
+	for _, b := range expired {
+		if key := sandbox.KeyFrom(b.Key); sandbox.IDOf(s.logged[key].GetId()) == sandbox.IDOf(b.Id) {
+			delete(s.logged, key)
+		}
+	}
+}

@@ -1,0 +1,250 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// A record is one sandbox. A cell holds millions, so it is small and has no pointers.
+type record struct {
+	seq      uint64
+	key      sandbox.Key
+	specHash uint64
+	run      uint32
+	// Where its result is. Segment 0 means nowhere yet.
+	segment, offset, length uint32
+	// When the result was stored or given up on, in seconds of the cell's clock.
+	closedS    uint32
+	exitCode   int32
+	stateByte  uint8
+	reason     uint8
+	resultLost bool
+}
+
+func (r *record) state() apiv1.State { return apiv1.State(r.stateByte) }
+
+func (inc *incarnation) search(seq uint64) (int, bool) {
+	// Sequence numbers are nearly dense, so the record is usually just where they say.
+	if n := uint64(len(inc.records)); n > 0 {
+		if back := inc.records[n-1].seq - seq; back < n && inc.records[n-1-back].seq == seq {
+			return int(n - 1 - back), true
+		}
+	}
+	return slices.BinarySearchFunc(inc.records, seq, func(r record, seq uint64) int { return cmp.Compare(r.seq, seq) })
+}
+
+// recordFor finds or adds a sandbox's record. It returns nil if the record has been and gone.
+func (s *State) recordFor(inc *incarnation, c *nodev1.Change) *record {
+	i, found := inc.search(c.Seq)
+	if found {
+		return &inc.records[i]
+	}
+	if c.Seq < inc.Last.Settled {
+		return nil
+	}
+	run := s.runNamed(c.Run)
+	run.Records++
+	inc.records = slices.Insert(inc.records, i, record{
+		seq: c.Seq, key: sandbox.KeyFrom(c.Key), specHash: c.SpecHash, run: run.Number,
+		stateByte: uint8(apiv1.State_accepted),
+	})
+	if len(c.Labels) > 0 {
+		if inc.labels == nil {
+			inc.labels = map[uint64]*ledgerv1.Labels{}
+		}
+		inc.labels[c.Seq] = &ledgerv1.Labels{Labels: c.Labels}
+	}
+	return &inc.records[i]
+}
+
+// move makes every change of a sandbox's state, and only ever forward.
+func (s *State) move(r *record, to apiv1.State) bool {
+	from := r.state()
+	if from >= apiv1.State_exited || to <= from || to > apiv1.State_lost {
+		return false
+	}
+	r.stateByte = uint8(to)
+	for _, counts := range [...]*apiv1.Counts{s.head.Counts, s.runsByNumber[r.run].Counts} {
+		if from == apiv1.State_running {
+			counts.Running--
+		}
+		switch to {
+		case apiv1.State_running:
+			counts.Running++
+		case apiv1.State_exited:
+			counts.Exited++
+		case apiv1.State_lost:
+			counts.Lost++
+		}
+	}
+	return true
+}
+
+// step applies what a worker says of one sandbox. An incarnation that has ended can no longer say
+// how its sandboxes ended, since they have already read lost.
+func (s *State) step(inc *incarnation, c *nodev1.Change) *record {
+	if c.GetState() != apiv1.State_running && c.GetState() != apiv1.State_exited {
+		return nil
+	}
+	r := s.recordFor(inc, c)
+	switch {
+	case r == nil:
+	case inc.Ended:
+		s.move(r, apiv1.State_lost)
+	case s.move(r, c.State) && c.State == apiv1.State_exited:
+		r.exitCode, r.reason = c.ExitCode, uint8(c.Reason)
+		s.head.Backlog++
+	}
+	if r != nil && c.ResultLost {
+		s.loseResult(inc, r)
+	}
+	return r
+}
+
+func (s *State) lose(inc *incarnation, r *record) {
+	if s.move(r, apiv1.State_lost) {
+		s.appendFeed(r, &nodev1.FeedEntry{Lost: []*nodev1.ID{s.id(inc, r).Proto()}})
+	}
+}
+
+func (s *State) loseResult(inc *incarnation, r *record) {
+	if r.awaitsResult() {
+		r.resultLost, r.closedS = true, s.clockS()
+		s.head.Backlog--
+		s.appendFeed(r, &nodev1.FeedEntry{ResultLost: []*nodev1.ID{s.id(inc, r).Proto()}})
+	}
+}
+
+func (r *record) awaitsResult() bool {
+	return r.state() == apiv1.State_exited && r.segment == 0 && !r.resultLost
+}
+
+func (s *State) adopt(req *nodev1.AdoptRequest) {
+	for _, b := range req.Winners {
+		if inc := s.incarnations[b.Id.GetIncarnation()]; inc != nil && inc.Ended {
+			if r := s.recordFor(inc, &nodev1.Change{Seq: b.Id.Seq, Key: b.Key, SpecHash: b.SpecHash, Run: b.Run}); r != nil {
+				s.lose(inc, r)
+			}
+		}
+	}
+}
+
+func (s *State) id(inc *incarnation, r *record) sandbox.ID {
+	return sandbox.ID{Cell: uint32(s.cfg.Cell), Incarnation: inc.number(), Seq: r.seq}
+}
+
+func (s *State) clockS() uint32 { return uint32(s.head.ClockMs/1000) + 1 }
+
+// find returns what became of a sandbox, with its incarnation and record if they are still kept.
+func (s *State) find(id sandbox.ID) (nodev1.AuditResponse_Fate, *incarnation, *record) {
+	inc := s.incarnations[id.Incarnation]
+	if inc == nil {
+		return nodev1.AuditResponse_EXPIRED, nil, nil
+	}
+	switch i, found := inc.search(id.Seq); {
+	case found:
+		return nodev1.AuditResponse_KEPT, inc, &inc.records[i]
+	case id.Seq < inc.Last.Settled:
+		return nodev1.AuditResponse_EXPIRED, inc, nil
+	case inc.Ended:
+		return nodev1.AuditResponse_ORPHANED, inc, nil
+	}
+	return nodev1.AuditResponse_PENDING, inc, nil
+}
+
+// Audit says what became of each sandbox.
+func (s *State) Audit(req *nodev1.AuditRequest) *nodev1.AuditResponse {
+	resp := &nodev1.AuditResponse{RetentionMs: s.cfg.Retention.Milliseconds()}
+	for _, id := range req.Ids {
+		fate, _, _ := s.find(sandbox.IDOf(id))
+		resp.Fates = append(resp.Fates, fate)
+	}
+	return resp
+}
+
+// Status reads one sandbox.
+func (s *State) Status(id sandbox.ID, now time.Time) *nodev1.Status {
+	if id.Incarnation < s.head.FirstIncarnation || id.Incarnation >= s.head.NextIncarnation {
+		return &nodev1.Status{Error: sandbox.NotFound("there is no sandbox %s", id)}
+	}
+	fate, inc, r := s.find(id)
+	switch fate {
+	case nodev1.AuditResponse_EXPIRED:
+		return &nodev1.Status{Error: sandbox.Expired("sandbox %s finished more than %s ago", id, s.cfg.Retention)}
+	case nodev1.AuditResponse_PENDING:
+		r = &record{seq: id.Seq, stateByte: uint8(apiv1.State_accepted)}
+	case nodev1.AuditResponse_ORPHANED:
+		r = &record{seq: id.Seq, stateByte: uint8(apiv1.State_lost)}
+	}
+	status := &nodev1.Status{Sandbox: s.describe(inc, r, now), Result: s.extent(r)}
+	if !inc.Ended {
+		status.Address = inc.Worker.Address
+	}
+	return status
+}
+
+func (s *State) describe(inc *incarnation, r *record, now time.Time) *apiv1.Sandbox {
+	return &apiv1.Sandbox{
+		Id:           s.id(inc, r).String(),
+		Worker:       inc.Worker.Name,
+		State:        r.state(),
+		Stale:        r.state() < apiv1.State_exited && s.stale(inc, now),
+		Run:          s.runsByNumber[r.run].GetName(),
+		ExitCode:     r.exitCode,
+		Reason:       apiv1.Reason(r.reason),
+		ResultStored: r.segment != 0,
+		Labels:       inc.labels[r.seq].GetLabels(),
+	}
+}
+
+// Incarnations lists the numbers of all that are kept, in order.
+func (s *State) Incarnations() []uint32 { return slices.Sorted(maps.Keys(s.incarnations)) }
+
+// List returns a run's next sandboxes in order of ID.
+func (s *State) List(req *nodev1.ListRequest, now time.Time) *nodev1.ListResponse {
+	resp, run, after := &nodev1.ListResponse{}, s.runs[req.Run], sandbox.IDOf(req.After)
+	for _, number := range s.Incarnations() {
+		if run == nil || number < after.Incarnation {
+			continue
+		}
+		inc, from := s.incarnations[number], 0
+		if number == after.Incarnation {
+			from, _ = inc.search(after.Seq + 1)
+		}
+		for i := from; i < len(inc.records); i++ {
+			r := &inc.records[i]
+			if r.run != run.Number || req.State != apiv1.State_state_unspecified && req.State != r.state() {
+				continue
+			}
+			if len(resp.Sandboxes) == int(req.Limit) {
+				return resp
+			}
+			resp.Sandboxes = append(resp.Sandboxes, s.describe(inc, r, now))
+		}
+	}
+	return resp
+}
+
+// PublishedBindings returns one incarnation's bindings for the keys of one home cell.
+func (s *State) PublishedBindings(number, home uint32) (bindings []*nodev1.Binding) {
+	inc := s.incarnations[number]
+	if inc == nil {
+		return nil
+	}
+	for _, r := range inc.records {
+		if r.key.Home(s.cfg.Cells) == home {
+			bindings = append(bindings, &nodev1.Binding{
+				Key: slices.Clone(r.key[:]), Id: s.id(inc, &r).Proto(), SpecHash: r.specHash,
+				Run: s.runsByNumber[r.run].Name, Worker: inc.Worker.Name,
+			})
+		}
+	}
+	return bindings
+}

@@ -1,0 +1,160 @@
+// Package state is one cell's state machine: incarnations and their leases, sandbox records, the
+// panel of witnesses, and the index of results. It does no I/O and reads no clock: log entries and
+// the time go in, and answers and commands to propose come out.
+//
+// Every replica applies the same entries and so holds the same state, except for the readings of
+// its own monotonic clock, which only ever decide what to propose.
+package state
+
+import (
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// Config describes the cell.
+type Config struct {
+	Cell, Cells int
+	// Retention is how long a finished sandbox, and so its key, is kept.
+	Retention time.Duration
+	// ResultRetention is how long results stay in feeds and in the store.
+	ResultRetention time.Duration
+}
+
+// State is not safe for concurrent use, though methods that only read may run side by side.
+// Messages that it is given or hands out are never changed afterwards.
+type State struct {
+	cfg Config
+
+	head         *ledgerv1.Header
+	incarnations map[uint32]*incarnation
+	live         []*incarnation // in order of number
+	runs         map[string]*ledgerv1.Run
+	runsByNumber map[uint32]*ledgerv1.Run
+	logged       map[sandbox.Key]*nodev1.Binding
+	segments     map[segmentName]bool
+
+	clockZero  time.Time // when the cell's clock read zero, by this replica's own
+	caughtUpAt time.Time // entries applied before this are a replay, and say nothing of the present
+	appliedAt  time.Time
+	resumedAt  time.Time // the end of the last pause in the log
+	expiredAt  time.Time
+}
+
+// New returns the state of a cell whose log is empty.
+func New(cfg Config) *State {
+	return &State{
+		cfg: cfg,
+		head: &ledgerv1.Header{
+			Counts: &apiv1.Counts{},
+			Panel:  &nodev1.Panel{Cell: uint32(cfg.Cell), Epoch: 1, Base: 1},
+		},
+		incarnations: map[uint32]*incarnation{},
+		runs:         map[string]*ledgerv1.Run{},
+		runsByNumber: map[uint32]*ledgerv1.Run{},
+		logged:       map[sandbox.Key]*nodev1.Binding{},
+		segments:     map[segmentName]bool{},
+	}
+}
+
+// Apply applies the next entry of the log.
+func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
+	if now.Sub(s.appliedAt) > logPause {
+		s.resumedAt = now
+	}
+	s.appliedAt = now
+	s.advanceClock(batch.ClockMs, now)
+
+	for _, c := range batch.Commands {
+		switch {
+		case c.Found != 0:
+			s.found(c.Found)
+		case s.head.Uid == 0: // nothing counts until the cell is founded
+		case c.Join != nil:
+			s.join(c.Join, now)
+		case c.Publish != nil:
+			s.publish(c.Publish, now)
+		case c.Verdict != nil:
+			s.verdict(c.Verdict)
+		case c.Reseat != nil:
+			s.reseat(c.Reseat)
+		case c.Decide != nil:
+			s.decide(c.Decide)
+		case c.Adopt != nil:
+			s.adopt(c.Adopt)
+		case c.Commit != nil:
+			s.commit(c.Commit)
+		case c.CancelRun != nil:
+			s.cancelRun(c.CancelRun)
+		case c.AbandonBase != 0:
+			s.abandonBase(c.AbandonBase)
+		case c.Forget != nil:
+			s.forget(c.Forget)
+		case c.Expire != nil:
+			s.expire(c.Expire)
+			s.expiredAt = now
+		}
+	}
+}
+
+// CaughtUp says that the replica has finished replaying the log.
+func (s *State) CaughtUp(now time.Time) { s.caughtUpAt = now }
+
+// Chores returns what this replica should propose. It is called several times a second. Any replica
+// gives verdicts, so that one which has just restarted and become leader does not delay them.
+func (s *State) Chores(now time.Time, leader bool, random uint64) []*ledgerv1.Command {
+	if s.head.Uid == 0 {
+		return []*ledgerv1.Command{{Found: random | 1}}
+	}
+	commands := s.verdicts(now, leader)
+	if !leader {
+		return commands
+	}
+	if c := s.panelChore(now, random); c != nil {
+		commands = append(commands, c)
+	}
+	if now.Sub(s.expiredAt) >= min(s.cfg.Retention/8, 30*time.Second) {
+		commands = append(commands, &ledgerv1.Command{Expire: &ledgerv1.Expire{
+			RetentionMs:       s.cfg.Retention.Milliseconds(),
+			ResultRetentionMs: s.cfg.ResultRetention.Milliseconds(),
+		}})
+	}
+	return commands
+}
+
+func (s *State) found(uid uint64) {
+	if s.head.Uid != 0 {
+		return
+	}
+	s.head.Uid = uid
+	// Starting at a random number keeps one cluster from mistaking another's IDs for its own.
+	s.head.FirstIncarnation = uint32(uid>>34) + 1
+	s.head.NextIncarnation = s.head.FirstIncarnation
+}
+
+// UID is the cell's random number, or zero before it is founded.
+func (s *State) UID() uint64 { return s.head.Uid }
+
+// ClockMs reads the cell's clock, which counts the time that the cell has been up. It is made of
+// monotonic clocks only, so no step of a wall clock can expire anything early.
+func (s *State) ClockMs(now time.Time) int64 {
+	if s.clockZero.IsZero() {
+		return 0
+	}
+	return now.Sub(s.clockZero).Milliseconds()
+}
+
+func (s *State) advanceClock(ms int64, now time.Time) {
+	s.head.ClockMs = max(s.head.ClockMs, ms)
+	if s.clockZero.IsZero() || s.head.ClockMs > s.ClockMs(now) {
+		s.clockZero = now.Add(-time.Duration(s.head.ClockMs) * time.Millisecond)
+	}
+}
+
+// age is the time since the cell's clock read ms, as of the last entry.
+func (s *State) age(ms int64) time.Duration {
+	return time.Duration(s.head.ClockMs-ms) * time.Millisecond
+}
