@@ -1,0 +1,127 @@
+// Package etcdlog is a replicated log with checkpoints, on an embedded etcd group.
+//
+// The log is the history of one etcd key. Every replica feeds that history to its Machine
+// (follow.go). Now and then one of them stores a snapshot of its Machine in etcd and drops the
+// history before it (checkpoint.go). etcd has no client port: only this package talks to it.
+package etcdlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+)
+
+// MaxEntryBytes is the largest entry that Append takes.
+const MaxEntryBytes = 8 << 20
+
+// requestTimeout ends the wait for a request that was dropped on its way to the leader.
+const requestTimeout = 3 * time.Second
+
+var (
+	// ErrCatchingUp means that this replica cannot answer yet. Another may.
+	ErrCatchingUp = errors.New("ledger replica is catching up")
+	// ErrNoLeader means that this replica knows no leader, or lost the one it had asked.
+	ErrNoLeader = errors.New("ledger replica has no leader")
+)
+
+// Machine is the state that the log builds. One goroutine calls its methods, in log order.
+type Machine interface {
+	Apply(entry []byte)
+	Snapshot() []byte
+	// Restore replaces the whole state. It is called at the start, and whenever the replica has
+	// fallen behind the history that the group still keeps.
+	Restore(snapshot []byte) error
+}
+
+// Config describes one replica of a group.
+type Config struct {
+	Dir    string
+	Peers  []string // HOST:PORT of each replica's peer port, this one's included
+	Self   int      // this replica's index in Peers
+	Listen string   // HOST:PORT to bind
+	Name   string   // names the group; a directory or a peer of another name is refused
+	Logger *slog.Logger
+}
+
+// Log is one replica of the log.
+type Log struct {
+	cfg      Config
+	follower *follower
+	member   atomic.Pointer[member] // nil while etcd is not running
+}
+
+// New returns a replica that does nothing until Run.
+func New(cfg Config, m Machine) *Log {
+	if cfg.Logger == nil {
+		cfg.Logger = slog.Default()
+	}
+	return &Log{cfg: cfg, follower: newFollower(cfg, m)}
+}
+
+// Run joins the group and applies its entries until ctx ends, and then returns nil.
+func (l *Log) Run(ctx context.Context) error {
+	if l.cfg.Self < 0 || l.cfg.Self >= len(l.cfg.Peers) {
+		return fmt.Errorf("replica %d is not among the %d of %s", l.cfg.Self, len(l.cfg.Peers), l.cfg.Name)
+	}
+	port, err := listen(l.cfg.Listen, l.handler())
+	if err != nil {
+		return err
+	}
+	defer port.Close()
+	m, err := startMember(l.cfg)
+	if err != nil {
+		return err
+	}
+	l.member.Store(m)
+	defer l.member.Store(nil)
+	return m.run(ctx, l.follower)
+}
+
+// Append returns nil once entry is committed and the local Machine has applied it. After an
+// error the entry may still commit.
+func (l *Log) Append(ctx context.Context, entry []byte) error {
+	if len(entry) > MaxEntryBytes {
+		return fmt.Errorf("log entry of %d bytes is over the limit of %d", len(entry), MaxEntryBytes)
+	}
+	m := l.caughtUp()
+	if m == nil {
+		return ErrCatchingUp
+	}
+	return m.withLeader(ctx, func(ctx context.Context) error {
+		revision, err := m.put(ctx, entryKey, entry)
+		if err != nil {
+			return err
+		}
+		return l.follower.wait(ctx, revision)
+	})
+}
+
+// Barrier returns nil once the local Machine has applied all that committed before the call.
+// Concurrent callers share a round trip to the leader.
+func (l *Log) Barrier(ctx context.Context) error {
+	m := l.caughtUp()
+	if m == nil {
+		return ErrCatchingUp
+	}
+	return m.barrier(ctx, l.follower)
+}
+
+// Leader returns the replica that leads. ok is false if none is known, or if this replica has
+// not caught up.
+func (l *Log) Leader() (replica int, ok bool) {
+	m := l.caughtUp()
+	if m == nil {
+		return 0, false
+	}
+	return m.leader()
+}
+
+func (l *Log) caughtUp() *member {
+	if m := l.member.Load(); m != nil && m.caughtUp.Load() && !l.follower.restoring.Load() {
+		return m
+	}
+	return nil
+}
