@@ -1,0 +1,208 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/swarmbox/swarmbox/client"
+	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// scripted stands in for every scheduler, and records what reaches them.
+type scripted struct {
+	apiv1.UnimplementedSwarmboxServer
+	// fail decides the fate of a key's nth arrival, counted from 1. Nil accepts it.
+	fail func(ctx context.Context, key string, nth int) *apiv1.Error
+
+	mu       sync.Mutex
+	arrivals map[string]int
+	largest  int
+	execs    int
+}
+
+func (s *scripted) CreateBatch(ctx context.Context, req *apiv1.CreateBatchRequest) (*apiv1.Answers, error) {
+	resp := &apiv1.Answers{}
+	for _, r := range req.Requests {
+		s.mu.Lock()
+		s.arrivals[r.Key]++
+		nth := s.arrivals[r.Key]
+		s.largest = max(s.largest, len(req.Requests))
+		s.mu.Unlock()
+		answer := &apiv1.Answer{Error: s.fail(ctx, r.Key, nth)}
+		if answer.Error == nil {
+			answer.Sandbox = &apiv1.Sandbox{Id: "for-" + r.Key}
+		}
+		resp.Answers = append(resp.Answers, answer)
+	}
+	return resp, nil
+}
+
+func (s *scripted) Get(_ context.Context, req *apiv1.SandboxRequest) (*apiv1.Sandbox, error) {
+	return &apiv1.Sandbox{Id: req.Id}, nil
+}
+
+func (s *scripted) Exec(*apiv1.ExecRequest, grpc.ServerStreamingServer[apiv1.ExecEvent]) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.execs++
+	return sandbox.Unavailable("the worker went away")
+}
+
+// ReadFeed has three results, one to a page, and fails before each page once.
+func (s *scripted) ReadFeed(_ context.Context, req *apiv1.ReadFeedRequest) (*apiv1.ReadFeedResponse, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.arrivals[req.Cursor]++; s.arrivals[req.Cursor] == 1 {
+		return nil, sandbox.Unavailable("not now")
+	}
+	at, _ := strconv.Atoi(req.Cursor)
+	if at == 3 {
+		return &apiv1.ReadFeedResponse{Cursor: req.Cursor}, nil
+	}
+	return &apiv1.ReadFeedResponse{Results: []*apiv1.Result{{Id: fmt.Sprint(at)}}, Cursor: fmt.Sprint(at + 1)}, nil
+}
+
+// connect serves s twice, beside a scheduler that is down.
+func connect(t *testing.T, s *scripted, config client.Config) *client.Client {
+	s.arrivals = map[string]int{}
+	config.URLs = []string{"127.0.0.1:1"}
+	for range 2 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		server := rpc.Network{}.NewServer(grpc.WaitForHandlers(true))
+		apiv1.RegisterSwarmboxServer(server, s)
+		go server.Serve(listener)
+		t.Cleanup(server.Stop)
+		config.URLs = append(config.URLs, "http://"+listener.Addr().String())
+	}
+	c, err := client.New(config)
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	return c
+}
+
+func (s *scripted) seen() map[string]int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return maps.Clone(s.arrivals)
+}
+
+func TestHungSchedulerIsLeftWithTheSameKey(t *testing.T) {
+	s := &scripted{fail: func(ctx context.Context, _ string, nth int) *apiv1.Error {
+		if nth == 1 {
+			<-ctx.Done()
+			return sandbox.Unavailable("too late")
+		}
+		return nil
+	}}
+	req := &apiv1.CreateRequest{Command: []string{"true"}}
+	sb, err := connect(t, s, client.Config{AttemptTimeout: time.Second}).Create(t.Context(), req)
+	require.NoError(t, err)
+	require.Len(t, s.seen(), 1, "every attempt has one key")
+	require.GreaterOrEqual(t, s.seen()[sb.Id[len("for-"):]], 2)
+	require.Empty(t, req.Key, "the request can be used again for another sandbox")
+}
+
+func TestBatchIsSplitAndOnlyRetryableItemsAreSentAgain(t *testing.T) {
+	s := &scripted{fail: func(_ context.Context, key string, nth int) *apiv1.Error {
+		switch {
+		case key == "7":
+			return sandbox.Conflict("used")
+		case key == "2100" && nth < 3:
+			return sandbox.Refused("full")
+		}
+		return nil
+	}}
+	requests := make([]*apiv1.CreateRequest, 2500)
+	for i := range requests {
+		requests[i] = &apiv1.CreateRequest{Key: strconv.Itoa(i)}
+	}
+	answers := connect(t, s, client.Config{}).CreateBatch(t.Context(), requests)
+	seen := s.seen()
+	for i, answer := range answers {
+		key := strconv.Itoa(i)
+		if key == "7" {
+			require.ErrorIs(t, answer.Err, client.ErrConflict)
+		} else {
+			require.NoError(t, answer.Err)
+			require.Equal(t, "for-"+key, answer.Sandbox.Id)
+		}
+		require.Equal(t, max(1, map[string]int{"2100": 3}[key]), seen[key], key)
+	}
+	require.Equal(t, 1000, s.largest)
+}
+
+func TestRefusalIsDefiniteOnlyIfEveryAttemptWasAnswered(t *testing.T) {
+	s := &scripted{fail: func(_ context.Context, key string, nth int) *apiv1.Error {
+		if key == "unanswered" && nth == 1 {
+			return sandbox.Unavailable("timed out")
+		}
+		return sandbox.Refused("full")
+	}}
+	c := connect(t, s, client.Config{RetryRefusedFor: 100 * time.Millisecond})
+	for range 3 { // find out which scheduler is down
+		_, err := c.Get(t.Context(), "any")
+		require.NoError(t, err)
+	}
+
+	_, err := c.Create(t.Context(), &apiv1.CreateRequest{Key: "answered"})
+	require.ErrorIs(t, err, client.ErrRefused)
+	require.Greater(t, s.seen()["answered"], 1)
+
+	_, err = c.Create(t.Context(), &apiv1.CreateRequest{Key: "unanswered"})
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	failure, _ := errors.AsType[*client.Error](err)
+	require.Equal(t, "unanswered", failure.Key)
+}
+
+func TestEndOfContextIsBothUnknownAndItsOwnError(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	s := &scripted{fail: func(context.Context, string, int) *apiv1.Error {
+		cancel()
+		return sandbox.Unavailable("not now")
+	}}
+	_, err := connect(t, s, client.Config{}).Create(ctx, &apiv1.CreateRequest{})
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestExecIsSentOnce(t *testing.T) {
+	s := &scripted{}
+	c := connect(t, s, client.Config{})
+	for range 3 {
+		_, err := c.Exec(t.Context(), &apiv1.ExecRequest{Id: "any"}, io.Discard, io.Discard)
+		require.ErrorContains(t, err, "the worker went away")
+	}
+	require.Equal(t, 3, s.execs)
+}
+
+func TestFeedResumesFromACursorThroughFailures(t *testing.T) {
+	var ids []string
+	for page, err := range connect(t, &scripted{}, client.Config{}).Read(t.Context(), client.Feed{Run: "r", Cursor: "1"}) {
+		require.NoError(t, err)
+		for _, result := range page.Results {
+			ids = append(ids, result.Id)
+		}
+	}
+	require.Equal(t, []string{"1", "2"}, ids)
+}
+
+func TestBadURLs(t *testing.T) {
+	for _, urls := range [][]string{nil, {"localhost"}, {"ftp://localhost:1"}, {"localhost:1", ":2"}} {
+		_, err := client.New(client.Config{URLs: urls})
+		require.Error(t, err, urls)
+	}
+}

@@ -1,0 +1,137 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+const (
+	// longPoll is how long one call waits for news. It is short so that a hung scheduler is noticed.
+	longPoll     = 5 * time.Second
+	maxBatchGets = 10000
+)
+
+// Get reads a sandbox's state.
+func (c *Client) Get(ctx context.Context, id string) (*apiv1.Sandbox, error) {
+	return call(ctx, c, (*scheduler).Get, &apiv1.SandboxRequest{Id: id}, 0)
+}
+
+// GetBatch reads any number of states. Answers are in the order of the IDs.
+func (c *Client) GetBatch(ctx context.Context, ids []string) ([]Answer, error) {
+	answers := make([]Answer, 0, len(ids))
+	for batch := range slices.Chunk(ids, maxBatchGets) {
+		resp, err := call(ctx, c, (*scheduler).GetBatch, &apiv1.GetBatchRequest{Ids: batch}, 0)
+		if err != nil {
+			return nil, err
+		}
+		for _, answer := range resp.Answers {
+			if answer.Error != nil {
+				answers = append(answers, Answer{Err: errorOf(answer.Error)})
+			} else {
+				answers = append(answers, Answer{Sandbox: answer.Sandbox})
+			}
+		}
+	}
+	return answers, nil
+}
+
+// Kill ends a sandbox as exited, with the reason killed. One that has ended is left as it is.
+func (c *Client) Kill(ctx context.Context, id string) (*apiv1.Sandbox, error) {
+	return call(ctx, c, (*scheduler).Kill, &apiv1.SandboxRequest{Id: id}, 0)
+}
+
+// Wait returns when the sandbox has exited or is lost.
+func (c *Client) Wait(ctx context.Context, id string) (*apiv1.Sandbox, error) {
+	for {
+		sb, err := call(ctx, c, (*scheduler).Wait, &apiv1.WaitRequest{Id: id, WaitS: longPoll.Seconds()}, longPoll)
+		if err != nil || sb.State == apiv1.State_exited || sb.State == apiv1.State_lost {
+			return sb, err
+		}
+	}
+}
+
+// Result returns a stored result, and ErrNotFound until it is stored.
+func (c *Client) Result(ctx context.Context, id string) (*apiv1.Result, error) {
+	return c.result(ctx, id, 0)
+}
+
+// WaitResult waits for a sandbox to exit and for its result to be stored. It returns ErrLost if
+// the sandbox is lost first. A result that is held up on a worker is waited for until ctx ends.
+func (c *Client) WaitResult(ctx context.Context, id string) (*apiv1.Result, error) {
+	sb, err := c.Wait(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if sb.State == apiv1.State_lost && !sb.ResultStored {
+		return nil, &Error{Kind: ErrLost, Message: id + " was lost with its worker"}
+	}
+	for {
+		if result, err := c.result(ctx, id, longPoll); !errors.Is(err, ErrNotFound) {
+			return result, err
+		}
+	}
+}
+
+func (c *Client) result(ctx context.Context, id string, wait time.Duration) (*apiv1.Result, error) {
+	req := &apiv1.WaitRequest{Id: id, WaitS: wait.Seconds()}
+	return call(ctx, c, (*scheduler).GetResult, req, wait)
+}
+
+// Exec runs one more command in a live sandbox, and copies its output as it comes. It is never
+// retried, since the command may have run.
+func (c *Client) Exec(ctx context.Context, req *apiv1.ExecRequest, stdout, stderr io.Writer) (*apiv1.ExecEvent_Exit, error) {
+	s, err := call(ctx, c, (*scheduler).knowing, req.GetId(), 0)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := s.Exec(ctx, req)
+	for err == nil {
+		var event *apiv1.ExecEvent
+		if event, err = stream.Recv(); err != nil {
+			break
+		}
+		if err := errors.Join(write(stdout, event.Stdout), write(stderr, event.Stderr)); err != nil {
+			return nil, err
+		}
+		if event.Exit != nil {
+			return event.Exit, nil
+		}
+	}
+	e := errorOf(err)
+	e.cause = ctx.Err()
+	return nil, e
+}
+
+// knowing returns s if it can answer for the sandbox, which makes it a good choice for a call
+// that cannot be repeated.
+func (s *scheduler) knowing(ctx context.Context, id string, options ...grpc.CallOption) (*scheduler, error) {
+	_, err := s.Get(ctx, &apiv1.SandboxRequest{Id: id}, options...)
+	return s, err
+}
+
+func write(w io.Writer, b []byte) (err error) {
+	if len(b) > 0 {
+		_, err = w.Write(b)
+	}
+	return err
+}
+
+// ReadFile reads a file of a live sandbox.
+func (c *Client) ReadFile(ctx context.Context, id, path string) (*apiv1.File, error) {
+	return call(ctx, c, (*scheduler).ReadFile, &apiv1.ReadFileRequest{Id: id, Path: path}, 0)
+}
+
+// WriteFile writes a file in a live sandbox, making its parent directories.
+func (c *Client) WriteFile(ctx context.Context, id string, file *apiv1.File) error {
+	_, err := call(ctx, c, (*scheduler).WriteFile, &apiv1.WriteFileRequest{Id: id, File: file}, timeToSend(file.SizeVT()))
+	return err
+}
