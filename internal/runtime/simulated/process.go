@@ -44,6 +44,9 @@ func (p *process) begin(s script) {
 	lifetime, p.reason = s.within(p.spec.TimeoutS)
 	p.script, p.started = s, time.Now()
 	p.ends = p.started.Add(lifetime)
+	for twin := range s.twins {
+		twin.Start(p.enclosure.stage, p.id.String())
+	}
 	p.timer = time.AfterFunc(lifetime, p.end)
 }
 
@@ -78,11 +81,14 @@ func (p *process) end() {
 	e.mu.Unlock()
 
 	defer e.undone.Done()
+	var result *apiv1.Result
 	if beforeFence {
-		p.done(p.result())
-	} else {
-		p.done(nil)
+		result = p.result()
 	}
+	for twin := range p.script.twins {
+		twin.Stop()
+	}
+	p.done(result)
 }
 
 func (p *process) result() *apiv1.Result {

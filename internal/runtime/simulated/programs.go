@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/payload"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
@@ -25,6 +26,7 @@ type step struct {
 	takes    time.Duration
 	exitCode int32
 	write    func() (stdout, stderr []byte) // nil if it is silent
+	twin     *payload.Twin
 
 	needsSuccess bool // it follows &&
 	endsScript   bool
@@ -37,12 +39,13 @@ type output struct {
 
 // programs are found by their base name. An error is a failure to start.
 var programs = map[string]func(call) (step, error){
-	"true":  func(call) (step, error) { return step{}, nil },
-	"false": func(call) (step, error) { return step{exitCode: 1}, nil },
-	"exit":  exit,
-	"sleep": sleep,
-	"echo":  echo,
-	"cat":   cat,
+	"true":    func(call) (step, error) { return step{}, nil },
+	"false":   func(call) (step, error) { return step{exitCode: 1}, nil },
+	"exit":    exit,
+	"sleep":   sleep,
+	"echo":    echo,
+	"cat":     cat,
+	"payload": twin,
 }
 
 func imitate(c call) (step, error) {
@@ -54,6 +57,12 @@ func imitate(c call) (step, error) {
 
 func instant(out output) step {
 	return step{exitCode: out.exitCode, write: func() ([]byte, []byte) { return out.stdout, out.stderr }}
+}
+
+func twin(c call) (step, error) {
+	spec, err := payload.Parse(c.args)
+	t := &payload.Twin{Spec: spec}
+	return step{takes: spec.Lifetime, exitCode: int32(spec.ExitCode), write: t.Finish, twin: t}, err
 }
 
 func exit(c call) (step, error) {

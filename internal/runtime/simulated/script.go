@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/payload"
 	"github.com/swarmbox/swarmbox/internal/runtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -49,6 +50,15 @@ func (s script) reached(yield func(step) bool) {
 			continue
 		}
 		if exitCode = next.exitCode; !yield(next) || next.endsScript {
+			return
+		}
+	}
+}
+
+// twins yields the test payloads among the steps, whose starts and ends are observed.
+func (s script) twins(yield func(*payload.Twin) bool) {
+	for next := range s.reached {
+		if next.twin != nil && !yield(next.twin) {
 			return
 		}
 	}

@@ -4,25 +4,35 @@
 package simulated
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/payload"
 	"github.com/swarmbox/swarmbox/internal/runtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// New returns a simulated runtime that claims to have the named roots.
-func New(roots ...string) runtime.Runtime { return simulator{roots} }
+// New returns a simulated runtime that claims to have the named roots. Of their directories it
+// uses only the payload's, to report to its observer.
+func New(roots map[string]string) runtime.Runtime { return simulator{roots} }
 
-type simulator struct{ roots []string }
+type simulator struct{ roots map[string]string }
 
 func (simulator) Name() string      { return "simulated" }
-func (s simulator) Roots() []string { return s.roots }
+func (s simulator) Roots() []string { return slices.Sorted(maps.Keys(s.roots)) }
 func (simulator) Close() error      { return nil }
 
-func (simulator) Enclose(deadline time.Time) (runtime.Enclosure, error) {
+func (s simulator) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 	e := &enclosure{deadline: deadline, live: map[*process]struct{}{}}
+	if dir, ok := s.roots[payload.Root]; ok {
+		var err error
+		if e.stage, err = payload.OpenStage(dir); err != nil {
+			return nil, err
+		}
+	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.timer = time.AfterFunc(time.Until(deadline), e.fence)
@@ -31,6 +41,7 @@ func (simulator) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 
 type enclosure struct {
 	undone sync.WaitGroup // calls of done that are still owed
+	stage  *payload.Stage
 
 	mu       sync.Mutex
 	deadline time.Time
@@ -89,5 +100,5 @@ func (e *enclosure) Close() error {
 	e.mu.Unlock()
 	e.fence()
 	e.undone.Wait()
-	return nil
+	return e.stage.Close()
 }

@@ -1,0 +1,89 @@
+package history
+
+import "time"
+
+// The records of this file are few, and every bucket is judged with all of them at hand.
+
+// Meta describes the run. Exactly one process writes it, once, after the readers have stopped.
+type Meta struct {
+	Name string `json:"name"`
+	// Runtime is "linux" or "simulated".
+	Runtime string `json:"runtime"`
+	// Start is when the load began, and End when the readers stopped.
+	Start Time `json:"start"`
+	End   Time `json:"end"`
+	// ClockError bounds the difference between any two writers' clocks.
+	ClockError time.Duration `json:"clock_error_ns"`
+	Expect     Expect        `json:"expect"`
+	// StoreObjects is how many objects the result store held at the end, or 0 if nobody counted.
+	StoreObjects int64 `json:"store_objects,omitempty"`
+}
+
+// Expect holds the workload's limits. One that is 0 is not checked.
+type Expect struct {
+	AcceptP99Ms         float64 `json:"accept_p99_ms,omitempty"`
+	RunningP99Ms        float64 `json:"running_p99_ms,omitempty"`
+	RefuseP99Ms         float64 `json:"refuse_p99_ms,omitempty"`
+	ResultP99Ms         float64 `json:"result_p99_ms,omitempty"`
+	MinAcceptedFraction float64 `json:"min_accepted_fraction,omitempty"`
+	WorstSecondFraction float64 `json:"worst_second_fraction,omitempty"`
+	AttemptsPerCreate   float64 `json:"attempts_per_create,omitempty"`
+}
+
+// Roles of nodes.
+const (
+	Worker    = "worker"
+	Scheduler = "scheduler"
+	Ledger    = "ledger"
+	Collector = "collector"
+	Store     = "store"
+)
+
+// Node is a process of the cluster as it was configured, not as it describes itself.
+type Node struct {
+	Name string `json:"name"`
+	Role string `json:"role"`
+	// Cell is not used for schedulers and stores.
+	Cell int `json:"cell"`
+	// A worker's capacity.
+	Slots     int64 `json:"slots,omitempty"`
+	CPUMillis int64 `json:"cpu_millis,omitempty"`
+	MemoryMiB int64 `json:"memory_mib,omitempty"`
+	// Joined is set for a worker that was added after the load began.
+	Joined Time `json:"joined,omitempty"`
+}
+
+// Fault is one fault, done to some nodes.
+type Fault struct {
+	// Do is a workload's word for it, or "destroy": the machine and its disk are gone.
+	Do string `json:"do"`
+	// Nodes are names of Node records.
+	Nodes  []string `json:"nodes"`
+	Amount float64  `json:"amount,omitempty"`
+	// Injecting took from From to InForce, and undoing from Undoing to Until. The last two are 0 if
+	// it was never undone.
+	From    Time `json:"from"`
+	InForce Time `json:"in_force"`
+	Undoing Time `json:"undoing,omitempty"`
+	Until   Time `json:"until,omitempty"`
+}
+
+// Source is the first record of a file and, with Closed set, the last.
+type Source struct {
+	Name   string `json:"name"`
+	Closed bool   `json:"closed,omitempty"`
+}
+
+// Watch says that the observer writing Source has recorded these workers' processes since From.
+type Watch struct {
+	Source  string   `json:"source"`
+	Workers []string `json:"workers"`
+	From    Time     `json:"from"`
+}
+
+// Gap says that an observer may have missed records of Worker's processes.
+type Gap struct {
+	Worker string `json:"worker"`
+	At     Time   `json:"at"`
+	Why    string `json:"why"`
+}
