@@ -1,0 +1,140 @@
+package credentials
+
+import (
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// The files of a directory of credentials.
+const (
+	CAFile    = "ca.pem"
+	CertFile  = "cert.pem"
+	KeyFile   = "key.pem"
+	TokenFile = "token"
+	// tokenHashesFile lists the SHA-256 of each token that a scheduler accepts, one to a line.
+	tokenHashesFile = "token-hashes"
+)
+
+// Node is one node's credentials.
+type Node struct {
+	Identity
+	// Dir holds CAFile, CertFile and KeyFile, for libraries that want paths.
+	Dir string
+
+	certificate tls.Certificate
+	authority   *x509.CertPool
+	tokenHashes map[string]bool
+}
+
+// LoadNode reads a directory that Issue made, and checks that it is fit for role.
+func LoadNode(dir string, role Role) (*Node, error) {
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(dir, CertFile), filepath.Join(dir, KeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("reading credentials: %w", err)
+	}
+	authority, err := loadAuthority(filepath.Join(dir, CAFile))
+	if err != nil {
+		return nil, err
+	}
+	leaf := certificate.Leaf
+	n := &Node{
+		Identity: identityOf(leaf.Subject.OrganizationalUnit, leaf.Subject.CommonName),
+		Dir:      dir, certificate: certificate, authority: authority,
+	}
+	if n.Role != role {
+		return nil, fmt.Errorf("%s holds a %s's credentials, and this is a %s", dir, n.Role, role)
+	}
+	if _, err := leaf.Verify(x509.VerifyOptions{Roots: authority, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
+		return nil, fmt.Errorf("credentials in %s: %w", dir, err)
+	}
+	if role == Scheduler {
+		err = n.loadTokenHashes()
+	}
+	return n, err
+}
+
+func (n *Node) loadTokenHashes() error {
+	data, err := os.ReadFile(filepath.Join(n.Dir, tokenHashesFile))
+	if err != nil {
+		return fmt.Errorf("reading credentials: %w", err)
+	}
+	n.tokenHashes = map[string]bool{}
+	for hash := range strings.FieldsSeq(string(data)) {
+		n.tokenHashes[hash] = true
+	}
+	return nil
+}
+
+// Expiry is when other nodes stop accepting this one.
+func (n *Node) Expiry() time.Time { return n.certificate.Leaf.NotAfter }
+
+// MutualTLS is for both ends of a connection between nodes. It shows that the other end belongs to
+// the cluster; what it may do depends on PeerOf.
+func (n *Node) MutualTLS() *tls.Config {
+	config := n.PublicTLS()
+	config.RootCAs, config.ServerName = n.authority, AnyNodeHost
+	config.ClientCAs, config.ClientAuth = n.authority, tls.RequireAndVerifyClientCert
+	return config
+}
+
+// PublicTLS is for serving clients, which have tokens rather than certificates.
+func (n *Node) PublicTLS() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{n.certificate}, SessionTicketsDisabled: true}
+}
+
+// Admits says whether an Authorization header bears a client's token. Only hashes are compared,
+// so the time that it takes says nothing about a token.
+func (n *Node) Admits(authorization string) bool {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	return strings.EqualFold(scheme, "Bearer") && token != "" && n.tokenHashes[hashToken(token)]
+}
+
+func hashToken(token string) string {
+	sum := sha256.Sum256([]byte(token))
+	return hex.EncodeToString(sum[:])
+}
+
+// Client is a client's credentials.
+type Client struct {
+	// TLS trusts the cluster's schedulers, at any address, and nothing else.
+	TLS   *tls.Config
+	Token string
+}
+
+// LoadClient returns nil when given neither a file nor a token.
+func LoadClient(caFile, token string) (*Client, error) {
+	token = strings.TrimSpace(token)
+	switch {
+	case caFile == "" && token == "":
+		return nil, nil
+	case caFile == "":
+		return nil, errors.New("a token is sent only over TLS: give the cluster's ca.pem too (SWARMBOX_CA)")
+	case token == "":
+		return nil, errors.New("a cluster with TLS needs a token too (SWARMBOX_TOKEN)")
+	}
+	authority, err := loadAuthority(caFile)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{&tls.Config{MinVersion: tls.VersionTLS13, RootCAs: authority, ServerName: Scheduler.Host()}, token}, nil
+}
+
+func loadAuthority(file string) (*x509.CertPool, error) {
+	data, err := os.ReadFile(file)
+	if err != nil {
+		return nil, fmt.Errorf("reading credentials: %w", err)
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(data) {
+		return nil, fmt.Errorf("%s holds no certificate", file)
+	}
+	return pool, nil
+}
