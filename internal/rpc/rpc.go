@@ -1,16 +1,20 @@
-// Package rpc sets up gRPC the same way on every node.
+// Package rpc sets up gRPC the same way on every node, and says who may call what.
 package rpc
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	grpccredentials "google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/swarmbox/swarmbox/internal/credentials"
 )
 
 // MaxMessageBytes has room for the largest file, with its envelope.
@@ -28,12 +32,18 @@ const (
 )
 
 // A Network makes one node's servers and connections. The zero value is plain TCP.
-type Network struct{}
+type Network struct {
+	// Node turns on mutual TLS, and the rules of access.go.
+	Node *credentials.Node
+	// Client turns on TLS and a token, for a client of the public API.
+	Client *credentials.Client
+	// Observe, if set, is told of each unary call that has been served.
+	Observe func(method string, took time.Duration, err error)
+}
 
 // Dial returns a connection that is made on first use, and made again soon after it breaks.
-func (Network) Dial(address string) *grpc.ClientConn {
-	conn, err := grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+func (n Network) Dial(address string) *grpc.ClientConn {
+	conn, err := grpc.NewClient("passthrough:///"+address, append(n.dialSecurity(),
 		grpc.WithNoProxy(),
 		grpc.WithDisableServiceConfig(),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
@@ -44,16 +54,44 @@ func (Network) Dial(address string) *grpc.ClientConn {
 			MinConnectTimeout: 2 * time.Second,
 		}),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
-	)
+	)...)
 	if err != nil {
 		// Only a target that is not a URL gets here. Calls to an empty one fail, as they should.
-		return Network{}.Dial("invalid")
+		return n.Dial("invalid")
 	}
 	return conn
 }
 
+func (n Network) dialSecurity() []grpc.DialOption {
+	secure := func(config *tls.Config, perCall grpccredentials.PerRPCCredentials) []grpc.DialOption {
+		return []grpc.DialOption{grpc.WithTransportCredentials(grpccredentials.NewTLS(config)), grpc.WithPerRPCCredentials(perCall)}
+	}
+	switch {
+	case n.Node != nil:
+		return secure(n.Node.MutualTLS(), serverCheck{})
+	case n.Client != nil:
+		return secure(n.Client.TLS, bearer{"authorization": "Bearer " + n.Client.Token})
+	}
+	return []grpc.DialOption{grpc.WithTransportCredentials(insecure.NewCredentials())}
+}
+
 // NewServer returns a server for calls from other nodes.
-func (Network) NewServer(options ...grpc.ServerOption) *grpc.Server {
+func (n Network) NewServer(options ...grpc.ServerOption) *grpc.Server {
+	if n.Node != nil {
+		options = append([]grpc.ServerOption{
+			grpc.Creds(grpccredentials.NewTLS(n.Node.MutualTLS())),
+			grpc.ChainUnaryInterceptor(guardCall),
+			grpc.ChainStreamInterceptor(guardStream),
+		}, options...)
+	}
+	return n.NewPublicServer(options...)
+}
+
+// NewPublicServer returns a server that leaves TLS to its listener, and access to its options.
+func (n Network) NewPublicServer(options ...grpc.ServerOption) *grpc.Server {
+	if n.Observe != nil {
+		options = append([]grpc.ServerOption{grpc.UnaryInterceptor(n.observe)}, options...)
+	}
 	return grpc.NewServer(append([]grpc.ServerOption{
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
@@ -62,6 +100,13 @@ func (Network) NewServer(options ...grpc.ServerOption) *grpc.Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * pingEvery, Timeout: 2 * deadAfter}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
 	}, options...)...)
+}
+
+func (n Network) observe(ctx context.Context, request any, info *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+	began := time.Now()
+	response, err := next(ctx, request)
+	n.Observe(info.FullMethod, time.Since(began), err)
+	return response, err
 }
 
 // Serve runs server until ctx ends.

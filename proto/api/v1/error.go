@@ -59,5 +59,9 @@ func ErrorOf(err error) *Error {
 	if s.Code() == codes.InvalidArgument || s.Code() == codes.ResourceExhausted {
 		return Errorf(Error_bad_request, "%s", s.Message())
 	}
+	// A missing token is refused before the call begins, where there is no room for details.
+	if s.Code() == codes.Unauthenticated {
+		return Errorf(Error_unauthenticated, "%s", s.Message())
+	}
 	return Errorf(Error_unavailable, "%s", s.Message())
 }
