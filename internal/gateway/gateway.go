@@ -14,6 +14,8 @@ import (
 
 	"github.com/soheilhy/cmux"
 
+	"github.com/swarmbox/swarmbox/internal/credentials"
+	"github.com/swarmbox/swarmbox/internal/metrics"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -36,7 +38,9 @@ type Config struct {
 // Serve serves until ctx ends, and closes the listener.
 func Serve(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
-	handler, err := newHandler(config)
+	config.API = measuredAPI{config.API}
+	door := newDoor(config)
+	handler, err := newHandler(config, door)
 	if err != nil {
 		return err
 	}
@@ -48,11 +52,11 @@ func Serve(ctx context.Context, config Config) error {
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}
 	defer httpServer.Close()
-	grpcServer := config.Network.NewServer()
+	grpcServer := config.Network.NewPublicServer(door.grpcOptions()...)
 	apiv1.RegisterSwarmboxServer(grpcServer, config.API)
 	defer grpcServer.Stop()
 
-	port := cmux.New(config.Listener)
+	port := cmux.New(door.listener(config.Listener))
 	port.SetReadTimeout(headerTimeout)
 	defer port.Close()
 	grpcListener, httpListener := port.Match(cmux.HTTP2()), port.Match(cmux.Any())
@@ -70,12 +74,25 @@ func Serve(ctx context.Context, config Config) error {
 }
 
 // newHandler lists everything that is served over HTTP.
-func newHandler(config Config) (http.Handler, error) {
+func newHandler(config Config, door door) (http.Handler, error) {
 	api, err := newJSONHandler(config.API)
 	if err != nil {
 		return nil, err
 	}
 	routes := http.NewServeMux()
 	routes.Handle("/", api)
-	return boundBodies(routes), nil
+	routes.Handle("GET /metrics", metrics.Handler(credentials.Scheduler, fleetCollector{config.API}))
+
+	// These say nothing about the cluster's contents, and probes and browsers bring no token.
+	open := http.NewServeMux()
+	open.Handle("/", door.requireToken(routes))
+	open.HandleFunc("GET /healthz", metrics.ServeAlive)
+	open.Handle("GET /readyz", readyHandler(config.API))
+	open.HandleFunc("GET /openapi.json", serveOpenAPI)
+	return door.refuseOtherSites(boundBodies(open)), nil
+}
+
+func serveOpenAPI(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "application/json")
+	_, _ = w.Write(apiv1.OpenAPI)
 }
