@@ -8,7 +8,7 @@ plugins:
     opt: paths=source_relative
   - local: protoc-gen-go-vtproto
     out: .
-    opt: [paths=source_relative, features=marshal+unmarshal+size+clone]
+    opt: [paths=source_relative, features=marshal+unmarshal+unmarshal_unsafe+size+clone]
   - local: protoc-gen-grpc-gateway
     out: .
     opt: [paths=source_relative, grpc_api_configuration=api/v1/http.yaml]

@@ -1,0 +1,198 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc/tap"
+
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/results"
+	"github.com/swarmbox/swarmbox/internal/results/segment"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	// maxAdmittedBytes bounds the Ship calls under way, including those still being received.
+	maxAdmittedBytes = 128 << 20
+	putTimeout       = 15 * time.Second
+	commitTimeout    = 10 * time.Second
+	probeEvery       = 250 * time.Millisecond
+	probeName        = "probe"
+)
+
+var errNotTried = errors.New("it has not been tried yet")
+
+// admit refuses a Ship call from its header alone, before its results take any memory.
+func (c *collector) admit(ctx context.Context, call *tap.Info) (context.Context, error) {
+	if call.FullMethodName != nodev1.Collector_Ship_FullMethodName {
+		return ctx, nil
+	}
+	bytes := results.DeclaredBytes(call.Header)
+	if c.admittedBytes.Add(bytes)-bytes >= maxAdmittedBytes {
+		c.admittedBytes.Add(-bytes)
+		return ctx, c.unavailable("it is busy")
+	}
+	context.AfterFunc(ctx, func() { c.admittedBytes.Add(-bytes) })
+	return ctx, nil
+}
+
+// Ship returns once the results are stored and committed. With none, it says whether to send some.
+func (c *collector) Ship(ctx context.Context, req *nodev1.ShipRequest) (*apiv1.Empty, error) {
+	for _, sh := range req.Shipments {
+		if sh.Exit == nil {
+			return nil, sandbox.BadRequest("a shipment has no exit")
+		}
+	}
+	p := parcel{request: req, bytes: req.SizeVT(), done: make(chan error, 1)}
+	if err := c.enqueue(p); err != nil || len(req.Shipments) == 0 {
+		return &apiv1.Empty{}, err
+	}
+	select {
+	case err := <-p.done:
+		return &apiv1.Empty{}, err
+	case <-ctx.Done():
+		return nil, c.unavailable(ctx.Err())
+	}
+}
+
+func (c *collector) enqueue(p parcel) error {
+	if _, _, err := c.place(); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.storeErr != nil {
+		return c.unavailable(fmt.Errorf("its store is down: %w", c.storeErr))
+	}
+	if why := c.packer.refusal(time.Now()); why != "" {
+		return c.unavailable(why)
+	}
+	if len(p.request.Shipments) > 0 {
+		c.packer.add(p)
+		c.startWrites()
+	}
+	return nil
+}
+
+// startWrites does what the packer says. The caller holds mu.
+func (c *collector) startWrites() {
+	parcels, wait := c.packer.next(time.Now())
+	for ; parcels != nil; parcels, wait = c.packer.next(time.Now()) {
+		go c.deliver(parcels)
+	}
+	if wait > 0 && c.due == nil {
+		c.due = time.AfterFunc(wait, func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.due = nil
+			c.startWrites()
+		})
+	}
+}
+
+// deliver writes one segment and answers its parcels.
+func (c *collector) deliver(parcels []parcel) {
+	requests := make([]*nodev1.ShipRequest, len(parcels))
+	for i, p := range parcels {
+		requests[i] = p.request
+	}
+	err := c.write(requests)
+	if err != nil {
+		err = c.unavailable(err)
+	}
+	for _, p := range parcels {
+		p.done <- err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.packer.finished(time.Now())
+	c.startWrites()
+}
+
+// write stores a segment and commits it. Whatever fails, workers ship the results again, the ledger
+// keeps only the first commit of each, and a segment that was never committed is swept away.
+func (c *collector) write(requests []*nodev1.ShipRequest) error {
+	folder, clockMs, err := c.place()
+	if err != nil {
+		return err
+	}
+	id := &nodev1.Segment{BornMs: clockMs, Nonce: rand.Uint64()}
+	data, entries := segment.Pack(requests)
+	if err := c.put(folder, segment.Name(id), data); err != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.storeDown(err)
+		return err
+	}
+	// Readers may ask as soon as the ledger has the commit.
+	c.cache.add(id, data)
+	return c.commit(&nodev1.CommitRequest{Segment: id, Collector: c.Advertise, Entries: entries})
+}
+
+func (c *collector) put(folder, name string, data []byte) error {
+	ctx, cancel := context.WithTimeout(c.ctx, putTimeout)
+	defer cancel()
+	return c.store.Put(ctx, folder, name, data)
+}
+
+func (c *collector) commit(req *nodev1.CommitRequest) error {
+	ctx, cancel := context.WithTimeout(c.ctx, commitTimeout)
+	defer cancel()
+	resp, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Commit, req)
+	if err == nil && resp.TooOld {
+		err = errors.New("the segment took too long to write")
+	}
+	if err != nil && c.ctx.Err() == nil {
+		c.Logger.Warn("cannot commit a segment", "segment", segment.Name(req.Segment), "error", err)
+	}
+	return err
+}
+
+// storeDown refuses shipments until a probe has been written. The caller holds mu.
+func (c *collector) storeDown(err error) {
+	c.storeErr = err
+	if !c.probing {
+		c.probing = true
+		go c.probeLoop(err == errNotTried)
+	}
+}
+
+// probeLoop writes to the store until that works. It makes the cell's folder only the first time.
+func (c *collector) probeLoop(first bool) {
+	for failures := 0; ; failures++ {
+		if (failures > 0 || !first) && !c.sleep(probeEvery) {
+			return
+		}
+		err := c.probe(first)
+		c.mu.Lock()
+		was := c.storeErr
+		c.storeErr, c.probing = err, err != nil
+		c.mu.Unlock()
+		switch {
+		case err == nil && was == errNotTried:
+			return
+		case err == nil:
+			c.Logger.Info("the store is back", "after", was)
+			return
+		case failures == 0 && c.ctx.Err() == nil:
+			c.Logger.Error("the store is down; results wait on the workers' disks", "error", err)
+		}
+	}
+}
+
+func (c *collector) probe(makeFolder bool) error {
+	folder, _, err := c.place()
+	if err == nil && makeFolder {
+		err = c.store.MakeFolder(c.ctx, folder)
+	}
+	if err != nil {
+		return err
+	}
+	return c.put(folder, probeName, []byte("Collectors write this to learn whether the store is up.\n"))
+}

@@ -1,0 +1,74 @@
+package feed
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// MaxPartitions bounds how finely a feed can be split.
+const MaxPartitions = 4096
+
+// A lane is a partition's share of one cell's feed: the entries whose position, modulo parts, is
+// part.
+type lane struct {
+	cell, part, parts uint32
+	position          uint64
+}
+
+// A cursor is a reader's place in one partition of one run's feed.
+type cursor struct {
+	scope string // what the checksum ties it to
+	lanes []lane
+}
+
+// lanesOf gives a partition whole cells while there are enough, and else part of one.
+func lanesOf(partition, partitions, cells uint32) []lane {
+	if partitions > cells {
+		cell := partition % cells
+		return []lane{{cell: cell, part: partition / cells, parts: (partitions - cell + cells - 1) / cells}}
+	}
+	var lanes []lane
+	for cell := partition; cell < cells; cell += partitions {
+		lanes = append(lanes, lane{cell: cell, parts: 1})
+	}
+	return lanes
+}
+
+func parseCursor(req *apiv1.ReadFeedRequest, cells int) (cursor, error) {
+	partitions := max(req.Partitions, 1)
+	if partitions > MaxPartitions || req.Partition >= partitions {
+		return cursor{}, sandbox.BadRequest("partition must be less than partitions, which must be at most %d", MaxPartitions)
+	}
+	c := cursor{
+		scope: fmt.Sprintf("%s/%d/%d/%d", req.Run, req.Partition, partitions, cells),
+		lanes: lanesOf(req.Partition, partitions, uint32(cells)),
+	}
+	if req.Cursor == "" {
+		return c, nil
+	}
+	// Anything that does not parse fails the comparison below.
+	b, _ := base64.RawURLEncoding.DecodeString(req.Cursor)
+	for i := range c.lanes {
+		position, n := binary.Uvarint(b)
+		c.lanes[i].position, b = position, b[max(n, 0):]
+	}
+	if c.String() != req.Cursor {
+		return cursor{}, sandbox.BadRequest("the cursor is not one that partition %d of %d of run %q gave out", req.Partition, partitions, req.Run)
+	}
+	return c, nil
+}
+
+// String returns each lane's position and a checksum, in a form that is safe in a URL.
+func (c cursor) String() string {
+	var b []byte
+	for _, l := range c.lanes {
+		b = binary.AppendUvarint(b, l.position)
+	}
+	sum := crc32.Update(crc32.ChecksumIEEE([]byte(c.scope)), crc32.IEEETable, b)
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, sum))
+}

@@ -1,0 +1,37 @@
+// Package results is the path of a result from a worker's disk to its reader. This package holds
+// only what the two ends of a shipment agree on. In the order of the path:
+//
+//	spool      a worker records each exit on its own disk, and ships it until it is acknowledged
+//	collector  packs many workers' results, stores them, commits them to the ledger, and acknowledges
+//	segment    the format of what is stored
+//	store      a directory, or S3
+//	feed       a scheduler finds results in the ledger, and reads them through collectors
+package results
+
+import (
+	"context"
+	"strconv"
+
+	"google.golang.org/grpc/metadata"
+)
+
+// SegmentBytes is the size at which a collector writes a segment without waiting for more.
+const SegmentBytes = 4 << 20
+
+const bytesHeader = "ship-bytes"
+
+// DeclareBytes puts the size of a Ship request in its header, so that a collector with no room can
+// refuse the request without reading it.
+func DeclareBytes(ctx context.Context, bytes int) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, bytesHeader, strconv.Itoa(bytes))
+}
+
+// DeclaredBytes is the inverse of DeclareBytes. A request that does not say counts as a segment.
+func DeclaredBytes(header metadata.MD) int64 {
+	if values := header[bytesHeader]; len(values) == 1 {
+		if bytes, err := strconv.ParseUint(values[0], 10, 31); err == nil {
+			return int64(bytes)
+		}
+	}
+	return SegmentBytes
+}

@@ -1,0 +1,61 @@
+package spool
+
+import (
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	probeTimeout   = 2 * time.Second
+	minShipTimeout = 3 * time.Second
+	maxShipTimeout = 24 * time.Second
+	minBackoff     = 50 * time.Millisecond
+	maxBackoff     = 3 * time.Second
+	// goHomeAfter is how long a worker stays with another collector than its own.
+	goHomeAfter    = 30 * time.Second
+	warnAtFailures = 6
+)
+
+// A route decides which collector to try, when, and for how long. It does no I/O.
+type route struct {
+	home     uint32 // spreads workers over collectors, so that each needs one connection
+	detour   uint32
+	failedAt time.Time
+	failures int // in a row
+	timeout  time.Duration
+	jitter   *rand.Rand
+}
+
+func newRoute(worker string) route {
+	jitter := rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(worker))), 0))
+	return route{home: jitter.Uint32(), timeout: minShipTimeout, jitter: jitter}
+}
+
+func (r *route) pick(collectors []string, now time.Time) (string, bool) {
+	if len(collectors) == 0 {
+		return "", false
+	}
+	if now.Sub(r.failedAt) > goHomeAfter {
+		r.detour = 0
+	}
+	return slices.Sorted(slices.Values(collectors))[(r.home+r.detour)%uint32(len(collectors))], true
+}
+
+// failed moves on to the next collector, and returns how long to wait first.
+func (r *route) failed(now time.Time) time.Duration {
+	backoff := min(minBackoff<<min(r.failures, 10), maxBackoff)
+	r.detour, r.failedAt, r.failures = r.detour+1, now, r.failures+1
+	return backoff/2 + time.Duration(r.jitter.Int64N(int64(backoff/2)))
+}
+
+// waited lengthens the timeout after a long wait, so that a slow store still makes progress.
+func (r *route) waited(took time.Duration) {
+	r.timeout = min(max(r.timeout, 2*took), maxShipTimeout)
+}
+
+func (r *route) succeeded(took time.Duration) {
+	r.failures, r.timeout = 0, minShipTimeout
+	r.waited(took)
+}

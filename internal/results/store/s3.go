@@ -1,0 +1,119 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"path"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// idleConnections is enough that a busy collector does not dial for each read.
+const idleConnections = 64
+
+type s3 struct {
+	client *minio.Core
+	bucket string
+	prefix string
+}
+
+// openS3 finds credentials as AWS's own tools do: in the environment, then in ~/.aws, and then, on
+// AWS itself, from the machine's role.
+func openS3(u *url.URL) (Store, error) {
+	query := u.Query()
+	for name := range query {
+		if name != "endpoint" && name != "region" {
+			return nil, fmt.Errorf("an s3:// URL takes endpoint and region, not %q", name)
+		}
+	}
+	if u.Host == "" || u.User != nil {
+		return nil, fmt.Errorf("the store %q must be s3://BUCKET, with any credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", u.Redacted())
+	}
+	providers := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
+	if !query.Has("endpoint") {
+		query.Set("endpoint", "https://s3.amazonaws.com")
+		providers = append(providers, &credentials.IAM{})
+	}
+	endpoint, err := url.Parse(query.Get("endpoint"))
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
+		return nil, fmt.Errorf("the store's endpoint %q must be http://HOST:PORT or https://HOST:PORT", query.Get("endpoint"))
+	}
+	secure := endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(secure)
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost = idleConnections
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Creds:      credentials.NewChainCredentials(providers),
+		Secure:     secure,
+		Transport:  transport,
+		Region:     cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"), "us-east-1"),
+		MaxRetries: 1, // workers and readers retry, and would rather know at once
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the store's endpoint: %w", err)
+	}
+	return &s3{client: client, bucket: u.Host, prefix: strings.Trim(u.Path, "/")}, nil
+}
+
+func (s *s3) key(folder, name string) string { return path.Join(s.prefix, folder, name) }
+
+// MakeFolder has nothing to do, since a folder is only a prefix. The bucket must exist.
+func (*s3) MakeFolder(context.Context, string) error { return nil }
+
+func (s *s3) Put(ctx context.Context, folder, name string, data []byte) error {
+	// The server checks a CRC-32C, which costs a small part of what signing the body would.
+	sum := minio.ChecksumCRC32C
+	_, err := s.client.PutObject(ctx, s.bucket, s.key(folder, name), bytes.NewReader(data), int64(len(data)), "", "",
+		minio.PutObjectOptions{
+			DisableContentSha256: true,
+			UserMetadata:         map[string]string{sum.Key(): sum.ChecksumBytes(data).Encoded()},
+		})
+	return err
+}
+
+func (s *s3) Get(ctx context.Context, folder, name string, offset int64, into []byte) error {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+int64(len(into))-1); err != nil {
+		return err
+	}
+	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.key(folder, name), options)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.ReadFull(body, into)
+	return err
+}
+
+func (s *s3) List(ctx context.Context, folder string, visit func(names []string) error) error {
+	prefix := s.key(folder, "") + "/"
+	var names []string
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix, MaxKeys: listPage}) {
+		if object.Err != nil {
+			return object.Err
+		}
+		if names = append(names, strings.TrimPrefix(object.Key, prefix)); len(names) == listPage {
+			if err := visit(names); err != nil {
+				return err
+			}
+			names = nil
+		}
+	}
+	if len(names) == 0 {
+		return ctx.Err()
+	}
+	return visit(names)
+}
+
+func (s *s3) Delete(ctx context.Context, folder, name string) error {
+	return s.client.RemoveObject(ctx, s.bucket, s.key(folder, name), minio.RemoveObjectOptions{})
+}

@@ -1,0 +1,49 @@
+// Package store keeps immutable objects durably, in a directory or in S3.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+)
+
+// listPage is the most names that List passes at once.
+const listPage = 1000
+
+// A Store holds objects in folders. A call to a hung filesystem may outlast its context.
+type Store interface {
+	// MakeFolder makes a folder if it is missing. Nothing else ever does, so a store that has
+	// vanished fails until it is back, rather than start afresh.
+	MakeFolder(ctx context.Context, folder string) error
+	// Put returns once the object is durable. If it fails, part of the object may exist.
+	Put(ctx context.Context, folder, name string, data []byte) error
+	// Get fills into with the object's bytes from an offset on.
+	Get(ctx context.Context, folder, name string, offset int64, into []byte) error
+	// List passes a folder's names to visit, a page at a time, in any order.
+	List(ctx context.Context, folder string, visit func(names []string) error) error
+	// Delete removes an object if it exists.
+	Delete(ctx context.Context, folder, name string) error
+}
+
+// Open takes a directory, a file:// URL or s3://BUCKET/PREFIX?endpoint=http://HOST:PORT&region=R,
+// in which only the bucket is required. It does not touch the store, which may be down.
+func Open(location string) (Store, error) {
+	if location == "" {
+		return nil, errors.New("the store must be a directory or an s3:// URL")
+	}
+	if !strings.Contains(location, "://") {
+		return directory(location), nil
+	}
+	u, err := url.Parse(location)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("the store's URL: %w", err)
+	case u.Scheme == "s3":
+		return openS3(u)
+	case u.Scheme == "file" && u.Host == "" && u.Path != "":
+		return directory(u.Path), nil
+	}
+	return nil, fmt.Errorf("the store %q must be a directory, file:///DIRECTORY or s3://BUCKET", u.Redacted())
+}
