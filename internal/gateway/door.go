@@ -53,7 +53,12 @@ func (d door) grpcOptions() []grpc.ServerOption {
 
 func (d door) requireToken(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if d.node != nil && !d.node.Admits(r.Header.Get("Authorization")) {
+		authorization := r.Header.Get("Authorization")
+		// A caller of /run_code may have nothing to set but a URL, which can hold a password.
+		if _, token, ok := r.BasicAuth(); ok {
+			authorization = "Bearer " + token
+		}
+		if d.node != nil && !d.node.Admits(authorization) {
 			writeError(w, errNoToken)
 			return
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/soheilhy/cmux"
 
 	"github.com/swarmbox/swarmbox/internal/credentials"
+	"github.com/swarmbox/swarmbox/internal/gateway/runcode"
 	"github.com/swarmbox/swarmbox/internal/metrics"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -81,6 +82,7 @@ func newHandler(config Config, door door) (http.Handler, error) {
 	}
 	routes := http.NewServeMux()
 	routes.Handle("/", api)
+	routes.Handle("POST /run_code", runcode.Handler(config.API))
 	routes.Handle("GET /metrics", metrics.Handler(credentials.Scheduler, fleetCollector{config.API}))
 
 	// These say nothing about the cluster's contents, and probes and browsers bring no token.

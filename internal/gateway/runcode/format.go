@@ -1,0 +1,123 @@
+package runcode
+
+import (
+	"encoding/json"
+	"io"
+	"math"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+const (
+	runName               = "run_code"
+	defaultTimeoutSeconds = 10
+)
+
+// commands end with the name of the file that the code is written to.
+var commands = map[string][]string{
+	"python": {"python3", "_run_code.py"},
+	"bash":   {"bash", "_run_code.sh"},
+}
+
+// A request has SandboxFusion's fields. Others are ignored, as they are there.
+type request struct {
+	Code           *string           `json:"code"`
+	Language       string            `json:"language"`
+	Stdin          string            `json:"stdin"`
+	CompileTimeout float64           `json:"compile_timeout"`
+	RunTimeout     float64           `json:"run_timeout"`
+	MemoryLimitMB  int64             `json:"memory_limit_MB"`
+	Files          map[string][]byte `json:"files"`
+	FetchFiles     []string          `json:"fetch_files"`
+}
+
+type response struct {
+	Status          string            `json:"status"`
+	Message         string            `json:"message"`
+	CompileResult   *commandResult    `json:"compile_result"` // null: neither language is compiled
+	RunResult       *commandResult    `json:"run_result"`
+	ExecutorPodName string            `json:"executor_pod_name"`
+	Files           map[string][]byte `json:"files"`
+}
+
+type commandResult struct {
+	Status        string  `json:"status"`
+	ExecutionTime float64 `json:"execution_time"`
+	ReturnCode    *int32  `json:"return_code"`
+	Stdout        string  `json:"stdout"`
+	Stderr        string  `json:"stderr"`
+}
+
+func readRequest(body io.Reader) (request, error) {
+	req := request{CompileTimeout: defaultTimeoutSeconds, RunTimeout: defaultTimeoutSeconds}
+	data, err := io.ReadAll(body)
+	if err == nil {
+		err = json.Unmarshal(data, &req)
+	}
+	switch {
+	case err != nil:
+		return req, sandbox.BadRequest("reading the request: %v", err)
+	case req.Code == nil:
+		return req, sandbox.BadRequest("code is missing")
+	case commands[req.Language] == nil:
+		return req, sandbox.BadRequest("language must be python or bash, not %.64q", req.Language)
+	case req.RunTimeout == 0 || sandbox.CheckTimeout(req.RunTimeout) != nil || sandbox.CheckTimeout(req.CompileTimeout) != nil:
+		return req, sandbox.BadRequest("run_timeout must be above 0, and each timeout from 0 to %.0f", sandbox.MaxTimeout.Seconds())
+	}
+	return req, nil
+}
+
+// spec has a new key each time: two equal requests are two runs of the code.
+func (req request) spec() (*sandbox.Spec, error) {
+	command := commands[req.Language]
+	spec := &sandbox.Spec{
+		Run:         runName,
+		Command:     command,
+		Stdin:       []byte(req.Stdin),
+		Files:       []*apiv1.File{{Path: command[len(command)-1], Content: []byte(*req.Code)}},
+		OutputFiles: req.FetchFiles,
+		MemoryMib:   uint32(min(max(req.MemoryLimitMB, 0), math.MaxUint32)), // -1 asks for the default
+		TimeoutS:    req.RunTimeout,
+	}
+	for path, content := range req.Files {
+		if content != nil {
+			spec.Files = append(spec.Files, &apiv1.File{Path: path, Content: content})
+		}
+	}
+	if len(req.FetchFiles) > 0 {
+		spec.MaxResultBytes = sandbox.MaxResultBytes
+	}
+	return spec, sandbox.Normalize(spec)
+}
+
+func respond(result *apiv1.Result, worker string) (response, error) {
+	run := &commandResult{
+		Status:        "Finished",
+		ExecutionTime: float64(result.EndedUs-result.StartedUs) / 1e6,
+		ReturnCode:    &result.ExitCode,
+		Stdout:        string(result.Stdout),
+		Stderr:        string(result.Stderr),
+	}
+	answer := response{Status: "Failed", RunResult: run, ExecutorPodName: worker, Files: map[string][]byte{}}
+	for _, file := range result.Files {
+		answer.Files[file.Path] = file.Content
+	}
+	if result.Truncated {
+		answer.Message = "the output was cut at its limit"
+	}
+
+	switch result.Reason {
+	case apiv1.Reason_completed:
+		if result.ExitCode == 0 {
+			answer.Status = "Success"
+		}
+	case apiv1.Reason_timeout:
+		run.Status, run.ReturnCode = "TimeLimitExceeded", nil
+	case apiv1.Reason_out_of_memory:
+		answer.Message = "the program ran out of memory"
+	default: // killed by an operator, or the interpreter never started: not the code's doing
+		return response{}, sandbox.Unavailable("sandbox %s ended as %s: %.1000s", result.Id, result.Reason, result.Stderr)
+	}
+	return answer, nil
+}

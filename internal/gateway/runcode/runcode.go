@@ -1,0 +1,111 @@
+// Package runcode serves POST /run_code as SandboxFusion does, for Python and bash, so that a
+// trainer built for it can switch by changing a URL.
+//
+// verl retries only on 504, and scores any other error, or its own timeout, as a failed test. So
+// here every fault of the platform is a 504, and it is sent before verl would stop waiting.
+package runcode
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+const (
+	// grace is added to a request's two timeouts. verl adds 10 s.
+	grace = 8 * time.Second
+	// lossCheckSeconds is how often a wait for a result stops to see whether the sandbox was lost.
+	lossCheckSeconds = 1
+	retryPause       = 100 * time.Millisecond
+	killTimeout      = 5 * time.Second
+)
+
+// Handler runs each request in a sandbox of its own, in the run "run_code".
+func Handler(api apiv1.SwarmboxServer) http.Handler { return handler{api} }
+
+type handler struct{ api apiv1.SwarmboxServer }
+
+func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	answer, err := h.serve(r)
+	status := http.StatusOK
+	if err != nil {
+		e := apiv1.ErrorOf(err)
+		answer, status = response{Status: "SandboxError", Message: e.Message}, http.StatusGatewayTimeout
+		if e.Code == apiv1.Error_bad_request {
+			status = http.StatusUnprocessableEntity
+		}
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(answer) // it fails only if the caller has gone
+}
+
+func (h handler) serve(r *http.Request) (response, error) {
+	req, err := readRequest(r.Body)
+	if err != nil {
+		return response{}, err
+	}
+	spec, err := req.spec()
+	if err != nil {
+		return response{}, err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), sandbox.Seconds(req.CompileTimeout+req.RunTimeout)+grace)
+	defer cancel()
+
+	box, err := h.create(ctx, spec)
+	if err != nil {
+		return response{}, err
+	}
+	result, err := h.await(ctx, box.Id)
+	if err != nil {
+		go h.kill(box.Id) // the answer must not wait for a worker that may be gone
+		return response{}, err
+	}
+	return respond(result, box.Worker)
+}
+
+// create passes a refusal on at once, and settles an unknown outcome by sending the key again.
+func (h handler) create(ctx context.Context, spec *sandbox.Spec) (*apiv1.Sandbox, error) {
+	for {
+		box, err := h.api.Create(ctx, spec)
+		if apiv1.ErrorOf(err).GetCode() != apiv1.Error_unavailable || !pause(ctx) {
+			return box, err
+		}
+	}
+}
+
+func (h handler) await(ctx context.Context, id string) (*apiv1.Result, error) {
+	for {
+		result, err := h.api.GetResult(ctx, &apiv1.WaitRequest{Id: id, WaitS: lossCheckSeconds})
+		if err == nil {
+			return result, nil
+		}
+		if box, _ := h.api.Get(ctx, &apiv1.SandboxRequest{Id: id}); box.GetState() == apiv1.State_lost {
+			return nil, sandbox.Unavailable("sandbox %s was lost; send the request again", id)
+		}
+		if !pause(ctx) {
+			return nil, sandbox.Unavailable("no result came from sandbox %s in time; send the request again", id)
+		}
+	}
+}
+
+// kill frees the slot early. If it fails, the sandbox's own timeout still ends it.
+func (h handler) kill(id string) {
+	ctx, cancel := context.WithTimeout(context.Background(), killTimeout)
+	defer cancel()
+	_, _ = h.api.Kill(ctx, &apiv1.SandboxRequest{Id: id})
+}
+
+// pause says whether there is time to try again.
+func pause(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(retryPause):
+		return true
+	}
+}
