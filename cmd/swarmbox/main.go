@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -19,6 +20,8 @@ var root = &cobra.Command{
 	Long: `Sandboxes for reinforcement learning, with no central store on the creation path.
 
 Any flag can also be set in the environment: --some-flag is SWARMBOX_SOME_FLAG.`,
+	Example: `  swarmbox up                 # in one terminal
+  swarmbox run -- echo hi     # in another`,
 	SilenceUsage:      true,
 	SilenceErrors:     true,
 	PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return flagsFromEnvironment(cmd.Flags()) },
@@ -26,13 +29,26 @@ Any flag can also be set in the environment: --some-flag is SWARMBOX_SOME_FLAG.`
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	groupCommands()
 	err := root.ExecuteContext(ctx)
 	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "swarmbox:", err)
-		os.Exit(1)
+	exit, ok := errors.AsType[exitError](err)
+	if !ok && err != nil {
+		exit = exitError{1, err}
 	}
+	if exit.err != nil {
+		fmt.Fprintln(os.Stderr, "swarmbox:", exit.err)
+	}
+	os.Exit(exit.code)
 }
+
+// exitError chooses the exit code. With no err, nothing is printed.
+type exitError struct {
+	code int
+	err  error
+}
+
+func (e exitError) Error() string { return fmt.Sprintf("exit code %d: %v", e.code, e.err) }
 
 func flagsFromEnvironment(flags *pflag.FlagSet) (err error) {
 	flags.VisitAll(func(f *pflag.Flag) {

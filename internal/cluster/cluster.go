@@ -3,10 +3,12 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -32,7 +34,7 @@ type Cluster struct {
 // New takes over a directory and lays out a cluster in it, carrying on from what is there. It
 // starts nothing. The caller must Close it.
 func New(config Config) (_ *Cluster, err error) {
-	if err := config.check(); err != nil {
+	if err := cmp.Or(config.check(), config.resolvePaths()); err != nil {
 		return nil, err
 	}
 	c := &Cluster{Config: config, byRole: map[Role][]*Node{}}
@@ -84,6 +86,29 @@ func (c *Cluster) Close() {
 	}
 	c.ports.releaseFrom(0)
 	_ = c.lock.Close()
+}
+
+// Exits yields each node as its present process ends, until ctx does.
+func (c *Cluster) Exits(ctx context.Context) iter.Seq[*Node] {
+	return func(yield func(*Node) bool) {
+		ended := make(chan *Node, len(c.Nodes))
+		for _, n := range c.Nodes {
+			go func() {
+				<-n.Exited()
+				ended <- n
+			}()
+		}
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case n := <-ended:
+				if !yield(n) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Role returns the nodes of one role, by index.

@@ -3,7 +3,11 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/rpc"
@@ -61,6 +65,8 @@ type Config struct {
 	Flags map[Role][]string
 	// Network reaches the schedulers, to see whether the cluster is ready.
 	Network rpc.Network
+	// StillWaiting, if set, is told now and then why a start is taking long.
+	StillWaiting func(reason error)
 
 	// Host, if set, gives a node its IP address, or "" for loopback. The node has its name, role,
 	// cell and index by then.
@@ -89,8 +95,31 @@ func (p Plan) check() error {
 		return errors.New("cells and schedulers must be at least 1")
 	case p.WorkerCount() < p.Cells:
 		return fmt.Errorf("%d cells need at least as many workers, not %d", p.Cells, p.WorkerCount())
+	case p.Retention < 0:
+		return errors.New("the retention cannot be negative")
 	case p.Runtime != "" && p.Runtime != "linux" && p.Runtime != "simulated":
 		return fmt.Errorf("the runtime must be linux or simulated, not %q", p.Runtime)
+	}
+	return nil
+}
+
+// resolvePaths makes directories absolute, so that a saved plan means the same from anywhere.
+func (p *Plan) resolvePaths() (err error) {
+	if p.Store != "" && !strings.Contains(p.Store, "://") {
+		if p.Store, err = filepath.Abs(p.Store); err != nil {
+			return err
+		}
+	}
+	p.Roots = slices.Clone(p.Roots)
+	for i, root := range p.Roots {
+		name, dir, _ := strings.Cut(root, "=")
+		if info, err := os.Stat(dir); err != nil || !info.IsDir() {
+			return fmt.Errorf("root %q must be NAME=DIR, with a directory that exists", root)
+		}
+		if dir, err = filepath.Abs(dir); err != nil {
+			return err
+		}
+		p.Roots[i] = name + "=" + dir
 	}
 	return nil
 }
@@ -98,7 +127,7 @@ func (p Plan) check() error {
 // checkFollows says whether p can carry on from what an earlier plan left on disk.
 func (p Plan) checkFollows(earlier Plan) error {
 	if p.Cells != earlier.Cells {
-		return fmt.Errorf("it has %d cells, not %d, and every key's home depends on that number", earlier.Cells, p.Cells)
+		return fmt.Errorf("it was made with --cells %d, not %d, and every key's home depends on the number of cells", earlier.Cells, p.Cells)
 	}
 	if p.WorkerCount() < earlier.WorkerCount() {
 		return fmt.Errorf("it has %d workers, and their disks hold keys and results that %d would leave behind",

@@ -31,6 +31,28 @@ type layout struct {
 	Addresses map[string]netip.AddrPort `json:"addresses"`
 }
 
+// DefaultDir is where a person's cluster is when they do not say.
+func DefaultDir() string {
+	if state := os.Getenv("XDG_STATE_HOME"); state != "" {
+		return filepath.Join(state, "swarmbox")
+	}
+	home, _ := os.UserHomeDir() // with no home, it is under the working directory
+	return filepath.Join(home, ".local", "state", "swarmbox")
+}
+
+// Find returns the schedulers of the cluster that is running in dir.
+func Find(dir string) (urls []string, err error) {
+	manifest, err := ReadManifest(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	// Once a cluster has stopped, its ports may be another's.
+	if err != nil || !locked(dir) {
+		return nil, fmt.Errorf("no cluster is ready in %s: start one with 'swarmbox up', or give --dir or --url", dir)
+	}
+	return manifest.URLs(), nil
+}
+
 // SavedPlan returns the plan that dir was last started with, if it ever was.
 func SavedPlan(dir string) (plan Plan, found bool, err error) {
 	saved, err := readLayout(dir)
@@ -97,6 +119,15 @@ func lockDir(dir string) (*os.File, error) {
 		return nil, fmt.Errorf("%s is in use by nodes that are still running: stop them, or choose another directory", dir)
 	}
 	return file, nil
+}
+
+func locked(dir string) bool {
+	file, err := os.Open(filepath.Join(dir, lockFile))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) != nil
 }
 
 // soon reports whether try succeeds within dyingTime.

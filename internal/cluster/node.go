@@ -138,6 +138,14 @@ func (n *Node) Wait() error {
 	return l.err
 }
 
+// Outcome says in words how the latest process ended, once it has.
+func (n *Node) Outcome() string {
+	if err := n.Wait(); err != nil {
+		return err.Error()
+	}
+	return "exit status 0"
+}
+
 // PID is that of the latest process, or 0 if there has been none.
 func (n *Node) PID() int {
 	if l := n.life(); l != nil {

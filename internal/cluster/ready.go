@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -14,6 +13,7 @@ import (
 const (
 	witnessesPerCell = 3
 	askTimeout       = 5 * time.Second
+	remindEvery      = 10 * time.Second
 )
 
 // WaitReady returns once every running scheduler can place on every running worker, and every cell
@@ -30,17 +30,23 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 
 func (c *Cluster) waitFor(ctx context.Context, nodes []*Node) error {
 	workers := slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return n.Role != Worker })
+	remind := time.NewTicker(remindEvery)
+	defer remind.Stop()
 	// Schedulers come last, so by their turn every other node listens.
 	for _, n := range nodes {
 		for waiting := c.probe(ctx, n, workers); waiting != nil; waiting = c.probe(ctx, n, workers) {
 			if i := slices.IndexFunc(nodes, func(n *Node) bool { return !n.Running() }); i >= 0 {
 				dead := nodes[i]
 				return fmt.Errorf("%s ended (%v) before the cluster was ready. The end of %s:\n%s",
-					dead.Name, cmp.Or[any](dead.Wait(), "exit status 0"), dead.LogPath, dead.LogTail())
+					dead.Name, dead.Outcome(), dead.LogPath, dead.LogTail())
 			}
 			select {
 			case <-ctx.Done():
 				return fmt.Errorf("the cluster is not ready (%s: %v): %w", n.Name, waiting, context.Cause(ctx))
+			case <-remind.C:
+				if c.StillWaiting != nil {
+					c.StillWaiting(fmt.Errorf("%s: %w", n.Name, waiting))
+				}
 			case <-time.After(pollEvery):
 			}
 		}

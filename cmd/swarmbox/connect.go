@@ -1,0 +1,56 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/swarmbox/swarmbox/client"
+	"github.com/swarmbox/swarmbox/internal/cluster"
+	"github.com/swarmbox/swarmbox/internal/console"
+)
+
+// A session is what a command needs in order to talk to a cluster, and to the person.
+type session struct {
+	*client.Client
+	show console.Console
+}
+
+// withSession gives a command the flags that find a cluster, and makes action its work.
+func withSession(cmd *cobra.Command, action func(context.Context, session, []string) error) *cobra.Command {
+	var (
+		config client.Config
+		dir    string
+	)
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringSliceVar(&config.URLs, "url", nil, "schedulers to use, as http://HOST:PORT,... (default: those of --dir)")
+	flags.StringVar(&dir, "dir", cluster.DefaultDir(), "the directory of a cluster that 'swarmbox up' is running")
+	flags.DurationVar(&config.RetryFor, "retry-for", 10*time.Second, "how long to retry when the cluster is full or does not answer")
+
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if len(config.URLs) == 0 {
+			if config.URLs, err = cluster.Find(dir); err != nil {
+				return err
+			}
+		}
+		if config.RetryFor == 0 {
+			config.RetryFor = -1 // to the client, zero is its default
+		}
+		config.RetryRefusedFor = config.RetryFor
+		c, err := client.New(config)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		asJSON, _ := flags.GetBool("json") // false if the command has no such flag
+		return action(cmd.Context(), session{c, console.Console{Out: cmd.OutOrStdout(), Err: cmd.ErrOrStderr(), JSON: asJSON}}, args)
+	}
+	return cmd
+}
+
+func withJSON(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().Bool("json", false, "print one JSON object a line, with the fields of the HTTP API")
+	return cmd
+}

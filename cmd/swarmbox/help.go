@@ -1,0 +1,32 @@
+package main
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+// helpGroups is the order of the commands in help. One that is not named here is listed last.
+var helpGroups = []struct{ title, commands string }{
+	{"Get started:", "demo up"},
+	{"Use sandboxes:", "run exec status ls results kill"},
+	{"Operate a cluster:", "nodes drain accept-key-loss fleet credentials"},
+	{"Run one node:", "scheduler worker ledger collector"},
+	{"Measure and check:", "bench check"},
+}
+
+func groupCommands() {
+	cobra.EnableCommandSorting = false
+	all := slices.Clone(root.Commands())
+	for _, group := range helpGroups {
+		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})
+		for name := range strings.FieldsSeq(group.commands) {
+			if i := slices.IndexFunc(all, func(cmd *cobra.Command) bool { return cmd.Name() == name }); i >= 0 {
+				root.RemoveCommand(all[i])
+				all[i].GroupID = group.title
+				root.AddCommand(all[i])
+			}
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+)
+
+func init() { root.AddCommand(nodesCommand(), drainCommand(), acceptKeyLossCommand()) }
+
+func nodesCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "nodes",
+		Short: "List each cell's ledgers and collectors, and every worker's free capacity",
+		Example: `  swarmbox nodes
+  swarmbox nodes --json | jq -r '.workers[] | select(.witness) | .name'`,
+		Args: cobra.NoArgs,
+	}
+	return withSession(withJSON(cmd), func(ctx context.Context, s session, _ []string) error {
+		fleet, err := s.Fleet(ctx)
+		if err == nil {
+			s.show.Nodes(fleet)
+		}
+		return err
+	})
+}
+
+func drainCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "drain WORKER...",
+		Short: "Retire workers without losing anything",
+		Long: `Tell workers to accept nothing more. Each lets its sandboxes finish, ships their results, hands on
+its keys if it is a witness, and exits with code 0. Its disk is not needed after that.
+
+This command does not wait.`,
+		Example: "  swarmbox drain worker-3",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	return withSession(cmd, func(ctx context.Context, s session, workers []string) error {
+		for _, worker := range workers {
+			if err := s.Drain(ctx, worker); err != nil {
+				return err
+			}
+			s.show.Note("%s is draining, and will exit when its work is done", worker)
+		}
+		return nil
+	})
+}
+
+func acceptKeyLossCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "accept-key-loss CELL",
+		Short: "Let a cell that has lost its witnesses' disks take new keys again",
+		Long: `A cell that has lost its witnesses' disks cannot tell a new key from one that it has forgotten, so it
+answers "unavailable" until the retention has passed. This command ends that wait.
+
+The risk: a key whose sandbox was accepted just before the loss, and never published, could get a
+second sandbox if it is sent again. If the disks might come back, bring them back instead.`,
+		Example: "  swarmbox accept-key-loss 0",
+		Args:    cobra.ExactArgs(1),
+	}
+	return withSession(cmd, func(ctx context.Context, s session, args []string) error {
+		cell, err := strconv.ParseUint(args[0], 10, 32)
+		if err != nil {
+			return fmt.Errorf("%q is not the number of a cell", args[0])
+		}
+		if err = s.AcceptKeyLoss(ctx, uint32(cell)); err == nil {
+			s.show.Note("cell %d takes new keys", cell)
+		}
+		return err
+	})
+}

@@ -1,0 +1,172 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/swarmbox/swarmbox/internal/console"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// platformFailed is the exit code when there is no program's code to pass on.
+const platformFailed = 125
+
+func init() { root.AddCommand(runCommand(), execCommand()) }
+
+// programFlags are shared by run and exec.
+type programFlags struct {
+	env     []string
+	stdin   bool
+	timeout time.Duration
+}
+
+func (p *programFlags) add(flags *pflag.FlagSet, defaultTimeout time.Duration) {
+	flags.BoolVarP(&p.stdin, "stdin", "i", false, "read standard input to its end, and give it to the program")
+	flags.StringArrayVarP(&p.env, "env", "e", nil, "set a variable, as NAME=VALUE (repeatable)")
+	flags.DurationVar(&p.timeout, "timeout", defaultTimeout, "kill the program after this long")
+}
+
+func (p *programFlags) read(ctx context.Context) (env map[string]string, stdin []byte, err error) {
+	if env, err = namedValues("env", p.env); err != nil || !p.stdin {
+		return env, nil, err
+	}
+	stdin, err = console.ReadInput(ctx, os.Stdin)
+	return env, stdin, err
+}
+
+func namedValues(flag string, pairs []string) (map[string]string, error) {
+	values := map[string]string{}
+	for _, pair := range pairs {
+		name, value, ok := strings.Cut(pair, "=")
+		if !ok {
+			return nil, fmt.Errorf("--%s %q must be NAME=VALUE", flag, pair)
+		}
+		values[name] = value
+	}
+	return values, nil
+}
+
+// passExitCode makes a command's own failures tell apart from those of the program that it runs.
+func passExitCode(cmd *cobra.Command) *cobra.Command {
+	run := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		err := run(cmd, args)
+		if _, chosen := errors.AsType[exitError](err); chosen || err == nil {
+			return err
+		}
+		return exitError{platformFailed, err}
+	}
+	return cmd
+}
+
+type runFlags struct {
+	programFlags
+	request       apiv1.CreateRequest
+	files, labels []string
+	outputDir     string
+	detach        bool
+}
+
+func runCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "run [flags] -- COMMAND [ARG...]",
+		Short: "Run a command in a new sandbox",
+		Long: `Run a command in a new sandbox, wait for it, print its output and exit with its code.
+
+The code is 125 if the sandbox could not be created or was lost. Ctrl-C kills the sandbox.`,
+		Example: `  swarmbox run -- python3 -c 'print(6 * 7)'
+  echo hello | swarmbox run -i -- tr a-z A-Z
+  swarmbox run -f solve.py -o answer.txt --memory-mib 128 --timeout 10s -- python3 solve.py
+  swarmbox run --detach --run step-7 --key task-3 -- sleep 600`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	r := &runFlags{}
+	flags := cmd.Flags()
+	flags.SetInterspersed(false)
+	flags.StringVar(&r.request.Run, "run", sandbox.DefaultRun, "the run that it belongs to")
+	flags.StringVar(&r.request.Key, "key", "", "an idempotency key: the same run and key give the same sandbox")
+	flags.BoolVarP(&r.detach, "detach", "d", false, "print the sandbox's ID, and do not wait")
+	r.add(flags, sandbox.DefaultTimeout)
+	flags.StringArrayVarP(&r.files, "file", "f", nil, "copy a file or directory in, as PATH or NAME=PATH (repeatable)")
+	flags.StringArrayVarP(&r.request.OutputFiles, "output", "o", nil, "copy a file out when it ends (repeatable)")
+	flags.StringVar(&r.outputDir, "output-dir", ".", "where to put those files")
+	flags.StringArrayVarP(&r.labels, "label", "l", nil, "attach a label, as NAME=VALUE (repeatable)")
+	flags.Uint32Var(&r.request.CpuMillis, "cpu-millis", sandbox.DefaultCPUMillis, "CPU, in thousandths of a core")
+	flags.Uint32Var(&r.request.MemoryMib, "memory-mib", sandbox.DefaultMemoryMiB, "memory")
+	flags.Uint32Var(&r.request.MaxResultBytes, "max-result-bytes", sandbox.DefaultResultBytes, "how much output to keep")
+	flags.StringVar(&r.request.Root, "root", "", "a root filesystem that workers were given (default: the host's /usr)")
+	flags.BoolVar(&r.request.WritableRoot, "writable-root", false, "put a private writable layer on the root")
+	return passExitCode(withSession(withJSON(cmd), r.run))
+}
+
+func (r *runFlags) run(ctx context.Context, s session, command []string) error {
+	req := &r.request
+	req.Command, req.TimeoutS = command, r.timeout.Seconds()
+	var errs [3]error
+	req.Labels, errs[0] = namedValues("label", r.labels)
+	req.Files, errs[1] = console.LoadFiles(r.files)
+	req.Env, req.Stdin, errs[2] = r.read(ctx)
+	if err := errors.Join(errs[:]...); err != nil {
+		return err
+	}
+	sb, err := s.Create(ctx, req)
+	if err != nil {
+		return err
+	}
+	if r.detach {
+		s.show.Created(sb)
+		return nil
+	}
+	result, err := s.WaitResult(ctx, sb.Id)
+	if ctx.Err() != nil {
+		if _, err = s.Kill(context.WithoutCancel(ctx), sb.Id); err == nil {
+			err = errors.New("interrupted, and killed")
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", sb.Id, err)
+	}
+	s.show.Result(result)
+	if err := console.SaveFiles(r.outputDir, result.Files); err != nil {
+		return err
+	}
+	return exitError{code: int(result.ExitCode)}
+}
+
+func execCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "exec [flags] ID -- COMMAND [ARG...]",
+		Short: "Run one more command in a live sandbox",
+		Long: `Run one more command in a live sandbox, print its output as it comes and exit with its code.
+
+The code is 125 if the sandbox has ended or cannot be reached.`,
+		Example: `  id=$(swarmbox run -d -- sleep infinity)
+  swarmbox exec -i $id -- sh -c 'cat > solve.py' < solve.py
+  swarmbox exec $id -- python3 solve.py`,
+		Args: cobra.MinimumNArgs(2),
+	}
+	var program programFlags
+	req := &apiv1.ExecRequest{}
+	program.add(cmd.Flags(), 0)
+	cmd.Flags().StringVar(&req.Cwd, "cwd", "", "the directory to run in (default: the sandbox's working directory)")
+	return passExitCode(withSession(cmd, func(ctx context.Context, s session, args []string) (err error) {
+		req.Id, req.Command, req.TimeoutS = args[0], args[1:], program.timeout.Seconds()
+		if req.Env, req.Stdin, err = program.read(ctx); err != nil {
+			return err
+		}
+		exit, err := s.Exec(ctx, req, s.show.Out, s.show.Err)
+		if err != nil {
+			return err
+		}
+		s.show.Reason(exit.Reason)
+		return exitError{code: int(exit.ExitCode)}
+	}))
+}

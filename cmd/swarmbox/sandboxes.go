@@ -1,0 +1,173 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/swarmbox/swarmbox/client"
+	"github.com/swarmbox/swarmbox/internal/console"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+func init() { root.AddCommand(statusCommand(), lsCommand(), resultsCommand(), killCommand()) }
+
+var errIDOrRun = errors.New("give either a sandbox's ID or --run")
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status [ID...]",
+		Short: "Show the state of sandboxes, or with no ID the health of each cell",
+		Example: `  swarmbox status
+  swarmbox status --json $(swarmbox run -d -- sleep 60)`,
+	}
+	return withSession(withJSON(cmd), func(ctx context.Context, s session, ids []string) error {
+		if len(ids) > 0 {
+			return showEach(ctx, s, ids, s.Get)
+		}
+		fleet, err := s.Fleet(ctx)
+		if err == nil {
+			s.show.Cells(fleet.Cells)
+		}
+		return err
+	})
+}
+
+// showEach makes a call for every ID, even after one has failed.
+func showEach(ctx context.Context, s session, ids []string, call func(context.Context, string) (*apiv1.Sandbox, error)) (failures error) {
+	var sandboxes []*apiv1.Sandbox
+	for _, id := range ids {
+		if sb, err := call(ctx, id); err != nil {
+			failures = errors.Join(failures, err)
+		} else {
+			sandboxes = append(sandboxes, sb)
+		}
+	}
+	if len(sandboxes) > 0 {
+		s.show.Sandboxes(sandboxes)
+	}
+	return failures
+}
+
+func lsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "ls",
+		Short: "List the runs, or the sandboxes of one run",
+		Example: `  swarmbox ls
+  swarmbox ls --run step-7 --state running`,
+		Args: cobra.NoArgs,
+	}
+	run := cmd.Flags().String("run", "", "list this run's sandboxes")
+	state := cmd.Flags().String("state", "", "only those that are running, exited or lost")
+	limit := cmd.Flags().Int("limit", 1000, "list at most this many; 0 for all")
+	return withSession(withJSON(cmd), func(ctx context.Context, s session, _ []string) error {
+		req := &apiv1.ListRequest{Run: *run, State: apiv1.State(apiv1.State_value[*state])}
+		switch {
+		case *state != "" && (req.State == apiv1.State_state_unspecified || req.Run == ""):
+			return errors.New("--state must be running, exited or lost, and needs --run")
+		case req.Run != "":
+			return listRun(ctx, s, req, *limit)
+		}
+		runs, err := s.Runs(ctx)
+		if err == nil {
+			s.show.Runs(runs)
+		}
+		return err
+	})
+}
+
+func listRun(ctx context.Context, s session, req *apiv1.ListRequest, limit int) error {
+	var sandboxes []*apiv1.Sandbox
+	for sb, err := range s.List(ctx, req) {
+		if err != nil {
+			return err
+		}
+		if limit > 0 && len(sandboxes) == limit {
+			defer s.show.Note("there are more than %d; raise --limit to see them", limit)
+			break
+		}
+		sandboxes = append(sandboxes, sb)
+	}
+	s.show.Sandboxes(sandboxes)
+	return nil
+}
+
+func resultsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "results {ID | --run RUN}",
+		Short: "Print a sandbox's output, or a run's results and losses",
+		Example: `  swarmbox results --follow $(swarmbox run -d -- echo hi)
+  swarmbox results --run step-7
+  swarmbox results --run step-7 --follow --json | jq -r '.results[].stdout | @base64d'`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	var feed client.Feed
+	flags := cmd.Flags()
+	flags.StringVar(&feed.Run, "run", "", "read this run's feed")
+	flags.StringVar(&feed.Cursor, "cursor", "", "start the feed after the page of --json that had this cursor")
+	follow := flags.BoolP("follow", "f", false, "wait for the result, or for more of the feed until Ctrl-C")
+	outputDir := flags.String("output-dir", "", "save the sandbox's output files here")
+	return withSession(withJSON(cmd), func(ctx context.Context, s session, ids []string) error {
+		if (len(ids) == 0) == (feed.Run == "") {
+			return errIDOrRun
+		}
+		if feed.Run != "" {
+			return showFeed(ctx, s, feed, *follow)
+		}
+		get := s.Result
+		if *follow {
+			get = s.WaitResult
+		}
+		result, err := get(ctx, ids[0])
+		if err != nil {
+			return err
+		}
+		if s.show.Result(result); *outputDir == "" {
+			return nil
+		}
+		return console.SaveFiles(*outputDir, result.Files)
+	})
+}
+
+func showFeed(ctx context.Context, s session, feed client.Feed, follow bool) error {
+	read := s.Read
+	if follow {
+		read = s.Follow
+	}
+	show := console.Feed{Console: s.show}
+	for page, err := range read(ctx, feed) {
+		if follow && ctx.Err() != nil {
+			break
+		}
+		if err != nil {
+			return err
+		}
+		show.Page(page)
+	}
+	return nil
+}
+
+func killCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "kill {ID... | --run RUN}",
+		Short: "Kill sandboxes, or every live sandbox of a run",
+		Long:  "Kill sandboxes, or every live sandbox of a run. Each still returns what it had written.",
+		Example: `  swarmbox kill $(swarmbox run -d -- sleep 60)
+  swarmbox kill --run step-7`,
+	}
+	run := cmd.Flags().String("run", "", "kill this whole run")
+	return withSession(withJSON(cmd), func(ctx context.Context, s session, ids []string) error {
+		if (len(ids) == 0) == (*run == "") {
+			return errIDOrRun
+		}
+		if *run == "" {
+			return showEach(ctx, s, ids, s.Kill)
+		}
+		err := s.KillRun(ctx, *run)
+		if err == nil {
+			s.show.Note("the live sandboxes of %s are being killed", *run)
+		}
+		return err
+	})
+}

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/swarmbox/swarmbox/internal/cluster"
+)
+
+func init() { root.AddCommand(upCommand()) }
+
+func upCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Run a whole cluster on this machine",
+		Long: `Run a whole cluster on this machine, each node as its own process, until Ctrl-C or SIGTERM.
+
+Once every worker can be placed on, it writes DIR/cluster.json and prints "ready". Logs are in
+DIR/logs. A node that ends is reported, and not started again.
+
+Started again on the same directory it carries on, with every key and result, and a flag that is
+left out keeps its last value. Workers can be added then, but the number of cells cannot change.`,
+		Example: `  swarmbox up
+  swarmbox up --dir /tmp/big --workers 100 --slots 70 --cells 2 --runtime simulated
+  swarmbox up --root debian=/srv/debian --store 's3://results?region=us-east-1'`,
+		Args: cobra.NoArgs,
+	}
+	config := cluster.Config{Plan: cluster.Plan{Workers: make([]cluster.Workers, 1)}}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&config.Dir, "dir", cluster.DefaultDir(), "where the nodes keep their disks and logs")
+	flags.IntVar(&config.Workers[0].Count, "workers", 4, "number of workers")
+	flags.IntVar(&config.Workers[0].Slots, "slots", 16, "sandboxes of the default shape that fit on each worker")
+	flags.IntVar(&config.Schedulers, "schedulers", 2, "number of schedulers")
+	flags.IntVar(&config.Cells, "cells", 1, "number of cells, each with three ledger nodes and two collectors")
+	flags.StringVar(&config.Runtime, "runtime", "linux", "linux, or simulated to imitate sandboxes with timers")
+	flags.StringVar(&config.Store, "store", "", "a directory or S3 URL for results (default DIR/store)")
+	flags.StringArrayVar(&config.Roots, "root", nil, "a root filesystem that creates may ask for, as NAME=DIR (repeatable)")
+	flags.DurationVar(&config.Retention, "retention", 0, "how long a key and a status outlive their sandbox (default 15m)")
+
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		saved, found, err := cluster.SavedPlan(config.Dir)
+		if err != nil {
+			return err
+		}
+		if found {
+			keepSavedValues(flags, &config.Plan, saved)
+		}
+		return up(cmd.Context(), config, cmd.OutOrStdout(), cmd.ErrOrStderr())
+	}
+	return cmd
+}
+
+func keepSavedValues(flags *pflag.FlagSet, plan *cluster.Plan, saved cluster.Plan) {
+	for name, keep := range map[string]func(){
+		"workers":    func() { plan.Workers[0].Count = saved.WorkerCount() },
+		"slots":      func() { plan.Workers[0].Slots = saved.KindOf(0).Slots },
+		"schedulers": func() { plan.Schedulers = saved.Schedulers },
+		"cells":      func() { plan.Cells = saved.Cells },
+		"runtime":    func() { plan.Runtime = saved.Runtime },
+		"store":      func() { plan.Store = saved.Store },
+		"root":       func() { plan.Roots = saved.Roots },
+		"retention":  func() { plan.Retention = saved.Retention },
+	} {
+		if !flags.Changed(name) {
+			keep()
+		}
+	}
+}
+
+func up(ctx context.Context, config cluster.Config, out, notes io.Writer) error {
+	c, err := startLocal(ctx, config, notes)
+	if ctx.Err() != nil && err != nil {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	fmt.Fprintf(out, "ready: %d workers of %d slots, at %s, with logs in %s\n",
+		c.WorkerCount(), c.Workers[0].Slots, c.URLs()[0], filepath.Dir(c.Nodes[0].LogPath))
+	for n := range c.Exits(ctx) {
+		fmt.Fprintf(notes, "%s ended (%s); see %s\n", n.Name, n.Outcome(), n.LogPath)
+	}
+	return nil
+}
+
+// startLocal starts a cluster of this binary.
+func startLocal(ctx context.Context, config cluster.Config, notes io.Writer) (_ *cluster.Cluster, err error) {
+	if config.Binary, err = os.Executable(); err != nil {
+		return nil, err
+	}
+	config.StillWaiting = func(reason error) { fmt.Fprintln(notes, "still waiting:", reason) }
+	c, err := cluster.New(config)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Start(ctx); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}

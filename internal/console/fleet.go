@@ -1,0 +1,65 @@
+package console
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// Cells shows each cell's health and totals.
+func (c Console) Cells(cells []*apiv1.Fleet_Cell) {
+	table(c, cells, "CELL HEALTH WORKERS FREE-SLOTS RUNNING EXITED LOST BACKLOG", func(cell *apiv1.Fleet_Cell) []any {
+		n := cell.Counts
+		return []any{
+			cell.Cell, health(cell), cell.Workers, outOf(cell.Free.GetSlots(), cell.Capacity.GetSlots()),
+			n.GetRunning(), n.GetExited(), n.GetLost(), cell.Backlog,
+		}
+	})
+}
+
+func health(cell *apiv1.Fleet_Cell) string {
+	switch {
+	case !cell.Reachable:
+		return "unreachable"
+	case cell.Workers == 0:
+		return "no workers"
+	case len(cell.Collectors) == 0:
+		return "no collector"
+	case !cell.FastPath:
+		return "witnesses catching up"
+	}
+	return "ok"
+}
+
+// Nodes shows every node that a scheduler knows of.
+func (c Console) Nodes(fleet *apiv1.Fleet) {
+	if c.JSON {
+		c.json(fleet)
+		return
+	}
+	table(c, fleet.Cells, "CELL LEDGERS LEADER COLLECTORS", func(cell *apiv1.Fleet_Cell) []any {
+		return []any{cell.Cell, strings.Join(cell.Ledgers, ","), cell.Leader, strings.Join(cell.Collectors, ",")}
+	})
+	fmt.Fprintln(c.Out)
+	workers := slices.SortedFunc(slices.Values(fleet.Workers), func(a, b *apiv1.Fleet_Worker) int {
+		return cmp.Or(len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name)) // worker-9 before worker-10
+	})
+	table(c, workers, "WORKER CELL ADDRESS FREE-SLOTS FREE-CPU-MILLIS FREE-MIB RUNTIME WITNESS ROOTS", func(w *apiv1.Fleet_Worker) []any {
+		witness := ""
+		if w.Witness {
+			witness = "yes"
+		}
+		return []any{
+			w.Name, w.Cell, w.Address,
+			outOf(w.Free.GetSlots(), w.Capacity.GetSlots()),
+			outOf(w.Free.GetCpuMillis(), w.Capacity.GetCpuMillis()),
+			outOf(w.Free.GetMemoryMib(), w.Capacity.GetMemoryMib()),
+			w.Runtime, witness, strings.Join(w.Roots, ","),
+		}
+	})
+}
+
+func outOf(part, whole int64) string { return fmt.Sprintf("%d/%d", part, whole) }

@@ -1,0 +1,76 @@
+package console
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// Result passes on a program's output as it was written, and notes an unusual end.
+func (c Console) Result(result *apiv1.Result) {
+	if c.JSON {
+		c.json(result)
+		return
+	}
+	_, _ = c.Out.Write(result.Stdout)
+	_, _ = c.Err.Write(result.Stderr)
+	if result.Truncated {
+		c.Note("the output was cut short; raise --max-result-bytes to keep more")
+	}
+	c.Reason(result.Reason)
+}
+
+// Reason notes why a program ended, unless it did so by itself.
+func (c Console) Reason(reason apiv1.Reason) {
+	if reason != apiv1.Reason_completed {
+		c.Note("ended with the reason %s", reason)
+	}
+}
+
+// A Feed shows pages as they arrive, so its columns have fixed widths.
+type Feed struct {
+	Console
+	begun bool
+}
+
+const (
+	feedRow      = "%-24s  %4s  %-15s  %8s  %s\n"
+	previewBytes = 48
+)
+
+// Page shows one page. As JSON it is one line, with the cursor that follows it.
+func (f *Feed) Page(page *apiv1.ReadFeedResponse) {
+	if f.JSON {
+		if len(page.Results)+len(page.Lost)+len(page.ResultLost) > 0 {
+			f.json(page)
+		}
+		return
+	}
+	if !f.begun {
+		f.begun = true
+		fmt.Fprintf(f.Out, feedRow, "ID", "EXIT", "REASON", "TOOK", "STDOUT")
+	}
+	for _, r := range page.Results {
+		took := "-"
+		if r.StartedUs != 0 {
+			took = (time.Duration(r.EndedUs-r.StartedUs) * time.Microsecond).Round(time.Millisecond).String()
+		}
+		fmt.Fprintf(f.Out, feedRow, r.Id, fmt.Sprint(r.ExitCode), r.Reason, took, preview(r.Stdout))
+	}
+	for _, id := range page.Lost {
+		fmt.Fprintf(f.Out, feedRow, id, "-", "lost", "-", "-")
+	}
+	for _, id := range page.ResultLost {
+		fmt.Fprintf(f.Out, feedRow, id, "-", "result_lost", "-", "-")
+	}
+}
+
+// preview quotes the start of some output, since it comes from code that nobody trusts.
+func preview(output []byte) string {
+	if len(output) > previewBytes {
+		return fmt.Sprintf("%q... (%d bytes)", output[:previewBytes], len(output))
+	}
+	return fmt.Sprintf("%q", strings.TrimSuffix(string(output), "\n"))
+}
