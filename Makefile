@@ -1,13 +1,46 @@
 TOOLS := $(CURDIR)/.tools
 export PATH := $(TOOLS):$(PATH)
 
-.PHONY: build generate
+.PHONY: build demo test test-deps lint go-test generate check-generated clean
+
 build:
 	CGO_ENABLED=0 go build -o bin/swarmbox ./cmd/swarmbox
 
-$(TOOLS)/%: tools/go.mod
-	cd tools && GOBIN=$(TOOLS) go install $$(go list tool | grep '/$*$$')
+demo: build
+	bin/swarmbox demo
+
+# test is everything that must pass, and installs what it needs. It runs as root on Linux.
+test: lint go-test
+
+# Most packages' tests start whole clusters, so each package gets about four cores.
+TEST_PACKAGES_AT_ONCE ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+TEST_PACKAGES ?= ./...
+
+go-test: test-deps
+	go build -race ./...
+	go test -race -count=1 -timeout 60m -p $(TEST_PACKAGES_AT_ONCE) $(TEST_PACKAGES)
+
+test-deps:
+	@scripts/need gcc:gcc python3:python3
+
+lint: $(TOOLS)/staticcheck check-generated
+	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)) && test -z "$$unformatted" || \
+		{ echo "run gofmt -w on:" $$unformatted; exit 1; }
+	go vet ./...
+	staticcheck ./...
 
 PROTO_TOOLS := buf protoc-gen-go protoc-gen-go-grpc protoc-gen-go-vtproto protoc-gen-grpc-gateway protoc-gen-openapiv2
+
 generate: $(addprefix $(TOOLS)/,$(PROTO_TOOLS))
 	cd proto && buf generate
+
+check-generated: $(addprefix $(TOOLS)/,$(PROTO_TOOLS))
+	@fresh=$$(mktemp -d) && trap 'rm -rf "$$fresh"' EXIT && cp -r proto/. "$$fresh" && \
+		(cd "$$fresh" && buf generate) && diff -rq proto "$$fresh" || { echo "run make generate"; exit 1; }
+
+$(TOOLS)/%: tools/go.mod
+	cd tools && GOBIN=$(TOOLS) go install $$(go list tool | grep '/$*$$')
+	@touch $@
+
+clean:
+	rm -rf bin out $(TOOLS)
