@@ -15,6 +15,7 @@ import (
 	"github.com/soheilhy/cmux"
 
 	"github.com/swarmbox/swarmbox/internal/credentials"
+	"github.com/swarmbox/swarmbox/internal/gateway/dashboard"
 	"github.com/swarmbox/swarmbox/internal/gateway/runcode"
 	"github.com/swarmbox/swarmbox/internal/metrics"
 	"github.com/swarmbox/swarmbox/internal/rpc"
@@ -91,6 +92,7 @@ func newHandler(config Config, door door) (http.Handler, error) {
 	open.HandleFunc("GET /healthz", metrics.ServeAlive)
 	open.Handle("GET /readyz", readyHandler(config.API))
 	open.HandleFunc("GET /openapi.json", serveOpenAPI)
+	dashboard.Register(open, routes, config.API)
 	return door.refuseOtherSites(boundBodies(open)), nil
 }
 
