@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
@@ -86,6 +87,9 @@ func (f *follower) followWatch(ctx context.Context, m *member) error {
 		case ring := <-watch.Chan():
 			if ring.CompactRevision != 0 || len(watch.Chan()) >= mvcc.ChanBufLen()/2 {
 				return nil
+			}
+			// etcd rings a moment before the revision can be read.
+			for store.Rev() < ring.Revision && sleep(ctx, 20*time.Microsecond) {
 			}
 		case <-ctx.Done():
 			return nil
