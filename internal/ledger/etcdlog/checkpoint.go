@@ -127,7 +127,7 @@ func replaceManifest(ctx context.Context, m *member, next manifest, previous int
 	if err != nil {
 		return err
 	}
-	put := &pb.PutRequest{Key: []byte(manifestKey), Value: seal(value)}
+	put := &pb.PutRequest{Key: []byte(manifestKey), Value: seal(manifestKey, value)}
 	drop := &pb.DeleteRangeRequest{Key: []byte(chunkPrefix), RangeEnd: []byte(revisionPrefix(next.Revision))}
 	reply, err := m.etcd.Txn(ctx, &pb.TxnRequest{
 		Compare: []*pb.Compare{{

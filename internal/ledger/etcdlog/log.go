@@ -3,6 +3,9 @@
 // The log is the history of one etcd key. Every replica feeds that history to its Machine
 // (follow.go). Now and then one of them stores a snapshot of its Machine in etcd and drops the
 // history before it (checkpoint.go). etcd has no client port: only this package talks to it.
+//
+// A replica's disk may be old, empty or damaged. It is brought up to date from the others before
+// etcd starts, and so before the replica can vote or answer (join.go).
 package etcdlog
 
 import (
@@ -10,6 +13,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
+	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -46,11 +52,20 @@ type Config struct {
 	Logger *slog.Logger
 }
 
+// group is what all replicas must agree on.
+func (c Config) group() string { return fmt.Sprintf("%q (%d replicas)", c.Name, len(c.Peers)) }
+
 // Log is one replica of the log.
 type Log struct {
 	cfg      Config
+	disk     disk
+	client   *http.Client
 	follower *follower
-	member   atomic.Pointer[member] // nil while etcd is not running
+
+	// diskMu is held for writing to change the two fields below, and for reading to answer a peer.
+	diskMu  sync.RWMutex
+	stopped *contents              // what the disk holds, while etcd is not running and that is known
+	member  atomic.Pointer[member] // nil while etcd is not running
 }
 
 // New returns a replica that does nothing until Run.
@@ -58,26 +73,65 @@ func New(cfg Config, m Machine) *Log {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.Default()
 	}
-	return &Log{cfg: cfg, follower: newFollower(cfg, m)}
+	return &Log{cfg: cfg, disk: disk{cfg}, follower: newFollower(cfg, m)}
 }
 
-// Run joins the group and applies its entries until ctx ends, and then returns nil.
-func (l *Log) Run(ctx context.Context) error {
+// Run joins the group and applies its entries until ctx ends, and then returns nil. It returns an
+// error only for what waiting cannot cure, such as another group's directory.
+//
+// If etcd cannot write its disk, the whole program is run again in the same process.
+func (l *Log) Run(ctx context.Context) (err error) {
 	if l.cfg.Self < 0 || l.cfg.Self >= len(l.cfg.Peers) {
-		return fmt.Errorf("replica %d is not among the %d of %s", l.cfg.Self, len(l.cfg.Peers), l.cfg.Name)
+		return fmt.Errorf("replica %d is not in %s", l.cfg.Self, l.cfg.group())
 	}
-	port, err := listen(l.cfg.Listen, l.handler())
+	lock, err := l.disk.lock()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if l.client, err = newClient(l.cfg); err != nil {
+		return err
+	}
+	port, err := listen(l.cfg, l.handler())
 	if err != nil {
 		return err
 	}
 	defer port.Close()
-	m, err := startMember(l.cfg)
+
+	var damage error
+	for {
+		err := l.runEtcd(ctx, damage)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, errDamaged) && len(l.cfg.Peers) > 1:
+			damage = err
+		case errors.Is(err, errEtcdStopped):
+			damage = nil
+		default:
+			return err
+		}
+		l.cfg.Logger.Warn("ledger replica joins its group afresh", "reason", err)
+	}
+}
+
+func (l *Log) runEtcd(ctx context.Context, damage error) error {
+	m, err := l.join(ctx, damage)
 	if err != nil {
 		return err
 	}
-	l.member.Store(m)
-	defer l.member.Store(nil)
-	return m.run(ctx, l.follower)
+	err = m.run(ctx, l.follower, func() {
+		os.Remove(l.disk.path(acceptLossFile)) // it was meant for one loss
+		l.cfg.Logger.Info("ledger replica has caught up")
+	})
+	l.diskMu.Lock()
+	defer l.diskMu.Unlock()
+	l.member.Store(nil)
+	if ctx.Err() != nil {
+		m.handOver()
+	}
+	m.etcd.HardStop()
+	return err
 }
 
 // Append returns nil once entry is committed and the local Machine has applied it. After an

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"strconv"
 	"sync/atomic"
@@ -16,7 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/features"
-	"go.uber.org/zap"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 )
 
 const (
@@ -24,9 +25,10 @@ const (
 	tick          = 50 * time.Millisecond
 	electionTicks = 8
 
-	raftSnapshotEntries = 1000 // between the points from which etcd replays its WAL
-	raftCatchUpEntries  = 300  // kept in memory for a slow follower; beyond them it gets the database
-	keptWALFiles        = 4
+	raftSnapshotEntries = 1000    // between the points from which etcd replays its WAL
+	raftCatchUpEntries  = 500     // kept in memory for a slow follower; beyond them it gets the database
+	keptWALFiles        = 2       // at least; also all since the last such point
+	walFileBytes        = 8 << 20 // two are allocated ahead
 )
 
 var errEtcdStopped = errors.New("etcd stopped")
@@ -40,21 +42,18 @@ type member struct {
 	reign atomic.Pointer[context.Context]
 }
 
-func etcdConfig(cfg Config) config.ServerConfig {
-	logger := zap.NewNop()
-	peers := types.URLsMap{}
-	for i, address := range cfg.Peers {
-		peers[strconv.Itoa(i)] = types.URLs{peerURL(address)}
-	}
+func init() { wal.SegmentSizeBytes = walFileBytes }
+
+// etcdConfig has nothing about the members: etcd finds them in dataDir, which join has built.
+func etcdConfig(cfg Config, dataDir string) config.ServerConfig {
+	logger := etcdLogger(cfg.Logger)
 	return config.ServerConfig{
-		Name:                strconv.Itoa(cfg.Self),
-		DataDir:             cfg.Dir,
-		PeerURLs:            types.URLs{peerURL(cfg.Peers[cfg.Self])},
-		InitialPeerURLsMap:  peers,
-		InitialClusterToken: cfg.Name,
-		NewCluster:          true,
-		Logger:              logger,
-		ServerFeatureGate:   features.NewDefaultServerFeatureGate(cfg.Name, logger),
+		Name:              strconv.Itoa(cfg.Self),
+		DataDir:           dataDir,
+		PeerURLs:          types.URLs{*cfg.peerURL(cfg.Self)},
+		PeerTLSInfo:       cfg.peerTLS(),
+		Logger:            logger,
+		ServerFeatureGate: features.NewDefaultServerFeatureGate(cfg.Name, logger),
 
 		TickMs:        uint(tick.Milliseconds()),
 		ElectionTicks: electionTicks,
@@ -75,8 +74,8 @@ func etcdConfig(cfg Config) config.ServerConfig {
 	}
 }
 
-func startMember(cfg Config) (*member, error) {
-	server, err := etcdserver.NewServer(etcdConfig(cfg))
+func startMember(cfg Config, dataDir string) (*member, error) {
+	server, err := etcdserver.NewServer(etcdConfig(cfg, dataDir))
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
@@ -84,42 +83,56 @@ func startMember(cfg Config) (*member, error) {
 	return &member{etcd: server, handler: etcdhttp.NewPeerHandler(server.Logger(), server)}, nil
 }
 
-// run feeds f until ctx ends, which returns nil, or something fails. Then it stops etcd.
-func (m *member) run(ctx context.Context, f *follower) error {
+// run feeds f until ctx ends, which returns nil, or something fails. The caller then stops etcd.
+func (m *member) run(ctx context.Context, f *follower, caughtUp func()) error {
 	running, stop := context.WithCancelCause(ctx)
 	// etcd waits for attached goroutines before it closes its database.
 	m.etcd.GoAttach(func() { stop(f.follow(running, m)) })
-	m.etcd.GoAttach(func() { m.trackLeader(running) })
-	m.etcd.GoAttach(func() { m.catchUp(running, f) })
+	m.etcd.GoAttach(func() { m.trackLeader(running, f.cfg.Logger) })
+	m.etcd.GoAttach(func() { m.catchUp(running, f, caughtUp) })
 	select {
 	case <-running.Done():
 	case <-m.etcd.StoppingNotify():
 	}
 	stop(errEtcdStopped)
-	m.etcd.HardStop()
 	if ctx.Err() != nil {
 		return nil
 	}
 	return context.Cause(running)
 }
 
-func (m *member) catchUp(ctx context.Context, f *follower) {
+// handOver spares the group an election when its leader is told to stop. It does not wait long for
+// a successor that may be stopping too.
+func (m *member) handOver() {
+	done := make(chan error, 1)
+	go func() { done <- m.etcd.TryTransferLeadershipOnShutdown() }()
+	select {
+	case <-done:
+	case <-time.After(electionTicks * tick):
+	}
+}
+
+func (m *member) catchUp(ctx context.Context, f *follower, done func()) {
 	for m.barrier(ctx, f) != nil {
 		if !sleep(ctx, tick/5) {
 			return
 		}
 	}
+	done()
 	m.caughtUp.Store(true)
 }
 
 // trackLeader keeps m.reign current. etcd announces a new leader but not a lost one, so it polls too.
-func (m *member) trackLeader(ctx context.Context) {
+func (m *member) trackLeader(ctx context.Context, logger *slog.Logger) {
 	poll := time.NewTicker(2 * tick)
 	defer poll.Stop()
 	for ctx.Err() == nil {
 		changed, leader := m.etcd.LeaderChangedNotify(), m.etcd.Lead()
 		reign, end := context.WithCancel(ctx)
 		m.reign.Store(&reign)
+		if replica, ok := m.leader(); ok {
+			logger.Info("ledger has a leader", "leader", replica)
+		}
 		for reign.Err() == nil && m.etcd.Lead() == leader {
 			select {
 			case <-changed:
@@ -150,12 +163,11 @@ func (m *member) withLeader(ctx context.Context, request func(context.Context) e
 }
 
 func (m *member) leader() (replica int, ok bool) {
-	leader := m.etcd.Cluster().Member(m.etcd.Leader())
-	if leader == nil {
+	id := m.etcd.Leader()
+	if id == 0 {
 		return 0, false
 	}
-	replica, err := strconv.Atoi(leader.Name)
-	return replica, err == nil
+	return int(id - memberID(0)), true
 }
 
 func (m *member) barrier(ctx context.Context, f *follower) error {
@@ -168,7 +180,7 @@ func (m *member) barrier(ctx context.Context, f *follower) error {
 }
 
 func (m *member) put(ctx context.Context, key string, value []byte) (revision int64, err error) {
-	reply, err := m.etcd.Put(ctx, &pb.PutRequest{Key: []byte(key), Value: seal(value)})
+	reply, err := m.etcd.Put(ctx, &pb.PutRequest{Key: []byte(key), Value: seal(key, value)})
 	return reply.GetHeader().GetRevision(), err
 }
 

@@ -21,18 +21,22 @@ var errDamaged = errors.New("damaged disk")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// seal adds a checksum to a value. etcd checks its WAL, but not what its database holds.
-func seal(value []byte) []byte {
+// seal adds a checksum to a key's value. etcd checks its WAL, but not what its database holds.
+func seal(key string, value []byte) []byte {
 	sealed := append(make([]byte, 0, len(value)+crc32.Size), value...)
-	return binary.BigEndian.AppendUint32(sealed, crc32.Checksum(value, castagnoli))
+	return binary.BigEndian.AppendUint32(sealed, checksum(key, value))
 }
 
-func unseal(sealed []byte) ([]byte, error) {
+func unseal(key string, sealed []byte) ([]byte, error) {
 	n := len(sealed) - crc32.Size
-	if n < 0 || binary.BigEndian.Uint32(sealed[n:]) != crc32.Checksum(sealed[:n], castagnoli) {
-		return nil, fmt.Errorf("%w: a value in the database fails its checksum", errDamaged)
+	if n < 0 || binary.BigEndian.Uint32(sealed[n:]) != checksum(key, sealed[:n]) {
+		return nil, fmt.Errorf("%w: %q fails its checksum", errDamaged, key)
 	}
 	return sealed[:n:n], nil
+}
+
+func checksum(key string, value []byte) uint32 {
+	return crc32.Update(crc32.Checksum([]byte(key), castagnoli), castagnoli, value)
 }
 
 // read returns what key held in this replica's store at a revision (0 for the latest), and the
@@ -42,6 +46,6 @@ func read(store mvcc.KV, key string, revision int64) (value []byte, written int6
 	if err != nil || len(found.KVs) == 0 {
 		return nil, 0, err
 	}
-	value, err = unseal(found.KVs[0].Value)
+	value, err = unseal(key, found.KVs[0].Value)
 	return value, found.KVs[0].ModRevision, err
 }
