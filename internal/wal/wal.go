@@ -12,6 +12,9 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/metrics"
 )
 
 // fileBytes is the size past which appends go to a new file. It is the grain of Trim.
@@ -113,7 +116,10 @@ func (l *Log) Sync() error {
 		if at >= target {
 			return nil
 		}
-		if err := l.write(c, at); err != nil {
+		began := time.Now()
+		err := l.write(c, at)
+		metrics.Disk.Wrote(len(c.data), began, err)
+		if err != nil {
 			_ = l.closeCurrent() // the write's error says more
 			return err
 		}

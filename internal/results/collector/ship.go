@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/tap"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/metrics"
 	"github.com/swarmbox/swarmbox/internal/results"
 	"github.com/swarmbox/swarmbox/internal/results/segment"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -138,7 +139,10 @@ func (c *collector) write(requests []*nodev1.ShipRequest) error {
 func (c *collector) put(folder, name string, data []byte) error {
 	ctx, cancel := context.WithTimeout(c.ctx, putTimeout)
 	defer cancel()
-	return c.store.Put(ctx, folder, name, data)
+	began := time.Now()
+	err := c.store.Put(ctx, folder, name, data)
+	metrics.Store.Wrote(len(data), began, err)
+	return err
 }
 
 func (c *collector) commit(req *nodev1.CommitRequest) error {
