@@ -16,6 +16,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/swarmbox/swarmbox/internal/credentials"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -34,6 +35,8 @@ const avoidFor = 10 * time.Second
 type Config struct {
 	// URLs are schedulers, as http://HOST:PORT or HOST:PORT. Any one of them can do everything.
 	URLs []string
+	// CAFile and Token are for a cluster with credentials: its ca.pem, and the text of its token.
+	CAFile, Token string
 	// AttemptTimeout is how long one scheduler has to answer, beyond any wait that it was asked for.
 	AttemptTimeout time.Duration
 	// RetryFor is how long to retry after a call's first unknown outcome. Negative means never.
@@ -63,14 +66,21 @@ func New(config Config) (*Client, error) {
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, DefaultAttemptTimeout)
 	config.RetryFor = cmp.Or(config.RetryFor, DefaultRetryFor)
 	config.RetryRefusedFor = cmp.Or(config.RetryRefusedFor, DefaultRetryRefusedFor)
+	secrets, err := credentials.LoadClient(config.CAFile, config.Token)
+	if err != nil {
+		return nil, err
+	}
 	c := &Client{config: config}
 	for _, u := range config.URLs {
 		address, err := addressOf(u)
+		if secrets == nil && strings.HasPrefix(u, "https://") {
+			err = fmt.Errorf("%s needs the cluster's ca.pem and token (SWARMBOX_CA and SWARMBOX_TOKEN)", u)
+		}
 		if err != nil {
 			c.Close()
 			return nil, err
 		}
-		conn := rpc.Network{}.Dial(address)
+		conn := rpc.Network{Client: secrets}.Dial(address)
 		c.schedulers = append(c.schedulers, &scheduler{SwarmboxClient: apiv1.NewSwarmboxClient(conn), conn: conn})
 	}
 	c.turn.Store(rand.Uint32N(uint32(len(c.schedulers))))

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,11 +28,13 @@ func withSession(cmd *cobra.Command, action func(context.Context, session, []str
 	flags.SortFlags = false
 	flags.StringSliceVar(&config.URLs, "url", nil, "schedulers to use, as http://HOST:PORT,... (default: those of --dir)")
 	flags.StringVar(&dir, "dir", cluster.DefaultDir(), "the directory of a cluster that 'swarmbox up' is running")
+	flags.StringVar(&config.CAFile, "ca", "", "the cluster's ca.pem, which turns TLS on (default: that of --dir)")
+	flags.StringVar(&config.Token, "token", "", "the cluster's token; SWARMBOX_TOKEN keeps it out of process listings")
 	flags.DurationVar(&config.RetryFor, "retry-for", 10*time.Second, "how long to retry when the cluster is full or does not answer")
 
-	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if len(config.URLs) == 0 {
-			if config.URLs, err = cluster.Find(dir); err != nil {
+			if err := findLocal(dir, &config); err != nil {
 				return err
 			}
 		}
@@ -48,6 +51,17 @@ func withSession(cmd *cobra.Command, action func(context.Context, session, []str
 		return action(cmd.Context(), session{c, console.Console{Out: cmd.OutOrStdout(), Err: cmd.ErrOrStderr(), JSON: asJSON}}, args)
 	}
 	return cmd
+}
+
+// findLocal points config at the cluster that runs in dir.
+func findLocal(dir string, config *client.Config) (err error) {
+	if config.URLs, err = cluster.Find(dir); err != nil {
+		return err
+	}
+	if config.CAFile == "" && strings.HasPrefix(config.URLs[0], "https://") {
+		config.CAFile, config.Token, err = cluster.CredentialsIn(dir).ClientSettings()
+	}
+	return err
 }
 
 func withJSON(cmd *cobra.Command) *cobra.Command {

@@ -43,6 +43,7 @@ left out keeps its last value. Workers can be added then, but the number of cell
 	flags.StringVar(&config.Store, "store", "", "a directory or S3 URL for results (default DIR/store)")
 	flags.StringArrayVar(&config.Roots, "root", nil, "a root filesystem that creates may ask for, as NAME=DIR (repeatable)")
 	flags.DurationVar(&config.Retention, "retention", 0, "how long a key and a status outlive their sandbox (default 15m)")
+	flags.BoolVar(&config.TLS, "tls", false, "make credentials in DIR/credentials, and require them on every port")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		saved, found, err := cluster.SavedPlan(config.Dir)
@@ -67,6 +68,7 @@ func keepSavedValues(flags *pflag.FlagSet, plan *cluster.Plan, saved cluster.Pla
 		"store":      func() { plan.Store = saved.Store },
 		"root":       func() { plan.Roots = saved.Roots },
 		"retention":  func() { plan.Retention = saved.Retention },
+		"tls":        func() { plan.TLS = saved.TLS },
 	} {
 		if !flags.Changed(name) {
 			keep()

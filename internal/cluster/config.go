@@ -52,6 +52,8 @@ type Plan struct {
 	Roots []string `json:"roots,omitempty"`
 	// Retention is how long keys and statuses are kept. Zero means the ledger's default.
 	Retention time.Duration `json:"retention_ns,omitempty"`
+	// TLS gives every node a certificate, and makes clients bring a token. See CredentialsIn.
+	TLS bool `json:"tls,omitempty"`
 }
 
 // Config says what to start, and how.
@@ -63,7 +65,7 @@ type Config struct {
 	Dir string
 	// Flags are added to the command of every node of a role.
 	Flags map[Role][]string
-	// Network reaches the schedulers, to see whether the cluster is ready.
+	// Network reaches the schedulers, to see whether the cluster is ready. With TLS, New fills it in.
 	Network rpc.Network
 	// StillWaiting, if set, is told now and then why a start is taking long.
 	StillWaiting func(reason error)
@@ -128,6 +130,9 @@ func (p *Plan) resolvePaths() (err error) {
 func (p Plan) checkFollows(earlier Plan) error {
 	if p.Cells != earlier.Cells {
 		return fmt.Errorf("it was made with --cells %d, not %d, and every key's home depends on the number of cells", earlier.Cells, p.Cells)
+	}
+	if p.TLS != earlier.TLS {
+		return fmt.Errorf("it was made with TLS set to %t, and its ledgers remember how to reach each other", earlier.TLS)
 	}
 	if p.WorkerCount() < earlier.WorkerCount() {
 		return fmt.Errorf("it has %d workers, and their disks hold keys and results that %d would leave behind",

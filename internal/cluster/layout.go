@@ -36,6 +36,11 @@ func (c *Cluster) layOut(saved layout) error {
 		n.Command = append(n.Command, c.Flags[n.Role]...)
 		n.env = threadLimit(len(c.Role(n.Role)))
 	}
+	if c.TLS {
+		if err := c.secure(); err != nil {
+			return err
+		}
+	}
 	return writeJSON(filepath.Join(c.Dir, layoutFile), layout{c.Plan, addresses})
 }
 

@@ -35,6 +35,7 @@ type Node struct {
 	// Command is the program and its arguments. It may be changed while the node is down.
 	Command []string
 
+	tls     bool
 	env     []string
 	prepare func(*Node, *exec.Cmd) error
 
@@ -50,7 +51,12 @@ type life struct {
 }
 
 // URL is where a scheduler serves HTTP, and where any other node serves gRPC.
-func (n *Node) URL() string { return "http://" + n.Address }
+func (n *Node) URL() string {
+	if n.tls {
+		return "https://" + n.Address
+	}
+	return "http://" + n.Address
+}
 
 // Start starts the process, and does not wait for it to serve.
 func (n *Node) Start() error {

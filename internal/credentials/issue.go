@@ -53,13 +53,19 @@ func (s Set) WorkerDir(name string) string {
 // ClientDir holds CAFile and TokenFile.
 func (s Set) ClientDir() string { return filepath.Join(string(s), "client") }
 
+// ClientSettings returns what a client is configured with.
+func (s Set) ClientSettings() (caFile, token string, err error) {
+	text, err := os.ReadFile(filepath.Join(s.ClientDir(), TokenFile))
+	return filepath.Join(s.ClientDir(), CAFile), strings.TrimSpace(string(text)), err
+}
+
 // Client loads the client's credentials.
 func (s Set) Client() (*Client, error) {
-	token, err := os.ReadFile(filepath.Join(s.ClientDir(), TokenFile))
+	caFile, token, err := s.ClientSettings()
 	if err != nil {
 		return nil, err
 	}
-	return LoadClient(filepath.Join(s.ClientDir(), CAFile), string(token))
+	return LoadClient(caFile, token)
 }
 
 // Issue makes whichever of the plan's directories do not exist. It never changes one that does.

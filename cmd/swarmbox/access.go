@@ -1,0 +1,77 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/spf13/pflag"
+
+	"github.com/swarmbox/swarmbox/internal/credentials"
+	"github.com/swarmbox/swarmbox/internal/metrics"
+	"github.com/swarmbox/swarmbox/internal/rpc"
+)
+
+// accessFlags say who may reach a node, and where it can be watched.
+type accessFlags struct {
+	credentialsDir string
+	insecure       bool
+	metricsListen  string
+}
+
+func (a *accessFlags) register(flags *pflag.FlagSet) {
+	flags.StringVar(&a.credentialsDir, "credentials", "", "this node's directory from 'swarmbox credentials'; needed off loopback")
+	flags.BoolVar(&a.insecure, "insecure", false, "listen off loopback without credentials, so that anyone who can connect can do anything")
+	flags.StringVar(&a.metricsListen, "metrics-listen", "", "HOST:PORT for /metrics, /healthz and /debug/pprof/ (default: off)")
+}
+
+// open returns the network of a node that will listen on this address, and serves its metrics
+// until ctx ends. Call it before the node listens.
+func (a *accessFlags) open(ctx context.Context, role credentials.Role, name, listen string, logger *slog.Logger) (network rpc.Network, err error) {
+	if a.credentialsDir == "" {
+		err = errors.Join(a.checkUnguarded(listen), a.checkUnguarded(a.metricsListen))
+	} else {
+		network.Node, err = loadCredentials(a.credentialsDir, role, name)
+	}
+	if err != nil {
+		return network, err
+	}
+	if role == credentials.Scheduler || a.metricsListen != "" {
+		network.Observe = metrics.ObserveCall
+	}
+	if a.metricsListen != "" {
+		listener, err := net.Listen("tcp", a.metricsListen)
+		if err != nil {
+			return network, fmt.Errorf("--metrics-listen: %w", err)
+		}
+		logger.Info("serving metrics", "address", listener.Addr().String())
+		go func() {
+			// A node is worth more than its metrics, so it goes on.
+			if err := metrics.Serve(ctx, listener, role, network.Node, logger); err != nil {
+				logger.Error("metrics have stopped", "error", err)
+			}
+		}()
+	}
+	return network, nil
+}
+
+func (a *accessFlags) checkUnguarded(address string) error {
+	if address == "" || a.insecure || rpc.IsLoopback(address) {
+		return nil
+	}
+	return fmt.Errorf("%s is not a loopback address, so it needs --credentials (see 'swarmbox credentials'), or else --insecure", address)
+}
+
+func loadCredentials(dir string, role credentials.Role, name string) (*credentials.Node, error) {
+	node, err := credentials.LoadNode(dir, role)
+	if err != nil {
+		return nil, err
+	}
+	if role == credentials.Worker && !node.IsWorker(name) {
+		return nil, fmt.Errorf("the certificate in %s is for %q, and this worker's --name is %q", dir, node.Name, name)
+	}
+	metrics.ExposeExpiry(node)
+	return node, nil
+}
