@@ -1,0 +1,82 @@
+package workload
+
+import "slices"
+
+// A Fault is done to some nodes for a while.
+type Fault struct {
+	AtS Seconds `json:"at_s"`
+	// ForS is nil for a fault that is never undone.
+	ForS *Seconds `json:"for_s"`
+	Do   string   `json:"do"`
+	Role string   `json:"role"`
+	// Amount's unit depends on Do.
+	Amount float64 `json:"amount,omitempty"`
+
+	// Exactly one of Fraction, Count and Names says how many of the role's nodes are hit.
+	Fraction float64  `json:"fraction,omitempty"`
+	Count    int      `json:"count,omitempty"`
+	Names    []string `json:"names,omitempty"`
+	// Among and Cell, if set, narrow the nodes that victims are drawn from.
+	Among string `json:"among,omitempty"`
+	Cell  *int   `json:"cell,omitempty"`
+}
+
+// What a fault does.
+const (
+	Kill  = "kill"
+	Pause = "pause"
+	// Partition cuts each victim off from everything.
+	Partition = "partition"
+	// PartitionOneWay loses what the victims send, and PartitionInbound what is sent to them.
+	PartitionOneWay  = "partition_one_way"
+	PartitionInbound = "partition_inbound"
+	// Split puts the victims on one side and all other nodes on the other. Clients reach both.
+	Split = "split"
+	// Delay adds Amount ms to what the victims send, and Loss drops Amount percent each way.
+	Delay = "delay"
+	Loss  = "loss"
+
+	PowerLoss = "power_loss"
+	WipeDisk  = "wipe_disk"
+	// OldDisk kills the victims and puts back their disks as they were Amount s earlier.
+	OldDisk = "old_disk"
+	// SlowDisk makes each write wait for up to Amount ms.
+	SlowDisk = "slow_disk"
+	FullDisk = "full_disk"
+	// TornSpool kills a worker and leaves half a record after the end of its spool. CorruptSpool
+	// damages the last record, which was recorded.
+	TornSpool    = "torn_spool"
+	CorruptSpool = "corrupt_spool"
+
+	// ClockJump steps the wall clock by Amount s.
+	ClockJump = "clock_jump"
+)
+
+// Whom a fault hits.
+const (
+	Worker    = "worker"
+	Scheduler = "scheduler"
+	State     = "state" // ledger nodes
+	Store     = "store"
+	Collector = "collector"
+	All       = "all" // every node; the store is not one
+)
+
+// Duties that narrow a role. They are looked up when the fault is due.
+const (
+	Witnesses    = "witnesses"
+	NonWitnesses = "non_witnesses"
+	Leaders      = "leaders"
+	Followers    = "followers"
+)
+
+var (
+	networkFaults = []string{Partition, PartitionOneWay, PartitionInbound, Split, Delay, Loss}
+	allFaults     = append([]string{Kill, Pause, PowerLoss, WipeDisk, OldDisk, SlowDisk, FullDisk,
+		TornSpool, CorruptSpool, ClockJump}, networkFaults...)
+	allRoles   = []string{Worker, Scheduler, State, Store, Collector, All}
+	roleOfDuty = map[string]string{Witnesses: Worker, NonWitnesses: Worker, Leaders: State, Followers: State}
+)
+
+// OnNetwork says whether the fault acts on packets.
+func (f Fault) OnNetwork() bool { return slices.Contains(networkFaults, f.Do) }

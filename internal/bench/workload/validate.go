@@ -1,0 +1,147 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Limits that keep a slip of the pen from filling the machine.
+const (
+	maxBatch   = 1000 // CreateBatch's own limit
+	maxCreates = 1 << 30
+	maxRuns    = 4096
+	maxShapes  = 256
+	maxSeconds = 7 * 24 * 3600
+)
+
+// problems collects everything that is wrong, so that a file can be mended in one go.
+type problems []error
+
+func (p *problems) need(ok bool, format string, args ...any) {
+	if !ok {
+		*p = append(*p, fmt.Errorf(format, args...))
+	}
+}
+
+func (p *problems) fraction(field string, x float64) {
+	p.need(x >= 0 && x <= 1, "%s must be from 0 to 1", field)
+}
+
+func (p *problems) oneOf(field, value string, choices []string) {
+	p.need(slices.Contains(choices, value), "%s is %q, and must be one of: %s", field, value, strings.Join(choices, ", "))
+}
+
+func (p *problems) distribution(field string, d Distribution, needed bool) {
+	if needed || d.kinds() > 0 {
+		err := d.validate()
+		p.need(err == nil, "%s %w", field, err)
+	}
+}
+
+// Validate says all that is wrong with a workload.
+func (w *Workload) Validate() error {
+	var p problems
+	p.need(w.Name != "", "name is missing")
+	p.oneOf("then", w.Then, []string{Wait, Cancel})
+	p.fleet(w.Fleet)
+	p.phases(w.Phases)
+	p.shapes(w.Shapes, w.Fleet)
+	p.behaviour(w)
+	for i, fault := range w.Faults {
+		p.fault(fmt.Sprintf("faults[%d]", i), fault)
+		p.need(fault.AtS.Duration() <= w.Length(), "faults[%d].at_s is after the last phase", i)
+	}
+	p.expect(w.Expect)
+	return errors.Join(p...)
+}
+
+func (p *problems) fleet(f Fleet) {
+	p.need(f.Schedulers > 0, "fleet.schedulers must be at least 1")
+	p.need(f.Cells >= 0, "fleet.cells must not be negative")
+	p.need(len(f.Workers) > 0, "fleet.workers is empty")
+	for i, g := range f.Workers {
+		p.need(min(g.Count, g.Slots, g.CPUMillis, g.MemoryMiB) > 0,
+			"fleet.workers[%d]: count, slots, cpu_millis and memory_mib must be at least 1", i)
+	}
+}
+
+func (p *problems) phases(phases []Phase) {
+	p.need(len(phases) > 0, "phases is empty")
+	var creates float64
+	for i, phase := range phases {
+		p.need(phase.Seconds > 0 && phase.Seconds <= maxSeconds, "phases[%d].seconds must be above 0, and at most a week", i)
+		p.need(phase.CreatesPerS >= 0, "phases[%d].creates_per_s must not be negative", i)
+		p.need(phase.Batch > 0 && phase.Batch <= maxBatch, "phases[%d].batch must be from 1 to %d", i, maxBatch)
+		creates += phase.CreatesPerS * float64(phase.Seconds)
+	}
+	p.need(creates > 0 && creates <= maxCreates, "phases must offer from 1 to %d creates in all", maxCreates)
+}
+
+func (p *problems) shapes(shapes []Shape, fleet Fleet) {
+	p.need(len(shapes) > 0 && len(shapes) <= maxShapes, "shapes must have from 1 to %d entries", maxShapes)
+	for i, s := range shapes {
+		p.need(s.Weight > 0 && s.CPUMillis > 0 && s.MemoryMiB > 0, "shapes[%d]: weight, cpu_millis and memory_mib must be above 0", i)
+		p.need(slices.ContainsFunc(fleet.Workers, func(g Workers) bool {
+			return int(s.CPUMillis) <= g.CPUMillis && int(s.MemoryMiB) <= g.MemoryMiB
+		}), "shapes[%d] fits no worker", i)
+	}
+}
+
+func (p *problems) behaviour(w *Workload) {
+	p.distribution("lifetime_s", w.LifetimeS, true)
+	p.distribution("result_bytes", w.ResultBytes, true)
+	p.distribution("retries.delay_s", w.Retries.DelayS, w.Retries.Fraction > 0 && w.Retries.ConcurrentFraction < 1)
+	p.distribution("kills.after_s", w.Kills.AfterS, w.Kills.Fraction > 0)
+	p.fraction("result_compressible", w.ResultCompressible)
+	p.fraction("nonzero_exit_fraction", w.NonzeroExitFraction)
+	p.fraction("burn_fraction", w.BurnFraction)
+	p.fraction("retries.fraction", w.Retries.Fraction)
+	p.fraction("retries.concurrent_fraction", w.Retries.ConcurrentFraction)
+	p.fraction("kills.fraction", w.Kills.Fraction)
+	p.need(w.Runs.Count > 0 && w.Runs.Count <= maxRuns, "runs.count must be from 1 to %d", maxRuns)
+	p.need(w.StatusReads.PerS >= 0, "status_reads.per_s must not be negative")
+	p.need(min(w.Runs.Zipf, w.Retries.Zipf, w.StatusReads.Zipf) >= 0, "a zipf must not be negative")
+}
+
+func (p *problems) fault(field string, f Fault) {
+	p.oneOf(field+".do", f.Do, allFaults)
+	p.oneOf(field+".role", f.Role, allRoles)
+	p.need(f.AtS >= 0, "%s.at_s must not be negative", field)
+	p.need(f.ForS == nil || *f.ForS >= 0 && *f.ForS <= maxSeconds, "%s.for_s must be null, or from 0 to a week", field)
+	p.fraction(field+".fraction", f.Fraction)
+	ways := 0
+	for _, set := range []bool{f.Fraction != 0, f.Count != 0, len(f.Names) > 0} {
+		if set {
+			ways++
+		}
+	}
+	// A fraction of 0 is still one node.
+	p.need(ways <= 1 && f.Count >= 0, "%s must have only one of fraction, count and names", field)
+	p.need(f.Among == "" || roleOfDuty[f.Among] == f.Role,
+		"%s.among must be witnesses or non_witnesses for workers, or leaders or followers for state", field)
+	p.need(f.Cell == nil || *f.Cell >= 0, "%s.cell must not be negative", field)
+	p.need(f.Amount >= 0 || f.Do == ClockJump, "%s.amount must not be negative", field)
+	switch f.Do {
+	case Delay, ClockJump:
+		p.need(f.Amount != 0, "%s needs an amount", field)
+	case Loss:
+		p.need(f.Amount > 0 && f.Amount <= 100, "%s.amount must be a percentage above 0", field)
+	case OldDisk:
+		p.need(f.Amount > 0 && Seconds(f.Amount) <= f.AtS, "%s.amount, the disk's age, must be above 0 and at most at_s", field)
+	case TornSpool, CorruptSpool:
+		p.need(f.Role == Worker, "%s: only workers have spools", field)
+	}
+}
+
+func (p *problems) expect(e Expect) {
+	for _, limit := range []*float64{e.AcceptP99Ms, e.RunningP99Ms, e.RefuseP99Ms, e.ResultP99Ms, e.MaxAttempts, e.MaxLost} {
+		p.need(limit == nil || *limit >= 0, "expect: a limit must not be negative")
+	}
+	for _, limit := range []*float64{e.MinAcceptedFraction, e.WorstSecondFraction} {
+		if limit != nil {
+			p.fraction("expect: a fraction", *limit)
+		}
+	}
+}

@@ -1,0 +1,257 @@
+// Package workload reads workload files, scales them, and draws their arrivals. docs/bench.md
+// describes the format.
+package workload
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"time"
+)
+
+// A Workload is a fleet, the load offered to it, the faults it suffers and what is expected of it.
+type Workload struct {
+	Name  string `json:"name"`
+	About string `json:"about,omitempty"`
+	// Seed fixes arrivals and faults. Keys and result bytes are new in every run.
+	Seed   uint64  `json:"seed"`
+	Fleet  Fleet   `json:"fleet"`
+	Phases []Phase `json:"phases"`
+	// Then is Wait or Cancel.
+	Then                string       `json:"then"`
+	Shapes              []Shape      `json:"shapes"`
+	LifetimeS           Distribution `json:"lifetime_s"`
+	ResultBytes         Distribution `json:"result_bytes"`
+	ResultCompressible  float64      `json:"result_compressible"`
+	NonzeroExitFraction float64      `json:"nonzero_exit_fraction"`
+	// BurnFraction of the sandboxes spin on a CPU for their lifetime. The rest sleep.
+	BurnFraction float64     `json:"burn_fraction,omitempty"`
+	Runs         Runs        `json:"runs"`
+	Retries      Retries     `json:"retries"`
+	StatusReads  StatusReads `json:"status_reads"`
+	Kills        Kills       `json:"kills"`
+	Faults       []Fault     `json:"faults"`
+	Expect       Expect      `json:"expect"`
+}
+
+// What the client does after the last phase. Either way it reads every result.
+const (
+	Wait   = "wait"
+	Cancel = "cancel"
+)
+
+// Seconds is a duration as the files write it.
+type Seconds float64
+
+// Duration converts s.
+func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+// A Fleet counts the nodes that a workload needs.
+type Fleet struct {
+	Schedulers int       `json:"schedulers"`
+	Workers    []Workers `json:"workers"`
+	// Cells, if zero, follows from the workers and the rate.
+	Cells int `json:"cells,omitempty"`
+}
+
+// Workers is a group of like workers.
+type Workers struct {
+	Count     int `json:"count"`
+	Slots     int `json:"slots"`
+	CPUMillis int `json:"cpu_millis"`
+	MemoryMiB int `json:"memory_mib"`
+}
+
+// A Phase offers creates at one rate.
+type Phase struct {
+	Seconds     Seconds  `json:"seconds"`
+	CreatesPerS float64  `json:"creates_per_s"`
+	Arrivals    Arrivals `json:"arrivals"`
+	// Batch is creates per call.
+	Batch int `json:"batch"`
+}
+
+// A Shape is a size of sandbox, and how often it is asked for.
+type Shape struct {
+	Weight    float64 `json:"weight"`
+	CPUMillis uint32  `json:"cpu_millis"`
+	MemoryMiB uint32  `json:"memory_mib"`
+}
+
+// Runs says how creates spread over runs.
+type Runs struct {
+	Count int     `json:"count"`
+	Zipf  float64 `json:"zipf"`
+}
+
+// Retries says which keys are sent again.
+type Retries struct {
+	Fraction float64      `json:"fraction"`
+	DelayS   Distribution `json:"delay_s,omitzero"`
+	// ConcurrentFraction of the retries race the original through another scheduler.
+	ConcurrentFraction float64 `json:"concurrent_fraction"`
+	// Zipf, if not zero, makes a few keys far hotter than the rest.
+	Zipf float64 `json:"zipf"`
+}
+
+// StatusReads says how often states are read, and how much more often for recent sandboxes.
+type StatusReads struct {
+	PerS float64 `json:"per_s"`
+	Zipf float64 `json:"zipf"`
+}
+
+// Kills says which sandboxes the client cancels.
+type Kills struct {
+	Fraction float64      `json:"fraction"`
+	AfterS   Distribution `json:"after_s,omitzero"`
+}
+
+// Expect holds a run's limits. One that is nil is not checked.
+type Expect struct {
+	AcceptP99Ms         *float64 `json:"accept_p99_ms,omitempty"`
+	RunningP99Ms        *float64 `json:"running_p99_ms,omitempty"`
+	RefuseP99Ms         *float64 `json:"refuse_p99_ms,omitempty"`
+	ResultP99Ms         *float64 `json:"result_p99_ms,omitempty"`
+	MinAcceptedFraction *float64 `json:"min_accepted_fraction,omitempty"`
+	WorstSecondFraction *float64 `json:"worst_second_fraction,omitempty"`
+	MaxAttempts         *float64 `json:"max_attempts_per_create,omitempty"`
+	MaxLost             *float64 `json:"max_lost,omitempty"`
+}
+
+// Read parses a workload file.
+func Read(path string) (*Workload, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	w, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return w, nil
+}
+
+// Parse decodes a workload, fills in its defaults and checks it. An unknown field is an error.
+func Parse(text []byte) (*Workload, error) {
+	w := &Workload{Then: Wait, Runs: Runs{Count: 1}}
+	if err := decodeStrictly(text, w); err != nil {
+		return nil, err
+	}
+	w.fillDefaults()
+	return w, w.Validate()
+}
+
+func decodeStrictly(text []byte, into any) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		return err
+	}
+	if _, err := decoder.Token(); err != io.EOF {
+		return errors.New("there is text after the closing brace")
+	}
+	return nil
+}
+
+// The shape that a create gets when it does not say.
+const (
+	defaultCPUMillis = 1000
+	defaultMemoryMiB = 512
+)
+
+func (w *Workload) fillDefaults() {
+	if w.Shapes == nil {
+		w.Shapes = []Shape{{Weight: 1, CPUMillis: defaultCPUMillis, MemoryMiB: defaultMemoryMiB}}
+	}
+	for i := range w.Fleet.Workers {
+		group := &w.Fleet.Workers[i]
+		if group.CPUMillis == 0 {
+			group.CPUMillis = group.Slots * defaultCPUMillis
+		}
+		if group.MemoryMiB == 0 {
+			group.MemoryMiB = group.Slots * defaultMemoryMiB
+		}
+	}
+	for i := range w.Phases {
+		if w.Phases[i].Batch == 0 {
+			w.Phases[i].Batch = 1
+		}
+	}
+}
+
+// Factors multiply parts of a workload. Durations are never scaled.
+type Factors struct{ Workers, Schedulers, Rate float64 }
+
+// Scaled returns a copy that keeps at least one worker of each kind, and two schedulers.
+func (w *Workload) Scaled(by Factors) (*Workload, error) {
+	if !(by.Workers > 0 && by.Schedulers > 0 && by.Rate > 0) {
+		return nil, errors.New("a scale must be above 0")
+	}
+	times := func(n int, factor float64) int { return int(min(math.Round(float64(n)*factor), math.MaxInt32)) }
+	scaled := *w
+	if by.Schedulers != 1 {
+		scaled.Fleet.Schedulers = max(2, times(w.Fleet.Schedulers, by.Schedulers))
+	}
+	scaled.Fleet.Workers = slices.Clone(w.Fleet.Workers)
+	for i, group := range w.Fleet.Workers {
+		scaled.Fleet.Workers[i].Count = max(1, times(group.Count, by.Workers))
+	}
+	scaled.Phases = slices.Clone(w.Phases)
+	for i := range scaled.Phases {
+		scaled.Phases[i].CreatesPerS *= by.Rate
+	}
+	scaled.StatusReads.PerS *= by.Rate
+	return &scaled, scaled.Validate()
+}
+
+// WorkerCount sums the groups.
+func (f Fleet) WorkerCount() (n int) {
+	for _, group := range f.Workers {
+		n += group.Count
+	}
+	return n
+}
+
+// Length is the time from the first phase's start to the last one's end.
+func (w *Workload) Length() (length time.Duration) {
+	for _, phase := range w.Phases {
+		length += phase.Seconds.Duration()
+	}
+	return length
+}
+
+// PeakPhase returns the first phase with the highest rate, and when it starts.
+func (w *Workload) PeakPhase() (peak Phase, start time.Duration) {
+	var at time.Duration
+	for i, phase := range w.Phases {
+		if i == 0 || phase.CreatesPerS > peak.CreatesPerS {
+			peak, start = phase, at
+		}
+		at += phase.Seconds.Duration()
+	}
+	return peak, start
+}
+
+// The most that one cell is given.
+const (
+	workersPerCell     = 1000
+	createsPerSPerCell = 8000
+	// A cell has three witnesses, so more cells are no use unless each gets as many workers.
+	minWorkersPerCell = 3
+)
+
+// Cells returns how many cells the workload should run on.
+func (w *Workload) Cells() int {
+	if w.Fleet.Cells > 0 {
+		return w.Fleet.Cells
+	}
+	peak, _ := w.PeakPhase()
+	workers := w.Fleet.WorkerCount()
+	needed := math.Ceil(max(float64(workers)/workersPerCell, peak.CreatesPerS/createsPerSPerCell))
+	return max(1, min(int(needed), workers/minWorkersPerCell))
+}
