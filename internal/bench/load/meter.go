@@ -1,0 +1,95 @@
+package load
+
+import (
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// Totals is the generator's own running count, for showing progress. The figures of a report come
+// from the history.
+type Totals struct {
+	Offered, Accepted, Refused, Failed int64
+	Results, ResultBytes, Losses       int64
+	// LastError is the latest answer that was neither success, refusal nor unknown.
+	LastError error
+}
+
+// Lateness is how long after its intended time the generator itself sent a create.
+type Lateness struct {
+	P99Ms float64 `json:"p99_ms"`
+	MaxMs float64 `json:"max_ms"`
+}
+
+type meter struct {
+	mu               sync.Mutex
+	totals           Totals
+	lateUs, acceptUs *hdrhistogram.Histogram
+}
+
+const longestMetered = time.Hour
+
+func (m *meter) init() {
+	const digits = 2
+	m.lateUs = hdrhistogram.New(1, longestMetered.Microseconds(), digits)
+	m.acceptUs = hdrhistogram.New(1, longestMetered.Microseconds(), digits)
+}
+
+func count(h *hdrhistogram.Histogram, d time.Duration, times int) {
+	if times > 0 {
+		_ = h.RecordValues(max(0, min(d, longestMetered)).Microseconds(), int64(times)) // it is in range
+	}
+}
+
+func (m *meter) offered(creates int, late time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.totals.Offered += int64(creates)
+	count(m.lateUs, late, creates)
+}
+
+func (m *meter) answered(accepted, refused, failed int, took time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.totals.Accepted += int64(accepted)
+	m.totals.Refused += int64(refused)
+	m.totals.Failed += int64(failed)
+	count(m.acceptUs, took, accepted)
+}
+
+func (m *meter) read(results, bytes, losses int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.totals.Results += int64(results)
+	m.totals.ResultBytes += int64(bytes)
+	m.totals.Losses += int64(losses)
+}
+
+func (m *meter) sawError(err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.totals.LastError = err
+}
+
+// Totals returns the counts so far.
+func (g *Generator) Totals() Totals {
+	g.meter.mu.Lock()
+	defer g.meter.mu.Unlock()
+	return g.meter.totals
+}
+
+// TakeAcceptP99 returns the p99 to accepted since it was last called.
+func (g *Generator) TakeAcceptP99() time.Duration {
+	g.meter.mu.Lock()
+	defer g.meter.mu.Unlock()
+	defer g.meter.acceptUs.Reset()
+	return time.Duration(g.meter.acceptUs.ValueAtQuantile(99)) * time.Microsecond
+}
+
+// Lateness covers all offers so far.
+func (g *Generator) Lateness() Lateness {
+	g.meter.mu.Lock()
+	defer g.meter.mu.Unlock()
+	return Lateness{P99Ms: float64(g.meter.lateUs.ValueAtQuantile(99)) / 1000, MaxMs: float64(g.meter.lateUs.Max()) / 1000}
+}
