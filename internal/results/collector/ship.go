@@ -49,6 +49,9 @@ func (c *collector) Ship(ctx context.Context, req *nodev1.ShipRequest) (*apiv1.E
 		if sh.Exit == nil {
 			return nil, sandbox.BadRequest("a shipment has no exit")
 		}
+		if c.Network.Node != nil && !c.isOwnResult(sh) {
+			return nil, apiv1.Errorf(apiv1.Error_forbidden, "%s shipped a result that is not that of its exit", req.Worker)
+		}
 	}
 	p := parcel{request: req, bytes: req.SizeVT(), done: make(chan error, 1)}
 	if err := c.enqueue(p); err != nil || len(req.Shipments) == 0 {
@@ -60,6 +63,14 @@ func (c *collector) Ship(ctx context.Context, req *nodev1.ShipRequest) (*apiv1.E
 	case <-ctx.Done():
 		return nil, c.unavailable(ctx.Err())
 	}
+}
+
+// isOwnResult says whether a result names the sandbox that it is shipped for. The ledger checks who
+// owns that sandbox but never sees the result, and readers see only the result.
+func (c *collector) isOwnResult(sh *nodev1.Shipment) bool {
+	var result apiv1.Result
+	id := sandbox.ID{Cell: uint32(c.Cell), Incarnation: sh.Incarnation, Seq: sh.Exit.Seq}
+	return result.UnmarshalVTUnsafe(sh.Result) == nil && result.Id == id.String() && result.Run == sh.Exit.Run
 }
 
 func (c *collector) enqueue(p parcel) error {
