@@ -1,0 +1,103 @@
+"""The way in to a cluster."""
+
+import json
+import os
+import secrets
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Self
+
+from ._proto import api_pb2 as pb
+from ._run import AsyncRun
+from ._sandbox import AsyncSandbox
+from ._transport import CALL_TIMEOUT_S, Transport
+from ._types import Job, Page, from_result, to_request
+
+IDLE = Job(["sleep", "infinity"])
+
+
+class AsyncClient:
+    """A connection to a cluster's schedulers, for use in one event loop."""
+
+    def __init__(
+        self,
+        schedulers: str | Sequence[str] | None = None,
+        *,
+        token: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        patience_s: float = 120,
+    ) -> None:
+        """Each argument left out is read from the environment.
+
+        Args:
+            schedulers: Addresses or URLs, in a list or with commas between (SWARMBOX_URL).
+                Failing that, those of `swarmbox up` on this machine (in SWARMBOX_DIR, if set).
+            token: The client's token, if the cluster needs one (SWARMBOX_TOKEN).
+            ca_file: The certificate of the cluster's authority, for TLS (SWARMBOX_CA).
+            patience_s: How long to retry with no progress before raising `Refused` or
+                `Unavailable`.
+        """
+        schedulers = schedulers or os.environ.get("SWARMBOX_URL") or _local_schedulers()
+        if isinstance(schedulers, str):
+            schedulers = [address.strip() for address in schedulers.split(",")]
+        ca_file = ca_file or os.environ.get("SWARMBOX_CA")
+        ca = Path(ca_file).read_bytes() if ca_file else None
+        token = token or os.environ.get("SWARMBOX_TOKEN")
+        if token and not ca:
+            raise ValueError("a token is sent only over TLS: give ca_file (SWARMBOX_CA) too")
+        self._transport = Transport(schedulers, token, ca, patience_s)
+
+    def run(self, name: str | None = None, *, cursor: str = "", max_reruns: int = 2) -> AsyncRun:
+        """Open a run, which groups jobs and scopes their keys.
+
+        Args:
+            name: Needed only to resume. By default the run is a new one.
+            cursor: A saved `run.cursor`, to resume from.
+            max_reruns: How often a job whose sandbox was lost is run again before it is `Lost`.
+        """
+        return AsyncRun(self._transport, name or f"run-{secrets.token_hex(8)}", cursor, max_reruns)
+
+    async def start(self, job: Job = IDLE, *, run: str = "default") -> AsyncSandbox:
+        """Start one sandbox. By default it idles for up to an hour, waiting for `exec`."""
+        request = to_request(job, run, job.key or secrets.token_urlsafe(16))
+        return self.attach((await self._transport.call("Create", request, pb.Sandbox)).id)
+
+    def attach(self, sandbox_id: str) -> AsyncSandbox:
+        """Use a sandbox that was started elsewhere."""
+        return AsyncSandbox(self._transport, sandbox_id)
+
+    async def read_feed(
+        self,
+        run: str,
+        cursor: str = "",
+        *,
+        partition: int = 0,
+        partitions: int = 1,
+        wait_s: float = 0,
+    ) -> Page:
+        """Read a run's feed as it is, whoever submitted the jobs. Readers can split it in parts."""
+        request = pb.ReadFeedRequest(
+            run=run, cursor=cursor, partition=partition, partitions=partitions, wait_s=wait_s
+        )
+        timeout_s = wait_s + CALL_TIMEOUT_S
+        page = await self._transport.call("ReadFeed", request, pb.ReadFeedResponse, timeout_s)
+        results = [from_result(result, result.key) for result in page.results]
+        return Page(results, list(page.lost), list(page.result_lost), page.cursor)
+
+    async def close(self) -> None:
+        await self._transport.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+
+def _local_schedulers() -> list[str]:
+    state = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state")
+    file = Path(os.environ.get("SWARMBOX_DIR") or state / "swarmbox") / "cluster.json"
+    if not file.exists():
+        raise ValueError(f"there is no {file}: run `swarmbox up`, or set SWARMBOX_URL")
+    nodes = json.loads(file.read_text())["nodes"]
+    return [node["url"] for node in nodes if node["role"] == "scheduler"]

@@ -1,0 +1,82 @@
+"""One exception for each error code of the API."""
+
+import grpc
+
+from ._proto import api_pb2 as pb
+
+
+class SwarmboxError(Exception):
+    """The platform could not do what was asked. A program's own failure is never one of these."""
+
+    retryable = False
+    key: str | None = None
+    """The job that it is about, if a run raised it for one job."""
+
+
+class BadRequest(SwarmboxError):
+    """The request is wrong, and sending it again will not help."""
+
+
+class NotFound(SwarmboxError):
+    """There is no such sandbox, result or file."""
+
+
+class Conflict(SwarmboxError):
+    """The key was used for a different job, or the sandbox is no longer live."""
+
+
+class SandboxLost(SwarmboxError):
+    """The platform lost the sandbox. Start another, with a new key."""
+
+
+class Expired(SwarmboxError):
+    """It was kept for its retention, and is gone."""
+
+
+class Refused(SwarmboxError):
+    """There is no room. Nothing was started."""
+
+    retryable = True
+
+
+class Unavailable(SwarmboxError):
+    """The outcome is unknown."""
+
+    retryable = True
+
+
+class Unauthenticated(SwarmboxError):
+    """The token is missing or wrong."""
+
+
+class Forbidden(SwarmboxError):
+    """The caller, or the sandbox's user, may not do this."""
+
+
+_CODES = [
+    (pb.Error.bad_request, grpc.StatusCode.INVALID_ARGUMENT, BadRequest),
+    (pb.Error.not_found, grpc.StatusCode.NOT_FOUND, NotFound),
+    (pb.Error.conflict, grpc.StatusCode.ALREADY_EXISTS, Conflict),
+    (pb.Error.expired, grpc.StatusCode.OUT_OF_RANGE, Expired),
+    (pb.Error.refused, grpc.StatusCode.RESOURCE_EXHAUSTED, Refused),
+    (pb.Error.unauthenticated, grpc.StatusCode.UNAUTHENTICATED, Unauthenticated),
+    (pb.Error.forbidden, grpc.StatusCode.PERMISSION_DENIED, Forbidden),
+]
+_BY_API_CODE = {code: kind for code, _, kind in _CODES}
+_BY_GRPC_CODE = {code: kind for _, code, kind in _CODES}
+
+
+def from_answer(error: pb.Error) -> SwarmboxError:
+    return _BY_API_CODE.get(error.code, Unavailable)(error.message)
+
+
+def from_grpc(error: grpc.aio.AioRpcError) -> SwarmboxError:
+    kind = _BY_GRPC_CODE.get(error.code(), Unavailable)
+    if kind is Refused and not from_scheduler(error):
+        kind = BadRequest  # gRPC itself says this of a message that is too large
+    return kind(error.details() or error.code().name)
+
+
+def from_scheduler(error: grpc.aio.AioRpcError) -> bool:
+    """Tell a scheduler's answer from a timeout or a broken connection."""
+    return "grpc-status-details-bin" in (error.trailing_metadata() or ())

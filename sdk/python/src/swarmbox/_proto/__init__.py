@@ -1,0 +1,1 @@
+"""Generated from proto/api/v1/api.proto by `make generate`."""

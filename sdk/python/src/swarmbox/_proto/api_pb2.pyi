@@ -1,0 +1,457 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    state_unspecified: _ClassVar[State]
+    accepted: _ClassVar[State]
+    running: _ClassVar[State]
+    exited: _ClassVar[State]
+    lost: _ClassVar[State]
+
+class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    reason_unspecified: _ClassVar[Reason]
+    completed: _ClassVar[Reason]
+    timeout: _ClassVar[Reason]
+    out_of_memory: _ClassVar[Reason]
+    killed: _ClassVar[Reason]
+    failed_to_start: _ClassVar[Reason]
+state_unspecified: State
+accepted: State
+running: State
+exited: State
+lost: State
+reason_unspecified: Reason
+completed: Reason
+timeout: Reason
+out_of_memory: Reason
+killed: Reason
+failed_to_start: Reason
+
+class Empty(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class Error(_message.Message):
+    __slots__ = ("code", "message", "retryable")
+    class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        code_unspecified: _ClassVar[Error.Code]
+        bad_request: _ClassVar[Error.Code]
+        not_found: _ClassVar[Error.Code]
+        conflict: _ClassVar[Error.Code]
+        expired: _ClassVar[Error.Code]
+        refused: _ClassVar[Error.Code]
+        unavailable: _ClassVar[Error.Code]
+        unauthenticated: _ClassVar[Error.Code]
+        forbidden: _ClassVar[Error.Code]
+    code_unspecified: Error.Code
+    bad_request: Error.Code
+    not_found: Error.Code
+    conflict: Error.Code
+    expired: Error.Code
+    refused: Error.Code
+    unavailable: Error.Code
+    unauthenticated: Error.Code
+    forbidden: Error.Code
+    CODE_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    RETRYABLE_FIELD_NUMBER: _ClassVar[int]
+    code: Error.Code
+    message: str
+    retryable: bool
+    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., message: _Optional[str] = ..., retryable: bool = ...) -> None: ...
+
+class File(_message.Message):
+    __slots__ = ("path", "content", "executable")
+    PATH_FIELD_NUMBER: _ClassVar[int]
+    CONTENT_FIELD_NUMBER: _ClassVar[int]
+    EXECUTABLE_FIELD_NUMBER: _ClassVar[int]
+    path: str
+    content: bytes
+    executable: bool
+    def __init__(self, path: _Optional[str] = ..., content: _Optional[bytes] = ..., executable: bool = ...) -> None: ...
+
+class CreateRequest(_message.Message):
+    __slots__ = ("run", "key", "command", "env", "stdin", "files", "output_files", "cpu_millis", "memory_mib", "labels", "timeout_s", "max_result_bytes", "root", "writable_root")
+    class EnvEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: str
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
+    class LabelsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: str
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
+    RUN_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    COMMAND_FIELD_NUMBER: _ClassVar[int]
+    ENV_FIELD_NUMBER: _ClassVar[int]
+    STDIN_FIELD_NUMBER: _ClassVar[int]
+    FILES_FIELD_NUMBER: _ClassVar[int]
+    OUTPUT_FILES_FIELD_NUMBER: _ClassVar[int]
+    CPU_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    MEMORY_MIB_FIELD_NUMBER: _ClassVar[int]
+    LABELS_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_S_FIELD_NUMBER: _ClassVar[int]
+    MAX_RESULT_BYTES_FIELD_NUMBER: _ClassVar[int]
+    ROOT_FIELD_NUMBER: _ClassVar[int]
+    WRITABLE_ROOT_FIELD_NUMBER: _ClassVar[int]
+    run: str
+    key: str
+    command: _containers.RepeatedScalarFieldContainer[str]
+    env: _containers.ScalarMap[str, str]
+    stdin: bytes
+    files: _containers.RepeatedCompositeFieldContainer[File]
+    output_files: _containers.RepeatedScalarFieldContainer[str]
+    cpu_millis: int
+    memory_mib: int
+    labels: _containers.ScalarMap[str, str]
+    timeout_s: float
+    max_result_bytes: int
+    root: str
+    writable_root: bool
+    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., output_files: _Optional[_Iterable[str]] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ..., timeout_s: _Optional[float] = ..., max_result_bytes: _Optional[int] = ..., root: _Optional[str] = ..., writable_root: bool = ...) -> None: ...
+
+class Sandbox(_message.Message):
+    __slots__ = ("id", "worker", "state", "stale", "run", "exit_code", "reason", "result_stored", "labels")
+    class LabelsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: str
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
+    ID_FIELD_NUMBER: _ClassVar[int]
+    WORKER_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    STALE_FIELD_NUMBER: _ClassVar[int]
+    RUN_FIELD_NUMBER: _ClassVar[int]
+    EXIT_CODE_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    RESULT_STORED_FIELD_NUMBER: _ClassVar[int]
+    LABELS_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    worker: str
+    state: State
+    stale: bool
+    run: str
+    exit_code: int
+    reason: Reason
+    result_stored: bool
+    labels: _containers.ScalarMap[str, str]
+    def __init__(self, id: _Optional[str] = ..., worker: _Optional[str] = ..., state: _Optional[_Union[State, str]] = ..., stale: bool = ..., run: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., result_stored: bool = ..., labels: _Optional[_Mapping[str, str]] = ...) -> None: ...
+
+class CreateBatchRequest(_message.Message):
+    __slots__ = ("requests",)
+    REQUESTS_FIELD_NUMBER: _ClassVar[int]
+    requests: _containers.RepeatedCompositeFieldContainer[CreateRequest]
+    def __init__(self, requests: _Optional[_Iterable[_Union[CreateRequest, _Mapping]]] = ...) -> None: ...
+
+class Answer(_message.Message):
+    __slots__ = ("sandbox", "error", "attempts")
+    SANDBOX_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    ATTEMPTS_FIELD_NUMBER: _ClassVar[int]
+    sandbox: Sandbox
+    error: Error
+    attempts: int
+    def __init__(self, sandbox: _Optional[_Union[Sandbox, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., attempts: _Optional[int] = ...) -> None: ...
+
+class Answers(_message.Message):
+    __slots__ = ("answers",)
+    ANSWERS_FIELD_NUMBER: _ClassVar[int]
+    answers: _containers.RepeatedCompositeFieldContainer[Answer]
+    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ...) -> None: ...
+
+class SandboxRequest(_message.Message):
+    __slots__ = ("id",)
+    ID_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    def __init__(self, id: _Optional[str] = ...) -> None: ...
+
+class GetBatchRequest(_message.Message):
+    __slots__ = ("ids",)
+    IDS_FIELD_NUMBER: _ClassVar[int]
+    ids: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, ids: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class WaitRequest(_message.Message):
+    __slots__ = ("id", "wait_s")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    WAIT_S_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    wait_s: float
+    def __init__(self, id: _Optional[str] = ..., wait_s: _Optional[float] = ...) -> None: ...
+
+class Result(_message.Message):
+    __slots__ = ("id", "exit_code", "reason", "stdout", "stderr", "files", "truncated", "run", "key", "labels", "accepted_us", "started_us", "ended_us")
+    class LabelsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: str
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
+    ID_FIELD_NUMBER: _ClassVar[int]
+    EXIT_CODE_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    STDOUT_FIELD_NUMBER: _ClassVar[int]
+    STDERR_FIELD_NUMBER: _ClassVar[int]
+    FILES_FIELD_NUMBER: _ClassVar[int]
+    TRUNCATED_FIELD_NUMBER: _ClassVar[int]
+    RUN_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    LABELS_FIELD_NUMBER: _ClassVar[int]
+    ACCEPTED_US_FIELD_NUMBER: _ClassVar[int]
+    STARTED_US_FIELD_NUMBER: _ClassVar[int]
+    ENDED_US_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    exit_code: int
+    reason: Reason
+    stdout: bytes
+    stderr: bytes
+    files: _containers.RepeatedCompositeFieldContainer[File]
+    truncated: bool
+    run: str
+    key: str
+    labels: _containers.ScalarMap[str, str]
+    accepted_us: int
+    started_us: int
+    ended_us: int
+    def __init__(self, id: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., stdout: _Optional[bytes] = ..., stderr: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., truncated: bool = ..., run: _Optional[str] = ..., key: _Optional[str] = ..., labels: _Optional[_Mapping[str, str]] = ..., accepted_us: _Optional[int] = ..., started_us: _Optional[int] = ..., ended_us: _Optional[int] = ...) -> None: ...
+
+class ExecRequest(_message.Message):
+    __slots__ = ("id", "command", "env", "stdin", "cwd", "timeout_s")
+    class EnvEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: str
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
+    ID_FIELD_NUMBER: _ClassVar[int]
+    COMMAND_FIELD_NUMBER: _ClassVar[int]
+    ENV_FIELD_NUMBER: _ClassVar[int]
+    STDIN_FIELD_NUMBER: _ClassVar[int]
+    CWD_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_S_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    command: _containers.RepeatedScalarFieldContainer[str]
+    env: _containers.ScalarMap[str, str]
+    stdin: bytes
+    cwd: str
+    timeout_s: float
+    def __init__(self, id: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., cwd: _Optional[str] = ..., timeout_s: _Optional[float] = ...) -> None: ...
+
+class ExecEvent(_message.Message):
+    __slots__ = ("stdout", "stderr", "exit")
+    class Exit(_message.Message):
+        __slots__ = ("exit_code", "reason")
+        EXIT_CODE_FIELD_NUMBER: _ClassVar[int]
+        REASON_FIELD_NUMBER: _ClassVar[int]
+        exit_code: int
+        reason: Reason
+        def __init__(self, exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ...) -> None: ...
+    STDOUT_FIELD_NUMBER: _ClassVar[int]
+    STDERR_FIELD_NUMBER: _ClassVar[int]
+    EXIT_FIELD_NUMBER: _ClassVar[int]
+    stdout: bytes
+    stderr: bytes
+    exit: ExecEvent.Exit
+    def __init__(self, stdout: _Optional[bytes] = ..., stderr: _Optional[bytes] = ..., exit: _Optional[_Union[ExecEvent.Exit, _Mapping]] = ...) -> None: ...
+
+class ReadFileRequest(_message.Message):
+    __slots__ = ("id", "path")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    PATH_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    path: str
+    def __init__(self, id: _Optional[str] = ..., path: _Optional[str] = ...) -> None: ...
+
+class WriteFileRequest(_message.Message):
+    __slots__ = ("id", "file")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    FILE_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    file: File
+    def __init__(self, id: _Optional[str] = ..., file: _Optional[_Union[File, _Mapping]] = ...) -> None: ...
+
+class Counts(_message.Message):
+    __slots__ = ("running", "exited", "lost", "stored")
+    RUNNING_FIELD_NUMBER: _ClassVar[int]
+    EXITED_FIELD_NUMBER: _ClassVar[int]
+    LOST_FIELD_NUMBER: _ClassVar[int]
+    STORED_FIELD_NUMBER: _ClassVar[int]
+    running: int
+    exited: int
+    lost: int
+    stored: int
+    def __init__(self, running: _Optional[int] = ..., exited: _Optional[int] = ..., lost: _Optional[int] = ..., stored: _Optional[int] = ...) -> None: ...
+
+class ListRunsRequest(_message.Message):
+    __slots__ = ("run",)
+    RUN_FIELD_NUMBER: _ClassVar[int]
+    run: str
+    def __init__(self, run: _Optional[str] = ...) -> None: ...
+
+class Run(_message.Message):
+    __slots__ = ("name", "counts")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    COUNTS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    counts: Counts
+    def __init__(self, name: _Optional[str] = ..., counts: _Optional[_Union[Counts, _Mapping]] = ...) -> None: ...
+
+class ListRunsResponse(_message.Message):
+    __slots__ = ("runs",)
+    RUNS_FIELD_NUMBER: _ClassVar[int]
+    runs: _containers.RepeatedCompositeFieldContainer[Run]
+    def __init__(self, runs: _Optional[_Iterable[_Union[Run, _Mapping]]] = ...) -> None: ...
+
+class ListRequest(_message.Message):
+    __slots__ = ("run", "state", "limit", "cursor")
+    RUN_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    run: str
+    state: State
+    limit: int
+    cursor: str
+    def __init__(self, run: _Optional[str] = ..., state: _Optional[_Union[State, str]] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ...) -> None: ...
+
+class ListResponse(_message.Message):
+    __slots__ = ("sandboxes", "cursor")
+    SANDBOXES_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    sandboxes: _containers.RepeatedCompositeFieldContainer[Sandbox]
+    cursor: str
+    def __init__(self, sandboxes: _Optional[_Iterable[_Union[Sandbox, _Mapping]]] = ..., cursor: _Optional[str] = ...) -> None: ...
+
+class KillRunRequest(_message.Message):
+    __slots__ = ("run",)
+    RUN_FIELD_NUMBER: _ClassVar[int]
+    run: str
+    def __init__(self, run: _Optional[str] = ...) -> None: ...
+
+class ReadFeedRequest(_message.Message):
+    __slots__ = ("run", "cursor", "partition", "partitions", "wait_s")
+    RUN_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    PARTITION_FIELD_NUMBER: _ClassVar[int]
+    PARTITIONS_FIELD_NUMBER: _ClassVar[int]
+    WAIT_S_FIELD_NUMBER: _ClassVar[int]
+    run: str
+    cursor: str
+    partition: int
+    partitions: int
+    wait_s: float
+    def __init__(self, run: _Optional[str] = ..., cursor: _Optional[str] = ..., partition: _Optional[int] = ..., partitions: _Optional[int] = ..., wait_s: _Optional[float] = ...) -> None: ...
+
+class ReadFeedResponse(_message.Message):
+    __slots__ = ("results", "lost", "result_lost", "cursor")
+    RESULTS_FIELD_NUMBER: _ClassVar[int]
+    LOST_FIELD_NUMBER: _ClassVar[int]
+    RESULT_LOST_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    results: _containers.RepeatedCompositeFieldContainer[Result]
+    lost: _containers.RepeatedScalarFieldContainer[str]
+    result_lost: _containers.RepeatedScalarFieldContainer[str]
+    cursor: str
+    def __init__(self, results: _Optional[_Iterable[_Union[Result, _Mapping]]] = ..., lost: _Optional[_Iterable[str]] = ..., result_lost: _Optional[_Iterable[str]] = ..., cursor: _Optional[str] = ...) -> None: ...
+
+class Resources(_message.Message):
+    __slots__ = ("slots", "cpu_millis", "memory_mib")
+    SLOTS_FIELD_NUMBER: _ClassVar[int]
+    CPU_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    MEMORY_MIB_FIELD_NUMBER: _ClassVar[int]
+    slots: int
+    cpu_millis: int
+    memory_mib: int
+    def __init__(self, slots: _Optional[int] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ...) -> None: ...
+
+class GetFleetRequest(_message.Message):
+    __slots__ = ("cells_only",)
+    CELLS_ONLY_FIELD_NUMBER: _ClassVar[int]
+    cells_only: bool
+    def __init__(self, cells_only: bool = ...) -> None: ...
+
+class Fleet(_message.Message):
+    __slots__ = ("cells", "workers")
+    class Worker(_message.Message):
+        __slots__ = ("name", "cell", "address", "capacity", "free", "roots", "witness", "runtime")
+        NAME_FIELD_NUMBER: _ClassVar[int]
+        CELL_FIELD_NUMBER: _ClassVar[int]
+        ADDRESS_FIELD_NUMBER: _ClassVar[int]
+        CAPACITY_FIELD_NUMBER: _ClassVar[int]
+        FREE_FIELD_NUMBER: _ClassVar[int]
+        ROOTS_FIELD_NUMBER: _ClassVar[int]
+        WITNESS_FIELD_NUMBER: _ClassVar[int]
+        RUNTIME_FIELD_NUMBER: _ClassVar[int]
+        name: str
+        cell: int
+        address: str
+        capacity: Resources
+        free: Resources
+        roots: _containers.RepeatedScalarFieldContainer[str]
+        witness: bool
+        runtime: str
+        def __init__(self, name: _Optional[str] = ..., cell: _Optional[int] = ..., address: _Optional[str] = ..., capacity: _Optional[_Union[Resources, _Mapping]] = ..., free: _Optional[_Union[Resources, _Mapping]] = ..., roots: _Optional[_Iterable[str]] = ..., witness: bool = ..., runtime: _Optional[str] = ...) -> None: ...
+    class Cell(_message.Message):
+        __slots__ = ("cell", "reachable", "ledgers", "leader", "collectors", "witnesses", "epoch", "fast_path", "workers", "capacity", "free", "counts", "backlog")
+        CELL_FIELD_NUMBER: _ClassVar[int]
+        REACHABLE_FIELD_NUMBER: _ClassVar[int]
+        LEDGERS_FIELD_NUMBER: _ClassVar[int]
+        LEADER_FIELD_NUMBER: _ClassVar[int]
+        COLLECTORS_FIELD_NUMBER: _ClassVar[int]
+        WITNESSES_FIELD_NUMBER: _ClassVar[int]
+        EPOCH_FIELD_NUMBER: _ClassVar[int]
+        FAST_PATH_FIELD_NUMBER: _ClassVar[int]
+        WORKERS_FIELD_NUMBER: _ClassVar[int]
+        CAPACITY_FIELD_NUMBER: _ClassVar[int]
+        FREE_FIELD_NUMBER: _ClassVar[int]
+        COUNTS_FIELD_NUMBER: _ClassVar[int]
+        BACKLOG_FIELD_NUMBER: _ClassVar[int]
+        cell: int
+        reachable: bool
+        ledgers: _containers.RepeatedScalarFieldContainer[str]
+        leader: str
+        collectors: _containers.RepeatedScalarFieldContainer[str]
+        witnesses: _containers.RepeatedScalarFieldContainer[str]
+        epoch: int
+        fast_path: bool
+        workers: int
+        capacity: Resources
+        free: Resources
+        counts: Counts
+        backlog: int
+        def __init__(self, cell: _Optional[int] = ..., reachable: bool = ..., ledgers: _Optional[_Iterable[str]] = ..., leader: _Optional[str] = ..., collectors: _Optional[_Iterable[str]] = ..., witnesses: _Optional[_Iterable[str]] = ..., epoch: _Optional[int] = ..., fast_path: bool = ..., workers: _Optional[int] = ..., capacity: _Optional[_Union[Resources, _Mapping]] = ..., free: _Optional[_Union[Resources, _Mapping]] = ..., counts: _Optional[_Union[Counts, _Mapping]] = ..., backlog: _Optional[int] = ...) -> None: ...
+    CELLS_FIELD_NUMBER: _ClassVar[int]
+    WORKERS_FIELD_NUMBER: _ClassVar[int]
+    cells: _containers.RepeatedCompositeFieldContainer[Fleet.Cell]
+    workers: _containers.RepeatedCompositeFieldContainer[Fleet.Worker]
+    def __init__(self, cells: _Optional[_Iterable[_Union[Fleet.Cell, _Mapping]]] = ..., workers: _Optional[_Iterable[_Union[Fleet.Worker, _Mapping]]] = ...) -> None: ...
+
+class DrainRequest(_message.Message):
+    __slots__ = ("worker",)
+    WORKER_FIELD_NUMBER: _ClassVar[int]
+    worker: str
+    def __init__(self, worker: _Optional[str] = ...) -> None: ...
+
+class AcceptKeyLossRequest(_message.Message):
+    __slots__ = ("cell",)
+    CELL_FIELD_NUMBER: _ClassVar[int]
+    cell: int
+    def __init__(self, cell: _Optional[int] = ...) -> None: ...

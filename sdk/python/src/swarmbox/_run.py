@@ -1,0 +1,157 @@
+"""A run: submit many jobs, and iterate over their outcomes as they finish."""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import AsyncIterator, Iterable, Iterator
+from typing import Self
+
+from ._errors import SwarmboxError
+from ._lookup import Lookup
+from ._progress import Progress
+from ._proto import api_pb2 as pb
+from ._submitter import MAX_BATCH_JOBS, Submitter
+from ._tracker import Tracker
+from ._transport import CALL_TIMEOUT_S, Transport
+from ._types import Job, Outcome, to_request
+
+MAX_UNANSWERED_JOBS = 100_000  # submit waits above this
+_FEED_WAIT_S = 1.0
+
+
+class AsyncRun:
+    """Made by `AsyncClient.run`. Leaving its `with` block cancels it."""
+
+    def __init__(self, transport: Transport, name: str, cursor: str, max_reruns: int) -> None:
+        self.name = name
+        self.cursor = cursor
+        """Save this beside the outcomes that you have, to resume from after a crash."""
+        self._transport = transport
+        self._submitter = Submitter(transport, self._answered)
+        self._tracker = Tracker(max_reruns, self._submitter.send)
+        self._lookup = Lookup(transport, self._tracker)
+        self._resumed = bool(cursor)
+        self._read_up_to = cursor
+        self._next_page: asyncio.Task[pb.ReadFeedResponse] | None = None
+        self._changed = asyncio.Event()
+        self._cancelled = False
+
+    @property
+    def reruns(self) -> int:
+        """How many times a job was run again because its sandbox was lost."""
+        return self._tracker.reruns
+
+    async def submit(self, jobs: Iterable[Job]) -> list[str]:
+        """Start the jobs in the background, as fast as there is room, and return their keys."""
+        keys: list[str] = []
+        for requests in self._requests(jobs, keys):
+            await self._add(requests)
+        return keys
+
+    async def flush(self) -> None:
+        """Wait until every submitted job has been accepted by a worker, or rejected."""
+        await self._until_unanswered(0)
+
+    async def results(self, *, progress: bool | None = None) -> AsyncIterator[Outcome]:
+        """Yield one outcome for each submitted job, as it finishes.
+
+        If a job's result turns up after its `Lost` was yielded, that is yielded too, and supersedes
+        it. A job that can never run raises its error here. After an error or a `break`, calling
+        this again carries on, and nothing is missed.
+
+        `progress` shows a bar; by default only on a terminal.
+        """
+        with Progress(self._tracker, self._submitter, progress) as bar:
+            while await self._advance():
+                for outcome in bar.hand_over():
+                    yield outcome
+
+    async def cancel(self) -> None:
+        """Drop the jobs that have not started, and kill every live sandbox of the run."""
+        self._cancelled = True
+        self._changed.set()
+        if page := self._next_page:
+            page.cancel()
+            await asyncio.gather(page, return_exceptions=True)
+        await self._submitter.stop()
+        await self._transport.call("KillRun", pb.KillRunRequest(run=self.name), pb.Empty)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.cancel()
+
+    def _requests(self, jobs: Iterable[Job], keys: list[str]) -> Iterator[list[pb.CreateRequest]]:
+        """Encode jobs a batch at a time, on the caller's thread, appending their keys to `keys`."""
+        remaining, mint_key = iter(jobs), self._tracker.mint_key
+        while batch := list(itertools.islice(remaining, MAX_BATCH_JOBS)):
+            requests = [to_request(job, self.name, job.key or mint_key()) for job in batch]
+            keys.extend(request.key for request in requests)
+            yield requests
+
+    async def _add(self, requests: list[pb.CreateRequest]) -> None:
+        await self._until_unanswered(MAX_UNANSWERED_JOBS - len(requests))
+        if self._cancelled:
+            raise RuntimeError(f"run {self.name} was cancelled")
+        for request in requests:
+            self._tracker.add(request)
+        await asyncio.sleep(0)  # let these leave while the next are encoded
+
+    def _answered(self, key: str, answer: str | SwarmboxError) -> None:
+        if isinstance(answer, SwarmboxError):
+            self._tracker.rejected(key, answer)
+        else:
+            self._tracker.accepted(key, answer)
+            if self._resumed or self._tracker.skipped_results:
+                self._lookup.add(answer)
+        self._changed.set()
+
+    async def _until_unanswered(self, at_most: int) -> None:
+        while self._submitter.unanswered > at_most and not self._cancelled:
+            self._submitter.raise_if_stalled()
+            await self._change()
+
+    async def _change(self) -> None:
+        self._changed.clear()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_FEED_WAIT_S):
+                await self._changed.wait()
+
+    async def _advance(self) -> bool:
+        """Wait briefly for more outcomes to be ready. Return False if there will be no more."""
+        if self._tracker.ready:
+            return True
+        self.cursor = self._read_up_to
+        if self._cancelled or not self._tracker.open_jobs:
+            return False
+        if not self._tracker.live:  # or else the run's own sandboxes will make room
+            self._submitter.raise_if_stalled()
+
+        page = self._next_page or self._read_ahead()
+        if not page.done():
+            await self._change()
+        if page.done() and page is self._next_page and not self._cancelled:
+            self._next_page = None
+            await self._take(page.result())
+        return True
+
+    async def _take(self, page: pb.ReadFeedResponse) -> None:
+        self._read_up_to = page.cursor
+        self._read_ahead()
+        for result in page.results:
+            self._tracker.result(result)
+        for sandbox_id in page.lost:
+            self._tracker.loss(sandbox_id, "lost")
+        for sandbox_id in page.result_lost:
+            self._tracker.loss(sandbox_id, "result_lost")
+        if not (page.results or page.lost or page.result_lost):
+            await self._lookup.run()
+
+    def _read_ahead(self) -> asyncio.Task[pb.ReadFeedResponse]:
+        request = pb.ReadFeedRequest(run=self.name, cursor=self._read_up_to, wait_s=_FEED_WAIT_S)
+        timeout_s = _FEED_WAIT_S + CALL_TIMEOUT_S
+        call = self._transport.call("ReadFeed", request, pb.ReadFeedResponse, timeout_s)
+        self._next_page = asyncio.create_task(call)
+        self._next_page.add_done_callback(lambda _: self._changed.set())
+        return self._next_page

@@ -1,0 +1,181 @@
+"""What a trainer sends and gets back, and how each appears on the wire."""
+
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import KW_ONLY, dataclass, field
+from enum import StrEnum
+from typing import Literal
+
+from ._proto import api_pb2 as pb
+
+
+class State(StrEnum):
+    """A sandbox's state, which only moves forward."""
+
+    ACCEPTED = "accepted"
+    RUNNING = "running"
+    EXITED = "exited"
+    LOST = "lost"
+
+
+class Reason(StrEnum):
+    """Why a program ended."""
+
+    COMPLETED = "completed"
+    """By itself, with any exit code."""
+    TIMEOUT = "timeout"
+    OUT_OF_MEMORY = "out_of_memory"
+    KILLED = "killed"
+    """A client killed it."""
+    FAILED_TO_START = "failed_to_start"
+    """It never ran; stderr says why."""
+
+
+REASONS = {pb.Reason.Value(reason): reason for reason in Reason}
+
+
+@dataclass(frozen=True, slots=True)
+class Job:
+    """One sandbox to run. A limit that is left at 0 takes the cluster's default."""
+
+    command: Sequence[str]
+    _: KW_ONLY
+    key: str | None = None
+    """Names the job in its run: the same key always gives the same sandbox. Minted if not set."""
+    labels: Mapping[str, str] = field(default_factory=dict)
+    """Returned with the outcome."""
+    env: Mapping[str, str] = field(default_factory=dict)
+    stdin: bytes | str = b""
+    files: Mapping[str, bytes | str] = field(default_factory=dict)
+    """Written to the working directory before the command starts."""
+    executable: Collection[str] = ()
+    """Which of the files may be run."""
+    output_files: Sequence[str] = ()
+    """Files of the working directory to return in the result."""
+    cpu_millis: int = 0
+    """Default 1000."""
+    memory_mib: int = 0
+    """Default 512."""
+    timeout_s: float = 0
+    """Default 3600."""
+    max_result_bytes: int = 0
+    """Bounds stdout, stderr and output files together. Default 1 MiB, at most 16 MiB."""
+    root: str = ""
+    """A named root filesystem that workers were given."""
+    writable_root: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Exit:
+    """How a program ended."""
+
+    exit_code: int
+    """The program's own, or 128 plus the signal that ended it."""
+    reason: Reason
+
+    @property
+    def ok(self) -> bool:
+        return self.reason is Reason.COMPLETED and self.exit_code == 0
+
+
+@dataclass(frozen=True, slots=True)
+class Output:
+    """A piece of what a command printed."""
+
+    stdout: bytes
+    stderr: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class ExecResult(Exit):
+    """How a command ended, and what it printed."""
+
+    stdout: bytes
+    stderr: bytes
+    truncated: bool
+    """Output was cut at its limit."""
+
+
+@dataclass(frozen=True, slots=True)
+class Result(ExecResult):
+    """What a sandbox's program did, well or badly. This is the thing to score."""
+
+    id: str
+    key: str
+    labels: dict[str, str]
+    files: dict[str, bytes]
+    duration_s: float
+
+
+LossCause = Literal["lost", "result_lost", "killed"]
+
+
+@dataclass(frozen=True, slots=True)
+class Lost:
+    """A job with no result, through no fault of its program. It has no exit code to score."""
+
+    id: str
+    key: str
+    labels: dict[str, str]
+    cause: LossCause
+    """Its worker went away before it exited, or before shipping its result; or it was killed."""
+
+
+Outcome = Result | Lost
+
+
+@dataclass(frozen=True, slots=True)
+class Page:
+    """A stretch of a run's feed. A result supersedes a loss of the same ID, in either order."""
+
+    results: list[Result]
+    lost: list[str]
+    result_lost: list[str]
+    cursor: str
+
+
+def to_bytes(data: bytes | str) -> bytes:
+    return data.encode() if isinstance(data, str) else data
+
+
+def to_argv(command: Sequence[str]) -> Sequence[str]:
+    if isinstance(command, str):
+        raise TypeError(f'a command is a list of arguments, such as ["sh", "-c", {command!r}]')
+    return command
+
+
+def to_request(job: Job, run: str, key: str) -> pb.CreateRequest:
+    return pb.CreateRequest(
+        run=run,
+        key=key,
+        command=to_argv(job.command),
+        env=job.env,
+        stdin=to_bytes(job.stdin),
+        # Sorted, so that a job built again in another order is still the same request.
+        files=[
+            pb.File(path=path, content=to_bytes(job.files[path]), executable=path in job.executable)
+            for path in sorted(job.files)
+        ],
+        output_files=job.output_files,
+        cpu_millis=job.cpu_millis,
+        memory_mib=job.memory_mib,
+        labels=job.labels,
+        timeout_s=job.timeout_s,
+        max_result_bytes=job.max_result_bytes,
+        root=job.root,
+        writable_root=job.writable_root,
+    )
+
+
+def from_result(result: pb.Result, key: str) -> Result:
+    return Result(
+        exit_code=result.exit_code,
+        reason=REASONS[result.reason],
+        stdout=result.stdout,
+        stderr=result.stderr,
+        truncated=result.truncated,
+        id=result.id,
+        key=key,
+        labels=dict(result.labels),
+        files={file.path: file.content for file in result.files},
+        duration_s=(result.ended_us - result.started_us) / 1e6 if result.started_us else 0,
+    )

@@ -1,0 +1,170 @@
+"""A sandbox provider for Inspect AI, which finds it by itself: `Task(..., sandbox="swarmbox")`."""
+
+import contextlib
+import errno
+import os
+from collections.abc import Iterator
+from typing import Any, Literal, overload
+
+import anyio
+from inspect_ai.util import (
+    ExecResult,
+    OutputLimitExceededError,
+    SandboxEnvironment,
+    SandboxEnvironmentConfigType,
+    SandboxEnvironmentLimits,
+    SandboxTimeoutError,
+    SandboxUnavailableError,
+    SandboxUserUnsupportedError,
+    sandboxenv,
+)
+from pydantic import BaseModel
+
+from ._client import IDLE, AsyncClient
+from ._errors import BadRequest, Conflict, Forbidden, NotFound
+from ._sandbox import AsyncSandbox
+from ._types import Job, Reason
+
+_RUN = "inspect"
+
+
+class SwarmboxConfig(BaseModel, frozen=True, extra="forbid"):
+    """The shape of each sample's sandbox. Fields mean what they do in `Job`."""
+
+    cpu_millis: int = 0
+    memory_mib: int = 0
+    timeout_s: float = 6 * 3600
+    """For the whole sample, so that a crashed evaluation leaves nothing for ever."""
+    root: str = ""
+    writable_root: bool = False
+
+
+@sandboxenv(name="swarmbox")
+class SwarmboxEnvironment(SandboxEnvironment):
+    """One sandbox for each sample, on the cluster that the environment names."""
+
+    def __init__(self, client: AsyncClient, sandbox: AsyncSandbox) -> None:
+        super().__init__()
+        self._client = client
+        self._sandbox = sandbox
+
+    @classmethod
+    async def sample_init(
+        cls, task_name: str, config: SandboxEnvironmentConfigType | None, metadata: dict[str, str]
+    ) -> dict[str, SandboxEnvironment]:
+        if config is not None and not isinstance(config, SwarmboxConfig):
+            raise TypeError(f"the swarmbox sandbox takes a SwarmboxConfig, not {config!r}")
+        shape = (config or SwarmboxConfig()).model_dump()
+        job = Job(IDLE.command, labels={"task": task_name}, **shape)
+        client = AsyncClient()
+        return {"default": cls(client, await client.start(job, run=_RUN))}
+
+    @classmethod
+    async def sample_cleanup(
+        cls,
+        task_name: str,
+        config: SandboxEnvironmentConfigType | None,
+        environments: dict[str, SandboxEnvironment],
+        interrupted: bool,
+    ) -> None:
+        with anyio.CancelScope(shield=True):
+            for environment in environments.values():
+                ours = environment.as_type(cls)
+                async with ours._client:
+                    await ours._sandbox.kill()
+
+    @classmethod
+    def config_deserialize(cls, config: dict[str, Any]) -> BaseModel:
+        return SwarmboxConfig(**config)
+
+    async def exec(
+        self,
+        cmd: list[str],
+        input: str | bytes | None = None,
+        cwd: str | None = None,
+        env: dict[str, str] | None = None,
+        user: str | None = None,
+        timeout: int | None = None,  # noqa: ASYNC109 (Inspect's signature)
+        timeout_retry: bool = True,
+        concurrency: bool = True,
+    ) -> ExecResult[str]:
+        with _as_inspect_expects(user):
+            done = await self._sandbox.exec(
+                cmd,
+                stdin=input or b"",
+                cwd=cwd or "",
+                env=env or {},
+                timeout_s=timeout or 0,
+                max_output_bytes=SandboxEnvironmentLimits.MAX_EXEC_OUTPUT_SIZE,
+            )
+        stdout, stderr = done.stdout.decode(errors="replace"), done.stderr.decode(errors="replace")
+        if done.reason is Reason.TIMEOUT:
+            message = f"the command timed out after {timeout} seconds"
+            raise SandboxTimeoutError(message, stdout + stderr, reason="command")
+        if done.reason is Reason.FAILED_TO_START and _mentions(stderr, errno.EACCES):
+            raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), cmd[0])
+        if done.truncated:
+            limit = SandboxEnvironmentLimits.MAX_EXEC_OUTPUT_SIZE_STR
+            raise OutputLimitExceededError(limit, stdout + stderr)
+        return ExecResult(done.ok, done.exit_code, stdout, stderr)
+
+    async def write_file(
+        self, file: str, contents: str | bytes, *, user: str | None = None
+    ) -> None:
+        with _as_inspect_expects(user), _file_errors(file):
+            await self._sandbox.write_file(file, contents)
+
+    @overload
+    async def read_file(
+        self, file: str, text: Literal[True] = True, *, user: str | None = None
+    ) -> str: ...
+
+    @overload
+    async def read_file(
+        self, file: str, text: Literal[False], *, user: str | None = None
+    ) -> bytes: ...
+
+    async def read_file(
+        self, file: str, text: bool = True, *, user: str | None = None
+    ) -> str | bytes:
+        with _as_inspect_expects(user), _file_errors(file):
+            content = await self._sandbox.read_file(file)
+        if len(content) > SandboxEnvironmentLimits.MAX_READ_FILE_SIZE:
+            raise OutputLimitExceededError(SandboxEnvironmentLimits.MAX_READ_FILE_SIZE_STR, None)
+        return content.decode() if text else content
+
+
+@contextlib.contextmanager
+def _as_inspect_expects(user: str | None) -> Iterator[None]:
+    if user is not None:
+        raise SandboxUserUnsupportedError(f"a sandbox has one unprivileged user, and no {user!r}")
+    # Inspect shows this error to the model and goes on to score it. That is fair if the model ended
+    # its own sandbox, so a loss is left as it is: it fails the sample, which can then be retried.
+    try:
+        yield
+    except Conflict as error:
+        raise SandboxUnavailableError(str(error)) from error
+
+
+@contextlib.contextmanager
+def _file_errors(path: str) -> Iterator[None]:
+    """Raise what `open` would. OSError picks its own subclass from the number."""
+    try:
+        yield
+    except (NotFound, Forbidden, BadRequest) as error:
+        if _mentions(str(error), errno.EFBIG):
+            limit = SandboxEnvironmentLimits.MAX_READ_FILE_SIZE_STR
+            raise OutputLimitExceededError(limit, None) from error
+        if isinstance(error, NotFound):
+            number = errno.ENOENT
+        elif isinstance(error, Forbidden):
+            number = errno.EACCES
+        elif _mentions(str(error), errno.EISDIR):
+            number = errno.EISDIR
+        else:
+            raise OSError(errno.EINVAL, str(error), path) from error
+        raise OSError(number, os.strerror(number), path) from error
+
+
+def _mentions(message: str, number: int) -> bool:
+    return os.strerror(number).lower() in message.lower()
