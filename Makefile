@@ -44,3 +44,5 @@ $(TOOLS)/%: tools/go.mod
 
 clean:
 	rm -rf bin out $(TOOLS)
+
+include sdk/python/rules.mk

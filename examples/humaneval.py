@@ -1,0 +1,88 @@
+"""A reward loop on HumanEval's 164 problems, with each reference solution and a stub as rollouts.
+
+    pip install ./sdk/python human-eval
+    bin/swarmbox up --dir /tmp/box &
+    python examples/humaneval.py /tmp/box/cluster.json --kill-a-worker
+
+With --kill-a-worker it scores everything a second time, and kills a worker with SIGKILL partway.
+The rewards must not change: a lost sandbox is run again, and never scored as 0.
+"""
+
+import argparse
+import json
+import os
+import signal
+from collections.abc import Callable
+from pathlib import Path
+
+from human_eval.data import read_problems
+
+import swarmbox
+
+PASSED = "every test passed"
+
+
+def rollouts(delay_s: float = 0) -> list[swarmbox.Job]:
+    """Make two jobs for each problem. A trainer would take completions from its model here."""
+    jobs = []
+    for name, problem in read_problems().items():
+        for kind, completion in ("reference", problem["canonical_solution"]), ("stub", "    pass"):
+            program = [
+                f"import time; time.sleep({delay_s})",
+                problem["prompt"] + completion,
+                problem["test"],
+                f"check({problem['entry_point']})",
+                f"print({PASSED!r})",  # so that a bare exit(0) earns nothing
+            ]
+            files = {"main.py": "\n".join(program)}
+            key = f"{name}/{kind}"
+            jobs.append(swarmbox.Job(["python3", "main.py"], key=key, files=files, timeout_s=30))
+    return jobs
+
+
+def score(
+    client: swarmbox.Client, jobs: list[swarmbox.Job], partway: Callable[[], None] = lambda: None
+) -> dict[str, int]:
+    rewards = {}
+    with client.run() as run:
+        run.submit(jobs[: len(jobs) // 2])
+        run.flush()
+        partway()
+        run.submit(jobs[len(jobs) // 2 :])
+        for outcome in run.results():
+            if isinstance(outcome, swarmbox.Lost):
+                continue  # lost on every try: leave it out of the batch, rather than score it
+            rewards[outcome.key] = int(outcome.ok and PASSED.encode() in outcome.stdout)
+
+    references = [reward for key, reward in rewards.items() if key.endswith("/reference")]
+    stubs = [reward for key, reward in rewards.items() if key.endswith("/stub")]
+    print(
+        f"{sum(references)} of {len(references)} references pass, "
+        f"{stubs.count(0)} of {len(stubs)} stubs fail, {run.reruns} lost and run again"
+    )
+    return rewards
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("cluster", type=Path, help="the cluster.json that `swarmbox up` wrote")
+    parser.add_argument("--kill-a-worker", action="store_true")
+    args = parser.parse_args()
+    nodes = json.loads(args.cluster.read_text())["nodes"]
+    victim = next(node for node in nodes if node["role"] == "worker")
+
+    def kill() -> None:
+        print(f"killing {victim['name']}")
+        os.kill(victim["pid"], signal.SIGKILL)
+
+    with swarmbox.Client([node["url"] for node in nodes if node["role"] == "scheduler"]) as client:
+        rewards = score(client, rollouts())
+        if args.kill_a_worker:
+            # These programs take milliseconds. The delay makes sure that the kill catches some.
+            if score(client, rollouts(delay_s=2), partway=kill) != rewards:
+                raise SystemExit("the rewards changed")
+            print("the rewards are the same")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,49 @@
+"""Starts a real cluster with `swarmbox up`, for the tests and the benchmark."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+REPOSITORY = Path(__file__).resolve().parents[3]
+
+
+class Cluster:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.file = directory / "cluster.json"
+        self._nodes = json.loads(self.file.read_text())["nodes"]
+        self.urls: list[str] = [node["url"] for node in self.nodes("scheduler")]
+
+    def nodes(self, role: str) -> list[dict[str, Any]]:
+        return [node for node in self._nodes if node["role"] == role]
+
+    def signal(self, role: str, index: int, number: signal.Signals) -> None:
+        os.kill(self.nodes(role)[index]["pid"], number)
+
+
+@contextlib.contextmanager
+def up(*flags: str) -> Iterator[Cluster]:
+    with tempfile.TemporaryDirectory(prefix="swarmbox-python-") as directory:
+        command = [str(REPOSITORY / "bin/swarmbox"), "up", "--dir", directory, *flags]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+            try:
+                assert process.stdout
+                assert any(line.startswith("ready") for line in process.stdout), "up failed"
+                yield Cluster(Path(directory))
+            finally:
+                process.terminate()
+                process.communicate()
+
+
+def eventually(holds: Callable[[], bool], within_s: float = 60) -> None:
+    give_up_at = time.monotonic() + within_s
+    while not holds():
+        assert time.monotonic() < give_up_at, "it never came true"
+        time.sleep(0.05)

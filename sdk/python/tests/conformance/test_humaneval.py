@@ -1,0 +1,22 @@
+import re
+import subprocess
+import sys
+
+import pytest
+
+from ..cluster import REPOSITORY, up
+
+
+def test_rewards_are_right_and_the_same_when_a_worker_is_killed(
+    request: pytest.FixtureRequest,
+) -> None:
+    with up("--workers=4", "--slots=32") as cluster:
+        example = [sys.executable, str(REPOSITORY / "examples/humaneval.py")]
+        printed = subprocess.check_output([*example, cluster.file, "--kill-a-worker"], text=True)
+
+    healthy, _, faulty, verdict = printed.splitlines()
+    request.node.user_properties += [("when healthy", healthy), ("with a worker killed", faulty)]
+    right = "164 of 164 references pass, 164 of 164 stubs fail, "
+    assert healthy == right + "0 lost and run again"
+    assert re.fullmatch(right + r"[1-9]\d* lost and run again", faulty)
+    assert verdict == "the rewards are the same"

@@ -1,0 +1,54 @@
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from pathlib import PurePath
+
+import pytest
+
+import swarmbox
+
+from .cluster import Cluster, up
+
+_CONFORMANCE = {
+    "test_inspect": "Inspect",
+    "test_run_code": "run_code",
+    "test_humaneval": "HumanEval",
+}
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[Cluster]:
+    """For tests that break nothing. The others start their own."""
+    with up("--workers=3", "--slots=16", "--schedulers=2") as started:
+        yield started
+
+
+@pytest.fixture
+def client(cluster: Cluster) -> Iterator[swarmbox.Client]:
+    with swarmbox.Client(cluster.urls) as opened:
+        yield opened
+
+
+@pytest.fixture
+def anyio_backend() -> str:
+    return "asyncio"
+
+
+def pytest_unconfigure(config: pytest.Config) -> None:
+    """Print the counts of each suite, last of all."""
+    reporter = config.pluginmanager.get_plugin("terminalreporter")
+    if reporter is None or hasattr(config, "workerinput"):
+        return
+    counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
+    for status in "passed", "failed", "error", "xfailed":
+        for report in reporter.stats.get(status, []):
+            suite = _CONFORMANCE.get(PurePath(report.fspath).stem, "SDK")
+            counts[suite][status] += 1
+            if status == "xfailed":
+                print(f"{suite} cannot pass {report.head_line}: {report.wasxfail}")
+            for name, text in getattr(report, "user_properties", []):
+                print(f"{suite} {name}: {text}")
+    for suite, count in sorted(counts.items()):
+        known = f", {count['xfailed']} unsupported" if count["xfailed"] else ""
+        print(
+            f"{suite}: {count['passed']} passed, {count['failed'] + count['error']} failed{known}"
+        )

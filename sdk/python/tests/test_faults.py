@@ -1,0 +1,67 @@
+import json
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import swarmbox
+from swarmbox import Job, Lost
+
+from .cluster import Cluster, up
+from .test_run import counts, echoes, outputs
+
+
+def test_one_scheduler_dies_and_another_hangs() -> None:
+    with (
+        up("--workers=3", "--slots=16", "--schedulers=3") as cluster,
+        swarmbox.Client(cluster.urls) as client,
+        client.start() as box,
+        client.run() as run,
+    ):
+        run.submit(echoes(2000))
+        outcomes = [next(run.results())]
+        cluster.signal("scheduler", 0, signal.SIGKILL)
+        cluster.signal("scheduler", 1, signal.SIGSTOP)
+        outcomes += run.results()
+        assert outputs(outcomes) == list(range(2000))
+        assert all(box.exec(["true"]).ok for _ in cluster.urls)
+
+        cluster.signal("scheduler", 1, signal.SIGCONT)
+        del cluster.urls[:2]
+        ran = counts(cluster, run.name)
+        assert (ran["running"], ran["exited"]) == (0, 2000), "a retry started a second sandbox"
+
+
+def test_resuming_after_the_trainer_is_killed(cluster: Cluster, tmp_path: Path) -> None:
+    file, jobs = tmp_path / "saved.json", 400
+    trainer = [sys.executable, str(Path(__file__).with_name("trainer.py")), str(file), str(jobs)]
+    env = {**os.environ, "SWARMBOX_DIR": str(cluster.directory)}
+    for kill_after in 1, 100, 100:
+        assert subprocess.call([*trainer, str(kill_after)], env=env) == -signal.SIGKILL
+        assert not file.exists() or json.loads(file.read_text())["cursor"]
+    subprocess.check_call([*trainer, "0"], env=env)
+
+    assert json.loads(file.read_text())["outputs"] == {str(n): str(n) for n in range(jobs)}
+    assert counts(cluster, "training")["exited"] == jobs, "a job ran twice"
+
+
+def test_a_loss_is_its_own_type() -> None:
+    with (
+        up("--workers=1", "--slots=8") as cluster,
+        swarmbox.Client(cluster.urls) as client,
+        client.run(max_reruns=0) as run,
+    ):
+        box = client.start()
+        run.submit([Job(["sleep", "600"], key="k", labels={"task": "7"})])
+        run.flush()
+        cluster.signal("worker", 0, signal.SIGKILL)
+
+        with pytest.raises(swarmbox.SandboxLost):
+            box.exec(["true"])
+        [outcome] = run.results()
+        assert outcome == Lost(outcome.id, "k", {"task": "7"}, "lost")
+        with pytest.raises(swarmbox.SandboxLost):
+            box.result()
