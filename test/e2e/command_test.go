@@ -1,0 +1,222 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/cluster"
+	"github.com/swarmbox/swarmbox/internal/cluster/clustertest"
+)
+
+// output can be read while a command writes it.
+type output struct {
+	mu   sync.Mutex
+	text bytes.Buffer
+}
+
+func (o *output) Write(b []byte) (int, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.text.Write(b)
+}
+
+func (o *output) String() string {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.text.String()
+}
+
+// A command is one run of swarmbox.
+type command struct {
+	*exec.Cmd
+	t              *testing.T
+	stdout, stderr output
+	exited         chan struct{}
+}
+
+func swarmbox(t *testing.T, args ...string) *command {
+	c := &command{Cmd: exec.Command(clustertest.Binary(t), args...), t: t}
+	c.Stdout, c.Stderr = &c.stdout, &c.stderr
+	c.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return c
+}
+
+// begin starts the command, which is stopped when the test ends.
+func (c *command) begin() *command {
+	require.NoError(c.t, c.Start())
+	c.exited = make(chan struct{})
+	go func() {
+		_ = c.Wait()
+		close(c.exited)
+	}()
+	c.t.Cleanup(func() {
+		_ = c.Process.Signal(syscall.SIGTERM)
+		<-c.exited
+		require.NotContains(c.t, c.stderr.String(), "DATA RACE")
+	})
+	return c
+}
+
+func (c *command) running() bool {
+	select {
+	case <-c.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// exits waits for the command to end with this code, and starts it first if need be.
+func (c *command) exits(code int) *command {
+	c.t.Helper()
+	if c.exited == nil {
+		c.begin()
+	}
+	within(c.t, 3*patience, c.String()+" to exit", func() bool { return !c.running() })
+	require.Equal(c.t, code, c.ProcessState.ExitCode(), "%s\n%s%s", c, &c.stdout, &c.stderr)
+	return c
+}
+
+func (c *command) succeeds() string {
+	c.t.Helper()
+	return c.exits(0).stdout.String()
+}
+
+func (c *command) failsWith(code int, mention string) {
+	c.t.Helper()
+	require.Contains(c.t, c.exits(code).stderr.String(), mention)
+}
+
+func (c *command) signal(signal syscall.Signal) *command {
+	require.NoError(c.t, c.Process.Signal(signal))
+	return c
+}
+
+func (c *command) waitToPrint(text string) {
+	c.t.Helper()
+	within(c.t, 2*patience, "it to print "+text, func() bool {
+		require.True(c.t, c.running(), "%s", &c.stderr)
+		return strings.Contains(c.stdout.String(), text)
+	})
+}
+
+func parse[T any](t *testing.T, text string) (v T) {
+	t.Helper()
+	require.NoError(t, json.Unmarshal([]byte(text), &v), text)
+	return v
+}
+
+// cli makes commands that use one cluster.
+type cli func(t *testing.T, name string, args ...string) *command
+
+func TestCommands(t *testing.T) {
+	c, a := start(t, cluster.Plan{})
+	cli := func(t *testing.T, name string, args ...string) *command {
+		return swarmbox(t, append([]string{name, "--dir", c.Dir}, args...)...)
+	}
+	a.subtest("run", func(t *testing.T, _ api) { testRun(t, cli) })
+	a.subtest("interrupt", func(t *testing.T, _ api) { testInterrupt(t, cli) })
+	a.subtest("a sandbox's life", func(t *testing.T, a api) { testLife(t, a, cli) })
+	a.subtest("feed", func(t *testing.T, a api) { testFeedCommand(t, a, cli) })
+	a.subtest("fleet", func(t *testing.T, _ api) {
+		require.Regexp(t, `(?m)^0 +ok +3 +\d+/24 `, cli(t, "status").succeeds())
+		require.Regexp(t, `(?m)^worker-2 +0 +\S+ +\d/8 .* linux +yes`, cli(t, "nodes").succeeds())
+		require.Len(t, parse[struct{ Workers []object }](t, cli(t, "nodes", "--json").succeeds()).Workers, 3)
+		cli(t, "drain", "nobody").failsWith(1, "nobody")
+	})
+	a.subtest("finding the cluster", func(t *testing.T, _ api) {
+		run := swarmbox(t, "run", "echo", "-n", "hi")
+		run.Env = append(os.Environ(), "SWARMBOX_URL=http://127.0.0.1:1,"+c.URLs()[0])
+		require.Equal(t, "hi", run.succeeds())
+		swarmbox(t, "ls", "--dir", t.TempDir()).failsWith(1, "swarmbox up")
+		swarmbox(t, "ls", "--url", "127.0.0.1:1", "--retry-for", "0").failsWith(1, "connection refused")
+	})
+}
+
+func testRun(t *testing.T, cli cli) {
+	dir := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(dir, "task"), 0o755))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "task", "go.sh"), []byte("#!/bin/sh\ncat; echo $A >&2; echo 42 >answer; exit 3"), 0o755))
+	run := cli(t, "run", "-i", "-e", "A=b,c", "-f", "task", "-o", "answer", "--", "task/go.sh")
+	run.Dir, run.Stdin = dir, strings.NewReader("piped")
+	run.exits(3)
+	require.Equal(t, "piped", run.stdout.String())
+	require.Equal(t, "b,c\n", run.stderr.String())
+	answer, err := os.ReadFile(filepath.Join(dir, "answer"))
+	require.NoError(t, err)
+	require.Equal(t, "42\n", string(answer))
+
+	r := parse[result](t, cli(t, "run", "--json", "--key", "k", "-l", "a=b", "--", "echo", "hi").succeeds())
+	require.Equal(t, "hi\n", string(r.Stdout))
+	require.Equal(t, map[string]string{"a": "b"}, r.Labels)
+
+	cli(t, "run", "--key", "k", "--", "false").failsWith(125, "conflict")
+	cli(t, "run", "--memory-mib", "1000000", "--", "true").failsWith(125, "no worker")
+	cli(t, "run", "-f", "missing", "--", "true").failsWith(125, "missing")
+	cli(t, "run", "--timeout", "100ms", "--", "sleep", "600").failsWith(128+9, "timeout")
+}
+
+func testInterrupt(t *testing.T, cli cli) {
+	s := newSleepers()
+	run := cli(t, "run", "sleep", s.mark, "0").begin()
+	s.waitFor(t, 1)
+	run.signal(syscall.SIGINT).failsWith(125, "killed")
+	s.waitFor(t, 0)
+}
+
+func testLife(t *testing.T, a api, cli cli) {
+	detached := func() string {
+		return strings.TrimSpace(cli(t, "run", "-d", "--run", "life", "-l", "a=b", "--", "sh", "-c", "echo up; sleep 600").succeeds())
+	}
+	id, other := detached(), detached()
+	exec := cli(t, "exec", "-i", id, "--", "sh", "-c", "tr a-z A-Z; exit 5")
+	exec.Stdin = strings.NewReader("loud")
+	require.Equal(t, "LOUD", exec.exits(5).stdout.String())
+
+	a.waitForState(id, "running")
+	require.Regexp(t, id+` +life +worker-\d +running +- +- +a=b`, cli(t, "status", id).succeeds())
+	require.Regexp(t, `(?m)^life +\d +0 +0 +0$`, cli(t, "ls").succeeds())
+	cli(t, "results", id).failsWith(1, "not found")
+
+	cli(t, "kill", id).succeeds()
+	require.Equal(t, "up\n", cli(t, "results", "--follow", id).succeeds())
+	require.Equal(t, id, parse[sandbox](t, cli(t, "ls", "--run", "life", "--state", "exited", "--json").succeeds()).ID)
+	cli(t, "exec", id, "true").failsWith(125, "conflict")
+
+	cli(t, "kill").failsWith(1, "--run")
+	cli(t, "kill", "--run", "life").succeeds()
+	require.Equal(t, "killed", a.result(other).Reason)
+	cli(t, "status", other, "made-up").failsWith(1, "made-up")
+}
+
+func testFeedCommand(t *testing.T, a api, cli cli) {
+	follow := cli(t, "results", "--run", "fed", "--follow").begin()
+	first := a.create(echo("fed", 1)).ID
+	follow.waitToPrint(first)
+	cursor := parse[page](t, cli(t, "results", "--run", "fed", "--json").succeeds()).Cursor
+
+	second := a.create(echo("fed", 2)).ID
+	follow.waitToPrint(second)
+	require.Regexp(t, second+` +0 +completed +\S+ +"2"`, follow.signal(syscall.SIGINT).succeeds())
+	requireEchoes(t, parse[page](t, cli(t, "results", "--run", "fed", "--json", "--cursor", cursor).succeeds()), []string{second})
+}
+
+func TestDemoVerifiesAndCleansUp(t *testing.T) {
+	t.Parallel()
+	temp := t.TempDir()
+	demo := swarmbox(t, "demo", "--sandboxes", "200")
+	demo.Env = append(os.Environ(), "TMPDIR="+temp)
+	require.Contains(t, demo.succeeds(), "200 real sandboxes")
+	left, err := os.ReadDir(temp)
+	require.NoError(t, err)
+	require.Empty(t, left)
+}
