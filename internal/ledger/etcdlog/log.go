@@ -18,6 +18,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/swarmbox/swarmbox/internal/credentials"
 )
 
 // MaxEntryBytes is the largest entry that Append takes.
@@ -50,6 +52,8 @@ type Config struct {
 	Listen string   // HOST:PORT to bind
 	Name   string   // names the group; a directory or a peer of another name is refused
 	Logger *slog.Logger
+	// Credentials, if set, close the peer port to all but ledgers.
+	Credentials *credentials.Node
 }
 
 // group is what all replicas must agree on.

@@ -1,13 +1,17 @@
 package etcdlog
 
 import (
+	"crypto/tls"
 	"fmt"
 	"net/http"
 	"net/url"
+	"path/filepath"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"github.com/swarmbox/swarmbox/internal/credentials"
 )
 
 // All listening and dialling is set up here.
@@ -23,9 +27,25 @@ const (
 func init() { rafthttp.ConnReadTimeout = streamTimeout }
 
 // peerTLS secures the peer port, for etcd and for us, in both directions. Empty means plain TCP.
-func (Config) peerTLS() transport.TLSInfo { return transport.TLSInfo{} }
+func (c Config) peerTLS() transport.TLSInfo {
+	if c.Credentials == nil {
+		return transport.TLSInfo{}
+	}
+	file := func(name string) string { return filepath.Join(c.Credentials.Dir, name) }
+	return transport.TLSInfo{
+		CertFile: file(credentials.CertFile), KeyFile: file(credentials.KeyFile), TrustedCAFile: file(credentials.CAFile),
+		ClientCertAuth: true, MinVersion: tls.VersionTLS13,
+		// Both ends must be ledgers. Certificates bear a role, and no address to check.
+		ServerName: credentials.Ledger.Host(), AllowedHostnames: []string{credentials.Ledger.Host()}, SkipClientSANVerify: true,
+	}
+}
 
-func (Config) scheme() string { return "http" }
+func (c Config) scheme() string {
+	if c.Credentials == nil {
+		return "http"
+	}
+	return "https"
+}
 
 func (c Config) peerURL(replica int) *url.URL {
 	return &url.URL{Scheme: c.scheme(), Host: c.Peers[replica]}
