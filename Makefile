@@ -46,3 +46,10 @@ clean:
 	rm -rf bin out $(TOOLS)
 
 include sdk/python/rules.mk
+
+# SeaweedFS, the S3 server of the tests, has a module of its own: its dependencies are many.
+.PHONY: weed
+weed: $(TOOLS)/weed
+test-deps: weed
+$(TOOLS)/weed: tools/weed/go.mod
+	cd tools/weed && CGO_ENABLED=0 GOBIN=$(TOOLS) go install tool
