@@ -112,8 +112,8 @@ class Transport:
         self, addresses: Sequence[str], token: str | None, ca: bytes | None, patience_s: float
     ) -> None:
         self.patience_s = patience_s
-        shuffled = random.sample(addresses, len(addresses))
-        self._connect = lambda: [_Scheduler(address, token, ca) for address in shuffled]
+        self._addresses = random.sample(addresses, len(addresses))
+        self._credentials = token, ca
         self._schedulers: list[_Scheduler] = []
         self._turn = 0
 
@@ -150,7 +150,8 @@ class Transport:
             failures += 1
 
     def _next(self) -> _Scheduler:
-        self._schedulers = self._schedulers or self._connect()
+        if not self._schedulers:
+            self._schedulers = [_Scheduler(a, *self._credentials) for a in self._addresses]
         trusted = [s for s in self._schedulers if not s.suspect] or self._schedulers
         self._turn += 1
         return trusted[self._turn % len(trusted)]
