@@ -98,8 +98,10 @@ func (m Manifest) URLs() (urls []string) {
 }
 
 // Manifest describes the nodes as they are now.
-func (c *Cluster) Manifest() (manifest Manifest) {
-	for _, n := range c.Nodes {
+func (c *Cluster) Manifest() Manifest { return manifestOf(c.Nodes) }
+
+func manifestOf(nodes []*Node) (manifest Manifest) {
+	for _, n := range nodes {
 		manifest.Nodes = append(manifest.Nodes, ManifestNode{n.Name, n.Role, n.PID(), n.URL(), n.Cell, n.LogPath})
 	}
 	return manifest

@@ -32,7 +32,7 @@ func (c *Cluster) layOut(saved layout) error {
 		}
 	}
 	for _, n := range c.Nodes {
-		n.Command = append(n.command(c.Binary, c.Ledgers), c.planFlags(n)...)
+		n.Command = append(n.command(c.Binary, n.Address, c.Ledgers), c.planFlags(n)...)
 		n.Command = append(n.Command, c.Flags[n.Role]...)
 		n.env = threadLimit(len(c.Role(n.Role)))
 	}
@@ -85,8 +85,8 @@ func (c *Cluster) place(n *Node, last netip.AddrPort, ledgerHost netip.Addr) (ne
 }
 
 // command is the part of a node's command that says who and where it is.
-func (n *Node) command(binary string, ledgers topology.Ledgers) []string {
-	command := []string{binary, string(n.Role), "--name", n.Name, "--listen", n.Address, "--ledgers", ledgers.String()}
+func (n *Node) command(binary, listen string, ledgers topology.Ledgers) []string {
+	command := []string{binary, string(n.Role), "--name", n.Name, "--listen", listen, "--ledgers", ledgers.String()}
 	if n.Role != Scheduler {
 		command = append(command, "--cell", strconv.Itoa(n.Cell))
 	}

@@ -152,6 +152,12 @@ func (n *Node) Outcome() string {
 	return "exit status 0"
 }
 
+// exitedByItself reports whether the latest process failed with an exit code, not by a signal.
+func (n *Node) exitedByItself() bool {
+	exit, ok := errors.AsType[*exec.ExitError](n.Wait())
+	return ok && exit.Exited()
+}
+
 // PID is that of the latest process, or 0 if there has been none.
 func (n *Node) PID() int {
 	if l := n.life(); l != nil {

@@ -104,7 +104,8 @@ func Restart(t testing.TB, c *cluster.Cluster) {
 
 func checkLogs(t testing.TB, dir string) {
 	paths, _ := filepath.Glob(filepath.Join(dir, "logs", "*.log"))
-	for i, path := range paths {
+	ofFleets, _ := filepath.Glob(filepath.Join(dir, "*", "logs", "*.log"))
+	for i, path := range append(paths, ofFleets...) {
 		log, err := os.ReadFile(path)
 		require.NoError(t, err)
 		if at := crash.FindIndex(log); at != nil {

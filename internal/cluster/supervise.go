@@ -1,0 +1,110 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	firstRestartDelay   = 200 * time.Millisecond
+	longestRestartDelay = 30 * time.Second
+	// A node that lives this long has started well, so its next restart is quick again.
+	settledAfter = 10 * time.Second
+)
+
+// Run starts the fleet's nodes, and starts again any that fails. One that exits with code 0, as a
+// drained worker does, stays down. Run returns when ctx ends or no node is left, and with an error
+// if every node fails at its first start, which means that the flags are wrong.
+func (f Fleet) Run(ctx context.Context, logger *slog.Logger) error {
+	dir, err := filepath.Abs(filepath.Join(f.Dir, string(f.Role)))
+	if err != nil {
+		return err
+	}
+	nodes, err := f.nodes(dir)
+	if err != nil {
+		return err
+	}
+	lock, err := lockDir(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if f.Role == Worker {
+		if err := keepDisks(dir, nodes); err != nil {
+			return err
+		}
+	}
+	defer Each(nodes, (*Node).Stop)
+	if err := startAll(ctx, nodes); err != nil {
+		return err
+	}
+	logger.Info("started", "role", f.Role, "count", len(nodes), "logs", filepath.Join(dir, logsDir))
+	return (&supervisor{nodes: nodes, dir: dir, logger: logger}).run(ctx)
+}
+
+type supervisor struct {
+	nodes  []*Node
+	dir    string
+	logger *slog.Logger
+
+	falseStarts atomic.Int64
+	manifestMu  sync.Mutex
+}
+
+func (s *supervisor) run(outer context.Context) error {
+	ctx, giveUp := context.WithCancelCause(outer)
+	defer giveUp(nil)
+	s.writeManifest()
+	Each(s.nodes, func(n *Node) { s.keepUp(ctx, n, giveUp) })
+	if outer.Err() != nil {
+		return nil
+	}
+	return context.Cause(ctx)
+}
+
+func (s *supervisor) keepUp(ctx context.Context, n *Node, giveUp func(error)) {
+	var delay time.Duration
+	for first := true; ; first = false {
+		began := time.Now()
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.Exited():
+		}
+		if n.Wait() == nil {
+			s.logger.Info("finished, and stays down", "node", n.Name)
+			return
+		}
+		if time.Since(began) > settledAfter {
+			delay = 0
+		} else if first && n.exitedByItself() && s.falseStarts.Add(1) == int64(len(s.nodes)) {
+			giveUp(fmt.Errorf("every node failed to start. The end of %s:\n%s", n.LogPath, n.LogTail()))
+			return
+		}
+		delay = min(max(firstRestartDelay, 2*delay), longestRestartDelay)
+		s.logger.Warn("ended, and will be started again", "node", n.Name, "outcome", n.Outcome(), "within", delay, "log", n.LogPath)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay/2 + rand.N(delay/2)):
+		}
+		if err := n.Start(); err != nil {
+			s.logger.Error("cannot start", "error", err) // its last life has ended, so this comes round again
+		}
+		s.writeManifest()
+	}
+}
+
+func (s *supervisor) writeManifest() {
+	s.manifestMu.Lock()
+	defer s.manifestMu.Unlock()
+	if err := writeJSON(filepath.Join(s.dir, manifestFile), manifestOf(s.nodes)); err != nil {
+		s.logger.Warn("cannot list the nodes", "error", err)
+	}
+}

@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/cluster/clustertest"
+)
+
+// Three loopback addresses stand for three machines.
+func TestOneCommandPerMachineAndRoleMakesACluster(t *testing.T) {
+	t.Parallel()
+	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))
+	ledgers := fmt.Sprintf("%[1]s1:6000,%[1]s2:6000,%[1]s3:6000/%[1]s1:6002,%[1]s2:6002,%[1]s3:6002", subnet)
+	store := filepath.Join(t.TempDir(), "store")
+	var dirs, urls []string
+	var workerFleets []*command
+	for i := range 3 {
+		dir, host := clustertest.Dir(t), fmt.Sprint(subnet, i+1)
+		fleet := func(role string, args ...string) *command {
+			return swarmbox(t, append([]string{"fleet", role, "--ledgers", ledgers, "--dir", dir,
+				"--advertise-host", host, "--machine", fmt.Sprint("m", i), "--cell-offset", fmt.Sprint(i)}, args...)...).begin()
+		}
+		fleet("ledger")
+		fleet("collector", "--", "--store", store)
+		fleet("scheduler")
+		workerFleets = append(workerFleets, fleet("worker", "--count", "2", "--", "--slots", "2"))
+		dirs, urls = append(dirs, dir), append(urls, "http://"+host+":7000")
+	}
+	for _, url := range urls {
+		within(t, 2*patience, "a scheduler", func() bool { return newAPI(t, []string{url}).send("GET", "/readyz", nil).status == 200 })
+	}
+	a, s := newAPI(t, urls), newSleepers()
+	fill := func(run string) {
+		ids := a.createAll(s.request, run, 0, 12)
+		ok[object](a, "DELETE", "/v1/runs/"+run, nil)
+		require.ElementsMatch(t, ids, a.feed(run, "", len(ids)).resultIDs())
+	}
+	fill("before")
+
+	crashed := readNodes(t, filepath.Join(dirs[0], "worker"))[0]
+	signalAll(t, []node{crashed}, syscall.SIGKILL)
+	fill("after") // which takes the crashed worker's slots too
+
+	swarmbox(t, "drain", "--url", urls[0], "m2-0", "m2-1").succeeds()
+	workerFleets[2].exits(0)
+	echoes := a.createAll(echo, "drained", 0, 10)
+	requireEchoes(t, a.feed("drained", "", len(echoes)), echoes)
+}
