@@ -7,7 +7,7 @@ import (
 
 // A frame is a header and a record. The header's fields are little-endian:
 //
-//	0   length of the record
+//	0   length of the frame, so that a run of zeros is never one
 //	4   CRC-32C of the record
 //	8   the position up to which the log was durable when this record was appended
 //	16  CRC-32C of the above, started from the file's salt and the frame's position
@@ -24,7 +24,7 @@ func headerSum(header []byte, salt uint32, at Pos) uint32 {
 
 func appendFrame(b, record []byte, salt uint32, at, durable Pos) []byte {
 	start := len(b)
-	b = binary.LittleEndian.AppendUint32(b, uint32(len(record)))
+	b = binary.LittleEndian.AppendUint32(b, uint32(headerBytes+len(record)))
 	b = binary.LittleEndian.AppendUint32(b, crc32.Checksum(record, castagnoli))
 	b = binary.LittleEndian.AppendUint64(b, uint64(durable))
 	b = binary.LittleEndian.AppendUint32(b, headerSum(b[start:], salt, at))
@@ -42,10 +42,10 @@ func parseFrame(data []byte, salt uint32, at Pos) (frame, bool) {
 		return frame{}, false
 	}
 	length := int(binary.LittleEndian.Uint32(data))
-	if length > len(data)-headerBytes || binary.LittleEndian.Uint32(data[16:]) != headerSum(data, salt, at) {
+	if length < headerBytes || length > len(data) || binary.LittleEndian.Uint32(data[16:]) != headerSum(data, salt, at) {
 		return frame{}, false
 	}
-	record := data[headerBytes : headerBytes+length : headerBytes+length]
+	record := data[headerBytes:length:length]
 	intact := binary.LittleEndian.Uint32(data[4:]) == crc32.Checksum(record, castagnoli)
 	return frame{record, Pos(binary.LittleEndian.Uint64(data[8:]))}, intact
 }

@@ -34,6 +34,11 @@ func Open(fs FS, dir string, replay func(record []byte)) (*Log, error) {
 // damage to the last write alone cannot be told from one.
 func (l *Log) Damaged() bool { return l.damaged }
 
+// Salvaged returns the intact records that follow a hole in a torn tail. They are no longer in the
+// log, since what an undamaged log replays is always a prefix of what was appended. But they may
+// have been synced, so a caller whose records stand alone should append them again.
+func (l *Log) Salvaged() [][]byte { return l.salvaged }
+
 func (l *Log) findFiles() ([]file, error) {
 	if err := l.fs.MakeDir(l.dir); err != nil {
 		return nil, err
@@ -66,11 +71,22 @@ func (l *Log) recoverFile(f file, last bool, replay func(record []byte)) error {
 	if err != nil {
 		return err
 	}
-	s := scanFrames(data, f.salt, f.start, func(_ Pos, record []byte) { replay(record) })
-	if last {
+	var positions []Pos
+	var records [][]byte
+	s := scanFrames(data, f.salt, f.start, func(at Pos, record []byte) {
+		positions, records = append(positions, at), append(records, record)
+	})
+	switch {
+	case last && s.damaged:
 		f.end = s.end
+	case last:
+		f.end = s.gap
 	}
-	// A hole in a torn tail counts as damage from the next Open on, which errs on the safe side.
+	kept, _ := slices.BinarySearch(positions, f.end)
+	for _, record := range records[:kept] {
+		replay(record)
+	}
+	l.salvaged = append(l.salvaged, records[kept:]...)
 	l.damaged = l.damaged || s.damaged || !last && s.gap < f.end
 	l.durable = f.end
 	if f.end == f.start {

@@ -73,6 +73,10 @@ func Open(fs wal.FS, dir string) (*Spool, error) {
 	first, _, _ := log.Bounds()
 	s.shipped.Store(int64(first))
 	s.checkFree()
+	for _, record := range log.Salvaged() {
+		log.Append(record)
+		wake(s.appended)
+	}
 	go s.writeLoop()
 	return s, nil
 }
