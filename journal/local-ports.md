@@ -1,0 +1,26 @@
+# Addresses for local clusters
+
+**Problem.** Tests, benchmarks and people start clusters side by side, sometimes in the same
+millisecond, with up to 3,400 nodes. Nodes are killed and started again on the same address, and a
+ledger's address is stored in etcd, so it must survive a stop of the whole cluster too. This was
+chosen by reasoning; only the last option was built.
+
+| option | why not |
+|---|---|
+| Bind port 0, close it, pass the number on | The port is in the ephemeral range, so any outgoing connection can take it, before the node starts or while it is down. |
+| Pass an open socket to the child | Embedded etcd binds its own, and a dead node's port would still accept connections, which hides the fault under test. |
+| A random base port, probed | Two clusters can probe the same ports before either binds, or while a node is down. |
+| Lock files | They need a directory that every user can write to. |
+| **An abstract Unix socket named after each address** | Chosen. |
+
+The parent holds `@swarmbox/HOST:PORT` for each node, from below the ephemeral range. The kernel
+makes the claim exclusive across users, and frees it when the parent dies, even by `kill -9`. It
+costs one descriptor for each port.
+
+A stopped cluster holds no claim, so another could take its ports. Workers, collectors and
+schedulers then just move. Ledgers cannot, so each cluster's ledgers get a random address of their
+own in 127.0.0.0/8. Schedulers stay on 127.0.0.1, which is what tunnels and proxy settings expect.
+
+**Nodes die with their parent** by `PR_SET_PDEATHSIG`. That signal follows the parent *thread*, and
+Go ends a thread whenever a goroutine that locked it returns, as code that enters a namespace does.
+So each node is started and waited for on a locked thread of its own.
