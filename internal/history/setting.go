@@ -55,7 +55,8 @@ type Node struct {
 
 // Fault is one fault, done to some nodes.
 type Fault struct {
-	// Do is a workload's word for it, or "destroy": the machine and its disk are gone.
+	// Do is a workload's word for it, "destroy" (the machine and its disk are gone) or "freeze"
+	// (the whole machine is paused, sandboxes and observer too).
 	Do string `json:"do"`
 	// Nodes are names of Node records.
 	Nodes  []string `json:"nodes"`

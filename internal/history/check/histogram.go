@@ -1,0 +1,71 @@
+package check
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+)
+
+// A Histogram counts durations by their logarithm. It is sparse, so that a table of them for every
+// second of a run is small enough to carry between machines.
+type Histogram map[int]int64
+
+const (
+	// Each step is 1% longer than the last. Histograms of one second keep every tenth step.
+	histogramBase = 1.01
+	fineSteps     = 1
+	coarseSteps   = 10
+	// never stands for a request that was not answered, or a sandbox that did not start.
+	never = time.Hour
+)
+
+func (h *Histogram) record(d time.Duration, steps int) {
+	if *h == nil {
+		*h = Histogram{}
+	}
+	step := math.Log(float64(max(d.Microseconds(), 1))) / math.Log(histogramBase)
+	(*h)[int(math.Ceil(step/float64(steps)))*steps]++
+}
+
+func (h *Histogram) add(other Histogram) {
+	if *h == nil {
+		*h = Histogram{}
+	}
+	for step, n := range other {
+		(*h)[step] += n
+	}
+}
+
+// p99Ms rounds up. It is 0 if nothing was recorded.
+func (h Histogram) p99Ms() float64 {
+	var total, seen int64
+	for _, n := range h {
+		total += n
+	}
+	for _, step := range slices.Sorted(maps.Keys(h)) {
+		if seen += h[step]; seen*100 >= total*99 {
+			return math.Ceil(math.Pow(histogramBase, float64(step))/10) / 100
+		}
+	}
+	return 0
+}
+
+type latency int
+
+const (
+	toAccept  latency = iota // from the intended send
+	toRunning                // from the intended send
+	toRefuse                 // from the intended send
+	toResult                 // from the exit
+	latencyCount
+)
+
+// Latencies has a histogram for each latency.
+type Latencies [latencyCount]Histogram
+
+func (l *Latencies) add(other *Latencies) {
+	for i := range l {
+		l[i].add(other[i])
+	}
+}

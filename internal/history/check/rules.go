@@ -1,0 +1,133 @@
+package check
+
+import "time"
+
+// The limits that the promises state.
+const (
+	maxStatusLag = 5 * time.Second
+	fenceAfter   = 10 * time.Second
+	lostWithin   = 15 * time.Second
+	resultWithin = 60 * time.Second
+	// A process that ended this long before a fault on its worker was recorded.
+	recordWithin = time.Second
+	// A cut of this length loses nothing. The quarter second is for injecting and undoing it.
+	harmlessCut = 5250 * time.Millisecond
+	// The cluster serves again this long after a fault has ended.
+	rejoinWithin = 10 * time.Second
+	minRetention = 10 * time.Minute
+	// A fleet has room when this share of its healthy workers' capacity is free.
+	roomFraction = 0.25
+	// A start later than this after its intended send is a miss for its second.
+	onTime = time.Second
+)
+
+// The limits chosen here, where a promise says only "bounded" or is silent.
+const (
+	startWithin = 3 * time.Second
+	killWithin  = 5 * time.Second
+	// A ledger node that was restarted may not count towards a quorum for this long.
+	ledgerRecovery = 5 * time.Second
+	// Faults closer together than this count as one.
+	faultGap = 2 * time.Second
+	// A lease was last renewed shortly before a cut, so the fence cannot come sooner than this.
+	earliestFence = 7 * time.Second
+	// A death must be seen this soon after its deadline, or the evidence is missing.
+	observeWithin = 2 * time.Second
+	// The processes of a frozen host die this soon after it wakes.
+	thawWithin = 500 * time.Millisecond
+	// The backlog is flat while it is no more than the exits of this many seconds.
+	backlogSeconds        = 15
+	maxAttemptsWithRoom   = 2
+	minSandboxesPerObject = 20
+	maxObjectsPerSecond   = 20 // for each collector, however light the load
+	// A payload with a higher process ID than this shares its pid namespace.
+	maxPrivatePID = 4
+)
+
+// A rule is an index of rules.
+type rule int
+
+const (
+	evidence rule = iota
+	acceptedFirst
+	acceptedRuns
+	oneProcess
+	oneID
+	distinctIDs
+	retryFinds
+	mismatchFails
+	capacity
+	refusalRetryable
+	refusalStartsNothing
+	notQueued
+	answered
+	roomAccepts
+	forwardOnly
+	retryForwardOnly
+	stateIsTrue
+	statusLag
+	staleIsFlagged
+	readsAnswered
+	fenced
+	noNeedlessKill
+	lostInTime
+	lostIsDead
+	lossExplained
+	exactlyOnce
+	resultIsTrue
+	resultInTime
+	resultStays
+	reachesFeed
+	storeOutage
+	noCentralStore
+	noStall
+	backlogFlat
+	batchedWrites
+	noHerding
+	isolated
+	killWorks
+	expectations
+	ruleCount
+)
+
+var rules = [ruleCount]struct{ name, promise string }{
+	evidence:             {"evidence", "the history is complete and agrees with itself"},
+	acceptedFirst:        {"P1.accepted-first", "a create succeeds only after a worker has accepted it"},
+	acceptedRuns:         {"P1.accepted-runs", "an accepted sandbox starts on its worker, or visibly ends"},
+	oneProcess:           {"P2.one-process", "at most one process ever starts for an ID"},
+	oneID:                {"P3.one-id", "a key has one sandbox and at most one process"},
+	distinctIDs:          {"P3.distinct-ids", "distinct keys get distinct IDs"},
+	retryFinds:           {"P3.retry-finds", "a retry finds the key's sandbox"},
+	mismatchFails:        {"P3.mismatch", "the same key with another request is a conflict"},
+	capacity:             {"P4.capacity", "no worker exceeds its slots, CPU or memory"},
+	refusalRetryable:     {"P5.retryable", "a good request fails only with a retryable error"},
+	refusalStartsNothing: {"P5.refused-is-final", "a key that was only ever refused has no sandbox"},
+	notQueued:            {"P5.not-queued", "an accepted sandbox starts within 3 s"},
+	answered:             {"P5.answered", "without faults, every create is accepted or refused"},
+	roomAccepts:          {"P5.room", "with room and without faults, creates succeed"},
+	forwardOnly:          {"P6.forward", "a state only moves forward, and a terminal one never changes"},
+	retryForwardOnly:     {"P6.forward-in-creates", "so do the states in replies to creates"},
+	stateIsTrue:          {"P6.true", "a read never says more than has happened"},
+	statusLag:            {"P7.lag", "reads lag a reachable worker by at most 5 s"},
+	staleIsFlagged:       {"P7.stale", "an answer that is over 5 s behind says so"},
+	readsAnswered:        {"P7.answered", "a read fails only under a fault on its path"},
+	fenced:               {"P8.fence", "a worker that cannot publish for 10 s has no process alive"},
+	noNeedlessKill:       {"P8.no-needless-kill", "no process is killed without a client's kill or a grave fault"},
+	lostInTime:           {"P9.lost-in-time", "its sandboxes read lost within 15 s"},
+	lostIsDead:           {"P9.lost-is-dead", "a sandbox that was reported lost has no process alive"},
+	lossExplained:        {"P9.explained", "only a grave fault on a worker or its ledger's quorum loses sandboxes"},
+	exactlyOnce:          {"P10.once", "the feed gives an ID at most one result and at most one loss"},
+	resultIsTrue:         {"P10.true", "a result has the ID, reason, code and bytes of a real exit"},
+	resultInTime:         {"P10.in-time", "a recorded exit is read within 60 s of its worker and store being up"},
+	resultStays:          {"P10.durable", "a result that was read once can be read again"},
+	reachesFeed:          {"P10.reaches-feed", "every accepted ID reaches its run's feed as a result or a loss"},
+	storeOutage:          {"P11.store-down", "creates succeed while the store is down and catching up"},
+	noCentralStore:       {"P12.no-central-store", "creates go on while ledgers or collectors are frozen"},
+	noStall:              {"P12.no-stall", "every second that the fleet can hold meets worst_second_fraction"},
+	backlogFlat:          {"P12.backlog", "the backlog of results stays flat"},
+	batchedWrites:        {"P12.batched", "objects in the store grow with batches, not sandboxes"},
+	noHerding:            {"P12.no-herding", "attempts per create are bounded"},
+	isolated:             {"P12.isolated", "each sandbox is a real process in a pid namespace of its own"},
+	killWorks:            {"kill", "a sandbox is dead within 5 s of an acknowledged kill"},
+	expectations:         {"expect", "the workload's limits on latency and acceptance hold"},
+}
