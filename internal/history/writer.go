@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -21,7 +22,7 @@ const (
 	headerBytes   = 10
 	flushBytes    = 32 << 10
 	maxBlockBytes = 64 << 20
-	// FlushInterval bounds what is lost when a writer's process dies.
+	// FlushInterval bounds what is lost when a writer's machine dies.
 	FlushInterval = time.Second
 )
 
@@ -148,6 +149,11 @@ func (w *Writer) flushRegularly() {
 		select {
 		case <-tick.C:
 			w.Flush()
+			if err := w.file.Sync(); err != nil {
+				w.mu.Lock()
+				w.err = cmp.Or(w.err, err)
+				w.mu.Unlock()
+			}
 		case <-w.stop:
 			return
 		}
@@ -162,5 +168,5 @@ func (w *Writer) Close() error {
 	w.Flush() // Common goes last, so the mark follows everything else.
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return errors.Join(w.err, w.file.Close())
+	return errors.Join(w.err, w.file.Sync(), w.file.Close())
 }

@@ -21,7 +21,6 @@ type Findings struct {
 	Rules      [ruleCount]Tally `json:"rules"`
 	Seconds    []Counts         `json:"seconds"`
 	Latencies  Latencies        `json:"latencies"`
-	Lost       int64            `json:"lost"`
 	ResultLost int64            `json:"result_lost"`
 	// Blind counts the sandboxes whose observer was taken by a fault.
 	Blind int64 `json:"blind"`
@@ -59,6 +58,7 @@ type Counts struct {
 	Ended   int64 `json:"ended"`
 	Exited  int64 `json:"exited"`
 	Read    int64 `json:"read"`
+	Lost    int64 `json:"lost"`
 
 	// The healthy workers as it began.
 	HealthyWorkers int64     `json:"healthy_workers"`
@@ -137,7 +137,7 @@ func (f *Findings) add(o *Findings) {
 		f.Seconds[i].add(&o.Seconds[i])
 	}
 	f.Latencies.add(&o.Latencies)
-	f.Lost, f.ResultLost, f.Blind = f.Lost+o.Lost, f.ResultLost+o.ResultLost, f.Blind+o.Blind
+	f.ResultLost, f.Blind = f.ResultLost+o.ResultLost, f.Blind+o.Blind
 }
 
 func (c *Counts) add(o *Counts) {
@@ -150,6 +150,7 @@ func (c *Counts) add(o *Counts) {
 	c.Ended += o.Ended
 	c.Exited += o.Exited
 	c.Read += o.Read
+	c.Lost += o.Lost
 	c.HealthyWorkers += o.HealthyWorkers
 	if o.Refusal != "" && c.isSmallest(o.Smallest) {
 		c.Smallest, c.Refusal = o.Smallest, o.Refusal
@@ -217,10 +218,11 @@ func (j *judge) countLife(s *sandbox) {
 	if s.blind {
 		f.Blind++
 	}
-	if l := first(s.losses); l != nil && r == nil && l.Exited {
-		f.ResultLost++
-	} else if l != nil && r == nil {
-		f.Lost++
+	if l := first(s.losses); l != nil && r == nil {
+		f.second(l.At).Lost++
+		if l.Exited {
+			f.ResultLost++
+		}
 	}
 	ended := forever
 	if r != nil {
@@ -240,8 +242,10 @@ func (j *judge) countLife(s *sandbox) {
 	if r != nil {
 		f.second(ended).Exited++
 		f.second(r.At).Read++
-		if r.Reason == apiv1.Reason_completed && !s.blind {
+		if r.Reason == apiv1.Reason_completed {
 			f.took(toResult, ended, r.At)
+		} else {
+			f.took(toKilledResult, ended, r.At)
 		}
 	}
 }

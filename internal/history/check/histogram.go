@@ -37,14 +37,14 @@ func (h *Histogram) add(other Histogram) {
 	}
 }
 
-// p99Ms rounds up. It is 0 if nothing was recorded.
-func (h Histogram) p99Ms() float64 {
+// percentileMs rounds up. It is 0 if nothing was recorded.
+func (h Histogram) percentileMs(percent int64) float64 {
 	var total, seen int64
 	for _, n := range h {
 		total += n
 	}
 	for _, step := range slices.Sorted(maps.Keys(h)) {
-		if seen += h[step]; seen*100 >= total*99 {
+		if seen += h[step]; seen*100 >= total*percent {
 			return math.Ceil(math.Pow(histogramBase, float64(step))/10) / 100
 		}
 	}
@@ -54,10 +54,11 @@ func (h Histogram) p99Ms() float64 {
 type latency int
 
 const (
-	toAccept  latency = iota // from the intended send
-	toRunning                // from the intended send
-	toRefuse                 // from the intended send
-	toResult                 // from the exit
+	toAccept       latency = iota // from the intended send
+	toRunning                     // from the intended send
+	toRefuse                      // from the intended send
+	toResult                      // from the exit
+	toKilledResult                // from the kill, which for a whole run is a burst
 	latencyCount
 )
 

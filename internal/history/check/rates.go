@@ -12,7 +12,7 @@ type Figures struct {
 	Refused     int64 `json:"refused"`
 	Started     int64 `json:"started"`
 	ResultsRead int64 `json:"results_read"`
-	// Lost and ResultLost leave out the losses that a result superseded.
+	// Lost counts the losses that no result superseded, and ResultLost those of them that had exited.
 	Lost       int64 `json:"lost"`
 	ResultLost int64 `json:"result_lost"`
 	// PeakLive is the most that were alive at the end of any second.
@@ -21,21 +21,28 @@ type Figures struct {
 	// their intended send. It leaves out seconds whose offers the healthy workers could not hold.
 	WorstSecondFraction float64 `json:"worst_second_fraction"`
 	AttemptsPerCreate   float64 `json:"attempts_per_create"`
-	P99s
+	Percentiles
 	Seconds []Second `json:"seconds"`
 }
 
-// P99s are measured from the intended send, except a result's: that is from the exit, and leaves
-// out killed sandboxes.
-type P99s struct {
+// Percentiles are measured from the intended send, except a result's: that is from the exit.
+type Percentiles struct {
+	AcceptP50Ms  float64 `json:"accept_p50_ms"`
 	AcceptP99Ms  float64 `json:"accept_p99_ms"`
+	RunningP50Ms float64 `json:"running_p50_ms"`
 	RunningP99Ms float64 `json:"running_p99_ms"`
 	RefuseP99Ms  float64 `json:"refuse_p99_ms"`
+	ResultP50Ms  float64 `json:"result_p50_ms"`
 	ResultP99Ms  float64 `json:"result_p99_ms"`
+	// The results of killed sandboxes are counted here, and not above.
+	KilledResultP99Ms float64 `json:"killed_result_p99_ms"`
 }
 
-func (l *Latencies) p99s() P99s {
-	return P99s{l[toAccept].p99Ms(), l[toRunning].p99Ms(), l[toRefuse].p99Ms(), l[toResult].p99Ms()}
+func (l *Latencies) percentiles() Percentiles {
+	return Percentiles{
+		l[toAccept].percentileMs(50), l[toAccept].percentileMs(99), l[toRunning].percentileMs(50), l[toRunning].percentileMs(99),
+		l[toRefuse].percentileMs(99), l[toResult].percentileMs(50), l[toResult].percentileMs(99), l[toKilledResult].percentileMs(99),
+	}
 }
 
 // Second is one second of the run. Its latencies are rounded up by at most 11%.
@@ -45,31 +52,35 @@ type Second struct {
 	Accepted int64 `json:"accepted"`
 	Refused  int64 `json:"refused"`
 	OnTime   int64 `json:"on_time"`
-	// What happened in it.
+	// What happened in it. Exited counts the ends whose results were read, then or later.
 	Started int64 `json:"started"`
 	Ended   int64 `json:"ended"`
+	Exited  int64 `json:"exited"`
 	Read    int64 `json:"read"`
+	Lost    int64 `json:"lost"`
 	// As it ended.
 	Live    int64 `json:"live"`
 	Backlog int64 `json:"backlog"`
-	P99s
+	Percentiles
 }
 
 func (f *Findings) figures() Figures {
-	fig := Figures{Lost: f.Lost, ResultLost: f.ResultLost, WorstSecondFraction: 1, P99s: f.Latencies.p99s()}
+	fig := Figures{ResultLost: f.ResultLost, WorstSecondFraction: 1, Percentiles: f.Latencies.percentiles()}
 	var live, backlog, attempts int64
 	for i := range f.Seconds {
 		c := &f.Seconds[i]
 		live, backlog, attempts = live+c.Started-c.Ended, backlog+c.Exited-c.Read, attempts+c.Attempts
 		fig.Seconds = append(fig.Seconds, Second{
 			Offered: c.Offered.Slots, Accepted: c.Accepted, Refused: c.Refused, OnTime: c.OnTime,
-			Started: c.Started, Ended: c.Ended, Read: c.Read, Live: live, Backlog: backlog, P99s: c.Latencies.p99s(),
+			Started: c.Started, Ended: c.Ended, Exited: c.Exited, Read: c.Read, Lost: c.Lost,
+			Live: live, Backlog: backlog, Percentiles: c.Latencies.percentiles(),
 		})
 		fig.Offered += c.Offered.Slots
 		fig.Accepted += c.Accepted
 		fig.Refused += c.Refused
 		fig.Started += c.Started
 		fig.ResultsRead += c.Read
+		fig.Lost += c.Lost
 		fig.PeakLive = max(fig.PeakLive, live)
 		if c.fits() {
 			fig.WorstSecondFraction = min(fig.WorstSecondFraction, c.onTimeFraction())

@@ -33,7 +33,7 @@ func Conclude(shards ...*Findings) (*Verdict, error) {
 	}
 	all := *shards[0]
 	all.Rules, all.Latencies, all.Seconds = [ruleCount]Tally{}, Latencies{}, nil
-	all.Lost, all.ResultLost, all.Blind = 0, 0, 0
+	all.ResultLost, all.Blind = 0, 0
 	for _, c := range shards[0].Seconds {
 		all.Seconds = append(all.Seconds, Counts{Weather: c.Weather})
 	}
@@ -112,5 +112,5 @@ func (v *Verdict) Print(w io.Writer) {
 	}
 	f := v.Figures
 	fmt.Fprintf(w, "%d offered, %d accepted, %d started, %d results read, %d lost: %d rules held, %d broken\n",
-		f.Offered, f.Accepted, f.Started, f.ResultsRead, f.Lost+f.ResultLost, held, len(v.Broken()))
+		f.Offered, f.Accepted, f.Started, f.ResultsRead, f.Lost, held, len(v.Broken()))
 }
