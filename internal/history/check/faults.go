@@ -79,6 +79,8 @@ type worker struct {
 	// mayLose is the part of that which excuses a lost sandbox. Faults of schedulers, collectors,
 	// the store, one ledger node, its own disk, and short cuts are not in it.
 	mayLose intervals
+	// unfit is when its capacity cannot be counted on. A short outage of its ledger is not in it.
+	unfit intervals
 	// silent is when it surely could not publish for long enough to be fenced, or was killed.
 	silent intervals
 	// absent is when it surely could not have accepted a sandbox.
@@ -111,6 +113,7 @@ func (s *setting) newWorker(n *history.Node) *worker {
 		frozen:   own.maybe(freezes),
 		erased:   own.maybe(erases),
 	}
+	w.unfit = union(0, own.maybe(hinders|splits), w.mayLose)
 	if s.meta.Runtime == "simulated" { // Its sandboxes are timers in the worker's process.
 		w.frozen = own.maybe(stops)
 	}

@@ -80,7 +80,7 @@ func (j *judge) capacity(w *worker, holds []*history.Hold, spans []*history.Span
 	for i := range j.found.Seconds {
 		start := j.meta.Start.Add(time.Duration(i) * time.Second)
 		advance(start)
-		if w.Joined <= start && len(w.blind) == 0 && !w.troubled.touch(start.Add(-rejoinWithin), start.Add(time.Second)) {
+		if w.Joined <= start && len(w.blind) == 0 && !w.unfit.touch(start.Add(-rejoinWithin), start.Add(time.Second)) {
 			second := &j.found.Seconds[i]
 			second.HealthyWorkers++
 			second.Capacity = second.Capacity.plus(1, declared)
