@@ -30,6 +30,9 @@ func NewPeers(network Network) *Peers {
 	return &Peers{network: network, peers: map[string]*peer{}}
 }
 
+// Network is for dialling a connection that is not shared.
+func (p *Peers) Network() Network { return p.network }
+
 // Conn returns the connection to address.
 func (p *Peers) Conn(address string) *grpc.ClientConn {
 	p.mu.Lock()

@@ -74,6 +74,16 @@ func (c *Cell) Replica(i int) nodev1.LedgerClient {
 	return nodev1.NewLedgerClient(c.conns[i])
 }
 
+// ByPreference returns clients of all replicas, starting with the one that answered last.
+func (c *Cell) ByPreference() []nodev1.LedgerClient {
+	replicas := make([]nodev1.LedgerClient, len(c.addresses))
+	first := int(c.preferred.Load())
+	for i := range replicas {
+		replicas[i] = c.Replica((first + i) % len(replicas))
+	}
+	return replicas
+}
+
 // A Method is a unary call, such as nodev1.LedgerClient.Status.
 type Method[Req, Resp any] func(nodev1.LedgerClient, context.Context, Req, ...grpc.CallOption) (Resp, error)
 

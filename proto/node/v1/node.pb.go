@@ -804,7 +804,9 @@ type CopyChunk struct {
 	// The epoch in which the map last settled; only on the first chunk of a stream.
 	Stamp uint32 `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The map has been in memory since it settled, rather than read from a disk that may be old.
-	Live          bool `protobuf:"varint,3,opt,name=live,proto3" json:"live,omitempty"`
+	Live bool `protobuf:"varint,3,opt,name=live,proto3" json:"live,omitempty"`
+	// The worker that is answering, in case another has taken over a source's address.
+	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -858,6 +860,13 @@ func (x *CopyChunk) GetLive() bool {
 		return x.Live
 	}
 	return false
+}
+
+func (x *CopyChunk) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type WorkerInfo struct {
@@ -1509,17 +1518,18 @@ func (x *WatchRequest) GetCells() uint32 {
 
 // Digest is one cell's capacity. The first of a stream lists every worker as joined.
 type Digest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Joined        []*WorkerInfo          `protobuf:"bytes,1,rep,name=joined,proto3" json:"joined,omitempty"`
-	Left          []uint32               `protobuf:"varint,2,rep,packed,name=left,proto3" json:"left,omitempty"`
-	Slots         *Digest_Column         `protobuf:"bytes,3,opt,name=slots,proto3" json:"slots,omitempty"`
-	CpuMillis     *Digest_Column         `protobuf:"bytes,4,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
-	MemoryMib     *Digest_Column         `protobuf:"bytes,5,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
-	Panel         *Panel                 `protobuf:"bytes,6,opt,name=panel,proto3" json:"panel,omitempty"`
-	Collectors    []string               `protobuf:"bytes,7,rep,name=collectors,proto3" json:"collectors,omitempty"`
-	Counts        *v1.Counts             `protobuf:"bytes,8,opt,name=counts,proto3" json:"counts,omitempty"`
-	Backlog       uint64                 `protobuf:"varint,9,opt,name=backlog,proto3" json:"backlog,omitempty"`
-	Leader        string                 `protobuf:"bytes,10,opt,name=leader,proto3" json:"leader,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Joined    []*WorkerInfo          `protobuf:"bytes,1,rep,name=joined,proto3" json:"joined,omitempty"`
+	Left      []uint32               `protobuf:"varint,2,rep,packed,name=left,proto3" json:"left,omitempty"`
+	Slots     *Digest_Column         `protobuf:"bytes,3,opt,name=slots,proto3" json:"slots,omitempty"`
+	CpuMillis *Digest_Column         `protobuf:"bytes,4,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
+	MemoryMib *Digest_Column         `protobuf:"bytes,5,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	// Only when it has changed.
+	Panel         *Panel     `protobuf:"bytes,6,opt,name=panel,proto3" json:"panel,omitempty"`
+	Collectors    []string   `protobuf:"bytes,7,rep,name=collectors,proto3" json:"collectors,omitempty"`
+	Counts        *v1.Counts `protobuf:"bytes,8,opt,name=counts,proto3" json:"counts,omitempty"`
+	Backlog       uint64     `protobuf:"varint,9,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Leader        string     `protobuf:"bytes,10,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3198,11 +3208,12 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x0ePUBLISHED_ONLY\x10\x02\"7\n" +
 	"\vCopyRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
-	"\x04base\x18\x02 \x01(\rR\x04base\"l\n" +
+	"\x04base\x18\x02 \x01(\rR\x04base\"\x80\x01\n" +
 	"\tCopyChunk\x125\n" +
 	"\bbindings\x18\x01 \x03(\v2\x19.swarmbox.node.v1.BindingR\bbindings\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\rR\x05stamp\x12\x12\n" +
-	"\x04live\x18\x03 \x01(\bR\x04live\"\x95\x02\n" +
+	"\x04live\x18\x03 \x01(\bR\x04live\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\"\x95\x02\n" +
 	"\n" +
 	"WorkerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

@@ -1,0 +1,230 @@
+package claim
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	auditEvery   = 2 * time.Second
+	auditTimeout = 3 * time.Second
+	retryAfter   = 200 * time.Millisecond
+)
+
+// A Keeper serves a worker's Witness, and does the chores that come with a seat.
+type Keeper struct {
+	nodev1.UnimplementedWitnessServer
+	witness  *Witness
+	claimant *Claimant
+	cell     uint32
+	logger   *slog.Logger
+	news     func() // asks for a publish
+
+	panel      atomic.Pointer[nodev1.Panel] // as the ledger last gave it
+	changed    chan struct{}
+	settled    atomic.Uint32
+	handedOver atomic.Uint32
+}
+
+// NewKeeper returns a keeper that calls news when it has something to publish.
+func NewKeeper(witness *Witness, claimant *Claimant, cell uint32, logger *slog.Logger, news func()) *Keeper {
+	return &Keeper{witness: witness, claimant: claimant, cell: cell, logger: logger, news: news, changed: make(chan struct{}, 1)}
+}
+
+// Claim implements nodev1.WitnessServer.
+func (k *Keeper) Claim(_ context.Context, req *nodev1.ClaimRequest) (*nodev1.ClaimResponse, error) {
+	resp := k.witness.Claim(req, time.Now())
+	panel := k.panel.Load()
+	if Later(panel, &nodev1.Panel{Epoch: req.Epoch, Fast: req.Base == req.Epoch}) {
+		resp.Panel = panel
+	} else if req.Epoch > panel.GetEpoch() {
+		k.news() // the acknowledgement will bring the new panel
+	}
+	if resp.Standing == nodev1.ClaimResponse_VOTES {
+		if err := k.witness.Sync(); err != nil {
+			return nil, sandbox.Unavailable("the witness cannot write: %v", err)
+		}
+	}
+	return resp, nil
+}
+
+// Copy implements nodev1.WitnessServer.
+func (k *Keeper) Copy(req *nodev1.CopyRequest, stream grpc.ServerStreamingServer[nodev1.CopyChunk]) error {
+	for chunk := range k.witness.Copy(req) {
+		if err := stream.Send(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Hear takes the panel from a ledger's acknowledgement.
+func (k *Keeper) Hear(panel *nodev1.Panel) {
+	old := k.panel.Load()
+	if panel == nil || Later(old, panel) {
+		return
+	}
+	k.witness.Hear(panel, time.Now())
+	k.panel.Store(panel)
+	k.claimant.Learn(panel)
+	if Later(panel, old) {
+		k.claimant.Connect(panel)
+		select {
+		case k.changed <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Report fills in the witness's part of a publish.
+func (k *Keeper) Report(req *nodev1.PublishRequest) {
+	req.SettledEpoch, req.HandedOverEpoch = k.settled.Load(), k.handedOver.Load()
+	req.WantsEpoch = k.witness.WantsEpoch(time.Now())
+}
+
+// Needed reports whether the worker must stay, for its seat or for its map.
+func (k *Keeper) Needed() bool {
+	panel := k.panel.Load()
+	return panel == nil || k.seated(panel) || k.witness.Needed(panel)
+}
+
+func (k *Keeper) seated(panel *nodev1.Panel) bool {
+	return slices.ContainsFunc(panel.GetSeats(), func(seat *nodev1.Seat) bool { return seat.Boot == k.witness.boot })
+}
+
+// Run follows the panel until ctx ends. A worker with no seat does nothing here.
+func (k *Keeper) Run(ctx context.Context) {
+	var duty sync.WaitGroup
+	var epoch, base uint32
+	stop := func() {}
+	defer duty.Wait()
+	for {
+		select {
+		case <-ctx.Done():
+			stop()
+			return
+		case <-k.changed:
+		}
+		panel := k.panel.Load()
+		if panel.Epoch == epoch && (panel.Base == base || k.seated(panel)) {
+			continue
+		}
+		epoch, base = panel.Epoch, panel.Base
+		stop()
+		duty.Wait()
+		epochCtx, cancel := context.WithCancel(ctx)
+		stop = cancel
+		duty.Go(func() { k.serve(epochCtx, panel) })
+	}
+}
+
+// serve does one epoch's duties, until ctx ends.
+func (k *Keeper) serve(ctx context.Context, panel *nodev1.Panel) {
+	if !k.seated(panel) {
+		k.persist(ctx, "freeing its map", func() error { return k.witness.Retire(panel) })
+		return
+	}
+	catchUp := catchUp{keeper: k, began: time.Now()}
+	if !k.persist(ctx, "catching up", func() error { return catchUp.try(ctx, panel.Epoch) }) {
+		return
+	}
+	k.logger.Info("witness settled", "epoch", panel.Epoch, "took", time.Since(catchUp.began))
+	k.settled.Store(panel.Epoch)
+	k.news()
+
+	if panel.Closing && k.persist(ctx, "handing over", func() error { return k.handOver(ctx, panel) }) {
+		k.handedOver.Store(panel.Epoch)
+		k.news()
+	}
+	for sleep(ctx, auditEvery) {
+		k.audit(ctx)
+	}
+}
+
+// persist repeats a chore until it works, and reports false if ctx ended first.
+func (k *Keeper) persist(ctx context.Context, what string, chore func() error) bool {
+	var warnedAt time.Time
+	for {
+		err := chore()
+		if err == nil {
+			return true
+		}
+		if !sleep(ctx, retryAfter) {
+			return false
+		}
+		if time.Since(warnedAt) > 10*time.Second {
+			warnedAt = time.Now()
+			k.logger.Warn("witness is still "+what, "error", err)
+		}
+	}
+}
+
+// handOver logs the whole map with the ledger, so that the cell's last worker can leave.
+func (k *Keeper) handOver(ctx context.Context, panel *nodev1.Panel) error {
+	for chunk := range k.witness.Copy(&nodev1.CopyRequest{}) {
+		req := &nodev1.DecideRequest{Epoch: panel.Epoch, Candidates: chunk.Bindings}
+		resp, err := ledgerclient.Call(ctx, k.claimant.ledgers[k.cell], nodev1.LedgerClient.Decide, req)
+		if err != nil {
+			return err
+		}
+		if resp.Panel.GetEpoch() != panel.Epoch {
+			return errOvertaken
+		}
+	}
+	return nil
+}
+
+func (k *Keeper) audit(ctx context.Context) {
+	auditor := k.claimant.ledgers.Auditor(auditTimeout)
+	next := k.witness.Due(time.Now())
+	for audit := next(); audit != nil; audit = next() {
+		fates, retention := auditor.Fates(ctx, audit.Bindings)
+		k.adopt(ctx, auditor, audit.Bindings, fates)
+		k.witness.Audited(audit, fates, retention, time.Now())
+	}
+}
+
+// adopt gets the orphans that won their keys into their runs' feeds. A client may have been told of
+// them, and nobody else knows that they exist.
+func (k *Keeper) adopt(ctx context.Context, auditor *ledgerclient.Auditor, bindings []*nodev1.Binding, fates []nodev1.AuditResponse_Fate) {
+	var orphans []int
+	var lookups, winners []*nodev1.Binding
+	for i, b := range bindings {
+		if fates[i] == nodev1.AuditResponse_ORPHANED {
+			orphans, lookups = append(orphans, i), append(lookups, &nodev1.Binding{Key: b.Key})
+		}
+	}
+	if len(orphans) == 0 {
+		return
+	}
+	resolveCtx, cancel := context.WithTimeout(ctx, auditTimeout)
+	defer cancel()
+	_ = k.claimant.Resolve(resolveCtx, k.cell, lookups, func(j int, winner *nodev1.Binding) { // the rest are audited again
+		switch i := orphans[j]; {
+		case same(winner, bindings[i]):
+			winners = append(winners, bindings[i])
+		case winner.Id != nil:
+			fates[i] = nodev1.AuditResponse_EXPIRED // it lost, so nobody was told of it
+		}
+	})
+	auditor.Adopt(ctx, winners)
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

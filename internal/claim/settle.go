@@ -1,0 +1,179 @@
+package claim
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// This file is how a witness catches up with a new epoch. Its methods are called one at a time.
+
+// errOvertaken means that a later epoch began before the witness had settled.
+var errOvertaken = errors.New("a later epoch has begun")
+
+// A Merge gathers the map of a panel's base epoch. One live witness is enough. Failing that it takes
+// two disks, since any one may be old.
+type Merge struct {
+	panel *nodev1.Panel
+	held  map[sandbox.Key]entry
+	live  bool
+	disks []string
+}
+
+// NewMerge starts with nothing.
+func NewMerge(panel *nodev1.Panel) *Merge {
+	return &Merge{panel: panel, held: map[sandbox.Key]entry{}}
+}
+
+// Sources lists whom to ask, once each.
+func (m *Merge) Sources() (sources []*nodev1.Seat) {
+	for _, seat := range slices.Concat(m.panel.Seats, m.panel.Sources) {
+		if !slices.ContainsFunc(sources, func(s *nodev1.Seat) bool { return s.Name == seat.Name }) {
+			sources = append(sources, seat)
+		}
+	}
+	return sources
+}
+
+// Useful reports whether the copy that begins with this chunk is recent enough.
+func (m *Merge) Useful(header *nodev1.CopyChunk) bool { return header.Stamp >= m.panel.Base }
+
+// Add takes bindings from a useful copy. Where two copies differ, the key has expired and been used
+// again since one of them, or else it has no fast winner and either will do.
+func (m *Merge) Add(bindings []*nodev1.Binding) {
+	for _, b := range bindings {
+		key := sandbox.KeyFrom(b.Key)
+		if e, ok := m.held[key]; !ok || b.Epoch > e.epoch {
+			m.held[key] = entryOf(b, b.Epoch)
+		}
+	}
+}
+
+// Finish says that a source's copy has arrived whole.
+func (m *Merge) Finish(header *nodev1.CopyChunk) {
+	m.live = m.live || m.Useful(header) && header.Live
+	if m.Useful(header) && !slices.Contains(m.disks, header.Name) {
+		m.disks = append(m.disks, header.Name)
+	}
+}
+
+// Complete reports whether every fast winner must be in it.
+func (m *Merge) Complete() bool { return m.live || len(m.disks) >= min(2, len(m.panel.Sources)) }
+
+// Has reports whether the witness needs no Merge in order to settle in this panel.
+func (w *Witness) Has(panel *nodev1.Panel) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.has(panel.Base)
+}
+
+// Needed reports whether some newcomer may yet want this witness's map.
+func (w *Witness) Needed(panel *nodev1.Panel) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.stamp >= panel.Base
+}
+
+// AnswerFrom gives a witness that cannot vote the published bindings to answer from meanwhile.
+func (w *Witness) AnswerFrom(published *Merge) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.published = published.held
+}
+
+// Install replaces the map with a complete Merge. From here on the witness votes.
+func (w *Witness) Install(m *Merge) {
+	audits := auditsOf(m.held)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.held, w.audits, w.published = m.held, audits, nil
+	w.stamp, w.live = m.panel.Base, true
+	w.logged = unwritten
+}
+
+// unwritten stands for the length of a log that does not have the map at all.
+const unwritten = -1 << 62
+
+// Settle lays the ledger's logged winners, read after the epoch began, over the map, and makes it
+// durable. Once it returns nil the witness can be counted on for the epoch's fast path.
+func (w *Witness) Settle(epoch uint32, logged []*nodev1.Binding) error {
+	for chunk := range slices.Chunk(logged, chunkKeys) {
+		if err := w.overlay(epoch, chunk); err != nil {
+			return err
+		}
+	}
+	w.dropExpired()
+
+	w.mu.Lock()
+	rewrite := w.logged < 0 || w.logged > 2*len(w.held)+chunkKeys
+	w.mu.Unlock()
+	if rewrite {
+		return w.rewrite(epoch)
+	}
+	return w.stampWith(epoch)
+}
+
+func (w *Witness) overlay(epoch uint32, logged []*nodev1.Binding) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.seen != epoch {
+		return errOvertaken
+	}
+	var changed []*nodev1.Binding
+	for _, b := range logged {
+		key := sandbox.KeyFrom(b.Key)
+		if e := w.held[key]; e.id != sandbox.IDOf(b.Id) || w.gone(e) {
+			changed = append(changed, w.hold(key, b))
+		}
+	}
+	w.append(changed, 0)
+	return nil
+}
+
+func (w *Witness) stampWith(epoch uint32) error {
+	w.mu.Lock()
+	w.append(nil, epoch)
+	w.stamp = epoch
+	w.mu.Unlock()
+	return w.log.Sync()
+}
+
+// rewrite starts the log again with the whole map. The old files go only once that is durable.
+func (w *Witness) rewrite(epoch uint32) (err error) {
+	w.mu.Lock()
+	start, held := w.log.Rotate(), w.held
+	w.mu.Unlock()
+	w.walk(held, func(chunk []*nodev1.Binding) { w.append(chunk, 0) }, func([]*nodev1.Binding) bool {
+		err = w.log.Sync() // a little at a time, since votes wait for the same disk
+		return err == nil
+	})
+	if err != nil {
+		return err
+	}
+	if err := w.stampWith(epoch); err != nil {
+		return err
+	}
+	w.mu.Lock()
+	w.logged = len(w.held)
+	w.mu.Unlock()
+	return w.log.Trim(start)
+}
+
+// Retire frees the map of a witness that is not seated, once nobody can need it.
+func (w *Witness) Retire(panel *nodev1.Panel) error {
+	w.mu.Lock()
+	if w.stamp >= panel.Base || w.stamp == 0 && len(w.held) == 0 && w.published == nil {
+		w.mu.Unlock()
+		return nil
+	}
+	w.held, w.audits, w.published = map[sandbox.Key]entry{}, audits{}, nil
+	w.stamp, w.live = 0, false
+	end := w.log.Rotate()
+	w.mu.Unlock()
+	if err := w.log.Sync(); err != nil {
+		return err
+	}
+	return w.log.Trim(end)
+}

@@ -1,0 +1,204 @@
+package claim
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+	"unique"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/wal"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	// chunkKeys is how much of a map is handled at a time, between votes.
+	chunkKeys = 2048
+	// deafAfter is how long a witness votes without hearing from its ledger. The ledger relies on
+	// this when it gives up on a map.
+	deafAfter = time.Minute
+)
+
+// An entry is a binding as a witness holds it.
+type entry struct {
+	id       sandbox.ID
+	specHash uint64
+	names    unique.Handle[names]
+	epoch    uint32
+	// The epoch in which its sandbox was found to have expired. It is gone in any later one.
+	expiredIn uint32
+}
+
+type names struct{ run, worker string }
+
+func entryOf(b *nodev1.Binding, epoch uint32) entry {
+	return entry{id: sandbox.IDOf(b.Id), specHash: b.SpecHash, names: unique.Make(names{b.Run, b.Worker}), epoch: epoch}
+}
+
+func (e entry) binding(key sandbox.Key) *nodev1.Binding {
+	n := e.names.Value()
+	return &nodev1.Binding{Key: key[:], Id: e.id.Proto(), SpecHash: e.specHash, Run: n.run, Worker: n.worker, Epoch: e.epoch}
+}
+
+// A Witness is one worker's map of keys, and the log that makes it durable. Every worker has one,
+// which stays empty unless it is seated. It is safe for concurrent use.
+type Witness struct {
+	name string
+	boot uint64
+	log  *wal.Log
+
+	mu   sync.Mutex
+	held map[sandbox.Key]entry
+	// seen is the latest epoch that it has heard of. It votes in no earlier one.
+	seen uint32
+	// stamp is the epoch in which held last settled; it has every fast winner up to then.
+	stamp uint32
+	// live is false while held is as it was read from a disk, which may be an old one.
+	live    bool
+	heardAt time.Time
+	// published is all that it can answer from while it cannot find the base map.
+	published map[sandbox.Key]entry
+
+	logged int // bindings in the log, including those since dropped
+	audits audits
+}
+
+// OpenWitness reads the map that an earlier run left in dir. The boot names this run of the process.
+func OpenWitness(fs wal.FS, dir, name string, boot uint64) (*Witness, error) {
+	w := &Witness{name: name, boot: boot, held: map[sandbox.Key]entry{}}
+	intact := true
+	log, err := wal.Open(fs, dir, func(record []byte) {
+		var chunk nodev1.CopyChunk
+		intact = chunk.UnmarshalVT(record) == nil && intact
+		for _, b := range chunk.Bindings {
+			w.held[sandbox.KeyFrom(b.Key)] = entryOf(b, b.Epoch)
+		}
+		w.stamp = max(w.stamp, chunk.Stamp)
+	})
+	if err != nil {
+		return nil, err
+	}
+	w.log = log
+	if !intact || log.Damaged() {
+		w.stamp = 0 // a map with holes in it is no map
+	}
+	return w, nil
+}
+
+// Close closes the log.
+func (w *Witness) Close() error { return w.log.Close() }
+
+// Sync makes every vote so far durable. No reply may be sent before it returns nil.
+func (w *Witness) Sync() error { return w.log.Sync() }
+
+// Hear takes the panel from a ledger's acknowledgement.
+func (w *Witness) Hear(panel *nodev1.Panel, now time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.seen, w.heardAt = max(w.seen, panel.Epoch), now
+}
+
+// Claim votes: it holds each candidate whose key is free, and says what it holds.
+func (w *Witness) Claim(req *nodev1.ClaimRequest, now time.Time) *nodev1.ClaimResponse {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	resp := &nodev1.ClaimResponse{}
+	if req.Boot != w.boot || req.Epoch < w.seen || now.Sub(w.heardAt) > deafAfter {
+		return resp
+	}
+	w.seen = req.Epoch
+
+	from := w.held
+	switch {
+	case w.has(req.Base):
+		resp.Standing = nodev1.ClaimResponse_VOTES
+	case w.published != nil:
+		resp.Standing, from = nodev1.ClaimResponse_PUBLISHED_ONLY, w.published
+	default:
+		return resp
+	}
+
+	var taken []*nodev1.Binding
+	resp.Held = make([]*nodev1.Binding, len(req.Claims))
+	for i, claim := range req.Claims {
+		key := sandbox.KeyFrom(claim.Key)
+		if e, ok := from[key]; ok && !w.gone(e) {
+			resp.Held[i] = e.binding(key)
+			continue
+		}
+		resp.Held[i] = &nodev1.Binding{}
+		if claim.Id != nil && resp.Standing == nodev1.ClaimResponse_VOTES {
+			taken = append(taken, w.hold(key, claim))
+			resp.Held[i].Id = claim.Id // the claimant knows the rest
+		}
+	}
+	w.append(taken, 0)
+	return resp
+}
+
+// has reports whether the map in memory has every fast winner of the base epoch.
+func (w *Witness) has(base uint32) bool { return w.live && w.stamp >= base }
+
+func (w *Witness) gone(e entry) bool { return e.expiredIn != 0 && e.expiredIn < w.seen }
+
+func (w *Witness) hold(key sandbox.Key, b *nodev1.Binding) *nodev1.Binding {
+	e := entryOf(b, w.seen)
+	w.held[key] = e
+	w.audits.fresh = append(w.audits.fresh, key)
+	return e.binding(key)
+}
+
+func (w *Witness) append(bindings []*nodev1.Binding, stamp uint32) {
+	if len(bindings) > 0 || stamp != 0 {
+		record, _ := (&nodev1.CopyChunk{Bindings: bindings, Stamp: stamp}).MarshalVT() // it cannot fail
+		w.log.Append(record)
+		w.logged += len(bindings)
+	}
+}
+
+// Copy seals the witness against epochs before the request's, so that no fast winner can be missing
+// from what it yields: first a chunk that says what kind of map it has, and then, if that map is
+// recent enough, its bindings.
+func (w *Witness) Copy(req *nodev1.CopyRequest) iter.Seq[*nodev1.CopyChunk] {
+	return func(yield func(*nodev1.CopyChunk) bool) {
+		w.mu.Lock()
+		w.seen = max(w.seen, req.Epoch)
+		header, held := &nodev1.CopyChunk{Stamp: w.stamp, Live: w.live, Name: w.name}, w.held
+		w.mu.Unlock()
+		if yield(header) && header.Stamp >= req.Base {
+			w.walk(held, func([]*nodev1.Binding) {}, func(chunk []*nodev1.Binding) bool {
+				return yield(&nodev1.CopyChunk{Bindings: chunk})
+			})
+		}
+	}
+}
+
+// walk goes through a map a chunk at a time, letting votes in between. Each chunk goes to locked
+// while it is still current, and then to unlocked, which returns whether to go on.
+func (w *Witness) walk(held map[sandbox.Key]entry, locked func([]*nodev1.Binding), unlocked func([]*nodev1.Binding) bool) bool {
+	var chunk []*nodev1.Binding
+	flush := func() bool {
+		// Sorted, so that a simulation replays exactly.
+		slices.SortFunc(chunk, func(a, b *nodev1.Binding) int { return bytes.Compare(a.Key, b.Key) })
+		locked(chunk)
+		w.mu.Unlock()
+		defer w.mu.Lock()
+		return unlocked(chunk)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for key, e := range held {
+		if !w.gone(e) {
+			chunk = append(chunk, e.binding(key))
+		}
+		if len(chunk) == chunkKeys {
+			if !flush() {
+				return false
+			}
+			chunk = nil
+		}
+	}
+	return flush()
+}

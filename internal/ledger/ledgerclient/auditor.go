@@ -1,0 +1,77 @@
+package ledgerclient
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// An Auditor asks about sandboxes of any cells, for one pass over many bindings. It skips a cell
+// that has failed it once, so that a cell which is down does not hold up the pass.
+type Auditor struct {
+	cells   Cells
+	timeout time.Duration
+	failed  []bool
+}
+
+// Auditor begins a pass.
+func (cells Cells) Auditor(timeout time.Duration) *Auditor {
+	return &Auditor{cells: cells, timeout: timeout, failed: make([]bool, len(cells))}
+}
+
+// Fates returns what became of each binding's sandbox, and the cells' longest retention. A sandbox
+// whose cell did not answer is pending.
+func (a *Auditor) Fates(ctx context.Context, bindings []*nodev1.Binding) ([]nodev1.AuditResponse_Fate, time.Duration) {
+	fates := make([]nodev1.AuditResponse_Fate, len(bindings))
+	var mu sync.Mutex
+	var retentionMs int64
+	a.byCell(ctx, bindings, func(ctx context.Context, cell *Cell, indexes []int) error {
+		req := &nodev1.AuditRequest{}
+		for _, i := range indexes {
+			req.Ids = append(req.Ids, bindings[i].Id)
+		}
+		resp, err := Call(ctx, cell, nodev1.LedgerClient.Audit, req)
+		if len(resp.GetFates()) == len(indexes) {
+			for j, i := range indexes {
+				fates[i] = resp.Fates[j]
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			retentionMs = max(retentionMs, resp.RetentionMs)
+		}
+		return err
+	})
+	return fates, time.Duration(retentionMs) * time.Millisecond
+}
+
+// Adopt asks their cells to record orphaned winners as lost. A later audit shows whether they did.
+func (a *Auditor) Adopt(ctx context.Context, winners []*nodev1.Binding) {
+	a.byCell(ctx, winners, func(ctx context.Context, cell *Cell, indexes []int) error {
+		req := &nodev1.AdoptRequest{}
+		for _, i := range indexes {
+			req.Winners = append(req.Winners, winners[i])
+		}
+		_, err := Call(ctx, cell, nodev1.LedgerClient.Adopt, req)
+		return err
+	})
+}
+
+func (a *Auditor) byCell(ctx context.Context, bindings []*nodev1.Binding, call func(context.Context, *Cell, []int) error) {
+	indexes := make([][]int, len(a.cells))
+	for i, b := range bindings {
+		if cell := int(b.Id.GetCell()); cell < len(a.cells) && !a.failed[cell] {
+			indexes[cell] = append(indexes[cell], i)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for cell := range a.cells {
+		if len(indexes[cell]) > 0 {
+			calls.Go(func() { a.failed[cell] = call(ctx, a.cells[cell], indexes[cell]) != nil })
+		}
+	}
+	calls.Wait()
+}
