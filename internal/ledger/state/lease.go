@@ -73,7 +73,7 @@ func (s *State) join(req *nodev1.JoinRequest, now time.Time) {
 // Joined answers a join that has been applied, and returns nil if it has no live incarnation.
 func (s *State) Joined(req *nodev1.JoinRequest) *nodev1.JoinResponse {
 	for _, inc := range slices.Backward(s.live) {
-		if inc.JoinNonce == req.Nonce && inc.Worker.Boot == req.Worker.GetBoot() {
+		if inc.JoinNonce == req.Nonce && inc.Worker.Name == req.Worker.GetName() {
 			return &nodev1.JoinResponse{Incarnation: inc.number(), Cancels: inc.Last.Cancels}
 		}
 	}

@@ -81,14 +81,22 @@ func (s *State) occupant(seat *nodev1.Seat) *incarnation {
 	return nil
 }
 
-// MissingMap reports whether the cell is waiting for a map that no witness has been able to find.
-func (s *State) MissingMap() bool {
+// missingMap reports whether the cell is waiting for a map that no witness has been able to find.
+func (s *State) missingMap() bool {
 	panel := s.head.Panel
-	return !panel.Fast && len(panel.Sources) > 0 && s.settledSeats() == 0
+	return !panel.Fast && len(panel.Sources) > 0 && s.settledSeats() == 0 && s.age(s.head.SlowSinceMs) > quietAfter
+}
+
+// AbandonBase returns the command that gives up on a missing map, or nil if none is missing.
+func (s *State) AbandonBase() *ledgerv1.Command {
+	if !s.missingMap() {
+		return nil
+	}
+	return &ledgerv1.Command{AbandonBase: s.head.Panel.Base}
 }
 
 func (s *State) abandonBase(base uint32) {
-	if s.MissingMap() && s.head.Panel.Base == base {
+	if s.missingMap() && s.head.Panel.Base == base {
 		s.nextEpoch(func(p *nodev1.Panel) { p.Base, p.Sources, p.Rebuild = p.Epoch, nil, true })
 	}
 }

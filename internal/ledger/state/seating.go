@@ -40,9 +40,9 @@ func (s *State) panelChore(now time.Time, random uint64) *ledgerv1.Command {
 		return nil
 	case changed:
 		return &ledgerv1.Command{Reseat: reseat}
-	case s.MissingMap() && s.age(s.head.SlowSinceMs) > s.cfg.Retention+deafWitnessGrace && s.age(s.head.EpochBeganMs) > settleWithin:
-		// Any key of the missing map that must still be kept has been published by now.
-		return &ledgerv1.Command{AbandonBase: panel.Base}
+	case s.age(s.head.SlowSinceMs) > s.cfg.Retention+deafWitnessGrace && s.age(s.head.EpochBeganMs) > settleWithin:
+		// Any key of a missing map that must still be kept has been published by now.
+		return s.AbandonBase()
 	}
 	return nil
 }

@@ -1,0 +1,120 @@
+package ledger
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/swarmbox/swarmbox/internal/ledger/state"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	minDigestEvery = 100 * time.Millisecond
+	maxDigestEvery = time.Second
+	// A replica sends digests less often as its cell and its watchers grow, to stay within these.
+	digestsPerS       = 250
+	digestWorkersPerS = 100_000
+)
+
+// digests hands the latest digest to every watcher. A slow watcher misses some, and queues none.
+type digests struct {
+	mu       sync.Mutex
+	watchers map[chan *nodev1.Digest]struct{}
+}
+
+func (d *digests) watch() (<-chan *nodev1.Digest, func()) {
+	latest := make(chan *nodev1.Digest, 1)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.watchers == nil {
+		d.watchers = map[chan *nodev1.Digest]struct{}{}
+	}
+	d.watchers[latest] = struct{}{}
+	return latest, func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.watchers, latest)
+	}
+}
+
+func (d *digests) send(digest *nodev1.Digest) (watchers int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for latest := range d.watchers {
+		select {
+		case <-latest:
+		default:
+		}
+		latest <- digest
+	}
+	return len(d.watchers)
+}
+
+// digest returns nil if this replica is out of touch, and its view may be frozen.
+func (l *ledger) digest() *nodev1.Digest {
+	leader, ok := l.log.Leader()
+	if !ok {
+		return nil
+	}
+	digest := peek(l, (*state.State).Digest)
+	digest.Leader, digest.Collectors = l.cfg.Ledgers[l.cfg.Cell][leader], l.collectors.list()
+	return digest
+}
+
+func (l *ledger) makeDigests(ctx context.Context) {
+	var due time.Time
+	for range ticks(ctx, minDigestEvery) {
+		if time.Until(due) > minDigestEvery/2 {
+			continue
+		}
+		digest := l.digest()
+		sent := time.Duration(l.digests.send(digest)) * time.Second
+		every := max(sent/digestsPerS, sent*time.Duration(len(digest.GetJoined()))/digestWorkersPerS)
+		due = time.Now().Add(min(every, maxDigestEvery))
+	}
+}
+
+func (l *ledger) Watch(req *nodev1.WatchRequest, stream grpc.ServerStreamingServer[nodev1.Digest]) error {
+	if err := l.checkCell(req.Cell, req.Cells); err != nil {
+		return err
+	}
+	latest, stop := l.digests.watch()
+	defer stop()
+	var known []*nodev1.WorkerInfo
+	var panel *nodev1.Panel
+	for digest := l.digest(); digest != nil; {
+		if err := stream.Send(delta(digest, known, panel)); err != nil {
+			return err
+		}
+		known, panel = digest.Joined, digest.Panel
+		select {
+		case digest = <-latest:
+		case <-stream.Context().Done():
+			return nil
+		}
+	}
+	return sandbox.Unavailable("this ledger replica has no leader")
+}
+
+// delta leaves out of a digest the workers and the panel that a watcher knows.
+func delta(d *nodev1.Digest, known []*nodev1.WorkerInfo, panel *nodev1.Panel) *nodev1.Digest {
+	out := &nodev1.Digest{
+		Joined: d.Joined, Slots: d.Slots, CpuMillis: d.CpuMillis, MemoryMib: d.MemoryMib,
+		Collectors: d.Collectors, Counts: d.Counts, Backlog: d.Backlog, Leader: d.Leader,
+	}
+	if d.Panel != panel {
+		out.Panel = d.Panel
+	}
+	for _, worker := range known { // both are in order of incarnation, and newcomers come last
+		if len(out.Joined) > 0 && (out.Joined[0] == worker || out.Joined[0].Incarnation == worker.Incarnation) {
+			out.Joined = out.Joined[1:]
+		} else {
+			out.Left = append(out.Left, worker.Incarnation)
+		}
+	}
+	return out
+}

@@ -1,0 +1,252 @@
+// Package ledger is one replica of a cell's ledger. It batches calls into a replicated log (package
+// etcdlog), applies that log to the cell's state (package state), and answers from the state.
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swarmbox/swarmbox/internal/ledger/etcdlog"
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/ledger/state"
+	"github.com/swarmbox/swarmbox/internal/metrics"
+	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/topology"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// The default retentions.
+const (
+	DefaultRetention       = 15 * time.Minute
+	DefaultResultRetention = 24 * time.Hour
+)
+
+const (
+	choresEvery = 100 * time.Millisecond
+
+	// A replica's writes a second are bounded, however many workers and sandboxes its cell has.
+	leaseWritesPerS  = 8
+	urgentWritesPerS = 100
+)
+
+// Config is what a replica needs.
+type Config struct {
+	Listener        net.Listener
+	Ledgers         topology.Ledgers
+	Cell, Replica   int
+	Dir             string
+	Retention       time.Duration
+	ResultRetention time.Duration
+	Network         rpc.Network
+	Logger          *slog.Logger
+}
+
+type ledger struct {
+	nodev1.UnimplementedLedgerServer
+	cfg Config
+	log *etcdlog.Log
+	// Two lanes, so that leases never wait behind results or keys.
+	leases, urgent *lane
+	collectors     collectors
+	digests        digests
+
+	mu       sync.RWMutex
+	state    *state.State
+	feedGrew chan struct{} // closed and replaced when any feed grows
+}
+
+// Run serves until ctx ends.
+func Run(ctx context.Context, cfg Config) error {
+	logConfig, err := cfg.logConfig()
+	if err != nil {
+		return err
+	}
+	l := &ledger{cfg: cfg, state: state.New(cfg.stateConfig()), feedGrew: make(chan struct{})}
+	l.log = etcdlog.New(logConfig, l)
+	l.leases, l.urgent = newLane(leaseWritesPerS, l.append), newLane(urgentWritesPerS, l.append)
+	server := cfg.Network.NewServer()
+	nodev1.RegisterLedgerServer(server, l)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return l.log.Run(ctx) })
+	group.Go(func() error { return rpc.Serve(ctx, server, cfg.Listener) })
+	for _, loop := range []func(context.Context){l.leases.run, l.urgent.run, l.doChores, l.auditLogged, l.makeDigests} {
+		group.Go(func() error { loop(ctx); return nil })
+	}
+	return group.Wait()
+}
+
+func (cfg Config) stateConfig() state.Config {
+	return state.Config{
+		Cell: cfg.Cell, Cells: len(cfg.Ledgers),
+		Retention:       cmp.Or(cfg.Retention, DefaultRetention),
+		ResultRetention: cmp.Or(cfg.ResultRetention, DefaultResultRetention),
+	}
+}
+
+func (cfg Config) logConfig() (c etcdlog.Config, err error) {
+	// Keys are spread over cells by their number, so the name keeps that number from changing.
+	c = etcdlog.Config{Dir: cfg.Dir, Self: cfg.Replica, Logger: cfg.Logger, Name: fmt.Sprintf("cell-%d-of-%d", cfg.Cell, len(cfg.Ledgers))}
+	c.Credentials = cfg.Network.Node
+	for _, address := range cfg.Ledgers[cfg.Cell] {
+		peer, err := topology.PeerAddress(address)
+		if err != nil {
+			return c, err
+		}
+		c.Peers = append(c.Peers, peer)
+	}
+	c.Listen, err = topology.PeerAddress(cfg.Listener.Addr().String())
+	return c, err
+}
+
+// Apply implements etcdlog.Machine.
+func (l *ledger) Apply(entry []byte) {
+	var batch ledgerv1.Batch
+	if err := batch.UnmarshalVT(entry); err != nil {
+		panic(fmt.Sprintf("the log has an entry that this version cannot read: %v", err))
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	head, panel := l.state.FeedHead(), l.state.Panel()
+	l.state.Apply(&batch, time.Now())
+	if l.state.FeedHead() != head {
+		close(l.feedGrew)
+		l.feedGrew = make(chan struct{})
+	}
+	if now := l.state.Panel(); now != panel {
+		l.cfg.Logger.Info("panel changed", "epoch", now.Epoch, "fast", now.Fast, "seats", now.SeatNames())
+	}
+}
+
+// Snapshot implements etcdlog.Machine.
+func (l *ledger) Snapshot() []byte { return peek(l, (*state.State).Checkpoint) }
+
+// Restore implements etcdlog.Machine.
+func (l *ledger) Restore(snapshot []byte) error {
+	restored, err := state.Restore(l.cfg.stateConfig(), snapshot, time.Now())
+	if err != nil {
+		return err
+	}
+	restored.CaughtUp(time.Now())
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.state = restored
+	return nil
+}
+
+// peek looks at the state as this replica has it, which may be behind.
+func peek[T any](l *ledger, look func(*state.State) T) T {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return look(l.state)
+}
+
+// read looks at the state once it has all that was committed before the call.
+func read[T any](ctx context.Context, l *ledger, look func(*state.State) T) (none T, err error) {
+	if err := l.log.Barrier(ctx); err != nil {
+		return none, err
+	}
+	return peek(l, look), nil
+}
+
+// write looks at the state once a command has been applied to it.
+func write[T any](ctx context.Context, l *ledger, by *lane, command *ledgerv1.Command, look func(*state.State) T) (none T, err error) {
+	if err := by.propose(ctx, command); err != nil {
+		return none, err
+	}
+	return peek(l, look), nil
+}
+
+func (l *ledger) append(ctx context.Context, commands []*ledgerv1.Command) error {
+	clockMs := peek(l, func(s *state.State) int64 { return s.ClockMs(time.Now()) })
+	entry, err := (&ledgerv1.Batch{ClockMs: clockMs, Commands: commands}).MarshalVT()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, appendTimeout)
+	defer cancel()
+	began := time.Now()
+	err = l.log.Append(ctx, entry)
+	metrics.Ledger.Wrote(len(entry), began, err)
+	return err
+}
+
+func (l *ledger) leads() bool {
+	leader, ok := l.log.Leader()
+	return ok && leader == l.cfg.Replica
+}
+
+// doChores proposes verdicts, panels and expiry as they fall due.
+func (l *ledger) doChores(ctx context.Context) {
+	caughtUp := false
+	for range ticks(ctx, choresEvery) {
+		if _, ok := l.log.Leader(); !ok {
+			continue
+		}
+		if !caughtUp {
+			caughtUp = true
+			l.mu.Lock()
+			l.state.CaughtUp(time.Now())
+			l.mu.Unlock()
+		}
+		leads := l.leads()
+		commands := peek(l, func(s *state.State) []*ledgerv1.Command { return s.Chores(time.Now(), leads, rand.Uint64()) })
+		if len(commands) == 0 {
+			continue
+		}
+		if err := l.append(ctx, commands); err != nil {
+			l.cfg.Logger.Debug("chores are put off", "error", err)
+		}
+	}
+}
+
+// auditLogged does for the logged winners what witnesses do for their maps: it forgets those that
+// have expired, and gets orphans into their feeds.
+func (l *ledger) auditLogged(ctx context.Context) {
+	cells := ledgerclient.New(l.cfg.Network, l.cfg.Ledgers)
+	defer cells.Close()
+	for range ticks(ctx, min(l.cfg.stateConfig().Retention/4, 10*time.Second)) {
+		if !l.leads() {
+			continue
+		}
+		auditor := cells.Auditor(appendTimeout)
+		for chunk := range chunks(peek(l, (*state.State).Logged)) {
+			fates, _ := auditor.Fates(ctx, chunk)
+			byFate := map[nodev1.AuditResponse_Fate][]*nodev1.Binding{}
+			for i, fate := range fates {
+				byFate[fate] = append(byFate[fate], chunk[i])
+			}
+			auditor.Adopt(ctx, byFate[nodev1.AuditResponse_ORPHANED])
+			if expired := byFate[nodev1.AuditResponse_EXPIRED]; len(expired) > 0 {
+				_ = l.urgent.propose(ctx, &ledgerv1.Command{Forget: expired}) // the next pass tries again
+			}
+		}
+	}
+}
+
+// ticks yields at an interval until ctx ends.
+func ticks(ctx context.Context, every time.Duration) func(func() bool) {
+	return func(yield func() bool) {
+		ticker := time.NewTicker(every)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticker.C:
+				if !yield() {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,186 @@
+package ledger
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/swarmbox/swarmbox/internal/ledger/state"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// This file implements nodev1.LedgerServer. node.proto says what each call is for.
+
+const (
+	bindingsPerChunk = 4096
+	maxFeedWait      = time.Minute
+)
+
+var errNotFounded = sandbox.Unavailable("the cell is still starting")
+
+func (l *ledger) checkCell(cell, cells uint32) error {
+	if int(cell) != l.cfg.Cell || int(cells) != len(l.cfg.Ledgers) {
+		return sandbox.BadRequest("this ledger is cell %d of %d, not cell %d of %d: every node needs the same list of ledgers, "+
+			"and the number of cells cannot change", l.cfg.Cell, len(l.cfg.Ledgers), cell, cells)
+	}
+	return nil
+}
+
+func (l *ledger) Join(ctx context.Context, req *nodev1.JoinRequest) (*nodev1.JoinResponse, error) {
+	if err := l.checkCell(req.Cell, req.Cells); err != nil {
+		return nil, err
+	}
+	if req.Worker.GetName() == "" || req.Worker.Address == "" {
+		return nil, sandbox.BadRequest("a worker needs a name and an address")
+	}
+	resp, err := write(ctx, l, l.leases, &ledgerv1.Command{Join: req}, func(s *state.State) *nodev1.JoinResponse { return s.Joined(req) })
+	if err == nil && resp == nil {
+		return nil, errNotFounded
+	}
+	return resp, err
+}
+
+func (l *ledger) Publish(ctx context.Context, req *nodev1.PublishRequest) (*nodev1.PublishResponse, error) {
+	command := peek(l, func(s *state.State) *ledgerv1.Command { return s.Publish(req, time.Now()) })
+	resp, err := write(ctx, l, l.leases, command, func(s *state.State) *nodev1.PublishResponse { return s.Published(req) })
+	if err != nil {
+		return nil, err
+	}
+	resp.Collectors = l.collectors.list()
+	return resp, nil
+}
+
+func (l *ledger) Status(ctx context.Context, req *nodev1.StatusRequest) (*nodev1.StatusResponse, error) {
+	return read(ctx, l, func(s *state.State) *nodev1.StatusResponse {
+		resp, now := &nodev1.StatusResponse{}, time.Now()
+		for _, id := range req.Ids {
+			resp.Statuses = append(resp.Statuses, s.Status(sandbox.IDOf(id), now))
+		}
+		return resp
+	})
+}
+
+func (l *ledger) List(ctx context.Context, req *nodev1.ListRequest) (*nodev1.ListResponse, error) {
+	return read(ctx, l, func(s *state.State) *nodev1.ListResponse { return s.List(req, time.Now()) })
+}
+
+func (l *ledger) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*apiv1.ListRunsResponse, error) {
+	return read(ctx, l, func(s *state.State) *apiv1.ListRunsResponse { return s.ListRuns(req) })
+}
+
+func (l *ledger) CancelRun(ctx context.Context, req *nodev1.CancelRunRequest) (*apiv1.Empty, error) {
+	cancels, err := write(ctx, l, l.urgent, &ledgerv1.Command{CancelRun: req}, (*state.State).Cancels)
+	if err != nil {
+		return nil, err
+	}
+	for range ticks(ctx, 20*time.Millisecond) {
+		if peek(l, func(s *state.State) bool { return s.CarriedOut(cancels, time.Now()) }) {
+			return &apiv1.Empty{}, nil
+		}
+	}
+	return nil, ctx.Err()
+}
+
+func (l *ledger) Decide(ctx context.Context, req *nodev1.DecideRequest) (*nodev1.DecideResponse, error) {
+	decided := func(s *state.State) *nodev1.DecideResponse { return s.Decided(req) }
+	if slices.ContainsFunc(req.Candidates, func(b *nodev1.Binding) bool { return b.Id != nil }) {
+		return write(ctx, l, l.urgent, &ledgerv1.Command{Decide: req}, decided)
+	}
+	return read(ctx, l, decided)
+}
+
+func chunks(bindings []*nodev1.Binding) iter.Seq[[]*nodev1.Binding] {
+	return slices.Chunk(bindings, bindingsPerChunk)
+}
+
+func (l *ledger) Bindings(req *nodev1.BindingsRequest, stream grpc.ServerStreamingServer[nodev1.CopyChunk]) error {
+	if err := l.log.Barrier(stream.Context()); err != nil {
+		return err
+	}
+	send := func(look func(*state.State) []*nodev1.Binding) error {
+		for chunk := range chunks(peek(l, look)) {
+			if err := stream.Send(&nodev1.CopyChunk{Bindings: chunk}); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	if !req.Published {
+		return send((*state.State).Logged)
+	}
+	for _, number := range peek(l, (*state.State).Incarnations) {
+		if err := send(func(s *state.State) []*nodev1.Binding { return s.PublishedBindings(number, req.Home) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *ledger) Audit(ctx context.Context, req *nodev1.AuditRequest) (*nodev1.AuditResponse, error) {
+	return read(ctx, l, func(s *state.State) *nodev1.AuditResponse { return s.Audit(req) })
+}
+
+func (l *ledger) Adopt(ctx context.Context, req *nodev1.AdoptRequest) (*apiv1.Empty, error) {
+	return &apiv1.Empty{}, l.urgent.propose(ctx, &ledgerv1.Command{Adopt: req})
+}
+
+func (l *ledger) AcceptKeyLoss(ctx context.Context, _ *apiv1.Empty) (*apiv1.Empty, error) {
+	command, err := read(ctx, l, (*state.State).AbandonBase)
+	if err != nil {
+		return nil, err
+	}
+	if command == nil {
+		return nil, sandbox.Conflict("cell %d is not missing its witnesses' map, so there is no loss to accept", l.cfg.Cell)
+	}
+	l.cfg.Logger.Warn("an operator has accepted the loss of unpublished keys")
+	return &apiv1.Empty{}, l.urgent.propose(ctx, command)
+}
+
+func (l *ledger) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*nodev1.AnnounceResponse, error) {
+	if err := l.checkCell(req.Cell, req.Cells); err != nil {
+		return nil, err
+	}
+	l.collectors.hear(req.Address)
+	resp := peek(l, func(s *state.State) *nodev1.AnnounceResponse {
+		return &nodev1.AnnounceResponse{ClockMs: s.ClockMs(time.Now()), CellUid: s.UID()}
+	})
+	if _, caughtUp := l.log.Leader(); !caughtUp || resp.CellUid == 0 {
+		return nil, errNotFounded
+	}
+	return resp, nil
+}
+
+func (l *ledger) Commit(ctx context.Context, req *nodev1.CommitRequest) (*nodev1.CommitResponse, error) {
+	return write(ctx, l, l.urgent, &ledgerv1.Command{Commit: req}, func(s *state.State) *nodev1.CommitResponse { return s.Committed(req) })
+}
+
+func (l *ledger) Garbage(ctx context.Context, req *nodev1.Segments) (*nodev1.Segments, error) {
+	return read(ctx, l, func(s *state.State) *nodev1.Segments { return s.Garbage(req) })
+}
+
+func (l *ledger) Feed(ctx context.Context, req *nodev1.FeedRequest) (*nodev1.FeedResponse, error) {
+	var grew <-chan struct{}
+	feed := func(s *state.State) *nodev1.FeedResponse {
+		grew = l.feedGrew
+		return s.Feed(req)
+	}
+	resp, err := read(ctx, l, feed)
+	timeUp := time.After(min(time.Duration(req.WaitMs)*time.Millisecond, maxFeedWait))
+	for err == nil && len(resp.Entries) == 0 && !resp.Expired && req.WaitMs > 0 {
+		select {
+		case <-grew:
+			resp = peek(l, feed)
+		case <-timeUp:
+			return resp, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return resp, err
+}
