@@ -1,0 +1,98 @@
+package worker
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	"github.com/swarmbox/swarmbox/internal/runtime"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// find returns a live sandbox's box. It is called with mu held.
+func (w *worker) find(text string) (*box, error) {
+	id, err := sandbox.ParseID(text)
+	if err != nil {
+		return nil, err
+	}
+	if w.current == nil || w.current.number != id.Incarnation || id.Cell != uint32(w.cfg.Cell) {
+		return nil, sandbox.Unavailable("the worker of sandbox %s has lost its lease or restarted", id)
+	}
+	if b := w.current.boxes[id.Seq]; b != nil {
+		return b, nil
+	}
+	return nil, sandbox.Conflict("sandbox %s has ended", id)
+}
+
+// process waits for a sandbox to start, since a client can call as soon as it is accepted.
+func (w *worker) process(ctx context.Context, id string) (runtime.Process, error) {
+	for {
+		w.mu.Lock()
+		b, err := w.find(id)
+		if err != nil || b.process != nil {
+			defer w.mu.Unlock()
+			if err != nil {
+				return nil, err
+			}
+			return b.process, nil
+		}
+		if b.started == nil {
+			b.started = make(chan struct{})
+		}
+		started := b.started
+		w.mu.Unlock()
+		select {
+		case <-started:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (w *worker) Kill(_ context.Context, req *apiv1.SandboxRequest) (_ *apiv1.Empty, err error) {
+	w.kill(func() []*box {
+		var b *box
+		if b, err = w.find(req.Id); err != nil {
+			return nil
+		}
+		return []*box{b}
+	})
+	return &apiv1.Empty{}, err
+}
+
+func (w *worker) Exec(req *apiv1.ExecRequest, stream grpc.ServerStreamingServer[apiv1.ExecEvent]) error {
+	process, err := w.process(stream.Context(), req.Id)
+	if err != nil {
+		return err
+	}
+	return process.Exec(stream.Context(), req, stream.Send)
+}
+
+func (w *worker) ReadFile(ctx context.Context, req *apiv1.ReadFileRequest) (*apiv1.File, error) {
+	process, err := w.process(ctx, req.Id)
+	if err != nil {
+		return nil, err
+	}
+	return process.ReadFile(ctx, req.Path)
+}
+
+func (w *worker) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) (*apiv1.Empty, error) {
+	process, err := w.process(ctx, req.Id)
+	if err != nil {
+		return nil, err
+	}
+	return &apiv1.Empty{}, process.WriteFile(ctx, req.File)
+}
+
+func (w *worker) Drain(_ context.Context, req *apiv1.DrainRequest) (*apiv1.Empty, error) {
+	if req.Worker != w.cfg.Name {
+		return nil, sandbox.Unavailable("worker %s now has the address of worker %s", w.cfg.Name, req.Worker)
+	}
+	w.cfg.Logger.Info("draining")
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.draining = true
+	w.tell()
+	return &apiv1.Empty{}, nil
+}

@@ -1,0 +1,139 @@
+// Package worker runs sandboxes, and is the only source of truth about them and its capacity.
+//
+// A create reads from admit.go to lifecycle.go. incarnation.go keeps the lease, and calls.go serves
+// calls on live sandboxes.
+package worker
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swarmbox/swarmbox/internal/claim"
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/results/spool"
+	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/runtime"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/topology"
+	"github.com/swarmbox/swarmbox/internal/wal"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// backlogBytes is the default room in the spool for results that wait for the store.
+const backlogBytes = 4 << 30
+
+// Config is what a worker needs.
+type Config struct {
+	Name      string
+	Listener  net.Listener
+	Advertise string // the default is the listener's address
+	Host      string // workers of one host fail together, so witnesses are spread over hosts
+	Ledgers   topology.Ledgers
+	Cell      int
+	Dir       string
+	Capacity  sandbox.Resources
+	// SpoolBytes bounds unshipped results, together with the most that live sandboxes could return.
+	SpoolBytes       int64
+	PreferredWitness bool
+	// OpenRuntime is called once the worker holds the lock on Dir.
+	OpenRuntime func(dir string) (runtime.Runtime, error)
+	Network     rpc.Network
+	Logger      *slog.Logger
+}
+
+type worker struct {
+	nodev1.UnimplementedWorkerServer
+	cfg      Config
+	info     *nodev1.WorkerInfo
+	home     *home
+	runtime  runtime.Runtime
+	spool    *spool.Spool
+	ledger   *ledgerclient.Cell
+	claimant *claim.Claimant
+	keeper   *claim.Keeper
+
+	collectors atomic.Pointer[[]string]
+	news       chan struct{} // asks for a publish
+
+	// mu guards what follows, and the incarnation with its lease and sandboxes. It is never held
+	// over I/O.
+	mu            sync.Mutex
+	current       *incarnation // nil between incarnations
+	used          sandbox.Resources
+	reservedBytes int64
+	starting      map[*box]struct{}
+	draining      bool
+}
+
+// Run serves until ctx ends, or until the worker has drained.
+func Run(ctx context.Context, cfg Config) error {
+	cfg.SpoolBytes = cmp.Or(cfg.SpoolBytes, cfg.Capacity.Slots*sandbox.DefaultResultBytes+backlogBytes)
+	w := &worker{cfg: cfg, news: make(chan struct{}, 1), starting: map[*box]struct{}{}}
+	w.collectors.Store(new([]string))
+	var err error
+	if w.home, err = openHome(cfg); err != nil {
+		return err
+	}
+	defer w.home.close()
+	if w.runtime, err = cfg.OpenRuntime(filepath.Join(cfg.Dir, "runtime")); err != nil {
+		return fmt.Errorf("opening the runtime: %w", err)
+	}
+	defer w.runtime.Close()
+	if w.spool, err = spool.Open(wal.OS, filepath.Join(cfg.Dir, "spool")); err != nil {
+		return fmt.Errorf("opening the spool: %w", err)
+	}
+	defer w.spool.Close()
+
+	w.info = &nodev1.WorkerInfo{
+		Name: cfg.Name, Address: cmp.Or(cfg.Advertise, cfg.Listener.Addr().String()), Boot: rand.Uint64(), Host: cfg.Host,
+		Capacity: cfg.Capacity.Proto(), Roots: w.runtime.Roots(), Runtime: w.runtime.Name(), PreferredWitness: cfg.PreferredWitness,
+	}
+	witness, err := claim.OpenWitness(wal.OS, filepath.Join(cfg.Dir, "witness"), cfg.Name, w.info.Boot)
+	if err != nil {
+		return fmt.Errorf("opening the witness's map: %w", err)
+	}
+	defer witness.Close()
+
+	ledgers, peers := ledgerclient.New(cfg.Network, cfg.Ledgers), rpc.NewPeers(cfg.Network)
+	defer ledgers.Close()
+	defer peers.Close()
+	w.ledger, w.claimant = ledgers[cfg.Cell], claim.NewClaimant(ledgers, peers)
+	w.keeper = claim.NewKeeper(witness, w.claimant, uint32(cfg.Cell), cfg.Logger, w.tell)
+	return w.serve(ctx, peers)
+}
+
+func (w *worker) serve(ctx context.Context, peers *rpc.Peers) error {
+	server := w.cfg.Network.NewServer()
+	nodev1.RegisterWorkerServer(server, w)
+	nodev1.RegisterWitnessServer(server, w.keeper)
+
+	// The rest goes on until the last incarnation has left, so that its results can be shipped.
+	group, ctx := errgroup.WithContext(ctx)
+	rest, stop := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() error { defer stop(); return w.live(ctx) })
+	group.Go(func() error { return rpc.Serve(rest, server, w.cfg.Listener) })
+	group.Go(func() error { w.keeper.Run(rest); return nil })
+	group.Go(func() error {
+		collectors := func() []string { return *w.collectors.Load() }
+		w.spool.Ship(rest, spool.Shipping{Worker: w.cfg.Name, Peers: peers, Collectors: collectors, Unreadable: w.unreadable})
+		return nil
+	})
+	return group.Wait()
+}
+
+// tell asks for a publish soon.
+func (w *worker) tell() {
+	select {
+	case w.news <- struct{}{}:
+	default:
+	}
+}
