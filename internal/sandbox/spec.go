@@ -113,6 +113,25 @@ func CheckCommand(command []string, env map[string]string) error {
 	return nil
 }
 
+// CheckExec checks a command for a live sandbox.
+func CheckExec(req *apiv1.ExecRequest) error {
+	if len(req.Stdin) > MaxFileBytes || !isText(req.Cwd) {
+		return BadRequest("stdin must be at most %d bytes, and cwd must be text with no NUL", MaxFileBytes)
+	}
+	return cmp.Or(CheckCommand(req.Command, req.Env), CheckTimeout(req.TimeoutS))
+}
+
+// CheckFile checks a file of a live sandbox. Its path is resolved inside the sandbox, so any will do.
+func CheckFile(file *apiv1.File) error {
+	if file.GetPath() == "" || !isText(file.Path) {
+		return BadRequest("path must be given, as text with no NUL")
+	}
+	if len(file.Content) > MaxFileBytes {
+		return BadRequest("file too large: the limit is %d bytes", MaxFileBytes)
+	}
+	return nil
+}
+
 func checkLabels(labels map[string]string) error {
 	size := 0
 	for name, value := range labels {

@@ -1,0 +1,129 @@
+package scheduler
+
+import (
+	"context"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	maxCreateBatch   = 1000
+	maxCreatingCalls = 8192
+	// retryStatusTimeout is how long a retry waits to hear its sandbox's state. It must not depend
+	// on the ledger, so after that it answers with a state that is flagged stale.
+	retryStatusTimeout = 100 * time.Millisecond
+)
+
+func (s *Scheduler) Create(ctx context.Context, req *apiv1.CreateRequest) (*apiv1.Sandbox, error) {
+	answers, err := s.CreateBatch(ctx, &apiv1.CreateBatchRequest{Requests: []*apiv1.CreateRequest{req}})
+	if err != nil {
+		return nil, err
+	}
+	return unwrap(answers.Answers[0].Sandbox, answers.Answers[0].Error)
+}
+
+func unwrap(answer *apiv1.Sandbox, err *apiv1.Error) (*apiv1.Sandbox, error) {
+	if err != nil {
+		return nil, err
+	}
+	return answer, nil
+}
+
+func (s *Scheduler) CreateBatch(ctx context.Context, req *apiv1.CreateBatchRequest) (*apiv1.Answers, error) {
+	if len(req.Requests) > maxCreateBatch {
+		return nil, sandbox.BadRequest("a batch may have %d requests, and this has %d", maxCreateBatch, len(req.Requests))
+	}
+	select {
+	case s.creating <- struct{}{}:
+		defer func() { <-s.creating }()
+	default:
+		// Not a refusal, which would say that the keys are not bound.
+		return nil, sandbox.Unavailable("this scheduler is overloaded; try another")
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+
+	creates, homes := make([]*create, len(req.Requests)), make([]int, len(req.Requests))
+	answers := &apiv1.Answers{Answers: make([]*apiv1.Answer, len(req.Requests))}
+	for i, spec := range req.Requests {
+		answers.Answers[i], homes[i] = &apiv1.Answer{}, -1
+		if err := sandbox.Normalize(spec); err != nil {
+			answers.Answers[i].Error = apiv1.ErrorOf(err)
+			continue
+		}
+		creates[i] = &create{spec: spec, key: sandbox.KeyOf(spec), answer: answers.Answers[i]}
+		homes[i] = int(creates[i].key.Home(len(s.ledgers)))
+	}
+	s.byCell(homes, func(home uint32, indexes []int) {
+		group := make([]*create, len(indexes))
+		for j, i := range indexes {
+			group[j] = creates[i]
+		}
+		s.place(ctx, home, group)
+		s.answer(ctx, group)
+	})
+	return answers, nil
+}
+
+// answer says what became of each create.
+func (s *Scheduler) answer(ctx context.Context, creates []*create) {
+	var retries []*create
+	var ids []string
+	for _, c := range creates {
+		switch {
+		case c.winner == nil:
+			c.answer.Error = s.whyNot(c)
+		case !c.fresh && c.winner.SpecHash != sandbox.SpecHash(c.spec):
+			c.answer.Error = sandbox.Conflict("key %.64q of run %s was used for a different request, which made sandbox %s",
+				c.spec.Key, c.spec.Run, sandbox.IDOf(c.winner.Id))
+		default:
+			c.answer.Sandbox = &apiv1.Sandbox{
+				Id: sandbox.IDOf(c.winner.Id).String(), Worker: c.winner.Worker, State: apiv1.State_accepted,
+				Stale: !c.fresh, Run: c.spec.Run, Labels: c.spec.Labels,
+			}
+			if !c.fresh {
+				retries, ids = append(retries, c), append(ids, c.answer.Sandbox.Id)
+			}
+		}
+	}
+	if len(retries) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, retryStatusTimeout)
+	defer cancel()
+	for i, status := range s.statuses(ctx, ids) {
+		retries[i].takeStatus(status)
+	}
+}
+
+func (c *create) takeStatus(status *nodev1.Status) {
+	switch {
+	case status.Sandbox != nil:
+		status.Sandbox.Run, status.Sandbox.Labels = c.spec.Run, c.spec.Labels // unknown to the ledger until it starts
+		c.answer.Sandbox = status.Sandbox
+	case status.Error.GetCode() == apiv1.Error_expired:
+		c.answer.Sandbox, c.answer.Error = nil, status.Error
+	}
+}
+
+// whyNot gives a definite error only if nothing can start from this call and the key is not bound.
+func (s *Scheduler) whyNot(c *create) *apiv1.Error {
+	switch {
+	case c.unknown || c.outstanding > 0:
+		return sandbox.Unavailable("no worker answered in time, and one may yet start it; retry with the same key")
+	case !c.unbound:
+		return sandbox.Unavailable("the key's witnesses did not answer in time; retry with the same key")
+	case s.view.NeverFits(c.spec):
+		root := ""
+		if c.spec.Root != "" {
+			root = " and the root " + c.spec.Root
+		}
+		return sandbox.BadRequest("no worker has %d cpu_millis and %d memory_mib%s, even when it is empty", c.spec.CpuMillis, c.spec.MemoryMib, root)
+	case c.refusal != "":
+		return sandbox.Refused("no worker has room; the last of %d refused because %s", c.answer.Attempts, c.refusal)
+	}
+	return sandbox.Refused("no worker has room")
+}

@@ -1,0 +1,52 @@
+package scheduler
+
+import (
+	"context"
+	"slices"
+
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+func (s *Scheduler) GetFleet(_ context.Context, req *apiv1.GetFleetRequest) (*apiv1.Fleet, error) {
+	fleet := &apiv1.Fleet{}
+	for number := range uint32(len(s.ledgers)) {
+		cell, workers := s.view.Describe(number, !req.CellsOnly)
+		panel := s.claimant.Panel(number)
+		cell.Ledgers, cell.Witnesses, cell.Epoch, cell.FastPath = s.cfg.Ledgers[number], panel.SeatNames(), panel.GetEpoch(), panel.GetFast()
+		for _, worker := range workers {
+			worker.Witness = slices.Contains(cell.Witnesses, worker.Name)
+		}
+		fleet.Cells, fleet.Workers = append(fleet.Cells, cell), append(fleet.Workers, workers...)
+	}
+	return fleet, nil
+}
+
+func (s *Scheduler) Drain(ctx context.Context, req *apiv1.DrainRequest) (*apiv1.Empty, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	fleet, _ := s.GetFleet(ctx, &apiv1.GetFleetRequest{})   // it cannot fail
+	for _, worker := range slices.Backward(fleet.Workers) { // a worker's latest incarnation comes last
+		if worker.Name == req.Worker {
+			if _, err := nodev1.NewWorkerClient(s.peers.Conn(worker.Address)).Drain(ctx, req); err != nil {
+				return nil, apiv1.ErrorOf(err)
+			}
+			return &apiv1.Empty{}, nil
+		}
+	}
+	if !s.view.Complete() {
+		return nil, sandbox.Unavailable("this scheduler has not heard from every cell yet")
+	}
+	return nil, sandbox.NotFound("there is no worker %.128q", req.Worker)
+}
+
+func (s *Scheduler) AcceptKeyLoss(ctx context.Context, req *apiv1.AcceptKeyLossRequest) (*apiv1.Empty, error) {
+	if err := s.cfg.Ledgers.CheckCell(int(req.Cell)); err != nil {
+		return nil, sandbox.BadRequest("%v", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return ledgerclient.Call(ctx, s.ledgers[req.Cell], nodev1.LedgerClient.AcceptKeyLoss, &apiv1.Empty{})
+}

@@ -1,0 +1,211 @@
+package scheduler
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// maxAttempts bounds the workers that one create is offered to, hedges included.
+const maxAttempts = 6
+
+// A create is one request on its way to a worker.
+type create struct {
+	spec   *sandbox.Spec
+	key    sandbox.Key
+	answer *apiv1.Answer
+
+	winner *nodev1.Binding
+	fresh  bool // the winner was minted for this call
+
+	outstanding int  // offers with no reply yet
+	unknown     bool // some worker may have taken it without saying so
+	refusal     string
+	lookingUp   bool
+	unbound     bool // a look-up found no sandbox
+}
+
+func (c *create) done() bool { return c.winner != nil || c.unbound && c.outstanding == 0 }
+
+// An attempt is one offer to one worker.
+type attempt struct {
+	offer   *placement.Offer
+	creates []*create
+	hedgeAt time.Time
+	// Set by the goroutine that makes the call.
+	resp *nodev1.PlaceResponse
+	sent bool
+}
+
+// A placing places creates whose keys share a home cell. Only its own goroutine touches them.
+type placing struct {
+	*Scheduler
+	ctx     context.Context
+	home    uint32
+	search  *placement.Search
+	awaited []*attempt // not yet answered or hedged, oldest first
+	// Both have room for all that can ever be sent, so that no sender outlives the call.
+	replies chan *attempt
+	lookups chan lookup
+}
+
+type lookup struct {
+	create *create
+	winner *nodev1.Binding
+}
+
+// place offers each create to workers until one decides its key, or there is nobody left to ask.
+// A slow worker is hedged around, which is safe since only one candidate can win a key.
+func (s *Scheduler) place(ctx context.Context, home uint32, creates []*create) {
+	p := &placing{
+		Scheduler: s, ctx: ctx, home: home, search: s.view.Search(home),
+		replies: make(chan *attempt, maxAttempts*len(creates)), lookups: make(chan lookup, len(creates)),
+	}
+	p.offer(creates)
+	hedge := time.NewTimer(time.Hour)
+	defer hedge.Stop()
+	for slices.ContainsFunc(creates, func(c *create) bool { return !c.done() }) {
+		if hedge.Stop(); len(p.awaited) > 0 {
+			hedge.Reset(time.Until(p.awaited[0].hedgeAt))
+		}
+		select {
+		case a := <-p.replies:
+			p.takeReply(a)
+		case <-hedge.C:
+			p.moveOn(p.awaited[0], true)
+		case l := <-p.lookups:
+			if l.create.unbound = l.winner.Id == nil; !l.create.unbound && l.create.winner == nil {
+				l.create.winner = l.winner
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// offer finds a worker for each create. For those that have none, it asks whether the key is bound:
+// a retry must find its sandbox even when the fleet is full.
+func (p *placing) offer(creates []*create) {
+	var specs []*sandbox.Spec
+	var wanting, unplaced []*create
+	for _, c := range creates {
+		switch {
+		case c.winner != nil || c.lookingUp:
+		case c.answer.Attempts < maxAttempts:
+			wanting, specs = append(wanting, c), append(specs, c.spec)
+		default:
+			unplaced = append(unplaced, c)
+		}
+	}
+	var noRoom *sandbox.Spec // the last spec that found none, which saves looking again for its like
+	for len(wanting) > 0 {
+		var offer *placement.Offer
+		if noRoom == nil || specs[0].Root != noRoom.Root || !sandbox.Shape(specs[0]).Fits(sandbox.Shape(noRoom)) {
+			offer = p.search.Next(specs)
+		}
+		n := 1
+		if offer == nil {
+			noRoom, unplaced = specs[0], append(unplaced, wanting[0])
+		} else {
+			n = offer.Specs
+			p.send(&attempt{offer: offer, creates: wanting[:n], hedgeAt: time.Now().Add(p.hedge.get())}, specs[:n])
+		}
+		wanting, specs = wanting[n:], specs[n:]
+	}
+	if len(unplaced) > 0 {
+		p.lookUp(unplaced)
+	}
+}
+
+func (p *placing) send(a *attempt, specs []*sandbox.Spec) {
+	for _, c := range a.creates {
+		c.outstanding++
+		c.answer.Attempts++
+	}
+	p.awaited = append(p.awaited, a)
+	req := &nodev1.PlaceRequest{Specs: specs, Panel: p.claimant.Panel(p.home)}
+	go func() {
+		began := time.Now()
+		var reached peer.Peer
+		a.resp, _ = nodev1.NewWorkerClient(a.offer.Conn()).Place(p.ctx, req, grpc.Peer(&reached)) // any error is no reply
+		if len(a.resp.GetPlacements()) == len(specs) {
+			p.hedge.observe(time.Since(began))
+		} else {
+			a.resp = nil
+		}
+		a.sent = reached.Addr != nil
+		a.offer.Answered(a.resp)
+		p.replies <- a
+	}()
+}
+
+func (p *placing) takeReply(a *attempt) {
+	for i, c := range a.creates {
+		c.outstanding--
+		if a.resp == nil {
+			c.unknown = c.unknown || a.sent
+			continue
+		}
+		switch placed := a.resp.Placements[i]; {
+		case placed.Winner != nil:
+			c.winner, c.fresh = placed.Winner, c.fresh || placed.Fresh
+		case placed.Refusal != "":
+			c.refusal = placed.Refusal
+		default:
+			c.unknown = true
+		}
+	}
+	p.moveOn(a, false)
+}
+
+// moveOn stops waiting for an attempt, and offers elsewhere what it has not decided.
+func (p *placing) moveOn(a *attempt, slow bool) {
+	i := slices.Index(p.awaited, a)
+	if i < 0 {
+		return
+	}
+	p.awaited = slices.Delete(p.awaited, i, i+1)
+	if slow {
+		a.offer.Slow()
+	}
+	if slices.ContainsFunc(a.creates, func(c *create) bool { return c.winner == nil }) {
+		p.search.Avoid(a.offer)
+		p.offer(a.creates)
+	}
+}
+
+func (p *placing) lookUp(creates []*create) {
+	keys := make([]*nodev1.Binding, len(creates))
+	for i, c := range creates {
+		c.lookingUp, keys[i] = true, &nodev1.Binding{Key: c.key[:]}
+	}
+	go func() {
+		_ = p.claimant.Resolve(p.ctx, p.home, keys, func(i int, winner *nodev1.Binding) { // it fails only with the call
+			p.lookups <- lookup{creates[i], winner}
+		})
+	}()
+}
+
+// hedgeDelay follows how long workers take, so that a fleet which is slow all over is not sent
+// everything twice.
+type hedgeDelay struct{ usual atomic.Int64 }
+
+const minHedge, maxHedge = 50 * time.Millisecond, time.Second
+
+func (h *hedgeDelay) get() time.Duration {
+	return min(max(4*time.Duration(h.usual.Load()), minHedge), maxHedge)
+}
+
+func (h *hedgeDelay) observe(took time.Duration) {
+	usual := h.usual.Load() // a lost update is only a lost sample
+	h.usual.Store(usual + (int64(min(took, h.get()))-usual)/16)
+}

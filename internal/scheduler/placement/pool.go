@@ -1,0 +1,83 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+)
+
+// A scheduler talks to a bounded pool of workers, which moves on as they fill. A full mesh would be
+// millions of connections.
+const (
+	maxPool        = 1024
+	minPool        = 64
+	minPoolPerCell = 8
+	maxPoolPerCell = 32 // the least that the bound can be, however many cells there are
+	// dialsPerS bounds how fast the pool moves while it still has room in it.
+	dialsPerS = 64
+	// replyTrust is how long the room given in a worker's reply outranks the digest.
+	replyTrust = 500 * time.Millisecond
+)
+
+// A link is a connection to a worker, and what the scheduler has learnt over it.
+type link struct {
+	conn      *grpc.ClientConn
+	offers    int // unanswered
+	offered   sandbox.Resources
+	free      sandbox.Resources
+	repliedAt time.Time
+	shunned   time.Time // until when, for being slow or unreachable
+	dropped   bool
+}
+
+// room is the best guess at what a worker would accept now.
+func (c *cell) room(w *worker, now time.Time) sandbox.Resources {
+	switch l := w.link; {
+	case l == nil:
+		return c.published(w)
+	case now.Sub(l.repliedAt) < replyTrust:
+		return l.free.Minus(l.offered)
+	default:
+		return c.published(w).Minus(l.offered)
+	}
+}
+
+// fillPool dials ahead, so that the first creates do not wait for connections.
+func (c *cell) fillPool() {
+	want := min(max(minPool/len(c.view.cells), minPoolPerCell), len(c.workers))
+	for len(c.pool) < want {
+		c.connect(c.workers[rand.N(len(c.workers))], time.Now())
+	}
+}
+
+func (c *cell) connect(w *worker, now time.Time) {
+	if w.link != nil {
+		return
+	}
+	if len(c.pool) >= max(maxPool/len(c.view.cells), maxPoolPerCell) {
+		c.disconnect(slices.MinFunc(c.pool, func(a, b *worker) int { return int(c.room(a, now).Slots - c.room(b, now).Slots) }))
+	}
+	w.link = &link{conn: c.view.dial(w.info.Address)}
+	w.link.conn.Connect()
+	c.pool = append(c.pool, w)
+}
+
+func (c *cell) disconnect(w *worker) {
+	if w.link == nil {
+		return
+	}
+	c.pool = slices.DeleteFunc(c.pool, func(other *worker) bool { return other == w })
+	w.link.dropped = true
+	w.link.closeIfDone()
+	w.link = nil
+}
+
+func (l *link) closeIfDone() {
+	if l.dropped && l.offers == 0 {
+		go l.conn.Close()
+	}
+}

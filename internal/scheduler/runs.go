@@ -1,0 +1,103 @@
+package scheduler
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	defaultListLimit, maxListLimit = 1000, 10_000
+	// A cancellation waits for every worker's next publish.
+	cancelPatience, cancelTimeout = 2 * time.Second, 10 * time.Second
+)
+
+// askAll makes a call on every cell. One that fails does not stop the others.
+func askAll[Req, Resp any](ctx context.Context, s *Scheduler, patience time.Duration, method ledgerclient.Method[Req, Resp], req Req) ([]Resp, error) {
+	resps, errs := make([]Resp, len(s.ledgers)), make([]error, len(s.ledgers))
+	var calls sync.WaitGroup
+	for i, cell := range s.ledgers {
+		calls.Go(func() { resps[i], errs[i] = ledgerclient.Hedge(ctx, cell, patience, method, req) })
+	}
+	calls.Wait()
+	return resps, cmp.Or(errs...)
+}
+
+func (s *Scheduler) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*apiv1.ListRunsResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	cells, err := askAll(ctx, s, readPatience, nodev1.LedgerClient.ListRuns, req)
+	if err != nil {
+		return nil, err
+	}
+	totals := map[string]*apiv1.Counts{}
+	for _, cell := range cells {
+		for _, run := range cell.Runs {
+			sum := totals[run.Name]
+			totals[run.Name] = &apiv1.Counts{
+				Running: sum.GetRunning() + run.Counts.GetRunning(), Exited: sum.GetExited() + run.Counts.GetExited(),
+				Lost: sum.GetLost() + run.Counts.GetLost(), Stored: sum.GetStored() + run.Counts.GetStored(),
+			}
+		}
+	}
+	resp := &apiv1.ListRunsResponse{}
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		resp.Runs = append(resp.Runs, &apiv1.Run{Name: name, Counts: totals[name]})
+	}
+	return resp, nil
+}
+
+// List goes in order of ID, so its cursor is just the last ID.
+func (s *Scheduler) List(ctx context.Context, req *apiv1.ListRequest) (*apiv1.ListResponse, error) {
+	if err := sandbox.CheckRun(req.Run); err != nil {
+		return nil, err
+	}
+	limit := cmp.Or(req.Limit, defaultListLimit)
+	if limit > maxListLimit {
+		return nil, sandbox.BadRequest("limit must be at most %d", maxListLimit)
+	}
+	after, err := s.parseID(req.Cursor)
+	if err != nil && req.Cursor != "" {
+		return nil, sandbox.BadRequest("%.64q is not a cursor of this list", req.Cursor)
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	resp := &apiv1.ListResponse{}
+	for _, cell := range s.ledgers[after.Cell:] {
+		page := &nodev1.ListRequest{Run: req.Run, State: req.State, After: after.Proto(), Limit: limit - uint32(len(resp.Sandboxes))}
+		found, err := ledgerclient.Call(ctx, cell, nodev1.LedgerClient.List, page)
+		if err != nil {
+			return nil, err
+		}
+		if resp.Sandboxes = append(resp.Sandboxes, found.Sandboxes...); len(resp.Sandboxes) >= int(limit) {
+			resp.Cursor = resp.Sandboxes[len(resp.Sandboxes)-1].Id
+			break
+		}
+		after = sandbox.ID{}
+	}
+	return resp, nil
+}
+
+func (s *Scheduler) KillRun(ctx context.Context, req *apiv1.KillRunRequest) (*apiv1.Empty, error) {
+	if err := sandbox.CheckRun(req.Run); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, cancelTimeout)
+	defer cancel()
+	_, err := askAll(ctx, s, cancelPatience, nodev1.LedgerClient.CancelRun, &nodev1.CancelRunRequest{Run: req.Run, Nonce: rand.Uint64()})
+	return &apiv1.Empty{}, err
+}
+
+func (s *Scheduler) ReadFeed(ctx context.Context, req *apiv1.ReadFeedRequest) (*apiv1.ReadFeedResponse, error) {
+	return s.feed.Read(ctx, req)
+}

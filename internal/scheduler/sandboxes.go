@@ -1,0 +1,200 @@
+package scheduler
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	maxGetBatch = 10_000
+	// readPatience is how long a read waits for one replica before it also asks another.
+	readPatience = 200 * time.Millisecond
+
+	defaultWaitS, maxWaitS = 30, 60
+	minPoll, maxPoll       = 10 * time.Millisecond, 250 * time.Millisecond
+	fileTimeout            = 2 * time.Minute
+)
+
+func (s *Scheduler) parseID(text string) (sandbox.ID, error) {
+	id, err := sandbox.ParseID(text)
+	if err == nil && int(id.Cell) >= len(s.ledgers) {
+		err = sandbox.NotFound("there is no sandbox %s", id)
+	}
+	return id, err
+}
+
+// statuses reads from the ledgers, and never from the view: only they keep reads from going
+// backwards between one scheduler and another.
+func (s *Scheduler) statuses(ctx context.Context, texts []string) []*nodev1.Status {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	statuses, ids, cells := make([]*nodev1.Status, len(texts)), make([]*nodev1.ID, len(texts)), make([]int, len(texts))
+	for i, text := range texts {
+		id, err := s.parseID(text)
+		if ids[i], cells[i] = id.Proto(), int(id.Cell); err != nil {
+			statuses[i], cells[i] = &nodev1.Status{Error: apiv1.ErrorOf(err)}, -1
+		}
+	}
+	s.byCell(cells, func(cell uint32, indexes []int) {
+		req := &nodev1.StatusRequest{}
+		for _, i := range indexes {
+			req.Ids = append(req.Ids, ids[i])
+		}
+		resp, err := ledgerclient.Hedge(ctx, s.ledgers[cell], readPatience, nodev1.LedgerClient.Status, req)
+		for j, i := range indexes {
+			if j < len(resp.GetStatuses()) {
+				statuses[i] = resp.Statuses[j]
+			} else {
+				statuses[i] = &nodev1.Status{Error: cmp.Or(apiv1.ErrorOf(err), sandbox.Unavailable("the ledger's answer was short"))}
+			}
+		}
+	})
+	return statuses
+}
+
+func (s *Scheduler) Get(ctx context.Context, req *apiv1.SandboxRequest) (*apiv1.Sandbox, error) {
+	status := s.statuses(ctx, []string{req.Id})[0]
+	return unwrap(status.Sandbox, status.Error)
+}
+
+func (s *Scheduler) GetBatch(ctx context.Context, req *apiv1.GetBatchRequest) (*apiv1.Answers, error) {
+	if len(req.Ids) > maxGetBatch {
+		return nil, sandbox.BadRequest("a batch may have %d IDs, and this has %d", maxGetBatch, len(req.Ids))
+	}
+	answers := &apiv1.Answers{}
+	for _, status := range s.statuses(ctx, req.Ids) {
+		answers.Answers = append(answers.Answers, &apiv1.Answer{Sandbox: status.Sandbox, Error: status.Error})
+	}
+	return answers, nil
+}
+
+// poll reads a sandbox's status until it is what the caller wants, or the time is up.
+func (s *Scheduler) poll(ctx context.Context, id string, waitS float64, wanted func(*apiv1.Sandbox) bool) *nodev1.Status {
+	if !(waitS >= 0 && waitS <= maxWaitS) {
+		return &nodev1.Status{Error: sandbox.BadRequest("wait_s must be between 0 and %d", maxWaitS)}
+	}
+	began := time.Now()
+	for {
+		status := s.statuses(ctx, []string{id})[0]
+		final := status.Error != nil && !status.Error.Retryable || status.Sandbox != nil && wanted(status.Sandbox)
+		left := sandbox.Seconds(waitS) - time.Since(began)
+		if final || left <= 0 || !sleep(ctx, min(max(time.Since(began)/8, minPoll), maxPoll, left)) {
+			return status
+		}
+	}
+}
+
+func (s *Scheduler) Wait(ctx context.Context, req *apiv1.WaitRequest) (*apiv1.Sandbox, error) {
+	status := s.poll(ctx, req.Id, cmp.Or(req.WaitS, defaultWaitS), func(sb *apiv1.Sandbox) bool { return sb.State >= apiv1.State_exited })
+	return unwrap(status.Sandbox, status.Error)
+}
+
+func (s *Scheduler) GetResult(ctx context.Context, req *apiv1.WaitRequest) (*apiv1.Result, error) {
+	status := s.poll(ctx, req.Id, req.WaitS, func(sb *apiv1.Sandbox) bool { return sb.ResultStored || sb.State == apiv1.State_lost })
+	switch {
+	case status.Error != nil:
+		return nil, status.Error
+	case !status.Sandbox.ResultStored:
+		return nil, sandbox.NotFound("sandbox %s is %s, and has no stored result", req.Id, status.Sandbox.State)
+	case status.Result == nil:
+		return nil, sandbox.Expired("the result of sandbox %s has passed its retention", req.Id)
+	}
+	id, _ := sandbox.ParseID(req.Id) // it has a status
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return s.feed.Result(ctx, id.Cell, status.Result)
+}
+
+// owner returns the address of a live sandbox's worker. The view usually knows it, from the ID alone.
+func (s *Scheduler) owner(ctx context.Context, text string) (string, error) {
+	id, err := s.parseID(text)
+	if err != nil {
+		return "", err
+	}
+	if worker := s.view.Owner(id); worker != nil {
+		return worker.Address, nil
+	}
+	status := s.statuses(ctx, []string{text})[0]
+	if status.Error != nil {
+		return "", status.Error
+	}
+	if status.Address == "" {
+		return "", sandbox.Conflict("sandbox %s has ended: it is %s", text, status.Sandbox.State)
+	}
+	return status.Address, nil
+}
+
+// ask makes a call on a live sandbox's worker.
+func ask[Req interface{ GetId() string }, Resp any](ctx context.Context, s *Scheduler, timeout time.Duration,
+	method func(nodev1.WorkerClient, context.Context, Req, ...grpc.CallOption) (Resp, error), req Req,
+) (resp Resp, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	address, err := s.owner(ctx, req.GetId())
+	if err != nil {
+		return resp, err
+	}
+	if resp, err = method(nodev1.NewWorkerClient(s.peers.Conn(address)), ctx, req); err != nil {
+		return resp, apiv1.ErrorOf(err)
+	}
+	return resp, nil
+}
+
+func (s *Scheduler) Kill(ctx context.Context, req *apiv1.SandboxRequest) (*apiv1.Sandbox, error) {
+	_, killErr := ask(ctx, s, callTimeout/2, nodev1.WorkerClient.Kill, req)
+	if apiv1.ErrorOf(killErr).GetCode() == apiv1.Error_conflict {
+		killErr = nil // it has ended already
+	}
+	sb, err := s.Get(ctx, req)
+	if err == nil && killErr != nil && sb.State < apiv1.State_exited {
+		return nil, killErr
+	}
+	return sb, err
+}
+
+func (s *Scheduler) ReadFile(ctx context.Context, req *apiv1.ReadFileRequest) (*apiv1.File, error) {
+	if err := sandbox.CheckFile(&apiv1.File{Path: req.Path}); err != nil {
+		return nil, err
+	}
+	return ask(ctx, s, fileTimeout, nodev1.WorkerClient.ReadFile, req)
+}
+
+func (s *Scheduler) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) (*apiv1.Empty, error) {
+	if err := sandbox.CheckFile(req.File); err != nil {
+		return nil, err
+	}
+	return ask(ctx, s, fileTimeout, nodev1.WorkerClient.WriteFile, req)
+}
+
+func (s *Scheduler) Exec(req *apiv1.ExecRequest, out grpc.ServerStreamingServer[apiv1.ExecEvent]) error {
+	if err := sandbox.CheckExec(req); err != nil {
+		return err
+	}
+	address, err := s.owner(out.Context(), req.Id)
+	if err != nil {
+		return err
+	}
+	conn := s.cfg.Network.Dial(address) // its own, since a command can outlast a shared one
+	defer conn.Close()
+	in, err := nodev1.NewWorkerClient(conn).Exec(out.Context(), req)
+	for err == nil {
+		var event *apiv1.ExecEvent
+		if event, err = in.Recv(); err == nil {
+			err = out.Send(event)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return apiv1.ErrorOf(err)
+}

@@ -1,0 +1,160 @@
+// Package scheduler serves the public API. It holds nothing durable: a cached view of the fleet,
+// from which it offers sandboxes straight to workers.
+//
+// create.go is the creation path. sandboxes.go, runs.go and fleet.go route the other calls to the
+// ledger or the worker that can answer them.
+package scheduler
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swarmbox/swarmbox/internal/claim"
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/results/feed"
+	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
+	"github.com/swarmbox/swarmbox/internal/topology"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	// callTimeout bounds a call that does not wait on purpose. It outlasts a ledger's election.
+	callTimeout = 4 * time.Second
+	rewatchWait = 100 * time.Millisecond
+	// maxHeldDigests bounds what Config.ViewDelay holds back for one cell.
+	maxHeldDigests = 256
+)
+
+// Config is what a scheduler needs.
+type Config struct {
+	Ledgers topology.Ledgers
+	// ViewDelay holds every digest back, to show how placement does with a stale view.
+	ViewDelay time.Duration
+	Network   rpc.Network
+	Logger    *slog.Logger
+}
+
+// A Scheduler implements apiv1.SwarmboxServer; api.proto says what each call does.
+type Scheduler struct {
+	apiv1.UnimplementedSwarmboxServer
+	cfg      Config
+	ledgers  ledgerclient.Cells
+	peers    *rpc.Peers
+	view     *placement.View
+	claimant *claim.Claimant
+	feed     *feed.Reader
+	hedge    hedgeDelay
+	creating chan struct{} // a place for each call that is creating
+}
+
+// New returns a scheduler whose view stays empty until Run.
+func New(cfg Config) *Scheduler {
+	s := &Scheduler{
+		cfg:      cfg,
+		ledgers:  ledgerclient.New(cfg.Network, cfg.Ledgers),
+		peers:    rpc.NewPeers(cfg.Network),
+		view:     placement.NewView(len(cfg.Ledgers), cfg.Network.Dial),
+		creating: make(chan struct{}, maxCreatingCalls),
+	}
+	s.claimant = claim.NewClaimant(s.ledgers, s.peers)
+	s.feed = feed.New(s.ledgers, s.peers, s.view.Collectors)
+	return s
+}
+
+// Run keeps the view up to date until ctx ends.
+func (s *Scheduler) Run(ctx context.Context) error {
+	defer s.ledgers.Close()
+	defer s.peers.Close()
+	defer s.view.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	for cell := range uint32(len(s.ledgers)) {
+		held := make(chan heldDigest, maxHeldDigests)
+		group.Go(func() error { defer close(held); return s.watch(ctx, cell, held) })
+		group.Go(func() error {
+			for d := range held {
+				sleep(ctx, time.Until(d.due))
+				s.view.Update(cell, d.digest, d.first)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+type heldDigest struct {
+	digest *nodev1.Digest
+	first  bool
+	due    time.Time
+}
+
+// watch follows one cell's digests, moving to another replica whenever one fails or goes silent.
+func (s *Scheduler) watch(ctx context.Context, cell uint32, held chan<- heldDigest) error {
+	for {
+		for _, replica := range s.ledgers[cell].ByPreference() {
+			err := apiv1.ErrorOf(s.watchReplica(ctx, cell, replica, held))
+			if !err.Retryable {
+				return fmt.Errorf("watching cell %d: %w", cell, err)
+			}
+			s.cfg.Logger.Debug("no digests", "cell", cell, "error", err)
+		}
+		if !sleep(ctx, rewatchWait) {
+			return nil
+		}
+	}
+}
+
+func (s *Scheduler) watchReplica(ctx context.Context, cell uint32, replica nodev1.LedgerClient, held chan<- heldDigest) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(placement.SilentAfter, cancel)
+	defer silence.Stop()
+	stream, err := replica.Watch(ctx, &nodev1.WatchRequest{Cell: cell, Cells: uint32(len(s.ledgers))})
+	if err != nil {
+		return err
+	}
+	for first := true; ; first = false {
+		digest, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		silence.Reset(placement.SilentAfter)
+		s.claimant.Learn(digest.Panel)
+		held <- heldDigest{digest, first, time.Now().Add(s.cfg.ViewDelay)}
+	}
+}
+
+// byCell sorts indexes by their cell, leaving out those below zero, and does each cell's side by side.
+func (s *Scheduler) byCell(cells []int, do func(cell uint32, indexes []int)) {
+	groups := make([][]int, len(s.ledgers))
+	for i, cell := range cells {
+		if cell >= 0 {
+			groups[cell] = append(groups[cell], i)
+		}
+	}
+	var calls sync.WaitGroup
+	for cell, indexes := range groups {
+		if len(indexes) > 0 {
+			calls.Go(func() { do(uint32(cell), indexes) })
+		}
+	}
+	calls.Wait()
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	if d <= 0 {
+		return true
+	}
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
