@@ -1,0 +1,198 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swarmbox/swarmbox/internal/credentials"
+	"github.com/swarmbox/swarmbox/internal/gateway"
+	"github.com/swarmbox/swarmbox/internal/ledger"
+	"github.com/swarmbox/swarmbox/internal/results/collector"
+	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/runtime"
+	"github.com/swarmbox/swarmbox/internal/runtime/simulated"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/scheduler"
+	"github.com/swarmbox/swarmbox/internal/topology"
+	"github.com/swarmbox/swarmbox/internal/worker"
+)
+
+func init() {
+	root.AddCommand(schedulerCommand(), workerCommand(), ledgerCommand(), collectorCommand())
+}
+
+// A node is what every role is given.
+type node struct {
+	name, listen, logLevel string
+	ledgers                topology.Ledgers
+	cell                   int
+	access                 accessFlags
+
+	listener net.Listener
+	network  rpc.Network
+	logger   *slog.Logger
+}
+
+// command makes a role's command, with the flags that all roles share.
+func (n *node) command(role, short string, run func(context.Context) error) *cobra.Command {
+	cmd := &cobra.Command{Use: role, Short: short, Args: cobra.NoArgs}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := n.open(cmd.Context(), role); err != nil {
+			return err
+		}
+		defer n.listener.Close()
+		return run(cmd.Context())
+	}
+	flags := cmd.Flags()
+	flags.Var(&n.ledgers, "ledgers", "every ledger's HOST:PORT, with commas within a cell and a slash between cells")
+	flags.StringVar(&n.listen, "listen", "", "HOST:PORT to serve on")
+	flags.StringVar(&n.name, "name", "", "this node's name (default: the host's name and the port)")
+	flags.StringVar(&n.logLevel, "log-level", "info", "debug, info, warn or error")
+	n.access.register(flags)
+	if role != "scheduler" {
+		flags.IntVar(&n.cell, "cell", 0, "this node's cell, from 0")
+	}
+	_ = cmd.MarkFlagRequired("ledgers")
+	return cmd
+}
+
+func (n *node) open(ctx context.Context, role string) (err error) {
+	var level slog.Level
+	if err := cmp.Or(level.UnmarshalText([]byte(n.logLevel)), n.ledgers.CheckCell(n.cell)); err != nil {
+		return err
+	}
+	_, port, err := net.SplitHostPort(n.listen)
+	if err != nil {
+		return errors.New("--listen must be HOST:PORT")
+	}
+	n.name = cmp.Or(n.name, hostname()+"-"+port)
+	n.logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("role", role, "node", n.name)
+	if n.network, err = n.access.open(ctx, credentials.Role(role), n.name, n.listen, n.logger); err != nil {
+		return err
+	}
+	n.listener, err = net.Listen("tcp", n.listen)
+	return err
+}
+
+// advertised is the address that other nodes dial.
+func (n *node) advertised(flag string) string {
+	if bound := n.listener.Addr().(*net.TCPAddr); flag == "" && bound.IP.IsUnspecified() {
+		return net.JoinHostPort(hostname(), fmt.Sprint(bound.Port))
+	}
+	return cmp.Or(flag, n.listener.Addr().String())
+}
+
+func hostname() string {
+	name, _ := os.Hostname()
+	return cmp.Or(name, "localhost")
+}
+
+const advertiseHelp = "HOST:PORT that other nodes dial (default: --listen, or this host's name)"
+
+func schedulerCommand() *cobra.Command {
+	var n node
+	var viewDelay time.Duration
+	cmd := n.command("scheduler", "Serve the API, and place sandboxes on workers", func(ctx context.Context) error {
+		api := scheduler.New(scheduler.Config{Ledgers: n.ledgers, ViewDelay: viewDelay, Network: n.network, Logger: n.logger})
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return api.Run(ctx) })
+		group.Go(func() error {
+			return gateway.Serve(ctx, gateway.Config{Listener: n.listener, API: api, Network: n.network, Logger: n.logger})
+		})
+		return group.Wait()
+	})
+	cmd.Flags().DurationVar(&viewDelay, "view-delay", 0, "hold capacity digests back, to test placement on a stale view")
+	return cmd
+}
+
+func workerCommand() *cobra.Command {
+	var n node
+	var cfg worker.Config
+	var runtimeName string
+	var roots map[string]string
+	var spoolMiB int64
+	cmd := n.command("worker", "Run sandboxes", func(ctx context.Context) error {
+		c := &cfg.Capacity
+		c.CPUMillis, c.MemoryMiB = cmp.Or(c.CPUMillis, c.Slots*sandbox.DefaultCPUMillis), cmp.Or(c.MemoryMiB, c.Slots*sandbox.DefaultMemoryMiB)
+		if min(c.Slots, c.CPUMillis, c.MemoryMiB) <= 0 || spoolMiB < 0 {
+			return errors.New("--slots, --cpu-millis, --memory-mib and --spool-mib must be positive")
+		}
+		cfg.Name, cfg.Listener, cfg.Ledgers, cfg.Cell, cfg.Network, cfg.Logger = n.name, n.listener, n.ledgers, n.cell, n.network, n.logger
+		cfg.Advertise, cfg.SpoolBytes = n.advertised(cfg.Advertise), spoolMiB<<20
+		cfg.OpenRuntime = func(dir string) (runtime.Runtime, error) { return openRuntime(runtimeName, dir, int(c.Slots), roots) }
+		return worker.Run(ctx, cfg)
+	})
+	flags := cmd.Flags()
+	flags.StringVar(&cfg.Dir, "dir", "", "where to keep unshipped results and keys")
+	flags.StringVar(&cfg.Advertise, "advertise", "", advertiseHelp)
+	flags.StringVar(&cfg.Host, "host", hostname(), "what this worker fails together with; witnesses are spread over hosts")
+	flags.Int64Var(&cfg.Capacity.Slots, "slots", 70, "how many sandboxes it holds")
+	flags.Int64Var(&cfg.Capacity.CPUMillis, "cpu-millis", 0, "CPU that it declares (default: enough for --slots of the default shape)")
+	flags.Int64Var(&cfg.Capacity.MemoryMiB, "memory-mib", 0, "memory that it declares (default: likewise)")
+	flags.Int64Var(&spoolMiB, "spool-mib", 0, "disk for results, reserved at admission (default: 1 for each slot, and 4096 more)")
+	flags.BoolVar(&cfg.PreferredWitness, "preferred-witness", false, "mark this worker as a stable one, to be preferred as a witness")
+	flags.StringVar(&runtimeName, "runtime", "linux", "linux, or simulated to run timers in place of processes")
+	flags.StringToStringVar(&roots, "root", nil, "NAME=DIR of a root filesystem that a create may choose")
+	_ = cmd.MarkFlagRequired("dir")
+	return cmd
+}
+
+func openRuntime(name, dir string, slots int, roots map[string]string) (runtime.Runtime, error) {
+	switch name {
+	case "simulated":
+		return simulated.New(roots), nil
+	}
+	return nil, fmt.Errorf("--runtime must be linux or simulated, not %q", name)
+}
+
+func ledgerCommand() *cobra.Command {
+	var n node
+	var cfg ledger.Config
+	cmd := n.command("ledger", "Keep one replica of a cell's published state", func(ctx context.Context) error {
+		cfg.Listener, cfg.Ledgers, cfg.Cell, cfg.Network, cfg.Logger = n.listener, n.ledgers, n.cell, n.network, n.logger
+		return ledger.Run(ctx, cfg)
+	})
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if err := n.ledgers.CheckCell(n.cell); err != nil {
+			return err
+		}
+		if cfg.Replica < 0 || cfg.Replica >= len(n.ledgers[n.cell]) {
+			return fmt.Errorf("there is no replica %d: cell %d has %d", cfg.Replica, n.cell, len(n.ledgers[n.cell]))
+		}
+		if cfg.Retention < time.Second || cfg.ResultRetention < cfg.Retention {
+			return errors.New("--retention must be at least 1s, and --result-retention at least as long")
+		}
+		n.listen = cmp.Or(n.listen, n.ledgers[n.cell][cfg.Replica])
+		return nil
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&cfg.Dir, "dir", "", "where to keep the log")
+	flags.IntVar(&cfg.Replica, "replica", 0, "which of its cell's addresses is this node's, from 0; it also uses the next port")
+	flags.DurationVar(&cfg.Retention, "retention", ledger.DefaultRetention, "how long a finished sandbox's state and key are kept")
+	flags.DurationVar(&cfg.ResultRetention, "result-retention", ledger.DefaultResultRetention, "how long results are kept in feeds and in the store")
+	_ = cmd.MarkFlagRequired("dir")
+	return cmd
+}
+
+func collectorCommand() *cobra.Command {
+	var n node
+	var cfg collector.Config
+	cmd := n.command("collector", "Pack a cell's results into the store", func(ctx context.Context) error {
+		cfg.Listener, cfg.Ledgers, cfg.Cell, cfg.Network, cfg.Logger = n.listener, n.ledgers, n.cell, n.network, n.logger
+		cfg.Advertise = n.advertised(cfg.Advertise)
+		return collector.Run(ctx, cfg)
+	})
+	cmd.Flags().StringVar(&cfg.Store, "store", "", "a directory, or s3://BUCKET/PREFIX?endpoint=URL; a cell's collectors must share it")
+	cmd.Flags().StringVar(&cfg.Advertise, "advertise", "", advertiseHelp)
+	_ = cmd.MarkFlagRequired("store")
+	return cmd
+}
