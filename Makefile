@@ -4,6 +4,7 @@ export PATH := $(TOOLS):$(PATH)
 .PHONY: build demo test test-deps lint go-test generate check-generated clean
 
 build:
+	go generate ./internal/runtime/linux/helper
 	CGO_ENABLED=0 go build -o bin/swarmbox ./cmd/swarmbox
 
 demo: build

@@ -122,7 +122,8 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest, emit func(*a
 	}
 	s, err := p.plan(req.Command, req.Stdin)
 	if err != nil {
-		return sandbox.BadRequest("%v", err)
+		exit := &apiv1.ExecEvent_Exit{ExitCode: 127, Reason: apiv1.Reason_failed_to_start}
+		return emit(&apiv1.ExecEvent{Stderr: []byte(err.Error() + "\n"), Exit: exit})
 	}
 	began := time.Now()
 	lifetime, reason := s.within(req.TimeoutS)

@@ -1,0 +1,294 @@
+package linux
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	goruntime "runtime"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+)
+
+// Sandboxes' cgroups are INHERITED/swarmbox/SEAT/SLOT, so whatever limits or freezes a worker does
+// the same to its sandboxes, and all the sandboxes of a host share one weight against its workers.
+const (
+	sandboxesCgroup = "swarmbox"
+	// On v2 a cgroup with processes cannot have limited children, so its processes move here.
+	processesCgroup = "swarmbox-nodes"
+
+	cpuPeriodUs = 100_000
+)
+
+// cgroups are one worker's: under v1 a directory for memory and one for CPU, and under v2 one for both.
+type cgroups struct {
+	v2   bool
+	dirs []string
+}
+
+type limits struct{ cpuMillis, memoryBytes int64 }
+
+// A setting is a value for a cgroup's file. An optional one is skipped if the kernel lacks the file.
+type setting struct {
+	file     string
+	value    any
+	optional bool
+}
+
+// findCgroups returns the cgroups that this process has inherited, if it may make others there.
+func findCgroups() (*cgroups, error) {
+	memory, err := inheritedCgroup("memory")
+	if err != nil {
+		return nil, err
+	}
+	cpu, err := inheritedCgroup("cpu")
+	if err != nil {
+		return nil, err
+	}
+	c := &cgroups{dirs: slices.Compact([]string{memory, cpu})}
+	if available, err := os.ReadFile(filepath.Join(memory, "cgroup.controllers")); err == nil {
+		c.v2 = true
+		if names := strings.Fields(string(available)); !slices.Contains(names, "memory") || !slices.Contains(names, "cpu") {
+			return nil, fmt.Errorf("cgroup %s has not been given both the memory and cpu controllers", memory)
+		}
+		if filepath.Base(memory) == processesCgroup {
+			c.dirs[0] = filepath.Dir(memory)
+		}
+	}
+	for _, dir := range c.dirs {
+		if err := unix.Access(dir, unix.W_OK); err != nil {
+			return nil, fmt.Errorf("this user cannot make cgroups in %s", dir)
+		}
+	}
+	return c, nil
+}
+
+// inheritedCgroup returns this process's directory for a v1 controller, or else for v2.
+func inheritedCgroup(controller string) (string, error) {
+	own, err := os.ReadFile("/proc/self/cgroup")
+	if err != nil {
+		return "", err
+	}
+	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter("cgroup", "cgroup2"))
+	if err != nil {
+		return "", err
+	}
+	has := func(list string) bool { return slices.Contains(strings.Split(list, ","), controller) }
+	for line := range strings.Lines(string(own)) { // v2's line comes last
+		fields := strings.SplitN(strings.TrimSpace(line), ":", 3)
+		for _, mount := range mounts {
+			matches := has(fields[1]) && has(mount.VFSOptions) || fields[1] == "" && mount.FSType == "cgroup2"
+			if below, err := filepath.Rel(mount.Root, fields[2]); matches && err == nil && filepath.IsLocal(below) {
+				return filepath.Join(mount.Mountpoint, below), nil
+			}
+		}
+	}
+	return "", fmt.Errorf("no cgroup with the %s controller is mounted", controller)
+}
+
+// name turns the inherited directories into those of one seat.
+func (c *cgroups) name(seat int) {
+	for i, dir := range c.dirs {
+		c.dirs[i] = filepath.Join(dir, sandboxesCgroup, strconv.Itoa(seat))
+	}
+}
+
+func (c *cgroups) memoryDir() string { return c.dirs[0] }
+func (c *cgroups) cpuDir() string    { return c.dirs[len(c.dirs)-1] }
+
+func (c *cgroups) make() error {
+	for _, dir := range c.dirs {
+		// Another worker may be removing the parent, as the last to leave it.
+		if err := retryWhile(unix.ENOENT, func() error { return os.MkdirAll(dir, 0o755) }); err != nil {
+			return err
+		}
+	}
+	// However many sandboxes spin, together they weigh as much as one thread on each CPU.
+	all, cpus := filepath.Dir(c.cpuDir()), goruntime.NumCPU()
+	if !c.v2 {
+		return cmp.Or(apply(all, setting{file: "cpu.shares", value: 1024 * cpus}),
+			apply(c.memoryDir(), setting{file: "memory.swappiness", value: 0}))
+	}
+	enable := setting{file: "cgroup.subtree_control", value: "+memory +cpu"}
+	inherited := filepath.Dir(all)
+	err := retryWhile(unix.EBUSY, func() error {
+		err := apply(inherited, enable)
+		if errors.Is(err, unix.EBUSY) {
+			return cmp.Or(moveProcessesDown(inherited), err)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return cmp.Or(apply(all, enable, setting{file: "cpu.weight", value: min(100*cpus, 10_000)}), apply(c.cpuDir(), enable))
+}
+
+func moveProcessesDown(dir string) error {
+	leaf := filepath.Join(dir, processesCgroup)
+	if err := os.MkdirAll(leaf, 0o755); err != nil {
+		return err
+	}
+	pids, err := os.ReadFile(filepath.Join(dir, "cgroup.procs"))
+	if err != nil {
+		return err
+	}
+	for pid := range strings.FieldsSeq(string(pids)) {
+		if err := apply(leaf, setting{file: "cgroup.procs", value: pid}); err != nil && !errors.Is(err, unix.ESRCH) {
+			return err
+		}
+	}
+	return nil
+}
+
+// child returns one slot's cgroups.
+func (c *cgroups) child(slot int) *cgroups {
+	child := &cgroups{v2: c.v2}
+	for _, dir := range c.dirs {
+		child.dirs = append(child.dirs, dir+"/"+strconv.Itoa(slot))
+	}
+	return child
+}
+
+// renew replaces a slot's cgroups with new ones.
+func (c *cgroups) renew() error {
+	for _, dir := range c.dirs {
+		err := unix.Mkdir(dir, 0o755)
+		if err == unix.EEXIST {
+			err = cmp.Or(removeCgroup(dir), unix.Mkdir(dir, 0o755))
+		}
+		if err != nil {
+			return fmt.Errorf("make cgroup %s: %w", dir, err)
+		}
+	}
+	return nil
+}
+
+func (c *cgroups) limit(l limits) error {
+	quotaUs := l.cpuMillis * cpuPeriodUs / 1000
+	if c.v2 {
+		return apply(c.dirs[0],
+			setting{file: "memory.max", value: l.memoryBytes},
+			setting{file: "memory.swap.max", value: 0, optional: true},
+			setting{file: "cpu.max", value: fmt.Sprint(quotaUs, cpuPeriodUs)},
+			setting{file: "cpu.weight", value: min(l.cpuMillis/10, 10_000)})
+	}
+	err := apply(c.cpuDir(), setting{file: "cpu.cfs_quota_us", value: quotaUs})
+	if errors.Is(err, unix.EINVAL) { // v1 refuses a quota above an ancestor's, which then is the limit
+		err = apply(c.cpuDir(), setting{file: "cpu.cfs_quota_us", value: -1})
+	}
+	return cmp.Or(err,
+		apply(c.cpuDir(), setting{file: "cpu.shares", value: l.cpuMillis * 1024 / 1000}),
+		apply(c.memoryDir(),
+			setting{file: "memory.limit_in_bytes", value: l.memoryBytes},
+			// v1 counts the buffers of TCP and UDP apart.
+			setting{file: "memory.kmem.tcp.limit_in_bytes", value: l.memoryBytes, optional: true}))
+}
+
+// entrances are the paths by which a process joins.
+func (c *cgroups) entrances() []string {
+	if c.v2 {
+		return c.dirs
+	}
+	var paths []string
+	for _, dir := range c.dirs {
+		paths = append(paths, dir+"/tasks")
+	}
+	return paths
+}
+
+func (c *cgroups) memoryUsedBytes() (int64, error) {
+	if c.v2 {
+		return readNumber(c.memoryDir()+"/memory.current", "")
+	}
+	return readNumber(c.memoryDir()+"/memory.usage_in_bytes", "")
+}
+
+func (c *cgroups) outOfMemoryKills() (int64, error) {
+	if c.v2 {
+		return readNumber(c.memoryDir()+"/memory.events", "\noom_kill ")
+	}
+	return readNumber(c.memoryDir()+"/memory.oom_control", "\noom_kill ")
+}
+
+// removeCgroups removes a seat's cgroup with its slots, and its parent if no other seat is there.
+func removeCgroups(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	for _, entry := range entries {
+		if entry.IsDir() {
+			if err := removeCgroup(filepath.Join(dir, entry.Name())); err != nil {
+				return err
+			}
+		}
+	}
+	err = removeCgroup(dir)
+	_ = unix.Rmdir(filepath.Dir(dir))
+	return err
+}
+
+func removeCgroup(dir string) error {
+	if err := retryWhile(unix.EBUSY, func() error { return unix.Rmdir(dir) }); err != nil && err != unix.ENOENT {
+		return fmt.Errorf("remove cgroup %s: %w", dir, err)
+	}
+	return nil
+}
+
+func apply(dir string, settings ...setting) error {
+	for _, s := range settings {
+		if err := writeValue(dir+"/"+s.file, s.value); err != nil && !(s.optional && errors.Is(err, unix.ENOENT)) {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeValue and readNumber avoid package os, which would try to poll each file: they are on the
+// path of every sandbox.
+func writeValue(path string, value any) error {
+	fd, err := unix.Open(path, unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	if err == nil {
+		defer unix.Close(fd)
+		err = ignoreInterrupts(func() error {
+			_, err := unix.Write(fd, fmt.Append(nil, value))
+			return err
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("write %v to %s: %w", value, path, err)
+	}
+	return nil
+}
+
+// readNumber returns the number that follows label in a small file.
+func readNumber(path, label string) (int64, error) {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	defer unix.Close(fd)
+	var buffer [256]byte
+	size, err := unix.Read(fd, buffer[:])
+	if err != nil {
+		return 0, &os.PathError{Op: "read", Path: path, Err: err}
+	}
+	_, rest, _ := bytes.Cut(buffer[:size], []byte(label))
+	number, _, _ := bytes.Cut(rest, []byte("\n"))
+	return strconv.ParseInt(string(number), 10, 64)
+}
+
+func ignoreInterrupts(f func() error) error {
+	for {
+		if err := f(); err != unix.EINTR {
+			return err
+		}
+	}
+}

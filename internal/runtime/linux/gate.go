@@ -1,0 +1,102 @@
+package linux
+
+import (
+	"os"
+	"path/filepath"
+	goruntime "runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxStartsInFlight is for the whole host: past it, starts only queue on the kernel's locks.
+	maxStartsInFlight = 16
+	// passTime is how long a pass is good for. One that is held by a worker that has been stopped
+	// or killed, or by a start that is slow, is free again after this.
+	passTime = 10 * time.Millisecond
+)
+
+// A gate limits the starts in flight of all the workers of a host, through a page that they share.
+type gate struct {
+	queue  sync.Mutex // so that a worker has one thread waiting, not one for each start
+	shared *sharedGate
+}
+
+type sharedGate struct {
+	expiries [maxStartsInFlight]atomic.Int64 // of each pass, on CLOCK_MONOTONIC; 0 if it is free
+	waiting  atomic.Int64                    // until when somebody may be asleep
+	returns  atomic.Uint32                   // a futex that counts passes given back
+}
+
+// A pass lets one start through.
+type pass struct {
+	number   int
+	expiryNs int64
+}
+
+func openGate(hostDir string) (*gate, error) {
+	file, err := os.OpenFile(filepath.Join(hostDir, "gate"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	size := int(unsafe.Sizeof(sharedGate{}))
+	if err := unix.Fallocate(int(file.Fd()), 0, 0, int64(size)); err != nil {
+		return nil, os.NewSyscallError("fallocate", err)
+	}
+	page, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, os.NewSyscallError("mmap", err)
+	}
+	g := &gate{shared: (*sharedGate)(unsafe.Pointer(&page[0]))}
+	// A start that is still returning may touch the page after the runtime has been closed.
+	goruntime.AddCleanup(g, func(page []byte) { _ = unix.Munmap(page) }, page)
+	return g, nil
+}
+
+func (g *gate) enter() pass {
+	g.queue.Lock()
+	defer g.queue.Unlock()
+	for {
+		returns, now := g.shared.returns.Load(), clockNs(unix.CLOCK_MONOTONIC)
+		mine := now + int64(passTime)
+		for number := range g.shared.expiries {
+			expiry := &g.shared.expiries[number]
+			// One that is far in the future was taken under another time namespace.
+			if old := expiry.Load(); (old < now || old > now+int64(time.Second)) && expiry.CompareAndSwap(old, mine) {
+				return pass{number, mine}
+			}
+		}
+		g.shared.waiting.Store(mine)
+		timeout := unix.NsecToTimespec(int64(passTime / 2))
+		g.futex(futexWait, returns, &timeout)
+	}
+}
+
+func (g *gate) leave(p pass) {
+	if g.shared.expiries[p.number].CompareAndSwap(p.expiryNs, 0) {
+		g.shared.returns.Add(1)
+		if g.shared.waiting.Load() > clockNs(unix.CLOCK_MONOTONIC) {
+			g.futex(futexWake, 1, nil)
+		}
+	}
+	goruntime.KeepAlive(g)
+}
+
+const futexWait, futexWake = 0, 1
+
+// futex ignores errors, because the caller looks again however it was woken.
+func (g *gate) futex(operation uintptr, value uint32, timeout *unix.Timespec) {
+	_, _, _ = unix.Syscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&g.shared.returns)), operation,
+		uintptr(value), uintptr(unsafe.Pointer(timeout)), 0, 0)
+}
+
+func clockNs(clock int32) int64 {
+	var now unix.Timespec
+	_ = unix.ClockGettime(clock, &now) // it fails only for a clock that does not exist
+	return now.Nano()
+}

@@ -1,0 +1,135 @@
+// The processes between a worker and its sandboxes. ../helper.go draws the tree.
+#pragma once
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <sched.h>
+#include <signal.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <sys/wait.h>
+#include <time.h>
+#include <unistd.h>
+
+#define COUNT(array) (sizeof(array) / sizeof *(array))
+#define WORK_DIR "/work"
+
+// The sockets that the worker passes. Its lock files follow, and stay open until the last init
+// ends.
+enum { LEASE_FD = 3, SPAWN_FD = 4 };
+
+// ---- wire.c: talking to the worker. ../../wire.go is the other side. ----
+
+// The socket of this process: each of the spawner, an init and a visitor has its own.
+extern int channel;
+
+enum { MAX_PASSED_FDS = 2 };
+
+// A request is a sequence of numbers and strings, and the descriptors that came with it.
+struct request {
+    char *buffer, *next;
+    int fds[MAX_PASSED_FDS], fds_taken;
+};
+struct request receive_request(void);
+int64_t take_number(struct request *);
+char *take_bytes(struct request *, size_t *size);
+char *take_string(struct request *);
+char **take_strings(struct request *); // ends with NULL
+int take_fd(struct request *);         // -1 if the worker sent none
+
+// Returns a new channel that the worker has sent over this one, or -1 if it has hung up.
+int receive_channel(void);
+
+enum frame_kind { FRAME_OK, FRAME_FAILED, FRAME_STDOUT, FRAME_STDERR, FRAME_FILE, FRAME_ENDED };
+// Sends a frame whose body is the parts joined, with fd unless that is -1.
+void send_parts(enum frame_kind, int64_t value, const struct iovec *parts, int count, int fd);
+void send_frame(enum frame_kind, int64_t value, const void *body, size_t size);
+
+// Tells the worker errno and what was being done, and exits.
+_Noreturn void fail(const char *what);
+static inline long must(long result, const char *what) {
+    if (result < 0) fail(what);
+    return result;
+}
+void *grow(void *memory, size_t size);
+int64_t now_us(clockid_t);
+
+// ---- spawner.c ----
+
+extern bool rootless;
+extern int child_signals; // readable when a child of whichever process reads it has ended
+_Noreturn void run_spawner(void);
+void enter_template(int root);
+
+// ---- seccomp.c ----
+
+void install_filter(void);
+// Makes a system call that the filter refuses to sandboxes.
+long privileged(long number, long a, long b, long c, long d, long e);
+int new_namespaces(int flags);
+int enter_namespace(int fd);
+int mount_on(const char *target, const char *source, const char *type, long flags,
+             const char *data);
+
+// ---- rootfs.c ----
+
+void build_root(struct request *recipe, bool writable);
+void mount_private_directories(void);
+void enter_user_namespace(void);
+void write_text(const char *path, const char *text);
+
+// ---- network.c ----
+
+int enter_network(int pooled);
+bool network_is_unused(void);
+
+// ---- init.c ----
+
+// The sandbox that this process belongs to.
+extern struct sandbox {
+    uid_t uid;
+    int64_t max_processes, scratch_bytes;
+    bool cgroup_v2;
+    int cgroups[2], cgroup_count; // the tasks files of v1, or the directory of v2
+} sandbox;
+_Noreturn void run_init(void);
+
+// ---- program.c: running something as the sandbox's user, and watching it ----
+
+// The values are those of Reason in api.proto.
+enum reason { COMPLETED = 1, TIMEOUT = 2, KILLED = 4 };
+enum { PIPE_BYTES = 64 << 10 };
+
+struct program {
+    pid_t pid;
+    int pipes[2]; // stdout and stderr; -1 once closed
+    int64_t deadline_us;
+    bool reaped;
+    int exit_code;
+    // Reads from a pipe without blocking, and returns what read(2) did.
+    ssize_t (*read_output)(int stream, int pipe);
+    // Output goes straight to the worker, so it is read only while the channel has room.
+    bool streams;
+};
+void run_confined(void (*task)(struct request *), struct request *);
+void start_program(struct program *, struct request *);
+enum reason watch_program(struct program *);
+void kill_program(struct program *);
+bool reap_children(struct program *, int wait_flags);
+void read_remaining_output(struct program *);
+ssize_t discard_output(int stream, int pipe);
+void send_ending(struct program *, enum reason, bool truncated, const struct iovec output[2],
+                 int fd);
+
+// ---- visitor.c ----
+
+void start_visitor(int fd);
+void write_file(struct request *);
+int open_regular_file(const char *path, int flags, uint64_t resolve, struct stat *);

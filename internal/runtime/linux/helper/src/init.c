@@ -1,0 +1,103 @@
+// An init is pid 1 of one sandbox. It makes the sandbox, runs the program as an ordinary child,
+// keeps its output and its timeout, and reports when every process is gone. It stays outside the
+// sandbox's cgroups and keeps its capabilities, so the program can neither starve nor kill it.
+#include "helper.h"
+#include <linux/openat2.h>
+
+enum { WRITABLE_ROOT = -1 };
+
+struct sandbox sandbox;
+
+static struct iovec output[2];
+static size_t budget_bytes; // what is left of the result's limit
+static bool truncated;
+
+static size_t spend(size_t bytes) {
+    if (bytes > budget_bytes) {
+        bytes = budget_bytes;
+        truncated = true;
+    }
+    budget_bytes -= bytes;
+    return bytes;
+}
+
+static ssize_t keep_output(int stream, int pipe) {
+    if (truncated) return discard_output(stream, pipe);
+    struct iovec *kept = &output[stream];
+    kept->iov_base = grow(kept->iov_base, kept->iov_len + PIPE_BYTES);
+    ssize_t size = read(pipe, (char *)kept->iov_base + kept->iov_len, PIPE_BYTES);
+    if (size > 0) kept->iov_len += spend(size);
+    return size;
+}
+
+// Must run before the host's mounts are left behind.
+static void open_cgroups(struct request *request) {
+    sandbox.cgroup_v2 = take_number(request);
+    sandbox.cgroup_count = take_number(request);
+    for (int i = 0; i < sandbox.cgroup_count; i++) {
+        const char *path = take_string(request);
+        sandbox.cgroups[i] =
+            must(open(path, O_CLOEXEC | (sandbox.cgroup_v2 ? O_RDONLY : O_WRONLY)), path);
+    }
+}
+
+static void enter_root(struct request *request) {
+    int root = take_number(request);
+    if (root != WRITABLE_ROOT) enter_template(root);
+    must(new_namespaces(CLONE_NEWNS | CLONE_NEWIPC | CLONE_NEWUTS), "make namespaces");
+    if (root == WRITABLE_ROOT) build_root(request, true);
+    mount_private_directories();
+}
+
+static void end_every_process(struct program *program) {
+    kill_program(program);
+    // kill(-1) walks every process of the host, so it is kept for when something is left.
+    if (reap_children(program, WNOHANG)) {
+        kill(-1, SIGKILL);
+        reap_children(program, 0);
+    }
+}
+
+// Nothing else is running by now, so nothing can change a path while it is followed.
+static void send_output_files(struct request *request) {
+    for (int64_t i = 0, count = take_number(request); i < count; i++) {
+        struct stat status;
+        uint64_t inside = RESOLVE_BENEATH | RESOLVE_NO_XDEV;
+        int fd = open_regular_file(take_string(request), O_RDONLY, inside, &status);
+        if (fd < 0) continue;
+        size_t size = spend(status.st_size);
+        char *content = grow(NULL, size + 1);
+        if (read(fd, content, size) == (ssize_t)size)
+            send_frame(FRAME_FILE, i << 1 | !!(status.st_mode & S_IXUSR), content, size);
+        free(content);
+        close(fd);
+    }
+}
+
+void run_init(void) {
+    signal(SIGCHLD, SIG_DFL);
+    struct request request = receive_request();
+    int network = enter_network(take_fd(&request));
+    if (!take_number(&request)) { // the worker only wants a namespace for its pool
+        send_parts(FRAME_OK, 0, NULL, 0, network);
+        _exit(0);
+    }
+    sandbox.uid = take_number(&request);
+    sandbox.max_processes = take_number(&request);
+    sandbox.scratch_bytes = take_number(&request);
+    budget_bytes = take_number(&request);
+    open_cgroups(&request);
+    enter_root(&request);
+    if (rootless) enter_user_namespace();
+
+    struct request output_files = request;
+    free(take_strings(&request));
+    struct program program = {.read_output = keep_output};
+    start_program(&program, &request);
+    enum reason reason = watch_program(&program);
+    end_every_process(&program);
+    read_remaining_output(&program);
+    send_output_files(&output_files);
+    send_ending(&program, reason, truncated, output, network_is_unused() ? network : -1);
+    _exit(0);
+}

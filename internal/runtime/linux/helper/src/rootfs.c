@@ -1,0 +1,159 @@
+// What a sandbox sees of the filesystem. The worker writes the recipes: see ../../roots.go.
+#include "helper.h"
+#include <linux/mount.h>
+
+enum step { END, DIRECTORY, SYMLINK, TEXT, BIND, DEVICE, TMPFS, OVERLAY };
+enum { UMOUNT_DETACH = 2, BYTES_PER_INODE = 4096 };
+
+void write_text(const char *path, const char *text) {
+    int fd = must(open(path, O_WRONLY | O_CREAT | O_CLOEXEC, 0644), path);
+    must(write(fd, text, strlen(text)), path);
+    close(fd);
+}
+
+static void make_directory(const char *path, mode_t mode) {
+    if (mkdir(path, mode) < 0 && errno != EEXIST) fail(path);
+}
+
+// Without root there is one uid, which owns everything already.
+static void give_to_sandbox(const char *path) {
+    if (!rootless) must(lchown(path, sandbox.uid, sandbox.uid), path);
+}
+
+static void set_attributes(int fd, const char *path, int flags, struct mount_attr attributes) {
+    must(privileged(SYS_mount_setattr, fd, (long)path, flags, (long)&attributes, sizeof attributes),
+         path);
+}
+
+static void bind_read_only(const char *source, const char *path, uint64_t more_attributes) {
+    struct stat status;
+    must(stat(source, &status), source);
+    if (S_ISDIR(status.st_mode))
+        make_directory(path, 0755);
+    else
+        must(mknod(path, S_IFREG | 0644, 0), path);
+    must(mount_on(path, source, NULL, MS_BIND | MS_REC, NULL), source);
+    uint64_t attributes = MOUNT_ATTR_RDONLY | MOUNT_ATTR_NOSUID | more_attributes;
+    set_attributes(AT_FDCWD, path, AT_RECURSIVE, (struct mount_attr){.attr_set = attributes});
+}
+
+static void mount_scratch(const char *path) {
+    char options[96];
+    snprintf(options, sizeof options, "mode=755,huge=never,size=%ld,nr_inodes=%ld",
+             sandbox.scratch_bytes, sandbox.scratch_bytes / BYTES_PER_INODE);
+    must(mount_on(path, "scratch", "tmpfs", MS_NOSUID | MS_NODEV, options), "mount scratch space");
+}
+
+// Returns a user namespace for an idmapped mount in which root's files are the sandbox user's.
+// Only a process can make one, and only a /proc of our own pid namespace can name that process.
+static int ownership_map(void) {
+    make_directory("proc", 0755);
+    must(mount_on("proc", "proc", "proc", 0, NULL), "mount /proc");
+    pid_t pid =
+        must(privileged(SYS_clone, CLONE_NEWUSER | SIGCHLD, 0, 0, 0, 0), "make a user namespace");
+    while (pid == 0) pause();
+    char path[64], map[64];
+    snprintf(map, sizeof map, "0 %u 1\n1 1 65535\n", sandbox.uid);
+    for (const char *kind = "ug"; *kind; kind++) {
+        snprintf(path, sizeof path, "proc/%d/%cid_map", pid, *kind);
+        write_text(path, map);
+    }
+    snprintf(path, sizeof path, "proc/%d/ns/user", pid);
+    int fd = must(open(path, O_RDONLY | O_CLOEXEC), path);
+    kill(pid, SIGKILL);
+    waitpid(pid, NULL, 0);
+    return fd;
+}
+
+static void overlay(const char *source, const char *path) {
+    static int layers, owners = -1;
+    char lower[16], upper[16], work[16], options[96];
+    snprintf(lower, sizeof lower, "lower%d", layers);
+    snprintf(upper, sizeof upper, "upper%d", layers);
+    snprintf(work, sizeof work, "work%d", layers++);
+    const char *directories[] = {lower, upper, work, path};
+    for (size_t i = 0; i < COUNT(directories); i++) make_directory(directories[i], 0755);
+    give_to_sandbox(upper);
+
+    int flags = OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC;
+    int tree = must(privileged(SYS_open_tree, AT_FDCWD, (long)source, flags, 0, 0), source);
+    if (!rootless) {
+        if (owners < 0) owners = ownership_map();
+        set_attributes(tree, "", AT_EMPTY_PATH,
+                       (struct mount_attr){.attr_set = MOUNT_ATTR_IDMAP, .userns_fd = owners});
+    }
+    must(privileged(SYS_move_mount, tree, (long)"", AT_FDCWD, (long)lower, MOVE_MOUNT_F_EMPTY_PATH),
+         source);
+    close(tree);
+    snprintf(options, sizeof options, "lowerdir=%s,upperdir=%s,workdir=%s%s", lower, upper, work,
+             rootless ? ",userxattr" : "");
+    must(mount_on(path, "overlay", "overlay", MS_NOSUID | MS_NODEV, options), "mount an overlay");
+}
+
+static void follow(enum step step, const char *path, const char *argument) {
+    switch (step) {
+    case DIRECTORY:
+        return make_directory(path, 0755);
+    case SYMLINK:
+        return (void)must(symlink(argument, path), path);
+    case TEXT:
+        return write_text(path, argument);
+    case BIND:
+        return bind_read_only(argument, path, MOUNT_ATTR_NODEV);
+    case DEVICE:
+        return bind_read_only(argument, path, 0);
+    case TMPFS:
+        return (void)must(mount_on(path, "tmpfs", "tmpfs", MS_NOSUID | MS_NODEV, argument), path);
+    case OVERLAY:
+        return overlay(argument, path);
+    case END:
+        return;
+    }
+}
+
+// Builds ./root on a new tmpfs, and makes it all that this mount namespace holds.
+void build_root(struct request *recipe, bool writable) {
+    const char *stage = take_string(recipe);
+    must(mount_on("/", NULL, NULL, MS_PRIVATE | MS_REC, NULL), "make mounts private");
+    if (writable)
+        mount_scratch(stage);
+    else
+        follow(TMPFS, stage, "mode=755");
+    must(chdir(stage), stage);
+    for (enum step step; (step = take_number(recipe)) != END;) {
+        const char *path = take_string(recipe);
+        follow(step, path, take_string(recipe));
+        if (writable && (step == DIRECTORY || step == TEXT)) give_to_sandbox(path);
+    }
+    must(mount_on("root", "root", NULL, MS_BIND | MS_REC, NULL), "bind the root");
+    must(chdir("root"), "enter the root");
+    must(privileged(SYS_pivot_root, (long)".", (long)".", 0, 0, 0), "pivot_root");
+    must(privileged(SYS_umount2, (long)".", UMOUNT_DETACH, 0, 0, 0), "detach the host's mounts");
+    if (!writable)
+        set_attributes(AT_FDCWD, "/", 0, (struct mount_attr){.attr_set = MOUNT_ATTR_RDONLY});
+}
+
+// One tmpfs holds all three writable directories, so they share one limit.
+void mount_private_directories(void) {
+    must(mount_on("/proc", "proc", "proc", MS_NOSUID | MS_NODEV | MS_NOEXEC, NULL), "mount /proc");
+    mount_scratch("/tmp");
+    make_directory("/tmp/work", 0755);
+    make_directory("/tmp/shm", 01777);
+    make_directory("/tmp/tmp", 01777);
+    give_to_sandbox("/tmp/work");
+    must(mount_on(WORK_DIR, "/tmp/work", NULL, MS_BIND, NULL), "mount " WORK_DIR);
+    must(mount_on("/dev/shm", "/tmp/shm", NULL, MS_BIND, NULL), "mount /dev/shm");
+    must(mount_on("/tmp", "/tmp/tmp", NULL, MS_BIND, NULL), "mount /tmp");
+    must(chdir(WORK_DIR), WORK_DIR);
+}
+
+// Without root every sandbox has the same uid on the host. A user namespace of its own gives it
+// a process count of its own, and a uid that is not 0.
+void enter_user_namespace(void) {
+    char map[32];
+    snprintf(map, sizeof map, "%u 0 1", sandbox.uid);
+    must(new_namespaces(CLONE_NEWUSER), "make a user namespace");
+    write_text("/proc/self/uid_map", map);
+    write_text("/proc/self/gid_map", map);
+    must(prctl(PR_SET_DUMPABLE, 0), "hide init's memory");
+}

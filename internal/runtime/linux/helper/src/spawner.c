@@ -1,0 +1,89 @@
+// The spawner does once whatever a sandbox can inherit, and then forks an init for each channel
+// that the worker sends it. It never reads a sandbox's request, so no init inherits another's.
+#include "helper.h"
+#include <grp.h>
+#include <sys/resource.h>
+#include <sys/signalfd.h>
+
+enum { MAX_OPEN_FILES = 4096 };
+
+bool rootless;
+int child_signals;
+static int *templates; // a mount namespace for each root
+
+void enter_template(int root) { must(enter_namespace(templates[root]), "enter the root"); }
+
+static void build_templates(struct request *setup) {
+    int count = take_number(setup);
+    templates = grow(NULL, count * sizeof *templates);
+    int host = must(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC), "open the mount namespace");
+    for (int i = 0; i < count; i++) {
+        must(new_namespaces(CLONE_NEWNS), "make a mount namespace");
+        templates[i] =
+            must(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC), "open the mount namespace");
+        build_root(setup, false);
+        must(enter_namespace(host), "return to the host's mounts");
+    }
+    close(host);
+}
+
+static void lower_limit(int resource, rlim_t to) {
+    struct rlimit limit;
+    must(getrlimit(resource, &limit), "getrlimit");
+    limit.rlim_cur = limit.rlim_max = to < limit.rlim_max ? to : limit.rlim_max;
+    must(setrlimit(resource, &limit), "setrlimit");
+}
+
+static void set_what_sandboxes_inherit(void) {
+    must(new_namespaces(CLONE_NEWUTS), "make a uts namespace");
+    must(sethostname("sandbox", strlen("sandbox")), "sethostname");
+    must(setdomainname("", 0), "setdomainname");
+    if (!rootless) must(setgroups(0, NULL), "setgroups");
+    // If the whole host runs out of memory, the kernel takes a sandbox and not the worker.
+    write_text("/proc/self/oom_score_adj", "1000");
+    lower_limit(RLIMIT_NOFILE, MAX_OPEN_FILES);
+    lower_limit(RLIMIT_CORE, 1); // unlike 0, this also keeps dumps from the host's crash handler
+    lower_limit(RLIMIT_NICE, 0);
+    lower_limit(RLIMIT_RTPRIO, 0);
+    for (int capability = 0; prctl(PR_CAPBSET_DROP, capability) == 0;) capability++;
+    must(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "set no_new_privs");
+    install_filter();
+}
+
+// No helper handles a signal, and programs start with all of them at their defaults.
+static void block_signals(void) {
+    sigset_t set;
+    for (int number = 1; number < NSIG; number++) signal(number, SIG_DFL);
+    sigfillset(&set);
+    sigprocmask(SIG_SETMASK, &set, NULL);
+    sigemptyset(&set);
+    sigaddset(&set, SIGCHLD);
+    child_signals = must(signalfd(-1, &set, SFD_CLOEXEC | SFD_NONBLOCK), "signalfd");
+    signal(SIGCHLD, SIG_IGN); // inits leave no zombies
+}
+
+void run_spawner(void) {
+    channel = SPAWN_FD;
+    // Had the holder died before this, the worker's first renewal would fail.
+    must(prctl(PR_SET_PDEATHSIG, SIGKILL), "tie the spawner to the holder");
+    umask(0);
+    struct request setup = receive_request();
+    rootless = take_number(&setup);
+    build_templates(&setup);
+    free(setup.buffer);
+    set_what_sandboxes_inherit();
+    block_signals();
+    send_frame(FRAME_OK, 0, NULL, 0);
+
+    for (int fd; (fd = receive_channel()) >= 0; close(fd)) {
+        pid_t pid = privileged(SYS_clone, CLONE_NEWPID | SIGCHLD, 0, 0, 0, 0);
+        channel = fd;
+        if (pid == 0) {
+            close(SPAWN_FD);
+            run_init();
+        }
+        if (pid < 0) send_frame(FRAME_FAILED, errno, "fork", strlen("fork"));
+        channel = SPAWN_FD;
+    }
+    _exit(0);
+}

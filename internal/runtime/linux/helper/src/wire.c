@@ -1,0 +1,120 @@
+// Requests from the worker and frames to it, over Unix stream sockets. The worker is trusted, so
+// requests are not checked. No sandbox's program ever holds one of these sockets.
+#include "helper.h"
+#include <sys/socket.h>
+
+int channel;
+
+union passed_fds {
+    struct cmsghdr header;
+    char space[CMSG_SPACE(MAX_PASSED_FDS * sizeof(int))];
+};
+
+static bool receive(void *into, size_t size, int fds[MAX_PASSED_FDS]) {
+    union passed_fds passed;
+    struct iovec part = {into, size};
+    struct msghdr message = {
+        .msg_iov = &part, .msg_iovlen = 1, .msg_control = &passed, .msg_controllen = sizeof passed};
+    if (recvmsg(channel, &message, MSG_CMSG_CLOEXEC) != (ssize_t)size) return false;
+    if (message.msg_controllen > 0)
+        memcpy(fds, CMSG_DATA(&passed.header), passed.header.cmsg_len - CMSG_LEN(0));
+    return true;
+}
+
+int receive_channel(void) {
+    char byte;
+    int fds[MAX_PASSED_FDS] = {-1};
+    return receive(&byte, 1, fds) ? fds[0] : -1;
+}
+
+struct request receive_request(void) {
+    struct request request = {.fds = {-1, -1}};
+    int64_t size;
+    if (!receive(&size, sizeof size, request.fds)) _exit(1);
+    request.buffer = request.next = grow(NULL, size);
+    for (ssize_t got = 0, n; got < size; got += n)
+        if ((n = read(channel, request.buffer + got, size - got)) <= 0) _exit(1);
+    return request;
+}
+
+int64_t take_number(struct request *request) {
+    int64_t number;
+    memcpy(&number, request->next, sizeof number);
+    request->next += sizeof number;
+    return number;
+}
+
+char *take_bytes(struct request *request, size_t *size) {
+    *size = take_number(request);
+    char *bytes = request->next;
+    request->next += *size + 1; // a NUL follows
+    return bytes;
+}
+
+char *take_string(struct request *request) { return take_bytes(request, &(size_t){0}); }
+
+char **take_strings(struct request *request) {
+    int64_t count = take_number(request);
+    char **strings = grow(NULL, (count + 1) * sizeof *strings);
+    for (int64_t i = 0; i < count; i++) strings[i] = take_string(request);
+    strings[count] = NULL;
+    return strings;
+}
+
+int take_fd(struct request *request) {
+    return take_number(request) ? request->fds[request->fds_taken++] : -1;
+}
+
+void send_parts(enum frame_kind kind, int64_t value, const struct iovec *parts, int count, int fd) {
+    struct {
+        uint32_t kind, size;
+        int64_t value;
+    } header = {kind, 0, value};
+    struct iovec all[1 + count];
+    all[0] = (struct iovec){&header, sizeof header};
+    for (int i = 0; i < count; i++) {
+        all[1 + i] = parts[i];
+        header.size += parts[i].iov_len;
+    }
+    struct msghdr message = {.msg_iov = all, .msg_iovlen = 1 + count};
+    union passed_fds passed = {
+        .header = {CMSG_LEN(sizeof fd), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS}};
+    if (fd >= 0) {
+        memcpy(CMSG_DATA(&passed.header), &fd, sizeof fd);
+        message.msg_control = &passed;
+        message.msg_controllen = CMSG_SPACE(sizeof fd);
+    }
+    // A stop signal can cut a send short. An error means that the worker has hung up, which
+    // the caller finds out when it next looks at the channel.
+    while (message.msg_iovlen > 0) {
+        ssize_t sent = sendmsg(channel, &message, MSG_NOSIGNAL);
+        if (sent < 0) return;
+        message.msg_controllen = 0;
+        for (; message.msg_iovlen > 0 && (size_t)sent >= message.msg_iov->iov_len;
+             message.msg_iovlen--)
+            sent -= message.msg_iov++->iov_len;
+        if (sent > 0)
+            *message.msg_iov = (struct iovec){(char *)message.msg_iov->iov_base + sent,
+                                              message.msg_iov->iov_len - sent};
+    }
+}
+
+void send_frame(enum frame_kind kind, int64_t value, const void *body, size_t size) {
+    send_parts(kind, value, &(struct iovec){(void *)body, size}, 1, -1);
+}
+
+void fail(const char *what) {
+    send_frame(FRAME_FAILED, errno, what, strlen(what));
+    _exit(127);
+}
+
+void *grow(void *memory, size_t size) {
+    if (!(memory = realloc(memory, size))) fail("allocate memory");
+    return memory;
+}
+
+int64_t now_us(clockid_t clock) {
+    struct timespec now;
+    clock_gettime(clock, &now);
+    return now.tv_sec * 1000000 + now.tv_nsec / 1000;
+}

@@ -1,0 +1,175 @@
+// Package linux runs sandboxes as processes in Linux namespaces. docs/security.md says what they
+// can and cannot do, and package helper draws the processes.
+//
+// A start takes a slot (a uid and its cgroups) and a network namespace from pools, waits its turn
+// at the host's gate, and hands the spawner one end of a socket. Everything else about that
+// sandbox goes over the socket, to and from its init.
+package linux
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/runtime"
+	"github.com/swarmbox/swarmbox/internal/runtime/linux/helper"
+)
+
+// Config describes one worker's runtime.
+type Config struct {
+	// Dir is for this worker alone. Nothing of a sandbox is written there.
+	Dir string
+	// Slots is the most sandboxes that will be live at once. Each takes one file descriptor.
+	Slots int
+	// Roots maps names to the directories that are root filesystems. They are never modified.
+	Roots map[string]string
+}
+
+// MaxProcesses is how many processes and threads one sandbox may have.
+const MaxProcesses = 512
+
+// reservedFiles are the descriptors that sandboxes must leave for the rest of a worker.
+const reservedFiles = 512
+
+type linuxRuntime struct {
+	rootless bool
+	dirLock  *os.File
+	seat     *seat
+	gate     *gate
+	program  *os.File // the helper's executable
+	slots    *slotPool
+	roots    map[string]*root
+	undo     []func() error
+}
+
+// Open prepares to run sandboxes. As root it enforces every limit or fails. As any other user it
+// works through user namespaces, and Unenforced says what that costs.
+func Open(config Config) (runtime.Runtime, error) {
+	r := &linuxRuntime{rootless: os.Geteuid() != 0}
+	if err := r.open(config); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the linux runtime: %w", err), r.Close())
+	}
+	return r, nil
+}
+
+func (r *linuxRuntime) open(config Config) (err error) {
+	if err := prepareForSlots(config.Slots); err != nil {
+		return err
+	}
+	if config.Dir, err = filepath.Abs(config.Dir); err != nil {
+		return err
+	}
+	if r.dirLock, err = lockDir(config.Dir); err != nil {
+		return err
+	}
+	r.undo = append(r.undo, r.dirLock.Close)
+	hostDir, err := openHost()
+	if err != nil {
+		return err
+	}
+	if r.gate, err = openGate(hostDir); err != nil {
+		return err
+	}
+	if r.seat, err = takeSeat(hostDir); err != nil {
+		return err
+	}
+	r.undo = append(r.undo, r.seat.leave)
+	if r.program, err = loadHelper(hostDir); err != nil {
+		return err
+	}
+	r.undo = append(r.undo, r.program.Close)
+
+	cgroups, err := findCgroups()
+	if err == nil {
+		err = r.seat.makeCgroups(cgroups)
+	} else if r.rootless {
+		cgroups, err = nil, nil // as Unenforced says
+	}
+	if err != nil {
+		return err
+	}
+	r.slots = newSlotPool(config.Slots, cgroups, r.seat)
+	r.roots, err = describeRoots(config, r.seat)
+	return err
+}
+
+// Unenforced lists, in words for people, what the runtime cannot do for the present user.
+// For root it is empty.
+func Unenforced() []string {
+	if os.Geteuid() == 0 {
+		return nil
+	}
+	var list []string
+	if _, err := findCgroups(); err != nil {
+		list = append(list,
+			fmt.Sprintf("memory limits (%v)", err),
+			"CPU limits (the same reason)")
+	}
+	return append(list, "a uid for each sandbox (on the host they all run as you, kept apart by namespaces alone)")
+}
+
+// prepareForSlots checks the limit on descriptors, and grows their table now: a process with
+// threads stalls for milliseconds each time that it doubles.
+func prepareForSlots(slots int) error {
+	if slots < 1 || slots > uidsPerSeat {
+		return fmt.Errorf("slots must be between 1 and %d", uidsPerSeat)
+	}
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return err
+	}
+	needed := slots + reservedFiles
+	if limit.Cur < uint64(needed) {
+		return fmt.Errorf("%d slots need %d open files, and the limit is %d: raise ulimit -n", slots, needed, limit.Cur)
+	}
+	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, needed-1); err == nil {
+		unix.Close(fd)
+	}
+	return nil
+}
+
+// loadHelper returns the helper as a sealed file in memory, which no disk has to let us execute
+// and no sandbox can change.
+func loadHelper(cacheDir string) (*os.File, error) {
+	program, err := helper.Program(cacheDir)
+	if err != nil {
+		return nil, err
+	}
+	return sealedFile("swarmbox-helper", program)
+}
+
+func sealedFile(name string, content []byte) (*os.File, error) {
+	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+	if err != nil {
+		return nil, os.NewSyscallError("memfd_create", err)
+	}
+	file := os.NewFile(uintptr(fd), name)
+	if _, err = file.WriteAt(content, 0); err == nil {
+		_, err = unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS,
+			unix.F_SEAL_WRITE|unix.F_SEAL_GROW|unix.F_SEAL_SHRINK|unix.F_SEAL_SEAL)
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
+func (r *linuxRuntime) Name() string { return "linux" }
+
+func (r *linuxRuntime) Roots() []string {
+	return slices.Sorted(maps.Keys(r.roots))[1:] // the default's name is empty
+}
+
+func (r *linuxRuntime) Close() (err error) {
+	for _, undo := range slices.Backward(r.undo) {
+		err = errors.Join(err, undo())
+	}
+	r.undo = nil
+	return err
+}

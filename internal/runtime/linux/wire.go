@@ -1,0 +1,210 @@
+package linux
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+)
+
+// This is the worker's side of helper/src/wire.c.
+
+// A request is numbers and strings in the order that the helper takes them, after its own length.
+type request struct {
+	bytes []byte
+	files []*os.File // sent along, and closed by close
+}
+
+const numberBytes = 8
+
+func newRequest() *request { return &request{bytes: make([]byte, numberBytes, 1024)} }
+
+func (q *request) number(n int64) { q.bytes = binary.NativeEndian.AppendUint64(q.bytes, uint64(n)) }
+
+func (q *request) flag(set bool) {
+	if set {
+		q.number(1)
+	} else {
+		q.number(0)
+	}
+}
+
+func (q *request) text(s string) {
+	q.number(int64(len(s)))
+	q.bytes = append(append(q.bytes, s...), 0)
+}
+
+func (q *request) content(b []byte) {
+	q.number(int64(len(b)))
+	q.bytes = append(append(q.bytes, b...), 0)
+}
+
+func (q *request) texts(list []string) {
+	q.number(int64(len(list)))
+	for _, s := range list {
+		q.text(s)
+	}
+}
+
+// file passes a descriptor, or none if file is nil.
+func (q *request) file(file *os.File) {
+	if q.flag(file != nil); file != nil {
+		q.files = append(q.files, file)
+	}
+}
+
+func (q *request) close() {
+	for _, file := range q.files {
+		file.Close()
+	}
+}
+
+type frameKind uint32
+
+const (
+	frameOK     frameKind = iota
+	frameFailed           // the value is an errno, and the body what was being done
+	frameStdout
+	frameStderr
+	frameFile  // the value is twice its index in output_files, plus 1 if it is executable
+	frameEnded // the value is the time, and the body an ending
+)
+
+// maxFrameBytes has room for a whole result and its ending.
+const maxFrameBytes = sandbox.MaxResultBytes + 1024
+
+type frame struct {
+	kind  frameKind
+	value int64
+	body  []byte
+	file  *os.File // a network namespace, if one came with it
+}
+
+// A channel is a socket to one helper process.
+type channel struct {
+	*os.File
+	raw syscall.RawConn
+}
+
+// newChannel returns our end, and the descriptor of the helper's.
+func newChannel() (channel, int, error) {
+	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return channel{}, 0, os.NewSyscallError("socketpair", err)
+	}
+	_, _ = unix.FcntlInt(uintptr(fds[0]), unix.F_SETFL, unix.O_NONBLOCK) // cannot fail on a new socket
+	ours := os.NewFile(uintptr(fds[0]), "helper")
+	raw, _ := ours.SyscallConn() // fails only for nil
+	return channel{ours, raw}, fds[1], nil
+}
+
+// branch makes a new channel, and sends its other end over this one.
+func (c channel) branch() (channel, error) {
+	ours, theirs, err := newChannel()
+	if err != nil {
+		return channel{}, err
+	}
+	defer unix.Close(theirs)
+	if err := c.write([]byte{0}, theirs); err != nil {
+		ours.Close()
+		return channel{}, err
+	}
+	return ours, nil
+}
+
+func (c channel) send(q *request) error {
+	binary.NativeEndian.PutUint64(q.bytes, uint64(len(q.bytes)-numberBytes))
+	var fds []int
+	for _, file := range q.files {
+		fds = append(fds, int(file.Fd()))
+	}
+	return c.write(q.bytes, fds...)
+}
+
+func (c channel) write(b []byte, fds ...int) error {
+	var rights []byte
+	if len(fds) > 0 {
+		rights = unix.UnixRights(fds...)
+	}
+	var err error
+	if closed := c.raw.Write(func(fd uintptr) bool {
+		for len(b) > 0 {
+			var sent int
+			if sent, err = unix.SendmsgN(int(fd), b, rights, nil, unix.MSG_NOSIGNAL); err != nil {
+				break
+			}
+			b, rights = b[sent:], nil
+		}
+		return err != unix.EAGAIN
+	}); closed != nil {
+		return closed
+	}
+	return err
+}
+
+// hangUp asks the helper to kill its program. It can still answer.
+func (c channel) hangUp() {
+	_ = c.raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_WR) })
+}
+
+// receive returns the next frame. A helper's own failure comes back as a *failure.
+func (c channel) receive() (f frame, err error) {
+	var header [16]byte
+	size, err := c.readWithFile(header[:], &f.file)
+	if err == nil {
+		_, err = io.ReadFull(c, header[size:])
+	}
+	f.kind, f.value = frameKind(binary.NativeEndian.Uint32(header[0:])), int64(binary.NativeEndian.Uint64(header[8:]))
+	if size := binary.NativeEndian.Uint32(header[4:]); size > maxFrameBytes {
+		err = fmt.Errorf("a helper sent a frame of %d bytes", size)
+	} else if err == nil {
+		f.body = make([]byte, size)
+		_, err = io.ReadFull(c, f.body)
+	}
+	if err == nil && f.kind == frameFailed {
+		err = &failure{string(f.body), unix.Errno(f.value)}
+	}
+	if err != nil {
+		f.file.Close()
+		return frame{}, err
+	}
+	return f, nil
+}
+
+func (c channel) readWithFile(b []byte, file **os.File) (size int, err error) {
+	var rights [24]byte // room for one descriptor
+	var rightsSize int
+	if closed := c.raw.Read(func(fd uintptr) bool {
+		size, rightsSize, _, _, err = unix.Recvmsg(int(fd), b, rights[:], unix.MSG_CMSG_CLOEXEC)
+		return err != unix.EAGAIN
+	}); closed != nil {
+		return 0, closed
+	}
+	if err == nil && rightsSize > 0 {
+		*file = os.NewFile(uintptr(binary.NativeEndian.Uint32(rights[unix.CmsgLen(0):])), "network namespace")
+	}
+	return size, err
+}
+
+// call sends a request and returns the first answer.
+func (c channel) call(q *request) (frame, error) {
+	// If the helper has gone, the reason why is waiting to be read.
+	if err := c.send(q); err != nil {
+		c.hangUp()
+	}
+	return c.receive()
+}
+
+// A failure is a system call that failed in a helper.
+type failure struct {
+	what  string
+	errno unix.Errno
+}
+
+func (f *failure) Error() string { return f.what + ": " + f.errno.Error() }
+func (f *failure) Unwrap() error { return f.errno }
