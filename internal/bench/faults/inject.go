@@ -39,7 +39,7 @@ func (r *Rig) Inject(ctx context.Context, clock history.Clock, start time.Time, 
 		all.Go(func() {
 			done, err := r.inject(ctx, i, clock, start, announce)
 			if err != nil {
-				err = fmt.Errorf("%s %s at %g s: %w", f.Do, f.Role, f.AtS, err)
+				err = fmt.Errorf("%s: %w", f, err)
 				announce("not injected: " + err.Error())
 			}
 			outcomes[i] = Outcome{done, err}
@@ -146,7 +146,7 @@ func (r *Rig) onNetwork(f workload.Fault, victims []*target) (undo, error) {
 	var hosts []netip.Addr
 	for _, t := range victims {
 		if !t.host.IsValid() {
-			return nil, errors.New("the store is a directory, with no network to it")
+			return nil, errors.New("the store has no network namespace of its own")
 		}
 		hosts = append(hosts, t.host)
 	}

@@ -14,9 +14,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/cluster"
 )
 
-// StoreName is what the result store is called among nodes.
-const StoreName = "store"
-
 // A Rig is a cluster that is built so that some faults can be done to it. It has network namespaces
 // only if they need them, and only the nodes that they may hit have disks of their own.
 type Rig struct {
@@ -24,6 +21,7 @@ type Rig struct {
 	seed    uint64
 	faults  []workload.Fault
 	targets []*target
+	server  *s3Server // nil unless the store is one
 
 	network *network.Network
 	// noNetwork says why network is nil, if a fault needs it.
@@ -31,17 +29,23 @@ type Rig struct {
 	hosts     map[string]netip.Addr // by node
 }
 
-// NewRig lays out a cluster, and starts nothing. What this machine cannot provide is no error here:
-// the faults that need it are reported as not injected when they are due. The caller must Close it.
-func NewRig(config cluster.Config, faults []workload.Fault, seed uint64) (_ *Rig, err error) {
-	r := &Rig{seed: seed, faults: faults, hosts: map[string]netip.Addr{}}
+// NewRig lays out a cluster, and starts none of its nodes. Unless config names a store it makes
+// one, from the SeaweedFS program weed if that is given. What this machine cannot provide is no
+// error here: the faults that need it are reported as not injected. The caller must Close the rig.
+func NewRig(config cluster.Config, weed string, w *workload.Workload) (_ *Rig, err error) {
+	r := &Rig{seed: w.Seed, faults: w.Faults, hosts: map[string]netip.Addr{}}
 	defer func() {
 		if err != nil {
 			r.Close()
 		}
 	}()
-	if slices.ContainsFunc(faults, workload.Fault.OnNetwork) {
+	if slices.ContainsFunc(r.faults, workload.Fault.OnNetwork) {
 		r.network, r.noNetwork = network.New()
+	}
+	if config.Store == "" {
+		if config.Store, err = r.makeStore(config, weed); err != nil {
+			return nil, err
+		}
 	}
 	var hostErr error
 	if r.network != nil {
@@ -77,9 +81,6 @@ func (r *Rig) listTargets() {
 		}
 		r.targets = append(r.targets, t)
 	}
-	if r.Store == "" {
-		r.targets = append(r.targets, &target{name: StoreName, role: workload.Store, dir: r.DefaultStore()})
-	}
 }
 
 // mountDisks gives a disk to each target that may need one.
@@ -89,7 +90,7 @@ func (r *Rig) mountDisks() error {
 		if missing := len(f.Names) - len(mayBeHit); missing > 0 {
 			return fmt.Errorf("faults[%d].names: %d of them are not nodes of role %s", i, missing, f.Role)
 		}
-		if !slices.Contains([]string{workload.PowerLoss, workload.SlowDisk, workload.FullDisk}, f.Do) && f.Role != workload.Store {
+		if !needsDisk(f) {
 			continue
 		}
 		if f.Among == "" {
@@ -104,11 +105,15 @@ func (r *Rig) mountDisks() error {
 	return nil
 }
 
+func needsDisk(f workload.Fault) bool {
+	return f.Do == workload.PowerLoss || f.Do == workload.SlowDisk || f.Do == workload.FullDisk
+}
+
 // Crashed lists the nodes that are down though no fault holds them down.
 func (r *Rig) Crashed() (crashed []*cluster.Node) {
 	for _, t := range r.targets {
-		if t.crashed() {
-			crashed = append(crashed, t.process)
+		if node, ok := t.process.(*cluster.Node); ok && t.crashed() {
+			crashed = append(crashed, node)
 		}
 	}
 	return crashed
@@ -123,6 +128,9 @@ func (r *Rig) Close() {
 	}
 	if r.Cluster != nil {
 		r.Cluster.Close()
+	}
+	if r.server != nil {
+		r.server.Kill()
 	}
 	for _, t := range r.targets {
 		if t.disk != nil {

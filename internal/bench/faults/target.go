@@ -1,10 +1,12 @@
 package faults
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -13,16 +15,23 @@ import (
 	"sync"
 
 	"github.com/swarmbox/swarmbox/internal/bench/faults/disk"
-	"github.com/swarmbox/swarmbox/internal/cluster"
 )
 
 type undo = func() error
 
-// A target is a node, or the store, which has a directory and no process.
+type process interface {
+	Start() error
+	Kill()
+	Pause()
+	Resume()
+	Running() bool
+}
+
+// A target is a node or the store, which may be a directory with no process.
 type target struct {
 	name, role, address string
 	cell                int
-	process             *cluster.Node
+	process             process
 	host                netip.Addr
 	// dir is empty for a node that keeps nothing on disk.
 	dir    string
@@ -170,7 +179,8 @@ func copyInto(dir string, paths ...string) error {
 	return nil
 }
 
-// scribble writes junk into the newest file of a worker's spool, starting some bytes before its end.
+// scribble writes junk into the newest file of a worker's spool, starting some bytes before the end
+// of its last record.
 func (t *target) scribble(beforeEnd, junkBytes int64) error {
 	paths, _ := filepath.Glob(filepath.Join(t.dir, "spool", "*.wal")) // sorted, so oldest first
 	if len(paths) == 0 {
@@ -180,17 +190,18 @@ func (t *target) scribble(beforeEnd, junkBytes int64) error {
 		// The write that was torn was the one that starts a file.
 		paths = []string{filepath.Join(t.dir, "spool", "0000000000000000-00000000.wal")}
 	}
-	file, err := os.OpenFile(paths[len(paths)-1], os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(paths[len(paths)-1], os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	info, err := file.Stat()
+	content, err := io.ReadAll(file)
 	if err != nil {
 		return err
 	}
+	end := int64(len(bytes.TrimRight(content, "\x00"))) // a file is padded with zeros
 	junk := make([]byte, junkBytes)
 	_, _ = rand.Read(junk) // never fails
-	_, err = file.WriteAt(junk, max(0, info.Size()-beforeEnd))
+	_, err = file.WriteAt(junk, max(0, end-beforeEnd))
 	return err
 }

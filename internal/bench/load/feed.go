@@ -114,6 +114,7 @@ func (g *Generator) recordPage(r *reader, page *apiv1.ReadFeedResponse) {
 	for _, id := range page.Lost {
 		g.History.Add(&history.Loss{Run: r.run, ID: id, At: now})
 	}
+	g.accepted.noteLost(page.Lost, page.ResultLost)
 	for _, id := range page.ResultLost {
 		g.History.Add(&history.Loss{Run: r.run, ID: id, At: now, Exited: true})
 	}

@@ -28,8 +28,9 @@ const (
 	quietAlone = 500 * time.Millisecond
 	quietLong  = 15 * time.Second
 
-	// So many sandboxes have their keys sent again, and their states read, at the very end.
-	lastLooks = 1000
+	// So many sandboxes, and the lost ones, have their keys sent again and their states read at the end.
+	lastLooks     = 1000
+	lastLookBatch = 100
 )
 
 // finish ends a run whose creates are all settled.
@@ -121,14 +122,22 @@ func (g *Generator) cancelRuns(ctx context.Context) {
 func (g *Generator) repeatSome(ctx context.Context) {
 	d, rng := newDice(), rand.New(rand.NewPCG(g.Workload.Seed, 1))
 	var repeats []*create
+	var reads []history.Read
+	look := func(seq int, id string) {
+		repeats = append(repeats, newCreate(g.job(d, seq), history.Repeat))
+		reads = append(reads, history.Read{Key: g.key(seq), ID: id})
+	}
+	g.accepted.eachLost(look)
 	for range lastLooks / g.Shards {
-		if seq, _, ok := g.accepted.draw(rng, 0); ok {
-			repeats = append(repeats, newCreate(g.job(d, seq), history.Repeat))
+		if seq, id, ok := g.accepted.draw(rng, 0); ok {
+			look(seq, id)
 		}
 	}
-	if len(repeats) > 0 {
-		g.settleElsewhere(ctx, nil, repeats, g.Clock.Now())
-		g.read(ctx, g.drawReads(rng, len(repeats), 0))
-		g.calls.Wait()
+	for batch := range slices.Chunk(repeats, lastLookBatch) {
+		g.settleElsewhere(ctx, nil, batch, g.Clock.Now())
 	}
+	for batch := range slices.Chunk(reads, maxReadBatch) {
+		g.read(ctx, batch)
+	}
+	g.calls.Wait()
 }

@@ -2,6 +2,7 @@ package load
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/swarmbox/swarmbox/internal/bench/workload"
@@ -17,6 +18,7 @@ type recent struct {
 	mu    sync.Mutex
 	ring  []entry
 	added int
+	lost  map[string]bool // at most maxReadBatch of the IDs that the feeds reported lost
 }
 
 type entry struct {
@@ -29,7 +31,7 @@ func newRecent(w *workload.Workload, shards int) *recent {
 	const afterlifeS = 20 // long enough to see a lost sandbox read as lost
 	peak, _ := w.PeakPhase()
 	size := peak.CreatesPerS / float64(shards) * (2*w.LifetimeS.Mean() + afterlifeS)
-	return &recent{ring: make([]entry, int(min(size+1, maxRecent)))}
+	return &recent{lost: map[string]bool{}, ring: make([]entry, int(min(size+1, maxRecent)))}
 }
 
 func (r *recent) add(seq int, id string) {
@@ -53,4 +55,25 @@ func (r *recent) draw(rng *rand.Rand, zipf float64) (seq int, id string, ok bool
 	}
 	e := &r.ring[place%r.added]
 	return int(e.seq), string(e.id[:e.idBytes]), true
+}
+
+func (r *recent) noteLost(lists ...[]string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, id := range slices.Concat(lists...) {
+		if len(r.lost) < maxReadBatch {
+			r.lost[id] = true
+		}
+	}
+}
+
+// eachLost visits those in the ring that were reported lost.
+func (r *recent) eachLost(visit func(seq int, id string)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, e := range r.ring[:min(r.added, len(r.ring))] {
+		if r.lost[string(e.id[:e.idBytes])] {
+			visit(int(e.seq), string(e.id[:e.idBytes]))
+		}
+	}
 }

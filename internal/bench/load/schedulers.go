@@ -162,3 +162,14 @@ func backoff(try int) time.Duration {
 }
 
 func codeOf(err error) apiv1.Error_Code { return apiv1.ErrorOf(err).GetCode() }
+
+// Fleet returns the cluster as some scheduler sees it.
+func (g *Generator) Fleet(ctx context.Context) (fleet *apiv1.Fleet, err error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	err = g.schedulers.insist(ctx, func(ctx context.Context, api apiv1.SwarmboxClient) (err error) {
+		fleet, err = api.GetFleet(ctx, &apiv1.GetFleetRequest{})
+		return err
+	})
+	return fleet, err
+}

@@ -1,6 +1,10 @@
 package workload
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+	"time"
+)
 
 // A Fault is done to some nodes for a while.
 type Fault struct {
@@ -80,3 +84,19 @@ var (
 
 // OnNetwork says whether the fault acts on packets.
 func (f Fault) OnNetwork() bool { return slices.Contains(networkFaults, f.Do) }
+
+// IsFault says whether do is something that a fault does.
+func IsFault(do string) bool { return slices.Contains(allFaults, do) }
+
+func (f Fault) String() string { return fmt.Sprintf("%s %s at %g s", f.Do, f.Role, f.AtS) }
+
+// FaultsEnd is when the last fault has been done or, if it is to be, undone.
+func (w *Workload) FaultsEnd() time.Duration {
+	var end Seconds
+	for _, f := range w.Faults {
+		if end = max(end, f.AtS); f.ForS != nil {
+			end = max(end, f.AtS+*f.ForS)
+		}
+	}
+	return end.Duration()
+}

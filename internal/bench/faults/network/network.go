@@ -148,6 +148,9 @@ func ipNet(prefix netip.Prefix) *net.IPNet {
 	return &net.IPNet{IP: prefix.Addr().AsSlice(), Mask: net.CIDRMask(prefix.Bits(), 32)}
 }
 
+// Client is this machine's own address in the network.
+func (n *Network) Client() netip.Addr { return n.client }
+
 // Enter moves the calling thread, which must be locked and never reused, onto a host.
 func (n *Network) Enter(host netip.Addr) error { return netns.Set(n.hosts[host]) }
 

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -102,17 +103,21 @@ func (s *Server) spawn() error {
 		s.Host, s.port+master, s.port+volume, s.port+filer, s.port+s3))...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = s.Dir, log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	s.process, s.exited = cmd.Process, make(chan struct{})
+	started, exited := make(chan error), make(chan struct{})
 	go func() {
-		defer close(s.exited)
+		// The kernel kills the child when the thread that started it ends, so hold that thread.
+		runtime.LockOSThread()
+		defer close(exited)
+		started <- cmd.Start()
 		_ = cmd.Wait()
 		for _, path := range s.sockets() {
 			_ = os.Remove(path)
 		}
 	}()
+	if err := <-started; err != nil {
+		return err
+	}
+	s.process, s.exited = cmd.Process, exited
 	return nil
 }
 

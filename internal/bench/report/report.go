@@ -1,0 +1,183 @@
+// Package report joins the checker's verdict on a run with what the runner noted, and presents the
+// two as JSON, as text and as a page of plots. docs/bench.md defines each figure.
+package report
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/swarmbox/swarmbox/internal/bench/load"
+	"github.com/swarmbox/swarmbox/internal/bench/usage"
+	"github.com/swarmbox/swarmbox/internal/history"
+	"github.com/swarmbox/swarmbox/internal/history/check"
+)
+
+const (
+	// runnerRule is the rule that the runner's own Problems break.
+	runnerRule = "runner"
+	// A generator whose p99 is later than this is mentioned. Latencies include its lateness anyway.
+	lateMs = 10
+	// So many of a fault's victims are named.
+	namedVictims = 16
+)
+
+// speedRules can be broken by a slow machine alone.
+var speedRules = []string{"expect", "P12.no-stall"}
+
+// A Report is all that is known of one run.
+type Report struct {
+	Name string `json:"name"`
+	// Passed means no violation, no missed expectation and no fault left out.
+	Passed            bool              `json:"passed"`
+	Violations        []check.Violation `json:"violations"`
+	FaultsNotInjected []string          `json:"faults_not_injected"`
+	Unchecked         []string          `json:"unchecked"`
+
+	PeakPhaseStartedPerS float64 `json:"peak_phase_started_per_s"`
+	ResultBytes          int64   `json:"result_bytes"`
+	// DrainS is from the end of the last phase to the last second in which a result was read.
+	DrainS float64 `json:"drain_s"`
+	// GeneratorLate is that of the worst shard.
+	GeneratorLate load.Lateness `json:"generator_late"`
+	Shards        int           `json:"shards"`
+	// Roles sums Machines.
+	Roles  map[string]usage.Role `json:"roles"`
+	Faults []Fault               `json:"faults"`
+
+	Setting
+	check.Figures
+	Cases    map[string]int64 `json:"cases"`
+	Machines []usage.Machine  `json:"machines"`
+}
+
+// A Fault is one that was injected. Its times count from the start of the load.
+type Fault struct {
+	Do      string   `json:"do"`
+	Victims int      `json:"victims"`
+	Nodes   []string `json:"nodes"`
+	FromS   float64  `json:"from_s"`
+	// UntilS is nil if it was never undone.
+	UntilS *float64 `json:"until_s"`
+}
+
+// New needs the findings of every shard of the check, and the notes of every process of the run.
+func New(findings []*check.Findings, notes []Notes) (*Report, error) {
+	verdict, err := check.Conclude(findings...)
+	if err != nil {
+		return nil, err
+	}
+	settings := slices.DeleteFunc(slices.Clone(notes), func(n Notes) bool { return n.Setting == nil })
+	if len(settings) != 1 || settings[0].Setting.Start != findings[0].Meta.Start {
+		return nil, errors.New("the notes of load shard 0, of the run that was checked, are needed exactly once")
+	}
+	r := &Report{
+		Setting: *settings[0].Setting, Name: settings[0].Setting.Workload.Name,
+		Figures: verdict.Figures, Violations: verdict.Violations, Unchecked: verdict.Unchecked, Cases: verdict.Cases,
+		FaultsNotInjected: []string{}, Faults: []Fault{}, Roles: map[string]usage.Role{},
+	}
+	for _, n := range notes {
+		r.add(n)
+	}
+	r.addRates()
+	if want := settings[0].Shard.Count; r.Shards != want {
+		r.fail(runnerRule, fmt.Sprintf("there are notes from %d load shards, and the load had %d", r.Shards, want))
+	}
+	if limit, lost := r.Workload.Expect.MaxLost, r.Lost+r.ResultLost; limit != nil && float64(lost) > *limit {
+		r.fail(runnerRule, fmt.Sprintf("%d sandboxes or results were lost, and max_lost is %g", lost, *limit))
+	}
+	if len(r.Faults)+len(r.FaultsNotInjected) == 0 {
+		for _, f := range r.Workload.Faults {
+			r.FaultsNotInjected = append(r.FaultsNotInjected, f.String()+": no fault log was given")
+		}
+	}
+	r.Passed = len(r.Violations)+len(r.FaultsNotInjected) == 0
+	return r, nil
+}
+
+func (r *Report) add(n Notes) {
+	r.FaultsNotInjected = append(r.FaultsNotInjected, n.NotInjected...)
+	for _, problem := range n.Problems {
+		r.fail(runnerRule, problem)
+	}
+	for _, f := range n.Faults {
+		r.addFault(f)
+	}
+	if s := n.Shard; s != nil {
+		r.Shards++
+		r.ResultBytes += s.ResultBytes
+		r.GeneratorLate = load.Lateness{P99Ms: max(r.GeneratorLate.P99Ms, s.Late.P99Ms), MaxMs: max(r.GeneratorLate.MaxMs, s.Late.MaxMs)}
+	}
+	if n.Machine != nil {
+		r.Machines = append(r.Machines, *n.Machine)
+		for name, role := range n.Machine.Roles {
+			r.Roles[name] = r.Roles[name].Plus(role)
+		}
+	}
+}
+
+func (r *Report) addFault(f history.Fault) {
+	fault := Fault{Do: f.Do, Victims: len(f.Nodes), Nodes: f.Nodes[:min(len(f.Nodes), namedVictims)], FromS: f.From.Sub(r.Start).Seconds()}
+	if f.Until != 0 {
+		fault.UntilS = new(f.Until.Sub(r.Start).Seconds())
+	}
+	r.Faults = append(r.Faults, fault)
+}
+
+func (r *Report) fail(rule, summary string) {
+	r.Violations = append(r.Violations, check.Violation{
+		Rule: rule, Promise: "the run itself goes as planned", Count: 1, Example: check.Example{Summary: summary},
+	})
+}
+
+func (r *Report) addRates() {
+	peak, start := r.Workload.PeakPhase()
+	from, until := start.Seconds(), start.Seconds()+float64(peak.Seconds)
+	for i, second := range r.Seconds {
+		share := max(0, min(until, float64(i+1))-max(from, float64(i)))
+		r.PeakPhaseStartedPerS += share * float64(second.Started) / float64(peak.Seconds)
+		if second.Read > 0 {
+			r.DrainS = max(0, float64(i+1)-r.Workload.Length().Seconds())
+		}
+	}
+	r.PeakPhaseStartedPerS = math.Round(r.PeakPhaseStartedPerS*10) / 10
+}
+
+// BrokenPromises returns the violations that a slow machine alone would not explain.
+func (r *Report) BrokenPromises() []check.Violation {
+	return slices.DeleteFunc(slices.Clone(r.Violations), func(v check.Violation) bool { return slices.Contains(speedRules, v.Rule) })
+}
+
+// Print writes the report for a person, with Summary last.
+func (r *Report) Print(w io.Writer) {
+	verdict := check.Verdict{Violations: r.Violations, Cases: r.Cases, Unchecked: r.Unchecked, Figures: r.Figures}
+	verdict.Print(w)
+	for _, fault := range r.FaultsNotInjected {
+		fmt.Fprintln(w, "NOT INJECTED:", fault)
+	}
+	if late := r.GeneratorLate; late.P99Ms > lateMs {
+		fmt.Fprintf(w, "note: the generator itself was late, by %.1f ms at the p99 and %.1f ms at worst; the latencies include that\n", late.P99Ms, late.MaxMs)
+	}
+	var roles []string
+	for _, name := range slices.Sorted(maps.Keys(r.Roles)) {
+		roles = append(roles, fmt.Sprintf("%s %.1f s %.0f MiB", name, r.Roles[name].CPUSeconds, r.Roles[name].PeakMiB))
+	}
+	fmt.Fprintln(w, "CPU and peak memory:", strings.Join(roles, ", "))
+	fmt.Fprintln(w, r.Summary())
+}
+
+// Summary is one line.
+func (r *Report) Summary() string {
+	outcome := "PASSED"
+	if !r.Passed {
+		outcome = "FAILED"
+	}
+	return fmt.Sprintf("%s %s: %.0f started/s, worst second %.3f, p99 ms: accept %.1f running %.1f refuse %.1f result %.0f, "+
+		"%d peak live, %d lost, %.3f attempts per create, %d violations, %d faults not injected",
+		outcome, r.Describe(), r.PeakPhaseStartedPerS, r.WorstSecondFraction, r.AcceptP99Ms, r.RunningP99Ms, r.RefuseP99Ms, r.ResultP99Ms,
+		r.PeakLive, r.Lost+r.ResultLost, r.AttemptsPerCreate, len(r.Violations), len(r.FaultsNotInjected))
+}
