@@ -22,7 +22,7 @@ go-test: test-deps
 	go test -race -count=1 -timeout 60m -p $(TEST_PACKAGES_AT_ONCE) $(TEST_PACKAGES)
 
 test-deps:
-	@scripts/need gcc:gcc python3:python3 chromium:chromium
+	@scripts/need gcc:gcc python3:python3 chromium:chromium ip:iproute2 nsenter:util-linux
 
 lint: $(TOOLS)/staticcheck check-generated
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)) && test -z "$$unformatted" || \

@@ -124,9 +124,9 @@ func (l *Log) runEtcd(ctx context.Context, damage error) error {
 	if err != nil {
 		return err
 	}
-	err = m.run(ctx, l.follower, func() {
+	err = m.run(ctx, l.follower, func(leader int) {
 		os.Remove(l.disk.path(acceptLossFile)) // it was meant for one loss
-		l.cfg.Logger.Info("ledger replica has caught up")
+		l.cfg.Logger.Info("ledger has a leader", "leader", leader)
 	})
 	l.diskMu.Lock()
 	defer l.diskMu.Unlock()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"strconv"
 	"sync/atomic"
@@ -84,12 +83,12 @@ func startMember(cfg Config, dataDir string) (*member, error) {
 }
 
 // run feeds f until ctx ends, which returns nil, or something fails. The caller then stops etcd.
-func (m *member) run(ctx context.Context, f *follower, caughtUp func()) error {
+func (m *member) run(ctx context.Context, f *follower, newLeader func(replica int)) error {
 	running, stop := context.WithCancelCause(ctx)
 	// etcd waits for attached goroutines before it closes its database.
 	m.etcd.GoAttach(func() { stop(f.follow(running, m)) })
-	m.etcd.GoAttach(func() { m.trackLeader(running, f.cfg.Logger) })
-	m.etcd.GoAttach(func() { m.catchUp(running, f, caughtUp) })
+	m.etcd.GoAttach(func() { m.trackLeader(running, newLeader) })
+	m.etcd.GoAttach(func() { m.catchUp(running, f) })
 	select {
 	case <-running.Done():
 	case <-m.etcd.StoppingNotify():
@@ -112,18 +111,18 @@ func (m *member) handOver() {
 	}
 }
 
-func (m *member) catchUp(ctx context.Context, f *follower, done func()) {
+func (m *member) catchUp(ctx context.Context, f *follower) {
 	for m.barrier(ctx, f) != nil {
 		if !sleep(ctx, tick/5) {
 			return
 		}
 	}
-	done()
+	f.cfg.Logger.Info("ledger replica has caught up")
 	m.caughtUp.Store(true)
 }
 
 // trackLeader keeps m.reign current. etcd announces a new leader but not a lost one, so it polls too.
-func (m *member) trackLeader(ctx context.Context, logger *slog.Logger) {
+func (m *member) trackLeader(ctx context.Context, newLeader func(replica int)) {
 	poll := time.NewTicker(2 * tick)
 	defer poll.Stop()
 	for ctx.Err() == nil {
@@ -131,7 +130,7 @@ func (m *member) trackLeader(ctx context.Context, logger *slog.Logger) {
 		reign, end := context.WithCancel(ctx)
 		m.reign.Store(&reign)
 		if replica, ok := m.leader(); ok {
-			logger.Info("ledger has a leader", "leader", replica)
+			newLeader(replica)
 		}
 		for reign.Err() == nil && m.etcd.Lead() == leader {
 			select {

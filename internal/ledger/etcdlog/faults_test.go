@@ -1,0 +1,154 @@
+package etcdlog
+
+import (
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// outage is a fault after which the group must go on by itself.
+type outage struct {
+	name string
+	// cause returns when the group has all that it needs to go on, with what undoes the rest.
+	cause func(g *group, leader, follower, other *replica) (undo func())
+}
+
+var outages = []outage{
+	{"leader killed", func(_ *group, leader, _, _ *replica) func() { leader.kill(); return leader.start }},
+	{"leader stopped", func(_ *group, leader, _, _ *replica) func() { leader.stop(); return leader.start }},
+	{"leader paused", func(_ *group, leader, _, _ *replica) func() { leader.pause(); return leader.resume }},
+	{"leader cut off", func(g *group, leader, _, _ *replica) func() { g.isolate(leader); return g.heal }},
+	{"leader mute", func(g *group, leader, follower, other *replica) func() { leader.cut(follower, other); return g.heal }},
+	{"leader deaf", func(g *group, leader, follower, other *replica) func() {
+		follower.cut(leader)
+		other.cut(leader)
+		return g.heal
+	}},
+	{"follower killed", func(_ *group, _, follower, _ *replica) func() { follower.kill(); return follower.start }},
+	{"follower paused", func(_ *group, _, follower, _ *replica) func() { follower.pause(); return follower.resume }},
+	{"follower cut off", func(g *group, _, follower, _ *replica) func() { g.isolate(follower); return g.heal }},
+	{"all cut for 5s", func(g *group, _, _, _ *replica) func() {
+		each(g.replicas, func(r *replica) { r.cut(g.replicas...) })
+		time.Sleep(5 * time.Second)
+		g.heal()
+		return func() {}
+	}},
+	{"all paused for 3s", func(g *group, _, _, _ *replica) func() {
+		each(g.replicas, (*replica).pause)
+		time.Sleep(3 * time.Second)
+		each(g.replicas, (*replica).resume)
+		return func() {}
+	}},
+	{"two restarted", func(_ *group, leader, follower, _ *replica) func() { return restartAll(leader, follower) }},
+	{"all restarted", func(g *group, _, _, _ *replica) func() { return restartAll(g.replicas...) }},
+}
+
+func restartAll(replicas ...*replica) (undo func()) {
+	each(replicas, func(r *replica) { r.signal(syscall.SIGKILL) })
+	each(replicas, func(r *replica) { r.wait() })
+	each(replicas, (*replica).start)
+	return func() {}
+}
+
+func TestOutages(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t, 3)
+	for _, o := range outages {
+		t.Log(o.name)
+		leader, follower, other := g.byRole()
+		undo := o.cause(g, leader, follower, other)
+		g.load.awaitMore(50)
+		undo()
+		g.awaitAll()
+	}
+	g.verify()
+}
+
+func TestOneReplica(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 1)
+	g.run(256 << 10)
+	g.load.awaitMore(200) // three checkpoints
+	r := g.replicas[0]
+	restartAll(r)
+	g.verify()
+	require.Contains(t, r.log(), "restored a checkpoint")
+
+	r.kill()
+	corruptDatabase(r)
+	r.start()
+	require.Error(t, r.wait())
+	require.Contains(t, r.log(), "is damaged, and there is no other replica")
+}
+
+// A replica that is away for several checkpoints needs both etcd's database and a Restore.
+func TestFallingBehindCheckpoints(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3)
+	each(g.replicas, func(r *replica) { r.cfg.BallastBytes = 2 << 20 })
+	g.run(48 << 10)
+	_, away, _ := g.byRole()
+	g.isolate(away)
+	g.load.awaitMore(2 * raftCatchUpEntries)
+	g.heal()
+	away.awaitLog("restored a checkpoint")
+	g.awaitAll()
+	restartAll(g.replicas...)
+	g.verify()
+}
+
+// Kills land in every step of joining: the survey, the copy, the swap and etcd's start.
+func TestKillsWhileJoining(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t, 3)
+	random := rand.New(rand.NewPCG(1, 2))
+	for round := range 4 {
+		each(g.replicas, (*replica).kill)
+		g.replicas[round%3].wipe()
+		each(g.replicas, (*replica).start)
+		for range 15 {
+			time.Sleep(time.Duration(random.IntN(150)) * time.Millisecond)
+			restartAll(g.replicas[random.IntN(3)])
+		}
+		g.awaitAll()
+	}
+	g.verify()
+}
+
+func TestFullDisks(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3)
+	each(g.replicas, func(r *replica) {
+		require.NoError(t, os.Mkdir(r.cfg.Dir, 0o700))
+		require.NoError(t, syscall.Mount("tmpfs", r.cfg.Dir, "tmpfs", 0, "size=256m"))
+		t.Cleanup(func() { syscall.Unmount(r.cfg.Dir, syscall.MNT_DETACH) })
+	})
+	g.run(typicalEntryBytes)
+	fill := func(r *replica) {
+		await(t, "etcd to give up", func() bool {
+			// It goes on filling, since etcd frees space as well as taking it.
+			if ballast, err := os.OpenFile(filepath.Join(r.cfg.Dir, "ballast"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err == nil {
+				for block := make([]byte, 1<<20); err == nil; {
+					_, err = ballast.Write(block)
+				}
+				ballast.Close()
+			}
+			return strings.Contains(r.log(), "will try again")
+		})
+	}
+	leader, follower, other := g.byRole()
+	fill(leader)
+	g.load.awaitMore(50)
+	restartAll(follower, other) // they need the full one's word
+	g.load.awaitMore(50)
+	fill(follower)
+	g.load.requireStalled()
+	each([]*replica{leader, follower}, func(r *replica) { require.NoError(t, os.Remove(filepath.Join(r.cfg.Dir, "ballast"))) })
+	g.verify()
+}
