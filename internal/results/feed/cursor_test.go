@@ -1,0 +1,74 @@
+package feed
+
+import (
+	"net/url"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+func TestPartitionsCoverEveryCellExactlyOnce(t *testing.T) {
+	for cells := uint32(1); cells <= 9; cells++ {
+		for partitions := uint32(1); partitions <= 30; partitions++ {
+			byCell := make([][]lane, cells)
+			for partition := range partitions {
+				lanes := lanesOf(partition, partitions, cells)
+				require.NotEmpty(t, lanes)
+				for _, l := range lanes {
+					byCell[l.cell] = append(byCell[l.cell], l)
+				}
+			}
+			for cell, lanes := range byCell {
+				require.NotEmpty(t, lanes)
+				for part, l := range lanes {
+					require.Equal(t, lane{cell: uint32(cell), part: uint32(part), parts: uint32(len(lanes))}, l)
+				}
+			}
+		}
+	}
+}
+
+func TestCursorWorksOnlyWhereItWasGiven(t *testing.T) {
+	const cells = 4
+	good := &apiv1.ReadFeedRequest{Run: "run", Partition: 1, Partitions: 2}
+	c, err := parseCursor(good, cells)
+	require.NoError(t, err)
+	c.lanes[0].position, c.lanes[1].position = 1<<64-1, 300
+	good.Cursor = c.String()
+	require.Equal(t, good.Cursor, url.QueryEscape(good.Cursor))
+	parsed, err := parseCursor(good, cells)
+	require.NoError(t, err)
+	require.Equal(t, c, parsed)
+
+	for i, spoil := range []func(*apiv1.ReadFeedRequest){
+		func(r *apiv1.ReadFeedRequest) { r.Run = "other" },
+		func(r *apiv1.ReadFeedRequest) { r.Partition = 0 },
+		func(r *apiv1.ReadFeedRequest) { r.Partitions = 3 },
+		func(r *apiv1.ReadFeedRequest) { r.Partition, r.Cursor = 2, "" },
+		func(r *apiv1.ReadFeedRequest) { r.Cursor = r.Cursor[:len(r.Cursor)-1] },
+		func(r *apiv1.ReadFeedRequest) { r.Cursor += "AA" },
+		func(r *apiv1.ReadFeedRequest) { r.Cursor = "-" + r.Cursor[1:] },
+	} {
+		bad := good.CloneVT()
+		spoil(bad)
+		_, err := parseCursor(bad, cells)
+		require.Equal(t, apiv1.Error_bad_request, apiv1.ErrorOf(err).GetCode(), i)
+	}
+}
+
+func FuzzParseCursor(f *testing.F) {
+	first, _ := parseCursor(&apiv1.ReadFeedRequest{}, 3)
+	f.Add(first.String(), uint32(0), uint32(0), uint8(2))
+	f.Add("________________", uint32(7), uint32(9), uint8(0))
+	f.Fuzz(func(t *testing.T, text string, partition, partitions uint32, cells uint8) {
+		c, err := parseCursor(&apiv1.ReadFeedRequest{Cursor: text, Partition: partition, Partitions: partitions}, 1+int(cells))
+		if err != nil {
+			require.Equal(t, apiv1.Error_bad_request, apiv1.ErrorOf(err).Code)
+			return
+		}
+		require.NotEmpty(t, c.lanes)
+		require.Contains(t, []string{"", c.String()}, text)
+	})
+}
