@@ -95,7 +95,7 @@ func Gather(dirs []string) (*Report, error) {
 		}
 	}
 	if len(findings) == 0 {
-		return nil, errors.New("there is no file named *" + findingsSuffix + "; 'swarmbox check --findings' writes them")
+		return nil, errors.New("there is no file named *" + findingsSuffix + "; save what 'swarmbox check --shard' prints under such a name")
 	}
 	return New(findings, notes)
 }
