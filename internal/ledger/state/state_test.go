@@ -1,0 +1,252 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+var testConfig = Config{Cells: 1, Retention: time.Minute, ResultRetention: time.Hour}
+
+// A testCell is a ledger of one replica, with a clock that the test moves.
+type testCell struct {
+	*State
+	now     time.Time
+	workers []*testWorker
+}
+
+type testWorker struct {
+	cell   *testCell
+	info   *nodev1.WorkerInfo
+	next   nodev1.PublishRequest
+	silent bool
+	deaf   bool
+}
+
+func newCell() *testCell {
+	c := &testCell{State: New(testConfig), now: time.Unix(1000, 0)}
+	c.apply(c.Chores(c.now, true, 1<<40)...)
+	return c
+}
+
+func (c *testCell) apply(commands ...*ledgerv1.Command) {
+	c.Apply(&ledgerv1.Batch{ClockMs: c.ClockMs(c.now), Commands: commands}, c.now)
+}
+
+// pass lets time go by, with the workers publishing each second and the chores done.
+func (c *testCell) pass(d time.Duration) {
+	for range d / time.Second {
+		c.now = c.now.Add(time.Second)
+		for _, w := range c.workers {
+			if !w.silent {
+				w.publish()
+			}
+		}
+		c.apply(c.Chores(c.now, true, 0)...)
+	}
+}
+
+func (c *testCell) join(host string) *testWorker {
+	n := len(c.workers) + 1
+	w := &testWorker{cell: c, info: &nodev1.WorkerInfo{Name: fmt.Sprint("w", n), Host: host, Boot: uint64(n)}}
+	req := &nodev1.JoinRequest{Worker: w.info, Nonce: uint64(n)}
+	c.apply(&ledgerv1.Command{Join: req}, &ledgerv1.Command{Join: req})
+	w.next.Incarnation, w.next.Name = c.Joined(req).Incarnation, w.info.Name
+	c.workers = append(c.workers, w)
+	w.publish()
+	return w
+}
+
+func (w *testWorker) publish(changes ...*nodev1.Change) {
+	w.next.Number++
+	for _, change := range changes {
+		w.next.Settled = max(w.next.Settled, change.Seq+1)
+	}
+	req := w.next.CloneVT()
+	req.Changes = changes
+	w.cell.apply(w.cell.Publish(req, w.cell.now))
+	if resp := w.cell.Published(req); !w.deaf {
+		w.next.Echo, w.next.SettledEpoch = req.Number, resp.Panel.Epoch
+	}
+}
+
+func (w *testWorker) status(seq uint64) *nodev1.Status {
+	return w.cell.Status(sandbox.ID{Incarnation: w.next.Incarnation, Seq: seq}, w.cell.now)
+}
+
+func (w *testWorker) ship(nonce uint64, seqs ...uint64) {
+	req := &nodev1.CommitRequest{Segment: &nodev1.Segment{BornMs: w.cell.ClockMs(w.cell.now), Nonce: nonce}}
+	for i, seq := range seqs {
+		req.Entries = append(req.Entries, &nodev1.CommitRequest_Entry{
+			Incarnation: w.next.Incarnation, Worker: w.info.Name, Exit: change(seq, apiv1.State_exited), Offset: uint32(10 * i), Length: 10,
+		})
+	}
+	w.cell.apply(&ledgerv1.Command{Commit: req})
+}
+
+func change(seq uint64, state apiv1.State) *nodev1.Change {
+	return &nodev1.Change{Seq: seq, Key: []byte{byte(seq)}, Run: "run", State: state}
+}
+
+// feed describes each entry of the run's feed in a few words.
+func (c *testCell) feed() (entries []string) {
+	for _, e := range c.Feed(&nodev1.FeedRequest{Run: "run", MaxBytes: 1 << 20}).Entries {
+		switch {
+		case e.Results != nil:
+			entries = append(entries, fmt.Sprintf("segment %d at %d+%d", e.Results.Segment.Nonce, e.Results.Offset, e.Results.Length))
+		case e.Lost != nil:
+			entries = append(entries, fmt.Sprint("lost ", e.Lost[0].Seq))
+		default:
+			entries = append(entries, fmt.Sprint("result lost ", e.ResultLost[0].Seq))
+		}
+	}
+	return entries
+}
+
+func TestASilentWorkerGoesStaleAndThenLostForGood(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	w.publish(change(1, apiv1.State_running), change(2, apiv1.State_exited))
+	require.Equal(t, apiv1.State_accepted, w.status(3).Sandbox.State)
+
+	w.silent = true
+	c.pass(4 * time.Second)
+	require.True(t, w.status(1).Sandbox.Stale)
+	c.pass(7 * time.Second)
+	require.Equal(t, apiv1.State_running, w.status(1).Sandbox.State, "no verdict until the fence has fired")
+	c.pass(time.Second)
+	require.Equal(t, apiv1.State_lost, w.status(3).Sandbox.State)
+	require.Equal(t, []string{"lost 1", "result lost 2"}, c.feed())
+
+	w.publish(change(1, apiv1.State_exited))
+	w.ship(7, 1, 2)
+	require.Equal(t, apiv1.State_lost, w.status(1).Sandbox.State)
+	require.Equal(t, []string{"lost 1", "result lost 2", "segment 7 at 0+20"}, c.feed(), "late results are delivered")
+}
+
+func TestAWorkerThatCannotHearDoesNotPutOffItsVerdict(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	w.deaf = true
+	c.pass(13 * time.Second)
+	require.Equal(t, apiv1.State_lost, w.status(1).Sandbox.State)
+}
+
+func TestAVerdictLosesToARenewalThatWasLoggedFirst(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	verdicts := c.verdicts(c.now.Add(lostAfter), true)
+	require.Len(t, verdicts, 1)
+	w.publish()
+	c.apply(verdicts...)
+	require.Equal(t, apiv1.State_accepted, w.status(1).Sandbox.State)
+}
+
+func TestAResultCountsOnceEvenAfterItsRecordHasExpired(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	w.ship(1, 2) // ahead of its publish
+	w.publish(change(1, apiv1.State_running), change(2, apiv1.State_running), change(3, apiv1.State_running), change(4, apiv1.State_running))
+	w.ship(2, 1, 2, 3)
+	want := []string{"segment 1 at 0+10", "segment 2 at 0+10", "segment 2 at 20+10"}
+	require.Equal(t, want, c.feed())
+
+	c.pass(2 * time.Minute)
+	require.Equal(t, apiv1.Error_expired, w.status(1).Error.Code)
+	require.Equal(t, apiv1.State_running, w.status(4).Sandbox.State)
+	w.ship(3, 1, 2, 3)
+	require.Equal(t, want, c.feed())
+	require.Zero(t, c.Digest().Backlog)
+}
+
+func TestASegmentIsGarbageOnlyOnceItCanNeverBeCommitted(t *testing.T) {
+	c := newCell()
+	c.join("a").ship(1, 1)
+	segments := &nodev1.Segments{Segments: []*nodev1.Segment{{Nonce: 1}, {Nonce: 2}}}
+	require.Empty(t, c.Garbage(segments).Segments)
+
+	c.pass(commitWindow + time.Second)
+	require.Equal(t, segments.Segments[1:], c.Garbage(segments).Segments)
+	late := &nodev1.CommitRequest{Segment: segments.Segments[1]}
+	c.apply(&ledgerv1.Command{Commit: late})
+	require.True(t, c.Committed(late).TooOld)
+
+	c.pass(testConfig.ResultRetention)
+	require.Len(t, c.Garbage(segments).Segments, 2)
+	require.Empty(t, c.feed())
+}
+
+func TestStateLevelsOffUnderChurn(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	var sizes []int
+	for seq := uint64(1); seq <= 3*3600; seq++ {
+		w.ship(seq, seq)
+		w.publish(change(seq, apiv1.State_exited))
+		if c.pass(time.Second); seq%3600 == 0 {
+			sizes = append(sizes, len(c.Checkpoint()))
+		}
+	}
+	require.InEpsilon(t, sizes[1], sizes[2], 0.05)
+}
+
+func TestACheckpointRestoresEverything(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	c.pass(3 * time.Second)
+	labelled := change(2, apiv1.State_exited)
+	labelled.Labels, labelled.ExitCode, labelled.Reason = map[string]string{"a": "b"}, -3, apiv1.Reason_timeout
+	w.publish(change(1, apiv1.State_running), labelled)
+	w.ship(1, 2)
+	c.apply(&ledgerv1.Command{Decide: &nodev1.DecideRequest{Epoch: c.Panel().Epoch, Candidates: []*nodev1.Binding{{Key: []byte{1}, Id: &nodev1.ID{Seq: 1}}}}})
+	before, checkpoint := w.status(2), c.Checkpoint()
+
+	var err error
+	c.State, err = Restore(testConfig, checkpoint, c.now)
+	require.NoError(t, err)
+	require.True(t, proto.Equal(before, w.status(2)))
+	require.Equal(t, checkpoint, c.Checkpoint())
+	require.Len(t, c.Logged(), 1)
+}
+
+func TestWitnessesSpreadOverHostsAndAQuietOneIsReplaced(t *testing.T) {
+	c := newCell()
+	for _, host := range []string{"a", "a", "a", "b", "c"} {
+		c.join(host)
+		c.pass(3 * time.Second)
+	}
+	require.Subset(t, c.Panel().SeatNames(), []string{"w4", "w5"})
+	require.True(t, c.Panel().Fast)
+	epoch := c.Panel().Epoch
+
+	c.now = c.now.Add(5 * time.Second) // the ledger was paused, which is no fault of the witnesses
+	c.pass(5 * time.Second)
+	require.Equal(t, epoch, c.Panel().Epoch)
+
+	c.workers[4].silent = true
+	c.pass(7 * time.Second)
+	require.NotContains(t, c.Panel().SeatNames(), "w5")
+	require.Len(t, c.Panel().Seats, 3)
+	require.True(t, c.Panel().Fast)
+}
+
+func TestTheSlowPathKeepsTheFirstWinnerAndRefusesAnOldEpoch(t *testing.T) {
+	c := newCell()
+	decide := func(epoch uint32, seq uint64) []*nodev1.Binding {
+		req := &nodev1.DecideRequest{Epoch: epoch, Candidates: []*nodev1.Binding{{Key: []byte{1}, Id: &nodev1.ID{Seq: seq}}}}
+		c.apply(&ledgerv1.Command{Decide: req})
+		return c.Decided(req).Winners
+	}
+	epoch := c.Panel().Epoch
+	require.Empty(t, decide(epoch-1, 1))
+	require.EqualValues(t, 2, decide(epoch, 2)[0].Id.Seq)
+	require.EqualValues(t, 2, decide(epoch, 3)[0].Id.Seq)
+}

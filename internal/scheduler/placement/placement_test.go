@@ -1,0 +1,92 @@
+package placement
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+var small = &sandbox.Spec{CpuMillis: 1000, MemoryMib: 512}
+
+// digestOf describes workers of 70 slots with so many free, numbered from 1.
+func digestOf(free ...uint32) *nodev1.Digest {
+	d := &nodev1.Digest{
+		Slots:     &nodev1.Digest_Column{Unit: 1, Amounts: free},
+		CpuMillis: &nodev1.Digest_Column{Unit: 1000, Amounts: free},
+		MemoryMib: &nodev1.Digest_Column{Unit: 512, Amounts: free},
+	}
+	for i := range free {
+		d.Joined = append(d.Joined, &nodev1.WorkerInfo{
+			Name: fmt.Sprint("w", i+1), Address: "127.0.0.1:1", Incarnation: uint32(i + 1),
+			Capacity: sandbox.Resources{Slots: 70, CPUMillis: 70_000, MemoryMiB: 70 * 512}.Proto(),
+		})
+	}
+	return d
+}
+
+func viewOf(t *testing.T, digests ...*nodev1.Digest) *View {
+	v := NewView(len(digests), rpc.Network{}.Dial)
+	t.Cleanup(v.Close)
+	for cell, digest := range digests {
+		v.Update(uint32(cell), digest, true)
+	}
+	return v
+}
+
+func TestOneSchedulerCanOfferEverySlotThroughABoundedPool(t *testing.T) {
+	free := make([]uint32, maxPool+200)
+	for i := range free {
+		free[i] = 2
+	}
+	v := viewOf(t, digestOf(free...))
+	for range 2 * len(free) {
+		offer := v.Search(0).Next([]*sandbox.Spec{small})
+		require.Positive(t, free[offer.worker.index])
+		free[offer.worker.index]-- // the digest shares this slice, so the view is never stale
+		offer.Answered(&nodev1.PlaceResponse{Free: v.cells[0].published(offer.worker).Proto()})
+		require.LessOrEqual(t, len(v.cells[0].pool), maxPool)
+	}
+}
+
+func TestAFullHomeCellSpillsIntoAnother(t *testing.T) {
+	v := viewOf(t, digestOf(0, 0), digestOf(0, 1))
+	offer := v.Search(0).Next([]*sandbox.Spec{small, small})
+	require.Same(t, v.cells[1], offer.cell)
+	require.Equal(t, "w2", offer.worker.info.Name)
+	require.Equal(t, 1, offer.Specs)
+}
+
+func TestASearchDoesNotGoBackToAWorkerThatFailedIt(t *testing.T) {
+	search := viewOf(t, digestOf(70)).Search(0)
+	search.Avoid(search.Next([]*sandbox.Spec{small}))
+	require.Nil(t, search.Next([]*sandbox.Spec{small}))
+}
+
+func TestWorkersLeaveAndJoin(t *testing.T) {
+	v := viewOf(t, digestOf(1, 2, 3))
+	next := digestOf(1, 3, 4)
+	next.Left, next.Joined = []uint32{2}, digestOf(0, 0, 0, 0).Joined[3:]
+	v.Update(0, next, false)
+	require.Nil(t, v.Owner(sandbox.ID{Incarnation: 2}))
+	_, workers := v.Describe(0, true)
+	require.Len(t, workers, 3)
+	for _, w := range workers {
+		require.Equal(t, fmt.Sprint("w", w.Free.Slots), w.Name)
+	}
+}
+
+func TestNeverFitsNeedsTheWholeFleetInView(t *testing.T) {
+	v := NewView(2, rpc.Network{}.Dial)
+	defer v.Close()
+	huge := &sandbox.Spec{CpuMillis: 71_000, MemoryMib: 512}
+	v.Update(0, digestOf(0), true)
+	require.False(t, v.NeverFits(huge))
+	v.Update(1, digestOf(), true)
+	require.True(t, v.NeverFits(huge))
+	require.False(t, v.NeverFits(small))
+}
