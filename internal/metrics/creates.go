@@ -15,6 +15,11 @@ var CreateBucketsSeconds = []float64{
 	.00025, .0005, .00075, .001, .0015, .002, .003, .005, .007, .01, .015, .02, .03, .05, .07, .1, .15, .2, .3, .5, .7, 1, 2, 5, 10,
 }
 
+// Attempts over creates shows herding: it is near 1 while schedulers keep out of each other's way.
+var Attempts = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "swarmbox_scheduler_attempts_total", Help: "Offers of a create to a worker, hedges included.",
+})
+
 // An Outcome counts the creates that ended one way, by how long they took.
 type Outcome struct{ seconds prometheus.Histogram }
 

@@ -26,8 +26,6 @@ import (
 var owners = map[string]credentials.Role{
 	"swarmbox_scheduler_": credentials.Scheduler,
 	"swarmbox_worker_":    credentials.Worker,
-	"swarmbox_collector_": credentials.Collector,
-	"swarmbox_ledger_":    credentials.Ledger,
 	"etcd_":               credentials.Ledger,
 	"grpc_":               credentials.Ledger,
 	"os_fd_":              credentials.Ledger,

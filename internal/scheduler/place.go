@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
 
+	"github.com/swarmbox/swarmbox/internal/metrics"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -130,6 +131,7 @@ func (p *placing) send(a *attempt, specs []*sandbox.Spec) {
 	for _, c := range a.creates {
 		c.outstanding++
 		c.answer.Attempts++
+		metrics.Attempts.Inc()
 	}
 	p.awaited = append(p.awaited, a)
 	req := &nodev1.PlaceRequest{Specs: specs, Panel: p.claimant.Panel(p.home)}

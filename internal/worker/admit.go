@@ -67,6 +67,8 @@ func (w *worker) admit(home uint32, boxes []*box, placements []*nodev1.Placement
 		if placements[i].Refusal == "" {
 			w.reserve(inc, b, now)
 			admitted = append(admitted, i)
+		} else {
+			refusalsMetric.WithLabelValues(placements[i].Refusal).Inc()
 		}
 	}
 	return inc, admitted

@@ -62,6 +62,7 @@ func (w *worker) live(ctx context.Context) error {
 			w.leave(inc)
 			return nil
 		case errors.Is(err, errFenced) || errors.Is(err, runtime.ErrFenced):
+			fencesMetric.Inc()
 			w.cfg.Logger.Warn("fenced: all sandboxes were killed", "incarnation", inc.number, "cause", err)
 		default:
 			return err
@@ -129,8 +130,10 @@ func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
 	if inc.lease.Waiting() {
 		w.tell()
 	}
+	usedSlotsMetric.Set(float64(w.used.Slots))
 	w.mu.Unlock()
 
+	spoolBytesMetric.Set(float64(w.spool.Bytes()))
 	req.Stalled = w.spool.Stalled()
 	w.keeper.Report(req)
 	inc.unacked = req

@@ -117,6 +117,7 @@ func (w *worker) start(inc *incarnation, b *box) {
 
 	w.mu.Lock()
 	delete(w.starting, b)
+	startSecondsMetric.Observe(time.Since(b.acceptedAt).Seconds())
 	if process != nil && !b.released {
 		b.process, killed = process, b.killed
 		b.wakeWaiters()
@@ -152,6 +153,7 @@ func (w *worker) finish(inc *incarnation, b *box, result *apiv1.Result) {
 	result.AcceptedUs = b.acceptedAt.UnixMicro()
 	encoded, _ := result.MarshalVT() // it cannot fail
 
+	exitsMetric.WithLabelValues(result.Reason.String()).Inc()
 	exit := b.change(apiv1.State_exited)
 	exit.ExitCode, exit.Reason = result.ExitCode, result.Reason
 	w.spool.Record(&nodev1.Shipment{Incarnation: inc.number, Exit: exit, Result: encoded}, func() { w.release(inc, b, exit) })
