@@ -1,0 +1,74 @@
+# Example Prometheus alerts. Every scheduler reports every cell, so cells are aggregated with max.
+groups:
+  - name: swarmbox
+    rules:
+      - alert: SandboxesLost
+        expr: max by (cell) (increase(swarmbox_cell_lost_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Cell {{ $labels.cell }} lost sandboxes. A worker died, or was cut off for 10 seconds.
+
+      - alert: CellUnreachable
+        expr: max by (cell) (swarmbox_cell_reachable) == 0
+        labels: {severity: page}
+        annotations:
+          summary: No scheduler hears cell {{ $labels.cell }}. Without a ledger, its workers end their sandboxes after 10 seconds.
+
+      - alert: LedgerReplicaHasNoLeader
+        expr: etcd_server_has_leader == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is out of its group. If one more replica goes, so do the cell's sandboxes."
+
+      - alert: KeysOnTheSlowPath
+        expr: max by (cell) (swarmbox_cell_fast_path) == 0 and max by (cell) (swarmbox_cell_workers) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The witnesses of cell {{ $labels.cell }} have not all caught up. Its creates need the ledger, or fail.
+
+      - alert: NoCollector
+        expr: max by (cell) (swarmbox_cell_collectors) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Cell {{ $labels.cell }} has no collector, so its results cannot be stored or read.
+
+      - alert: ResultsBackingUp
+        expr: >
+          max by (cell) (swarmbox_cell_result_backlog)
+          > 10 + 30 * max by (cell) (rate(swarmbox_cell_stored_total[1m]))
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Cell {{ $labels.cell }} is over 30 seconds behind in storing results. Full spools will refuse creates.
+
+      - alert: DurableWritesFailing
+        expr: rate(swarmbox_durable_write_errors_total[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its {{ $labels.target }}."
+
+      - alert: CreatesFailing
+        expr: >
+          sum by (outcome) (rate(swarmbox_scheduler_create_seconds_count{outcome=~"refused|unknown"}[1m]))
+          / ignoring (outcome) group_left sum(rate(swarmbox_scheduler_create_seconds_count[1m])) > 0.05
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 5% of creates end as {{ $labels.outcome }}. Refused means a full fleet; unknown, a fault.
+
+      - alert: CreatesSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(swarmbox_scheduler_create_seconds_bucket{outcome="accepted"}[1m]))) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 time to accept a create is over 100 ms.
+
+      - alert: CertificateExpiring
+        expr: min by (job) (swarmbox_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A certificate of {{ $labels.job }} expires within 30 days.
