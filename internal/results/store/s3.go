@@ -95,7 +95,7 @@ func (s *s3) Get(ctx context.Context, folder, name string, offset int64, into []
 }
 
 func (s *s3) List(ctx context.Context, folder string, visit func(names []string) error) error {
-	prefix := s.key(folder, "") + "/"
+	prefix := strings.TrimPrefix(s.key(folder, "")+"/", "/")
 	var names []string
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix, MaxKeys: listPage}) {
 		if object.Err != nil {
