@@ -1,11 +1,13 @@
 TOOLS := $(CURDIR)/.tools
 export PATH := $(TOOLS):$(PATH)
+# Reports name the commit that was measured, so stamp it in whatever GOFLAGS says.
+IN_GIT := $(shell git rev-parse HEAD >/dev/null 2>&1 && echo true || echo false)
 
 .PHONY: build demo test test-deps lint go-test generate check-generated clean
 
 build:
 	go generate ./internal/runtime/linux/helper
-	CGO_ENABLED=0 go build -o bin/swarmbox ./cmd/swarmbox
+	CGO_ENABLED=0 go build -buildvcs=$(IN_GIT) -o bin/swarmbox ./cmd/swarmbox
 
 demo: build
 	bin/swarmbox demo

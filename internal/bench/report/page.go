@@ -14,6 +14,9 @@ import (
 	"github.com/swarmbox/swarmbox/internal/history/check"
 )
 
+// slowestPlottedMs is where "never" is drawn, so that it does not flatten everything else.
+const slowestPlottedMs = 100_000
+
 //go:embed page.html
 var pageText string
 
@@ -56,6 +59,9 @@ func (r *Report) Charts() []plot.Chart {
 	count := func(name string, value func(second) int64) plot.Line {
 		return line(name, func(s second) float64 { return float64(value(s)) })
 	}
+	latency := func(name string, ms func(second) float64) plot.Line {
+		return line(name, func(s second) float64 { return min(ms(s), slowestPlottedMs) })
+	}
 	offered := count("offered", func(s second) int64 { return s.Offered })
 	offered.Dashed = true
 	charts := []plot.Chart{
@@ -65,10 +71,10 @@ func (r *Report) Charts() []plot.Chart {
 		}},
 		{Title: "Live sandboxes", Lines: []plot.Line{count("live", func(s second) int64 { return s.Live })}},
 		{Title: "Latency in ms, p99 of each second", Log: true, Lines: []plot.Line{
-			line("to accepted", func(s second) float64 { return s.AcceptP99Ms }),
-			line("to running", func(s second) float64 { return s.RunningP99Ms }),
-			line("to refused", func(s second) float64 { return s.RefuseP99Ms }),
-			line("exit to read", func(s second) float64 { return s.ResultP99Ms }),
+			latency("to accepted", func(s second) float64 { return s.AcceptP99Ms }),
+			latency("to running", func(s second) float64 { return s.RunningP99Ms }),
+			latency("to refused", func(s second) float64 { return s.RefuseP99Ms }),
+			latency("exit to read", func(s second) float64 { return s.ResultP99Ms }),
 		}},
 		{Title: "Results per second", Lines: []plot.Line{
 			count("read", func(s second) int64 { return s.Read }), count("sandboxes ended", func(s second) int64 { return s.Ended }),
