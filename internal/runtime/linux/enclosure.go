@@ -17,6 +17,8 @@ import (
 	"github.com/swarmbox/swarmbox/internal/runtime"
 )
 
+const cpusPerSpawner, maxSpawners = 8, 4
+
 // An enclosure is a holder, its spawner, and the pid namespace that the spawner is pid 1 of.
 type enclosure struct {
 	*linuxRuntime
@@ -29,6 +31,7 @@ type enclosure struct {
 	empty   chan struct{} // closed once it, and so every sandbox, is gone
 
 	networks chan *os.File  // namespaces that are as good as new
+	drawn    chan struct{}  // a start has taken from the pools
 	users    sync.WaitGroup // starts in flight, and calls of done that are still owed
 
 	renewing sync.Mutex // held while talking to the holder; taken before mu
@@ -41,6 +44,7 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 	e := &enclosure{
 		linuxRuntime: r, deadline: deadline, networks: make(chan *os.File, cap(r.slots.free)),
 		reaped: make(chan struct{}), broken: make(chan struct{}), empty: make(chan struct{}),
+		drawn: make(chan struct{}, 1),
 	}
 	if err := e.startHolder(); err != nil {
 		if r.rootless {
@@ -53,6 +57,7 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 		return nil, fmt.Errorf("set up the sandboxes' spawner: %w", err)
 	}
 	go e.watchSpawner()
+	e.users.Go(e.keepSpares)
 	return e, nil
 }
 
@@ -98,6 +103,7 @@ func (e *enclosure) startHolder() (err error) {
 func (e *enclosure) setUp() error {
 	q := newRequest()
 	q.flag(e.rootless)
+	q.number(int64(experiment("spawners", min(1+goruntime.NumCPU()/cpusPerSpawner, maxSpawners))))
 	q.number(int64(len(e.roots)))
 	for _, name := range slices.Sorted(maps.Keys(e.roots)) {
 		q.recipe(e.roots[name].template)
@@ -228,25 +234,4 @@ func (e *enclosure) endHolder() {
 	<-e.reaped
 	e.lease.Close()
 	e.spawner.Close()
-}
-
-// takeNetwork returns nil if the pool is empty, and the init then makes a namespace.
-func (e *enclosure) takeNetwork() *os.File {
-	select {
-	case network := <-e.networks:
-		return network
-	default:
-		return nil
-	}
-}
-
-func (e *enclosure) giveNetwork(network *os.File) {
-	if network == nil {
-		return
-	}
-	select {
-	case e.networks <- network:
-	default:
-		network.Close()
-	}
 }

@@ -89,6 +89,7 @@ func (p *process) launch(spec *sandbox.Spec, root *root) (err error) {
 	e, q := p.enclosure, newRequest()
 	defer q.close()
 	q.file(e.takeNetwork())
+	e.noteDrawn()
 	q.flag(true)
 	q.number(int64(p.slot.uid))
 	q.number(MaxProcesses)
@@ -101,7 +102,10 @@ func (p *process) launch(spec *sandbox.Spec, root *root) (err error) {
 		q.flag(false)
 		q.texts(nil)
 	}
-	if spec.WritableRoot {
+	if experiment("fresh-root", 0) == 1 {
+		q.number(writableRoot)
+		q.recipe(root.template)
+	} else if spec.WritableRoot {
 		q.number(writableRoot)
 		q.recipe(root.writable)
 	} else {

@@ -2,7 +2,10 @@ package linux
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
 // maxLeftoverFraction bounds the memory that a cgroup may still be charged with when it is used
@@ -22,7 +25,8 @@ type slotPool struct {
 	seat    *seat
 	cgroups *cgroups
 	free    chan *slot
-	made    atomic.Int64
+	made    atomic.Int64 // may count past the last slot
+	adding  sync.Mutex   // held while a spare is neither in use nor free
 }
 
 func newSlotPool(slots int, c *cgroups, s *seat) *slotPool {
@@ -30,48 +34,66 @@ func newSlotPool(slots int, c *cgroups, s *seat) *slotPool {
 }
 
 func (p *slotPool) take(l limits) (*slot, error) {
-	s, err := p.next()
-	if err != nil {
-		return nil, err
+	s := p.takeFree()
+	if s == nil {
+		s = p.newSlot()
+	}
+	if s == nil {
+		p.adding.Lock()
+		s = p.takeFree()
+		p.adding.Unlock()
+	}
+	if s == nil {
+		return nil, errors.New("every slot is in use")
 	}
 	if err := s.prepare(l); err != nil {
-		s.limits = limits{}
 		p.give(s)
 		return nil, err
 	}
 	return s, nil
 }
 
-func (p *slotPool) next() (*slot, error) {
+func (p *slotPool) give(s *slot) { p.free <- s }
+
+// addSpare makes one more slot, and reports whether there was one to make.
+func (p *slotPool) addSpare() bool {
+	p.adding.Lock()
+	defer p.adding.Unlock()
+	s := p.newSlot()
+	if s != nil {
+		_ = s.prepare(limits{sandbox.DefaultCPUMillis, sandbox.DefaultMemoryMiB << 20}) // take tries again
+		p.give(s)
+	}
+	return s != nil
+}
+
+func (p *slotPool) takeFree() *slot {
 	select {
 	case s := <-p.free:
-		return s, nil
+		return s
 	default:
+		return nil
 	}
+}
+
+func (p *slotPool) newSlot() *slot {
 	number := int(p.made.Add(1)) - 1
 	if number >= cap(p.free) {
-		select {
-		case s := <-p.free:
-			return s, nil
-		default:
-			return nil, errors.New("every slot is in use")
-		}
+		return nil
 	}
 	s := &slot{uid: p.seat.uid(number)}
 	if p.cgroups != nil {
 		s.cgroups = p.cgroups.child(number)
 	}
-	return s, nil
+	return s
 }
-
-func (p *slotPool) give(s *slot) { p.free <- s }
 
 func (s *slot) prepare(l limits) error {
 	if s.cgroups == nil {
 		return nil
 	}
 	if s.limits != (limits{}) {
-		if used, err := s.cgroups.memoryUsedBytes(); err != nil || used > l.memoryBytes/maxLeftoverFraction {
+		if used, err := s.cgroups.memoryUsedBytes(); err != nil || experiment("fresh-cgroups", 0) == 1 || used > l.memoryBytes/maxLeftoverFraction {
 			s.limits = limits{}
 		}
 	}
@@ -83,8 +105,12 @@ func (s *slot) prepare(l limits) error {
 	if s.limits == l {
 		return nil
 	}
+	s.limits = limits{}
+	if err := s.cgroups.limit(l); err != nil {
+		return err
+	}
 	s.limits = l
-	return s.cgroups.limit(l)
+	return nil
 }
 
 // outOfMemoryKills counts from the sandbox's start, because a cgroup that has had one is replaced.

@@ -12,6 +12,7 @@ import (
 	"log"
 	"os"
 	goruntime "runtime"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -32,6 +33,7 @@ var measures = map[string]func(*bench) error{"rate": rate, "burst": bursts, "mem
 
 func main() {
 	flag.Parse()
+	debug.SetGCPercent(800) // our own heap is so small that it would be collected every hundred results
 	names := flag.Args()
 	if len(names) == 0 {
 		// Memory is first, because a host that has been full makes larger cgroups until it is rebooted.

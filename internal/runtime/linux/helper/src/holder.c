@@ -5,6 +5,7 @@
 
 int main(void) {
     channel = LEASE_FD;
+    prctl(PR_SET_NAME, "swarmbox-helper");
     signal(SIGCHLD, SIG_IGN); // the spawner leaves no zombie
     pid_t spawner =
         must(syscall(SYS_clone, CLONE_NEWPID | SIGCHLD, 0, 0, 0, 0), "make a pid namespace");

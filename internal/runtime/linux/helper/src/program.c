@@ -39,14 +39,19 @@ static void close_all_but_channel(void) {
 }
 
 // Returns once the child has called exec or ended. The child reports its own failures.
-static pid_t spawn(const int stdio[3], void (*task)(struct request *), struct request *request) {
+static pid_t spawn(const int stdio[3], void (*task)(struct request *), struct request *request,
+                   bool writes_files) {
     // On v2 moving a process takes that lock after all, so the child is born in its cgroup.
     struct clone_args in_cgroup = {.flags = CLONE_VFORK | CLONE_INTO_CGROUP,
                                    .exit_signal = SIGCHLD,
                                    .cgroup = sandbox.cgroups[0]};
-    pid_t pid = sandbox.cgroup_v2
-                    ? privileged(SYS_clone3, (long)&in_cgroup, sizeof in_cgroup, 0, 0, 0)
-                    : vfork();
+    pid_t pid;
+    if (sandbox.cgroup_v2)
+        pid = privileged(SYS_clone3, (long)&in_cgroup, sizeof in_cgroup, 0, 0, 0);
+    else if (writes_files) // a file is charged to the cgroup of whoever owns the writer's memory
+        pid = syscall(SYS_clone, CLONE_VFORK | SIGCHLD, 0, 0, 0, 0);
+    else
+        pid = vfork();
     if (pid == 0) {
         confine();
         for (int i = 0; i < 3; i++)
@@ -59,7 +64,7 @@ static pid_t spawn(const int stdio[3], void (*task)(struct request *), struct re
 }
 
 void run_confined(void (*task)(struct request *), struct request *request) {
-    waitpid(spawn((int[]){-1, -1, -1}, task, request), NULL, 0);
+    waitpid(spawn((int[]){-1, -1, -1}, task, request, true), NULL, 0);
 }
 
 static void execute(struct request *request) {
@@ -91,7 +96,8 @@ void start_program(struct program *program, struct request *request) {
     }
     int64_t started_us = now_us(CLOCK_REALTIME);
     program->deadline_us = now_us(CLOCK_MONOTONIC) + timeout_us;
-    program->pid = spawn(stdio, execute, request);
+    struct request files = *request;
+    program->pid = spawn(stdio, execute, request, take_number(&files) > 0);
     send_frame(FRAME_OK, started_us, NULL, 0);
     for (int i = 0; i < 3; i++) close(stdio[i]);
 }

@@ -37,6 +37,16 @@ static void bind_read_only(const char *source, const char *path, uint64_t more_a
     set_attributes(AT_FDCWD, path, AT_RECURSIVE, (struct mount_attr){.attr_set = attributes});
 }
 
+// Every mount of a template is copied for each sandbox under a lock of the whole host, so a device
+// is made anew where that is allowed.
+static void add_device(const char *source, const char *path) {
+    struct stat status;
+    must(stat(source, &status), source);
+    bool in_template = sandbox.uid == 0;
+    if (!in_template || mknod(path, status.st_mode, status.st_rdev) < 0)
+        bind_read_only(source, path, 0);
+}
+
 static void mount_scratch(const char *path) {
     char options[96];
     snprintf(options, sizeof options, "mode=755,huge=never,size=%ld,nr_inodes=%ld",
@@ -101,7 +111,7 @@ static void follow(enum step step, const char *path, const char *argument) {
     case BIND:
         return bind_read_only(argument, path, MOUNT_ATTR_NODEV);
     case DEVICE:
-        return bind_read_only(argument, path, 0);
+        return add_device(argument, path);
     case TMPFS:
         return (void)must(mount_on(path, "tmpfs", "tmpfs", MS_NOSUID | MS_NODEV, argument), path);
     case OVERLAY:
@@ -118,7 +128,7 @@ void build_root(struct request *recipe, bool writable) {
     if (writable)
         mount_scratch(stage);
     else
-        follow(TMPFS, stage, "mode=755");
+        must(mount_on(stage, "root", "tmpfs", MS_NOSUID, "mode=755"), stage);
     must(chdir(stage), stage);
     for (enum step step; (step = take_number(recipe)) != END;) {
         const char *path = take_string(recipe);

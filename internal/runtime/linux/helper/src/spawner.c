@@ -69,11 +69,14 @@ void run_spawner(void) {
     umask(0);
     struct request setup = receive_request();
     rootless = take_number(&setup);
+    int spawners = take_number(&setup);
     build_templates(&setup);
     free(setup.buffer);
     set_what_sandboxes_inherit();
     block_signals();
     send_frame(FRAME_OK, 0, NULL, 0);
+    // One process cannot fork fast enough for a large host, so copies of it share the channel.
+    while (--spawners > 0 && fork() != 0) continue;
 
     for (int fd; (fd = receive_channel()) >= 0; close(fd)) {
         pid_t pid = privileged(SYS_clone, CLONE_NEWPID | SIGCHLD, 0, 0, 0, 0);
