@@ -19,6 +19,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/results/collector"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/runtime"
+	"github.com/swarmbox/swarmbox/internal/runtime/linux"
 	"github.com/swarmbox/swarmbox/internal/runtime/simulated"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler"
@@ -148,6 +149,8 @@ func workerCommand() *cobra.Command {
 
 func openRuntime(name, dir string, slots int, roots map[string]string) (runtime.Runtime, error) {
 	switch name {
+	case "linux":
+		return linux.Open(linux.Config{Dir: dir, Slots: slots, Roots: roots})
 	case "simulated":
 		return simulated.New(roots), nil
 	}
