@@ -1,10 +1,14 @@
 package rpc
 
 import (
+	"bytes"
 	"fmt"
 	"sync/atomic"
 
 	"google.golang.org/grpc/mem"
+
+	"github.com/swarmbox/swarmbox/internal/buffers"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // Traffic counts messages, and their bytes without framing.
@@ -41,10 +45,9 @@ func (codec) Marshal(v any) (mem.BufferSlice, error) {
 		_, err := m.MarshalToSizedBufferVT(b)
 		return mem.BufferSlice{mem.SliceBuffer(b)}, err
 	}
-	pool := mem.DefaultBufferPool()
-	b := pool.Get(size)
+	b := buffers.Pool.Get(size)
 	_, err := m.MarshalToSizedBufferVT(*b)
-	return mem.BufferSlice{mem.NewBuffer(b, pool)}, err
+	return mem.BufferSlice{mem.NewBuffer(b, buffers.Pool)}, err
 }
 
 func (codec) Unmarshal(data mem.BufferSlice, v any) error {
@@ -53,7 +56,23 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 		return fmt.Errorf("cannot decode a %T", v)
 	}
 	Received.count(data.Len())
-	b := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	// These are nearly all results, and short-lived, so their fields can share one copy.
+	switch bulk := v.(type) {
+	case *nodev1.ShipRequest:
+		return bulk.UnmarshalVTUnsafe(join(data))
+	case *nodev1.ReadResponse:
+		return bulk.UnmarshalVTUnsafe(join(data))
+	}
+	b := data.MaterializeToBuffer(buffers.Pool)
 	defer b.Free()
 	return m.UnmarshalVT(b.ReadOnlyData())
+}
+
+// join copies a message into new memory, which unlike that of make is not cleared first.
+func join(data mem.BufferSlice) []byte {
+	pieces := make([][]byte, len(data))
+	for i, piece := range data {
+		pieces[i] = piece.ReadOnlyData()
+	}
+	return bytes.Join(pieces, nil)
 }

@@ -12,8 +12,10 @@ import (
 	"google.golang.org/grpc/backoff"
 	grpccredentials "google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/swarmbox/swarmbox/internal/buffers"
 	"github.com/swarmbox/swarmbox/internal/credentials"
 )
 
@@ -24,6 +26,8 @@ const (
 	// Fixed windows turn off gRPC's bandwidth probes, which add a ping to nearly every small call.
 	streamWindowBytes = 4 << 20
 	connWindowBytes   = 16 << 20
+	// A connection holds this only while it writes. Larger writes mean fewer system calls.
+	writeBufferBytes = 128 << 10
 
 	// A connection whose packets go unacknowledged for this long is dropped and dialled afresh,
 	// rather than left to TCP's backoff, which can outlast a cut by as long again.
@@ -45,6 +49,8 @@ type Network struct {
 func (n Network) Dial(address string) *grpc.ClientConn {
 	conn, err := grpc.NewClient("passthrough:///"+address, append(n.dialSecurity(),
 		grpc.WithNoProxy(),
+		experimental.WithBufferPool(buffers.Pool),
+		grpc.WithWriteBufferSize(writeBufferBytes),
 		grpc.WithDisableServiceConfig(),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
 		grpc.WithStaticConnWindowSize(connWindowBytes),
@@ -94,6 +100,8 @@ func (n Network) NewPublicServer(options ...grpc.ServerOption) *grpc.Server {
 	}
 	return grpc.NewServer(append([]grpc.ServerOption{
 		grpc.ForceServerCodecV2(codec{}),
+		experimental.BufferPool(buffers.Pool),
+		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connWindowBytes),

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// The cache serves readers that keep up: half a minute of a full-size cell's results.
-	maxCachedBytes    = 192 << 20
+	// The cache serves readers that keep up: a quarter of a minute of a full-size cell's results.
+	maxCachedBytes    = 128 << 20
 	maxCachedSegments = 1024
 	maxReads          = 32 // of the store, at once
 	maxExtentBytes    = 2 * sandbox.MaxResultBytes

@@ -6,6 +6,7 @@
 package segment
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -45,28 +46,26 @@ func Pack(requests []*nodev1.ShipRequest) ([]byte, []*nodev1.CommitRequest_Entry
 		*nodev1.Shipment
 	}
 	var items []item
-	size := len(magic)
 	for _, req := range requests {
 		for _, sh := range req.Shipments {
 			items = append(items, item{req.Worker, sh})
-			size += headerBytes + len(sh.Result)
 		}
 	}
 	slices.SortStableFunc(items, func(a, b item) int { return cmp.Compare(a.Exit.GetRun(), b.Exit.GetRun()) })
 
-	data := append(make([]byte, 0, size), magic...)
+	pieces, offset := [][]byte{[]byte(magic)}, uint32(len(magic))
 	entries := make([]*nodev1.CommitRequest_Entry, len(items))
 	for i, it := range items {
-		offset := len(data)
-		data = binary.LittleEndian.AppendUint32(data, uint32(len(it.Result)))
-		data = binary.LittleEndian.AppendUint32(data, checksum(data[offset:], it.Result))
-		data = append(data, it.Result...)
+		header := binary.LittleEndian.AppendUint32(make([]byte, 0, headerBytes), uint32(len(it.Result)))
+		header = binary.LittleEndian.AppendUint32(header, checksum(header, it.Result))
+		pieces = append(pieces, header, it.Result)
 		entries[i] = &nodev1.CommitRequest_Entry{
 			Incarnation: it.Incarnation, Exit: it.Exit, Worker: it.worker,
-			Offset: uint32(offset), Length: uint32(len(data) - offset),
+			Offset: offset, Length: uint32(headerBytes + len(it.Result)),
 		}
+		offset += entries[i].Length
 	}
-	return data, entries
+	return bytes.Join(pieces, nil), entries
 }
 
 func checksum(length, result []byte) uint32 {

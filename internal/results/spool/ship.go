@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/buffers"
 	"github.com/swarmbox/swarmbox/internal/results"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/wal"
@@ -97,7 +98,9 @@ func (sh *shipper) shipBatch(ctx context.Context) error {
 			return err
 		}
 	}
-	b, err := sh.spool.readBatch()
+	buffer := buffers.Pool.Get(int(min(sh.spool.Bytes(), batchBytes)))
+	defer buffers.Pool.Put(buffer)
+	b, err := sh.spool.readBatch(*buffer)
 	if err != nil {
 		return err
 	}
@@ -152,11 +155,10 @@ func (sh *shipper) trim() {
 	}
 }
 
-// readBatch reads the oldest unshipped records.
-func (s *Spool) readBatch() (batch, error) {
+// readBatch reads the oldest unshipped records, which share buffer's memory.
+func (s *Spool) readBatch(buffer []byte) (batch, error) {
 	b := batch{end: wal.Pos(s.shipped.Load())}
 	_, durable, _ := s.log.Bounds()
-	buffer := make([]byte, min(durable-b.end, batchBytes))
 	for b.end < durable && len(buffer) > 0 {
 		next, err := s.log.Read(b.end, buffer, func(at wal.Pos, record []byte) {
 			if sh := (&nodev1.Shipment{}); sh.UnmarshalVTUnsafe(record) == nil && sh.Exit != nil {

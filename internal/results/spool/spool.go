@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/buffers"
 	"github.com/swarmbox/swarmbox/internal/wal"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -84,10 +85,12 @@ func Open(fs wal.FS, dir string) (*Spool, error) {
 // Record does not block. It calls recorded, on another goroutine and in order, once the shipment
 // is fsynced, however long the disk takes to allow that. It keeps no reference to sh.
 func (s *Spool) Record(sh *nodev1.Shipment, recorded func()) {
-	record, _ := sh.MarshalVT() // fails only on a bug in the generated code
+	record := buffers.Pool.Get(sh.SizeVT())
+	defer buffers.Pool.Put(record)
+	_, _ = sh.MarshalToSizedBufferVT(*record) // fails only on a bug in the generated code
 	change := sh.Exit.CloneVT()
 	s.mu.Lock()
-	s.unshipped = append(s.unshipped, exit{s.log.Append(record), sh.Incarnation, change})
+	s.unshipped = append(s.unshipped, exit{s.log.Append(*record), sh.Incarnation, change})
 	s.waiting = append(s.waiting, waiter{time.Now(), recorded})
 	s.mu.Unlock()
 	wake(s.appended)
