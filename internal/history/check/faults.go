@@ -50,18 +50,18 @@ var effects = map[string]effect{
 type faults []*history.Fault
 
 // maybe returns when any of the effects may have been in force. It is for excusing the system.
-func (fs faults) maybe(any effect) intervals {
-	return fs.when(any, func(f *history.Fault) (from, until history.Time) { return f.From, f.Until })
+func (fs faults) maybe(of effect) intervals {
+	return fs.when(of, func(f *history.Fault) (from, until history.Time) { return f.From, f.Until })
 }
 
 // surely returns when one of the effects was in force. It is for making demands of the system.
-func (fs faults) surely(any effect) intervals {
-	return fs.when(any, func(f *history.Fault) (from, until history.Time) { return f.InForce, f.Undoing })
+func (fs faults) surely(of effect) intervals {
+	return fs.when(of, func(f *history.Fault) (from, until history.Time) { return f.InForce, f.Undoing })
 }
 
-func (fs faults) when(any effect, times func(*history.Fault) (from, until history.Time)) (out intervals) {
+func (fs faults) when(of effect, times func(*history.Fault) (from, until history.Time)) (out intervals) {
 	for _, f := range fs {
-		if e := effects[f.Do]; e&any != 0 {
+		if e := effects[f.Do]; e&of != 0 {
 			from, until := times(f)
 			out = append(out, interval{from: from, until: orForever(until), cause: f, crash: e&crashes != 0})
 		}
@@ -181,25 +181,41 @@ func (s *setting) faultsOn(roles ...string) (out faults) {
 	return out
 }
 
-// keysInDoubt returns the time after a cell may have lost the disks of all its witnesses, when it
-// is right to answer creates with an error.
-func (s *setting) keysInDoubt() (out intervals) {
+// allWitnesses returns when so many of some cell's workers suffered one of the effects that all its
+// witnesses may have been among them. Who the witnesses are is the system's word, so it is not used.
+func (s *setting) allWitnesses(of effect) (out intervals) {
 	const witnesses = 3
 	for group, nodes := range s.members {
 		if group.role != history.Worker {
 			continue
 		}
-		var erased []intervals
+		var hit []intervals
 		for _, n := range nodes {
-			if own := s.faultsOf[n.Name].maybe(erases); len(own) > 0 {
-				erased = append(erased, own)
-			}
+			hit = append(hit, s.faultsOf[n.Name].maybe(of))
 		}
-		for _, i := range atLeast(min(witnesses, len(nodes)), erased) {
-			out = append(out, interval{from: i.from, until: forever, cause: i.cause})
-		}
+		out = union(0, out, atLeast(min(witnesses, len(nodes)), hit))
 	}
 	return out
+}
+
+// keysInDoubt returns the time after a cell may have lost the disks of all its witnesses, when it
+// is right to answer creates with an error.
+func (s *setting) keysInDoubt() intervals {
+	erased := s.allWitnesses(erases)
+	for i := range erased {
+		erased[i].until = forever
+	}
+	return erased
+}
+
+// storms returns when faults may rightly have kept creates from succeeding. The loss of schedulers,
+// collectors, the store, one ledger node or two witnesses may not.
+func (s *setting) storms() intervals {
+	all := []intervals{s.allWitnesses(anyEffect), s.keysInDoubt(), s.faults.maybe(splits)}
+	for _, w := range s.workers {
+		all = append(all, w.noQuorum)
+	}
+	return union(0, all...)
 }
 
 // calm says whether nothing but the store was faulty from rejoinWithin before from, to until.

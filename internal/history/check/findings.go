@@ -72,6 +72,8 @@ type Counts struct {
 type Weather struct {
 	// Calm: no fault but the store's, lately.
 	Calm bool `json:"calm,omitempty"`
+	// Mild: no fault lately that excuses a refusal.
+	Mild bool `json:"mild,omitempty"`
 	// StoreDown: the store is down, or catching up.
 	StoreDown bool `json:"store_down,omitempty"`
 	// Clear: no fault at all for as long as results have to catch up.
@@ -96,6 +98,7 @@ func newFindings(s *setting, shard Shard) *Findings {
 		freeze, isFrozen := frozen.find(from, from)
 		f.Seconds[i].Weather = Weather{
 			Calm:      s.calm(from, until),
+			Mild:      !s.stormy.touch(from.Add(-rejoinWithin), until),
 			StoreDown: s.storeDown.touch(lately, until),
 			Clear:     !s.storeDown.touch(lately, until) && !s.unsettled.touch(lately, until),
 			Frozen:    isFrozen && freeze.until >= until && !others.touch(from.Add(-rejoinWithin), until),
@@ -215,7 +218,7 @@ func (j *judge) countStart(s *sandbox, cohort *Counts) {
 
 func (j *judge) countLife(s *sandbox) {
 	f, p, r := j.found, s.proc, first(s.delivered)
-	if s.blind {
+	if s.blind && s.id != "" {
 		f.Blind++
 	}
 	if l := first(s.losses); l != nil && r == nil {

@@ -32,9 +32,7 @@ type intervals []interval
 
 // union joins all the intervals that are at most gap apart.
 func union(gap time.Duration, lists ...intervals) (joined intervals) {
-	all := slices.Concat(lists...)
-	slices.SortFunc(all, func(a, b interval) int { return cmp.Compare(a.from, b.from) })
-	for _, next := range all {
+	for _, next := range sorted(lists) {
 		if n := len(joined); n > 0 && next.from <= joined[n-1].until.Add(gap) {
 			last := &joined[n-1]
 			last.until, last.crash = max(last.until, next.until), last.crash || next.crash
@@ -45,24 +43,26 @@ func union(gap time.Duration, lists ...intervals) (joined intervals) {
 	return joined
 }
 
-// atLeast returns the times at which n or more of the lists have an interval.
+// atLeast returns the times at which n or more of the lists have an interval. The intervals of one
+// list must not overlap.
 func atLeast(n int, lists []intervals) (out intervals) {
-	for _, list := range lists {
-		for _, candidate := range list {
-			var ends []history.Time
-			for _, other := range lists {
-				if i, ok := union(0, other).find(candidate.from, candidate.from); ok {
-					ends, candidate.crash = append(ends, i.until), candidate.crash || i.crash
-				}
-			}
-			if len(ends) >= n {
-				slices.Sort(ends)
-				candidate.until = ends[len(ends)-n]
-				out = append(out, candidate)
-			}
+	var open intervals // by their ends, latest first
+	for _, next := range sorted(lists) {
+		open = slices.DeleteFunc(open, func(i interval) bool { return i.until < next.from })
+		place, _ := slices.BinarySearchFunc(open, next, func(a, b interval) int { return cmp.Compare(b.until, a.until) })
+		if open = slices.Insert(open, place, next); len(open) >= n {
+			open = open[:n]
+			next.until, next.crash = open[n-1].until, next.crash || slices.ContainsFunc(open, func(i interval) bool { return i.crash })
+			out = append(out, next)
 		}
 	}
 	return union(0, out)
+}
+
+func sorted(lists []intervals) intervals {
+	all := slices.Concat(lists...)
+	slices.SortFunc(all, func(a, b interval) int { return cmp.Compare(a.from, b.from) })
+	return all
 }
 
 // find returns the first interval that touches [from, until].

@@ -54,6 +54,7 @@ func lostQuorum(s *story) bugs {
 	a := s.run("w0", 10, 100).dies(29)
 	a.lost(45)
 	a.read(36, 0).Code = unavailable
+	s.refuse(23)
 	// A split that leaves a worker with the quorum costs it nothing. The others are fenced.
 	s.fault("split", 100, 120, "w1", "l1", "l2")
 	with, without := s.run("w1", 90, 130), s.run("w2", 90, 130).dies(109)

@@ -134,6 +134,8 @@ func (f *Findings) judgeSeconds(fig *Figures) {
 		}
 		if c.Weather.Calm {
 			attempts, accepted = attempts+c.Attempts, accepted+c.Accepted
+		}
+		if c.Weather.Mild {
 			r := roomAccepts
 			if c.Weather.StoreDown {
 				r = storeOutage

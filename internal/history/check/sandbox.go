@@ -94,7 +94,7 @@ func (j *judge) findWorker(s *sandbox, name string) bool {
 	if s.accepted == nil && s.proc == nil {
 		// At most a result tells of it, so it could have been anywhere.
 		s.worker = &worker{troubled: j.unsettled, obstacles: j.unsettled}
-		s.blind = !j.calm(s.sent, s.bound)
+		s.blind = j.blindAnywhere.touch(s.sent, s.bound)
 		return true
 	}
 	if s.worker = j.workers[name]; !j.holds(evidence, s.worker != nil && s.id != "") {

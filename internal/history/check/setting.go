@@ -37,6 +37,9 @@ type setting struct {
 	unsettled       intervals
 	storeDown       intervals
 	schedulerFaults faults
+	// stormy is the part of unsettled in which creates may fail.
+	stormy        intervals
+	blindAnywhere intervals
 	// noReading is when the store, or every scheduler, may have been impaired, or the network split.
 	noReading intervals
 }
@@ -97,10 +100,11 @@ func (s *setting) prepare() error {
 		if n.Role == history.Worker {
 			w := s.newWorker(n)
 			w.blind, _ = s.blindSpots(n)
-			s.workers[n.Name] = w
+			s.workers[n.Name], s.blindAnywhere = w, union(0, s.blindAnywhere, w.blind)
 			s.workersIn[history.BucketOf(n.Name)] = append(s.workersIn[history.BucketOf(n.Name)], w)
 		}
 	}
+	s.stormy = s.storms()
 	for id := range s.losses {
 		s.lostIn[history.BucketOf(id)] = append(s.lostIn[history.BucketOf(id)], id)
 	}

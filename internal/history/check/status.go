@@ -48,7 +48,9 @@ func (s *sandbox) claims(withCreates bool) []claim {
 		claims = append(claims, claim{l.At, l.At, state, l})
 	}
 	for _, c := range s.creates {
-		if withCreates && c.Code == history.OK && c.ID == s.id {
+		// The reply to a key that was sent more than once may leave the state out, and so claim nothing.
+		silent := c.State == apiv1.State_state_unspecified && len(s.creates) > 1
+		if withCreates && c.Code == history.OK && c.ID == s.id && !silent {
 			claims = append(claims, claim{c.Sent, c.Returned, c.State, c})
 		}
 	}
@@ -57,7 +59,7 @@ func (s *sandbox) claims(withCreates bool) []claim {
 
 // order applies P6.
 func (j *judge) order(s *sandbox) {
-	if len(s.reads)+len(s.losses) == 0 && len(s.creates) == 1 {
+	if len(s.reads)+len(s.losses) == 0 && len(s.creates) == 1 && s.creates[0].State == apiv1.State_accepted {
 		return
 	}
 	if j.forward(forwardOnly, s.claims(false)) {
