@@ -62,26 +62,15 @@ func (j *judge) replies(s *sandbox) {
 			j.require(refusalRetryable, retryable, "a good request got an error that is not retryable", c)
 		}
 		if wasBound && c.Purpose != history.Mismatch {
-			j.require(retryFinds, c.Code != apiv1.Error_refused, "a key that had a sandbox was refused", s.accepted, s.proc, c)
+			excused := c.Code == apiv1.Error_unavailable && !j.calm(c.Sent, c.Returned)
+			j.require(retryFinds, c.Code == history.OK || excused, "a retry did not get the sandbox that its key had", s.accepted, s.proc, c)
 		}
 	}
 	if onlyRefused {
 		j.require(refusalStartsNothing, s.id == "", "a key that was refused got a sandbox", s.offer, s.proc, first(s.delivered))
 	}
-	j.lastReply(s)
-}
-
-// lastReply catches a system that answers "retry" for ever.
-func (j *judge) lastReply(s *sandbox) {
-	last := s.creates[len(s.creates)-1]
-	if last.Purpose == history.Mismatch || !j.calm(last.Sent, last.Returned) {
-		return
-	}
-	known := last.Code != apiv1.Error_unavailable
-	if s.accepted != nil && s.accepted.Returned < last.Sent {
-		j.require(retryFinds, known, "a retry failed with no fault to explain it", s.accepted, last)
-	} else {
-		j.require(answered, known || s.accepted != nil, "a create's outcome stayed unknown, with no fault to explain it", last)
+	if last := s.creates[len(s.creates)-1]; j.calm(last.Sent, last.Returned) {
+		j.require(answered, last.Code != apiv1.Error_unavailable || s.accepted != nil, "a create's outcome stayed unknown, with no fault to explain it", last)
 	}
 }
 
