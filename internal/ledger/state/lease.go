@@ -16,8 +16,8 @@ const (
 	followerDelay = 400 * time.Millisecond
 	// echoAge is how old an acknowledgement may be for its echo to renew a lease.
 	echoAge = 2200 * time.Millisecond
-	// staleAfter is the silence after which reads are flagged, with a margin under the promised 5 s.
-	staleAfter = 3500 * time.Millisecond
+	// staleAfter is the age at which published state is flagged, with a margin under the promised 5 s.
+	staleAfter = 4500 * time.Millisecond
 	// quietAfter is the silence after which a worker gets no more sandboxes, and loses its seat.
 	quietAfter = 3 * time.Second
 	// logPause is a gap between entries that means the ledger was silent, rather than its workers.
@@ -60,7 +60,8 @@ func (s *State) join(req *nodev1.JoinRequest, now time.Time) {
 			Worker:    worker,
 			JoinNonce: req.Nonce,
 			Last:      &nodev1.PublishRequest{Cancels: s.Cancels()},
-			RenewedMs: s.head.ClockMs,
+			ArrivedMs: s.head.ClockMs,
+			CurrentMs: s.head.ClockMs,
 		},
 		heardAt:   now,
 		renewedAt: now,
@@ -87,7 +88,7 @@ func (s *State) Publish(req *nodev1.PublishRequest, now time.Time) *ledgerv1.Com
 	inc := s.incarnations[req.Incarnation]
 	ahead := inc == nil || req.Echo > inc.Last.Number // acknowledged by a replica that is ahead of this one
 	fresh := ahead || req.Echo == inc.Last.Number && now.Sub(inc.heardAt) < echoAge
-	return &ledgerv1.Command{Publish: &ledgerv1.Publish{Request: req, Fresh: fresh}}
+	return &ledgerv1.Command{Publish: &ledgerv1.Publish{Request: req, Fresh: fresh, ArrivedMs: s.ClockMs(now)}}
 }
 
 func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
@@ -98,7 +99,7 @@ func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
 	}
 	inc.heardAt = now
 	if p.Fresh && req.Number > inc.Renewed {
-		inc.Renewed, inc.RenewedMs, inc.renewedAt = req.Number, s.head.ClockMs, now
+		inc.Renewed, inc.renewedAt = req.Number, now
 	}
 	if req.Number == inc.Last.Number {
 		return
@@ -106,6 +107,7 @@ func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
 	for _, change := range req.Changes {
 		s.step(inc, change)
 	}
+	inc.CurrentMs, inc.ArrivedMs = inc.ArrivedMs, p.ArrivedMs
 	changes := req.Changes
 	req.Changes = nil
 	inc.Last = req.CloneVT()
@@ -175,8 +177,8 @@ func (s *State) quiet(inc *incarnation) bool {
 
 // stale reports whether what a live incarnation has published may be more than 5 s behind.
 func (s *State) stale(inc *incarnation, now time.Time) bool {
-	silence := time.Duration(s.ClockMs(now)-inc.RenewedMs) * time.Millisecond
-	return inc.Last.Stalled || silence > staleAfter || inc.renewedAt.Before(s.caughtUpAt)
+	age := time.Duration(s.ClockMs(now)-inc.CurrentMs) * time.Millisecond
+	return inc.Last.Stalled || age > staleAfter || inc.renewedAt.Before(s.caughtUpAt)
 }
 
 // Cancels counts the run cancellations so far.

@@ -220,7 +220,7 @@ func (s *State) List(req *nodev1.ListRequest, now time.Time) *nodev1.ListRespons
 		}
 		for i := from; i < len(inc.records); i++ {
 			r := &inc.records[i]
-			if r.run != run.Number || req.State != apiv1.State_state_unspecified && req.State != r.state() {
+			if r.run != run.Number || req.State != apiv1.State_unknown && req.State != r.state() {
 				continue
 			}
 			if len(resp.Sandboxes) == int(req.Limit) {

@@ -118,9 +118,9 @@ func TestASilentWorkerGoesStaleAndThenLostForGood(t *testing.T) {
 	require.Equal(t, apiv1.State_accepted, w.status(3).Sandbox.State)
 
 	w.silent = true
-	c.pass(4 * time.Second)
+	c.pass(5 * time.Second)
 	require.True(t, w.status(1).Sandbox.Stale)
-	c.pass(7 * time.Second)
+	c.pass(6 * time.Second)
 	require.Equal(t, apiv1.State_running, w.status(1).Sandbox.State, "no verdict until the fence has fired")
 	c.pass(time.Second)
 	require.Equal(t, apiv1.State_lost, w.status(3).Sandbox.State)
@@ -138,6 +138,17 @@ func TestAWorkerThatCannotHearDoesNotPutOffItsVerdict(t *testing.T) {
 	w.deaf = true
 	c.pass(13 * time.Second)
 	require.Equal(t, apiv1.State_lost, w.status(1).Sandbox.State)
+}
+
+func TestAPublishThatWasHeldUpDoesNotLookRecent(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	req := w.next.CloneVT()
+	req.Number++
+	held := c.Publish(req, c.now)
+	c.now = c.now.Add(5 * time.Second)
+	c.apply(held)
+	require.True(t, w.status(1).Sandbox.Stale)
 }
 
 func TestAVerdictLosesToARenewalThatWasLoggedFirst(t *testing.T) {

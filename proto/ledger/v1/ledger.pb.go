@@ -219,7 +219,9 @@ type Publish struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Request *v1.PublishRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	// It echoes a recent acknowledgement, so it renews the lease.
-	Fresh         bool `protobuf:"varint,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	Fresh bool `protobuf:"varint,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	// The cell's clock when it reached a replica, which may be long before it is committed.
+	ArrivedMs     int64 `protobuf:"varint,3,opt,name=arrived_ms,json=arrivedMs,proto3" json:"arrived_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +268,13 @@ func (x *Publish) GetFresh() bool {
 		return x.Fresh
 	}
 	return false
+}
+
+func (x *Publish) GetArrivedMs() int64 {
+	if x != nil {
+		return x.ArrivedMs
+	}
+	return 0
 }
 
 // Verdict ends an incarnation, unless a later publish than this has renewed its lease.
@@ -789,11 +798,14 @@ type Incarnation struct {
 	JoinNonce uint64                 `protobuf:"fixed64,2,opt,name=join_nonce,json=joinNonce,proto3" json:"join_nonce,omitempty"`
 	// Its latest publish, without the changes.
 	Last *v1.PublishRequest `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
-	// The latest publish that renewed its lease, and when.
-	Renewed       uint64 `protobuf:"varint,4,opt,name=renewed,proto3" json:"renewed,omitempty"`
-	RenewedMs     int64  `protobuf:"varint,5,opt,name=renewed_ms,json=renewedMs,proto3" json:"renewed_ms,omitempty"`
-	Ended         bool   `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
-	EndedMs       int64  `protobuf:"varint,7,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
+	// The latest publish that renewed its lease.
+	Renewed uint64 `protobuf:"varint,4,opt,name=renewed,proto3" json:"renewed,omitempty"`
+	// When its latest publish arrived, and when the one before did. The worker made the latest only
+	// after that, so its sandboxes' states are at least that recent, however long the latest took.
+	ArrivedMs     int64 `protobuf:"varint,5,opt,name=arrived_ms,json=arrivedMs,proto3" json:"arrived_ms,omitempty"`
+	CurrentMs     int64 `protobuf:"varint,8,opt,name=current_ms,json=currentMs,proto3" json:"current_ms,omitempty"`
+	Ended         bool  `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
+	EndedMs       int64 `protobuf:"varint,7,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -856,9 +868,16 @@ func (x *Incarnation) GetRenewed() uint64 {
 	return 0
 }
 
-func (x *Incarnation) GetRenewedMs() int64 {
+func (x *Incarnation) GetArrivedMs() int64 {
 	if x != nil {
-		return x.RenewedMs
+		return x.ArrivedMs
+	}
+	return 0
+}
+
+func (x *Incarnation) GetCurrentMs() int64 {
+	if x != nil {
+		return x.CurrentMs
 	}
 	return 0
 }
@@ -1142,10 +1161,12 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\fabandon_base\x18\n" +
 	" \x01(\rR\vabandonBase\x121\n" +
 	"\x06forget\x18\v \x03(\v2\x19.swarmbox.node.v1.BindingR\x06forget\x122\n" +
-	"\x06expire\x18\f \x01(\v2\x1a.swarmbox.ledger.v1.ExpireR\x06expire\"[\n" +
+	"\x06expire\x18\f \x01(\v2\x1a.swarmbox.ledger.v1.ExpireR\x06expire\"z\n" +
 	"\aPublish\x12:\n" +
 	"\arequest\x18\x01 \x01(\v2 .swarmbox.node.v1.PublishRequestR\arequest\x12\x14\n" +
-	"\x05fresh\x18\x02 \x01(\bR\x05fresh\"E\n" +
+	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x1d\n" +
+	"\n" +
+	"arrived_ms\x18\x03 \x01(\x03R\tarrivedMs\"E\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\x04R\arenewed\"f\n" +
@@ -1186,7 +1207,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\rStoredSegment\x12-\n" +
 	"\x04name\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\x04name\x12\x1c\n" +
 	"\tcollector\x18\x02 \x01(\tR\tcollector\x12\x13\n" +
-	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\"\x82\x02\n" +
+	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\"\xa1\x02\n" +
 	"\vIncarnation\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x1d\n" +
 	"\n" +
@@ -1194,7 +1215,9 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x04last\x18\x03 \x01(\v2 .swarmbox.node.v1.PublishRequestR\x04last\x12\x18\n" +
 	"\arenewed\x18\x04 \x01(\x04R\arenewed\x12\x1d\n" +
 	"\n" +
-	"renewed_ms\x18\x05 \x01(\x03R\trenewedMs\x12\x14\n" +
+	"arrived_ms\x18\x05 \x01(\x03R\tarrivedMs\x12\x1d\n" +
+	"\n" +
+	"current_ms\x18\b \x01(\x03R\tcurrentMs\x12\x14\n" +
 	"\x05ended\x18\x06 \x01(\bR\x05ended\x12\x19\n" +
 	"\bended_ms\x18\a \x01(\x03R\aendedMs\"\x83\x01\n" +
 	"\x06Labels\x12>\n" +

@@ -121,6 +121,7 @@ func (m *Publish) CloneVT() *Publish {
 	}
 	r := new(Publish)
 	r.Fresh = m.Fresh
+	r.ArrivedMs = m.ArrivedMs
 	if rhs := m.Request; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.PublishRequest }); ok {
 			r.Request = vtpb.CloneVT()
@@ -358,7 +359,8 @@ func (m *Incarnation) CloneVT() *Incarnation {
 	r := new(Incarnation)
 	r.JoinNonce = m.JoinNonce
 	r.Renewed = m.Renewed
-	r.RenewedMs = m.RenewedMs
+	r.ArrivedMs = m.ArrivedMs
+	r.CurrentMs = m.CurrentMs
 	r.Ended = m.Ended
 	r.EndedMs = m.EndedMs
 	if rhs := m.Worker; rhs != nil {
@@ -793,6 +795,11 @@ func (m *Publish) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ArrivedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArrivedMs))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Fresh {
 		i--
@@ -1399,6 +1406,11 @@ func (m *Incarnation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CurrentMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CurrentMs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.EndedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndedMs))
 		i--
@@ -1414,8 +1426,8 @@ func (m *Incarnation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.RenewedMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewedMs))
+	if m.ArrivedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArrivedMs))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -1880,6 +1892,9 @@ func (m *Publish) SizeVT() (n int) {
 	if m.Fresh {
 		n += 2
 	}
+	if m.ArrivedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ArrivedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2142,14 +2157,17 @@ func (m *Incarnation) SizeVT() (n int) {
 	if m.Renewed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Renewed))
 	}
-	if m.RenewedMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RenewedMs))
+	if m.ArrivedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ArrivedMs))
 	}
 	if m.Ended {
 		n += 2
 	}
 	if m.EndedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndedMs))
+	}
+	if m.CurrentMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CurrentMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2949,6 +2967,25 @@ func (m *Publish) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Fresh = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArrivedMs", wireType)
+			}
+			m.ArrivedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArrivedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4312,9 +4349,9 @@ func (m *Incarnation) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RenewedMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ArrivedMs", wireType)
 			}
-			m.RenewedMs = 0
+			m.ArrivedMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4324,7 +4361,7 @@ func (m *Incarnation) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RenewedMs |= int64(b&0x7F) << shift
+				m.ArrivedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4364,6 +4401,25 @@ func (m *Incarnation) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EndedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CurrentMs", wireType)
+			}
+			m.CurrentMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CurrentMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5819,6 +5875,25 @@ func (m *Publish) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Fresh = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArrivedMs", wireType)
+			}
+			m.ArrivedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArrivedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7186,9 +7261,9 @@ func (m *Incarnation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RenewedMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ArrivedMs", wireType)
 			}
-			m.RenewedMs = 0
+			m.ArrivedMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7198,7 +7273,7 @@ func (m *Incarnation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RenewedMs |= int64(b&0x7F) << shift
+				m.ArrivedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7238,6 +7313,25 @@ func (m *Incarnation) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EndedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CurrentMs", wireType)
+			}
+			m.CurrentMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CurrentMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
