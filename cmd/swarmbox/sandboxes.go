@@ -64,7 +64,7 @@ func lsCommand() *cobra.Command {
 	return withSession(withJSON(cmd), func(ctx context.Context, s session, _ []string) error {
 		req := &apiv1.ListRequest{Run: *run, State: apiv1.State(apiv1.State_value[*state])}
 		switch {
-		case *state != "" && (req.State == apiv1.State_state_unspecified || req.Run == ""):
+		case *state != "" && (req.State == apiv1.State_unknown || req.Run == ""):
 			return errors.New("--state must be running, exited or lost, and needs --run")
 		case req.Run != "":
 			return listRun(ctx, s, req, *limit)

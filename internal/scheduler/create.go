@@ -13,7 +13,7 @@ const (
 	maxCreateBatch   = 1000
 	maxCreatingCalls = 8192
 	// retryStatusTimeout is how long a retry waits to hear its sandbox's state. It must not depend
-	// on the ledger, so after that it answers with a state that is flagged stale.
+	// on the ledger, so after that it answers with the state unknown.
 	retryStatusTimeout = 100 * time.Millisecond
 )
 
@@ -81,10 +81,11 @@ func (s *Scheduler) answer(ctx context.Context, creates []*create) {
 				c.spec.Key, c.spec.Run, sandbox.IDOf(c.winner.Id))
 		default:
 			c.answer.Sandbox = &apiv1.Sandbox{
-				Id: sandbox.IDOf(c.winner.Id).String(), Worker: c.winner.Worker, State: apiv1.State_accepted,
-				Stale: !c.fresh, Run: c.spec.Run, Labels: c.spec.Labels,
+				Id: sandbox.IDOf(c.winner.Id).String(), Worker: c.winner.Worker, Stale: !c.fresh, Run: c.spec.Run, Labels: c.spec.Labels,
 			}
-			if !c.fresh {
+			if c.fresh {
+				c.answer.Sandbox.State = apiv1.State_accepted
+			} else {
 				retries, ids = append(retries, c), append(ids, c.answer.Sandbox.Id)
 			}
 		}
@@ -114,7 +115,7 @@ func (s *Scheduler) whyNot(c *create) *apiv1.Error {
 	switch {
 	case c.unknown || c.outstanding > 0:
 		return sandbox.Unavailable("no worker answered in time, and one may yet start it; retry with the same key")
-	case !c.unbound:
+	case !c.unbound || c.witnessesStuck:
 		return sandbox.Unavailable("the key's witnesses did not answer in time; retry with the same key")
 	case s.view.NeverFits(c.spec):
 		root := ""

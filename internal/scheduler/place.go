@@ -28,11 +28,12 @@ type create struct {
 	winner *nodev1.Binding
 	fresh  bool // the winner was minted for this call
 
-	outstanding int  // offers with no reply yet
-	unknown     bool // some worker may have taken it without saying so
-	refusal     string
-	lookingUp   bool
-	unbound     bool // a look-up found no sandbox
+	outstanding    int  // offers with no reply yet
+	unknown        bool // some worker may have taken it without saying so
+	refusal        string
+	witnessesStuck bool // a worker refused because of them, and not for want of room
+	lookingUp      bool
+	unbound        bool // a look-up found no sandbox
 }
 
 func (c *create) done() bool { return c.winner != nil || c.unbound && c.outstanding == 0 }
@@ -161,7 +162,7 @@ func (p *placing) takeReply(a *attempt) {
 		case placed.Winner != nil:
 			c.winner, c.fresh = placed.Winner, c.fresh || placed.Fresh
 		case placed.Refusal != "":
-			c.refusal = placed.Refusal
+			c.refusal, c.witnessesStuck = placed.Refusal, c.witnessesStuck || placed.WitnessesStuck
 		default:
 			c.unknown = true
 		}

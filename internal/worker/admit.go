@@ -51,16 +51,17 @@ func (w *worker) admit(home uint32, boxes []*box, placements []*nodev1.Placement
 	defer w.mu.Unlock()
 	inc, now := w.current, time.Now()
 	closed := w.closedBecause(inc, now)
+	stuck := w.claimant.Stuck(home)
 	switch {
 	case closed != "":
-	case w.claimant.Stuck(home):
+	case stuck:
 		closed = "its claims are stuck" // more would only tie up more room
 	case w.startsAreLate(now):
 		closed = "its starts are late"
 	}
 
 	for i, b := range boxes {
-		placements[i] = &nodev1.Placement{Refusal: closed}
+		placements[i] = &nodev1.Placement{Refusal: closed, WitnessesStuck: stuck}
 		if closed == "" {
 			placements[i].Refusal = w.noRoomBecause(b, len(admitted))
 		}

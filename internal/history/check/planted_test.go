@@ -117,7 +117,7 @@ func retries(s *story) bugs {
 	a.repeat(41, unavailable)
 	last := a.repeat(60, history.OK)
 	last.State = exited
-	a.repeat(70, history.OK).State = apiv1.State_state_unspecified
+	a.repeat(70, history.OK).State = apiv1.State_unknown
 	return bugs{
 		"P3.one-id: dedup in one scheduler only":     func() { racing.ID = "x" },
 		"P3.one-id: a hashed ID on two workers":      func() { racing.Worker = "w1" },

@@ -49,7 +49,7 @@ func (s *sandbox) claims(withCreates bool) []claim {
 	}
 	for _, c := range s.creates {
 		// The reply to a key that was sent more than once may leave the state out, and so claim nothing.
-		silent := c.State == apiv1.State_state_unspecified && len(s.creates) > 1
+		silent := c.State == apiv1.State_unknown && len(s.creates) > 1
 		if withCreates && c.Code == history.OK && c.ID == s.id && !silent {
 			claims = append(claims, claim{c.Sent, c.Returned, c.State, c})
 		}

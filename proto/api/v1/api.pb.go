@@ -26,10 +26,12 @@ const (
 type State int32
 
 const (
-	State_state_unspecified State = 0
-	State_accepted          State = 1
-	State_running           State = 2
-	State_exited            State = 3
+	// Only in the answer to a retried create whose ledger was slow to say: any other word could be a
+	// step back from what a read has already shown. As a filter, it means every state.
+	State_unknown  State = 0
+	State_accepted State = 1
+	State_running  State = 2
+	State_exited   State = 3
 	// The platform lost the sandbox. This is final, though its result may still arrive.
 	State_lost State = 4
 )
@@ -37,18 +39,18 @@ const (
 // Enum value maps for State.
 var (
 	State_name = map[int32]string{
-		0: "state_unspecified",
+		0: "unknown",
 		1: "accepted",
 		2: "running",
 		3: "exited",
 		4: "lost",
 	}
 	State_value = map[string]int32{
-		"state_unspecified": 0,
-		"accepted":          1,
-		"running":           2,
-		"exited":            3,
-		"lost":              4,
+		"unknown":  0,
+		"accepted": 1,
+		"running":  2,
+		"exited":   3,
+		"lost":     4,
 	}
 )
 
@@ -599,7 +601,7 @@ func (x *Sandbox) GetState() State {
 	if x != nil {
 		return x.State
 	}
-	return State_state_unspecified
+	return State_unknown
 }
 
 func (x *Sandbox) GetStale() bool {
@@ -1593,7 +1595,7 @@ func (x *ListRequest) GetState() State {
 	if x != nil {
 		return x.State
 	}
-	return State_state_unspecified
+	return State_unknown
 }
 
 func (x *ListRequest) GetLimit() uint32 {
@@ -2597,9 +2599,9 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\fDrainRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\"*\n" +
 	"\x14AcceptKeyLossRequest\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\rR\x04cell*O\n" +
-	"\x05State\x12\x15\n" +
-	"\x11state_unspecified\x10\x00\x12\f\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell*E\n" +
+	"\x05State\x12\v\n" +
+	"\aunknown\x10\x00\x12\f\n" +
 	"\baccepted\x10\x01\x12\v\n" +
 	"\arunning\x10\x02\x12\n" +
 	"\n" +

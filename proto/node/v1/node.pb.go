@@ -253,9 +253,11 @@ type Placement struct {
 	// The winner was minted by this call.
 	Fresh bool `protobuf:"varint,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	// Why the worker refused. A refusal leaves no state anywhere.
-	Refusal       string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// It refused because the key's witnesses are not answering it, and may well have room.
+	WitnessesStuck bool `protobuf:"varint,4,opt,name=witnesses_stuck,json=witnessesStuck,proto3" json:"witnesses_stuck,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
@@ -307,6 +309,13 @@ func (x *Placement) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *Placement) GetWitnessesStuck() bool {
+	if x != nil {
+		return x.WitnessesStuck
+	}
+	return false
 }
 
 type PlaceResponse struct {
@@ -3163,11 +3172,12 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\"o\n" +
 	"\fPlaceRequest\x120\n" +
 	"\x05specs\x18\x01 \x03(\v2\x1a.swarmbox.v1.CreateRequestR\x05specs\x12-\n" +
-	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\"n\n" +
+	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\"\x97\x01\n" +
 	"\tPlacement\x121\n" +
 	"\x06winner\x18\x01 \x01(\v2\x19.swarmbox.node.v1.BindingR\x06winner\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\"x\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\x12'\n" +
+	"\x0fwitnesses_stuck\x18\x04 \x01(\bR\x0ewitnessesStuck\"x\n" +
 	"\rPlaceResponse\x12;\n" +
 	"\n" +
 	"placements\x18\x01 \x03(\v2\x1b.swarmbox.node.v1.PlacementR\n" +

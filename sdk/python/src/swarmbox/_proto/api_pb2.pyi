@@ -8,7 +8,7 @@ DESCRIPTOR: _descriptor.FileDescriptor
 
 class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
-    state_unspecified: _ClassVar[State]
+    unknown: _ClassVar[State]
     accepted: _ClassVar[State]
     running: _ClassVar[State]
     exited: _ClassVar[State]
@@ -22,7 +22,7 @@ class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     out_of_memory: _ClassVar[Reason]
     killed: _ClassVar[Reason]
     failed_to_start: _ClassVar[Reason]
-state_unspecified: State
+unknown: State
 accepted: State
 running: State
 exited: State
