@@ -119,7 +119,7 @@ func workerCommand() *cobra.Command {
 	var n node
 	var cfg worker.Config
 	var runtimeName string
-	var roots map[string]string
+	var sandboxes linux.Config
 	var spoolMiB int64
 	cmd := n.command("worker", "Run sandboxes", func(ctx context.Context) error {
 		c := &cfg.Capacity
@@ -129,7 +129,10 @@ func workerCommand() *cobra.Command {
 		}
 		cfg.Name, cfg.Listener, cfg.Ledgers, cfg.Cell, cfg.Network, cfg.Logger = n.name, n.listener, n.ledgers, n.cell, n.network, n.logger
 		cfg.Advertise, cfg.SpoolBytes = n.advertised(cfg.Advertise), spoolMiB<<20
-		cfg.OpenRuntime = func(dir string) (runtime.Runtime, error) { return openRuntime(runtimeName, dir, int(c.Slots), roots) }
+		cfg.OpenRuntime = func(dir string) (runtime.Runtime, error) {
+			sandboxes.Dir, sandboxes.Slots = dir, int(c.Slots)
+			return openRuntime(runtimeName, sandboxes)
+		}
 		return worker.Run(ctx, cfg)
 	})
 	flags := cmd.Flags()
@@ -142,17 +145,18 @@ func workerCommand() *cobra.Command {
 	flags.Int64Var(&spoolMiB, "spool-mib", 0, "disk for results, reserved at admission (default: 1 for each slot, and 4096 more)")
 	flags.BoolVar(&cfg.PreferredWitness, "preferred-witness", false, "mark this worker as a stable one, to be preferred as a witness")
 	flags.StringVar(&runtimeName, "runtime", "linux", "linux, or simulated to run timers in place of processes")
-	flags.StringToStringVar(&roots, "root", nil, "NAME=DIR of a root filesystem that a create may choose")
+	flags.BoolVar(&sandboxes.Lean, "lean", false, "give sandboxes no /proc, sockets or System V IPC, so that many more fit on a host")
+	flags.StringToStringVar(&sandboxes.Roots, "root", nil, "NAME=DIR of a root filesystem that a create may choose")
 	_ = cmd.MarkFlagRequired("dir")
 	return cmd
 }
 
-func openRuntime(name, dir string, slots int, roots map[string]string) (runtime.Runtime, error) {
+func openRuntime(name string, config linux.Config) (runtime.Runtime, error) {
 	switch name {
 	case "linux":
-		return linux.Open(linux.Config{Dir: dir, Slots: slots, Roots: roots})
+		return linux.Open(config)
 	case "simulated":
-		return simulated.New(roots), nil
+		return simulated.New(config.Roots), nil
 	}
 	return nil, fmt.Errorf("--runtime must be linux or simulated, not %q", name)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/swarmbox/swarmbox/internal/cluster"
+	"github.com/swarmbox/swarmbox/internal/runtime/linux"
 )
 
 func init() { root.AddCommand(upCommand()) }
@@ -97,6 +98,11 @@ func up(ctx context.Context, config cluster.Config, out, notes io.Writer) error 
 func startLocal(ctx context.Context, config cluster.Config, notes io.Writer) (_ *cluster.Cluster, err error) {
 	if config.Binary, err = os.Executable(); err != nil {
 		return nil, err
+	}
+	if config.Runtime != "simulated" {
+		for _, missing := range linux.Unenforced() {
+			fmt.Fprintln(notes, "not enforced without root:", missing)
+		}
 	}
 	config.StillWaiting = func(reason error) { fmt.Fprintln(notes, "still waiting:", reason) }
 	c, err := cluster.New(config)

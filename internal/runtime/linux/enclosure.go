@@ -103,6 +103,7 @@ func (e *enclosure) startHolder() (err error) {
 func (e *enclosure) setUp() error {
 	q := newRequest()
 	q.flag(e.rootless)
+	q.flag(e.lean)
 	q.number(int64(experiment("spawners", min(1+goruntime.NumCPU()/cpusPerSpawner, maxSpawners))))
 	q.number(int64(len(e.roots)))
 	for _, name := range slices.Sorted(maps.Keys(e.roots)) {

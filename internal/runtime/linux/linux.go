@@ -28,6 +28,9 @@ type Config struct {
 	Slots int
 	// Roots maps names to the directories that are root filesystems. They are never modified.
 	Roots map[string]string
+	// Lean sandboxes have no /proc, sockets or System V IPC. They are contained just as tightly, and
+	// take less than half the memory on a host that has thousands: see journal/sandbox-memory.md.
+	Lean bool
 }
 
 // MaxProcesses is how many processes and threads one sandbox may have.
@@ -38,6 +41,7 @@ const reservedFiles = 512
 
 type linuxRuntime struct {
 	rootless bool
+	lean     bool
 	dirLock  *os.File
 	seat     *seat
 	gate     *gate
@@ -50,7 +54,7 @@ type linuxRuntime struct {
 // Open prepares to run sandboxes. As root it enforces every limit or fails. As any other user it
 // works through user namespaces, and Unenforced says what that costs.
 func Open(config Config) (runtime.Runtime, error) {
-	r := &linuxRuntime{rootless: os.Geteuid() != 0}
+	r := &linuxRuntime{rootless: os.Geteuid() != 0, lean: config.Lean}
 	if err := r.open(config); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the linux runtime: %w", err), r.Close())
 	}
@@ -58,6 +62,9 @@ func Open(config Config) (runtime.Runtime, error) {
 }
 
 func (r *linuxRuntime) open(config Config) (err error) {
+	if r.lean && r.rootless {
+		return errors.New("lean sandboxes need root")
+	}
 	if err := prepareForSlots(config.Slots); err != nil {
 		return err
 	}

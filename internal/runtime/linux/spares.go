@@ -50,7 +50,7 @@ func (e *enclosure) keepSpares() {
 	for {
 		for len(e.slots.free) < spares && e.slots.addSpare() {
 		}
-		for range min(spares, len(e.slots.free)) - len(e.networks) {
+		for missing := min(spares, len(e.slots.free)) - len(e.networks); missing > 0 && !e.lean; missing-- {
 			e.giveNetwork(e.makeNetwork())
 		}
 		select {

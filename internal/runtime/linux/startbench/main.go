@@ -20,6 +20,7 @@ import (
 )
 
 var (
+	lean    = flag.Bool("lean", false, "measure lean sandboxes")
 	seconds = flag.Float64("seconds", 5, "rate: how long each contender runs")
 	atOnce  = flag.Int("at-once", 2*goruntime.NumCPU(), "rate: sandboxes in flight")
 	rivals  = flag.Bool("rivals", true, "rate: run bubblewrap and runc too")
@@ -55,7 +56,7 @@ func run(names []string) error {
 		return err
 	}
 	release, _ := os.ReadFile("/proc/sys/kernel/osrelease")
-	fmt.Printf("real sandboxes, %d CPUs, Linux %s\n", goruntime.NumCPU(), strings.TrimSpace(string(release)))
+	fmt.Printf("real sandboxes (lean: %t), %d CPUs, Linux %s\n", *lean, goruntime.NumCPU(), strings.TrimSpace(string(release)))
 	for _, name := range names {
 		measure, ok := measures[name]
 		if !ok {

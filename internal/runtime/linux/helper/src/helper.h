@@ -64,6 +64,7 @@ int64_t now_us(clockid_t);
 // ---- spawner.c ----
 
 extern bool rootless;
+extern bool lean;         // sandboxes have no /proc, and may use no sockets or System V IPC
 extern int child_signals; // readable when a child of whichever process reads it has ended
 _Noreturn void run_spawner(void);
 void enter_template(int root);

@@ -44,7 +44,7 @@ static void open_cgroups(struct request *request) {
 static void enter_root(struct request *request) {
     int root = take_number(request);
     if (root != WRITABLE_ROOT) enter_template(root);
-    must(new_namespaces(CLONE_NEWNS | CLONE_NEWIPC | CLONE_NEWUTS), "make namespaces");
+    must(new_namespaces(CLONE_NEWNS | CLONE_NEWUTS | (lean ? 0 : CLONE_NEWIPC)), "make namespaces");
     if (root == WRITABLE_ROOT) build_root(request, true);
     mount_private_directories();
 }
@@ -77,7 +77,8 @@ static void send_output_files(struct request *request) {
 void run_init(void) {
     signal(SIGCHLD, SIG_DFL);
     struct request request = receive_request();
-    int network = enter_network(take_fd(&request));
+    int network = take_fd(&request);
+    if (!lean) network = enter_network(network);
     if (!take_number(&request)) { // the worker only wants a namespace for its pool
         send_parts(FRAME_OK, 0, NULL, 0, network);
         _exit(0);
@@ -98,6 +99,6 @@ void run_init(void) {
     end_every_process(&program);
     read_remaining_output(&program);
     send_output_files(&output_files);
-    send_ending(&program, reason, truncated, output, network_is_unused() ? network : -1);
+    send_ending(&program, reason, truncated, output, !lean && network_is_unused() ? network : -1);
     _exit(0);
 }

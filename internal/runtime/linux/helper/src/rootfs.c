@@ -145,7 +145,9 @@ void build_root(struct request *recipe, bool writable) {
 
 // One tmpfs holds all three writable directories, so they share one limit.
 void mount_private_directories(void) {
-    must(mount_on("/proc", "proc", "proc", MS_NOSUID | MS_NODEV | MS_NOEXEC, NULL), "mount /proc");
+    if (!lean)
+        must(mount_on("/proc", "proc", "proc", MS_NOSUID | MS_NODEV | MS_NOEXEC, NULL),
+             "mount /proc");
     mount_scratch("/tmp");
     make_directory("/tmp/work", 0755);
     make_directory("/tmp/shm", 01777);

@@ -59,7 +59,26 @@ int mount_on(const char *target, const char *source, const char *type, long flag
 #define NEW_NAMESPACES (CLONE_NEWNS | CLONE_NEWCGROUP | CLONE_NEWUTS | CLONE_NEWIPC | \
                         CLONE_NEWUSER | CLONE_NEWPID | CLONE_NEWNET)
 
+#define INSTALL(filter) \
+    must(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &(struct sock_fprog){COUNT(filter), filter}), \
+         "install the seccomp filter")
+
+// Lean sandboxes share network and ipc namespaces, so they may name nothing in either.
+static void install_lean_filter(void) {
+    struct sock_filter filter[] = {
+        LOAD(nr),
+        NEVER(socket), NEVER(bind), NEVER(connect),
+        IF_EQUAL(SYS_socketpair, // one of datagrams could send to a name
+            LOAD(args[1]), BPF_STMT(BPF_ALU | BPF_AND | BPF_K, SOCKET_TYPE_MASK),
+            IF_NOT(SOCK_STREAM, IF_NOT(SOCK_SEQPACKET, REFUSE(EPERM))), ALLOW),
+        NEVER(shmget), NEVER(semget), NEVER(msgget), NEVER(mq_open),
+        ALLOW,
+    };
+    INSTALL(filter);
+}
+
 void install_filter(void) {
+    if (lean) install_lean_filter();
     must(getrandom(&token, sizeof token, 0), "getrandom");
     struct sock_filter filter[] = {
         LOAD(arch), IF_NOT(ARCHITECTURE, REFUSE(ENOSYS)),
@@ -115,7 +134,6 @@ void install_filter(void) {
             REFUSE(EPERM)),
         ALLOW,
     };
-    // clang-format on
-    struct sock_fprog program = {COUNT(filter), filter};
-    must(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &program), "install the seccomp filter");
+    INSTALL(filter);
 }
+// clang-format on

@@ -7,7 +7,7 @@
 
 enum { MAX_OPEN_FILES = 4096 };
 
-bool rootless;
+bool rootless, lean;
 int child_signals;
 static int *templates; // a mount namespace for each root
 
@@ -35,7 +35,9 @@ static void lower_limit(int resource, rlim_t to) {
 }
 
 static void set_what_sandboxes_inherit(void) {
-    must(new_namespaces(CLONE_NEWUTS), "make a uts namespace");
+    // Lean sandboxes stay in these network and ipc namespaces, which the filter keeps empty.
+    must(new_namespaces(CLONE_NEWUTS | (lean ? CLONE_NEWNET | CLONE_NEWIPC : 0)),
+         "make namespaces");
     must(sethostname("sandbox", strlen("sandbox")), "sethostname");
     must(setdomainname("", 0), "setdomainname");
     if (!rootless) must(setgroups(0, NULL), "setgroups");
@@ -69,6 +71,7 @@ void run_spawner(void) {
     umask(0);
     struct request setup = receive_request();
     rootless = take_number(&setup);
+    lean = take_number(&setup);
     int spawners = take_number(&setup);
     build_templates(&setup);
     free(setup.buffer);
