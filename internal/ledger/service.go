@@ -148,7 +148,7 @@ func (l *ledger) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*node
 	}
 	l.collectors.hear(req.Address)
 	resp := peek(l, func(s *state.State) *nodev1.AnnounceResponse {
-		return &nodev1.AnnounceResponse{ClockMs: s.ClockMs(time.Now()), CellUid: s.UID()}
+		return &nodev1.AnnounceResponse{ClockMs: s.ClockMs(time.Now()), CellUid: s.UID(), HasSegments: s.HasSegments()}
 	})
 	if _, caughtUp := l.log.Leader(); !caughtUp || resp.CellUid == 0 {
 		return nil, errNotFounded

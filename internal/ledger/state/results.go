@@ -117,6 +117,9 @@ func (s *State) extent(r *record) *nodev1.Extent {
 	return &nodev1.Extent{Segment: segment.Name, Collector: segment.Collector, Offset: r.offset, Length: r.length}
 }
 
+// HasSegments reports whether any committed segment is still kept.
+func (s *State) HasSegments() bool { return len(s.head.Segments) > 0 }
+
 // Garbage picks out the segments that nothing refers to, nor ever will.
 func (s *State) Garbage(req *nodev1.Segments) *nodev1.Segments {
 	garbage := &nodev1.Segments{}

@@ -57,6 +57,7 @@ type collector struct {
 	mu       sync.Mutex
 	folder   string // empty until the ledger has answered
 	clockMs  int64
+	inUse    bool // the folder has been written to, so if it is missing then the store is
 	packer   packer
 	due      *time.Timer // calls the packer again; nil if it asked for no call
 	storeErr error       // why the store is taken to be down
@@ -125,11 +126,11 @@ func (c *collector) heard(resp *nodev1.AnnounceResponse) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if folder != c.folder {
-		c.folder, c.clockMs = folder, 0
+		c.folder, c.clockMs, c.inUse = folder, 0, false
 		c.storeDown(errNotTried)
 	}
 	// A replica that is cut off is behind the others.
-	c.clockMs = max(c.clockMs, resp.ClockMs)
+	c.clockMs, c.inUse = max(c.clockMs, resp.ClockMs), c.inUse || resp.HasSegments
 }
 
 // place returns the cell's folder in the store, and the ledger's clock.

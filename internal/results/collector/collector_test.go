@@ -54,7 +54,7 @@ func (c *cell) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*nodev1
 		return nil, sandbox.BadRequest("the cluster has 1 cell")
 	}
 	c.announces.Add(1)
-	return &nodev1.AnnounceResponse{ClockMs: 1234, CellUid: 0xabc}, nil
+	return &nodev1.AnnounceResponse{ClockMs: 1234, CellUid: 0xabc, HasSegments: len(c.committed()) > 0}, nil
 }
 
 func (c *cell) Commit(_ context.Context, req *nodev1.CommitRequest) (*nodev1.CommitResponse, error) {
@@ -186,9 +186,11 @@ func TestStartsWithTheStoreDownAndFollowsItDownAndUp(t *testing.T) {
 
 	require.NoError(t, os.Rename(c.dir, c.dir+".away"))
 	require.True(t, apiv1.ErrorOf(collector.ship("b")).GetRetryable())
-	require.Never(t, func() bool { return collector.ship() == nil }, 4*probeEvery, poll)
+	newcomer := c.start(t)
+	require.Never(t, func() bool { return collector.ship() == nil || newcomer.ship() == nil }, 4*probeEvery, poll)
 	require.NoDirExists(t, c.dir)
 	require.NoError(t, os.Rename(c.dir+".away", c.dir))
+	newcomer.await(true)
 	require.NoError(t, collector.await(true).ship("b"))
 	require.Equal(t, []string{"a", "b"}, collector.read(c.committed()))
 }

@@ -23,11 +23,7 @@ const (
 	maxAdmittedBytes = 128 << 20
 	putTimeout       = 15 * time.Second
 	commitTimeout    = 10 * time.Second
-	probeEvery       = 250 * time.Millisecond
-	probeName        = "probe"
 )
-
-var errNotTried = errors.New("it has not been tried yet")
 
 // admit refuses a Ship call from its header alone, before its results take any memory.
 func (c *collector) admit(ctx context.Context, call *tap.Info) (context.Context, error) {
@@ -167,47 +163,4 @@ func (c *collector) commit(req *nodev1.CommitRequest) error {
 		c.Logger.Warn("cannot commit a segment", "segment", segment.Name(req.Segment), "error", err)
 	}
 	return err
-}
-
-// storeDown refuses shipments until a probe has been written. The caller holds mu.
-func (c *collector) storeDown(err error) {
-	c.storeErr = err
-	if !c.probing {
-		c.probing = true
-		go c.probeLoop(err == errNotTried)
-	}
-}
-
-// probeLoop writes to the store until that works. It makes the cell's folder only the first time.
-func (c *collector) probeLoop(first bool) {
-	for failures := 0; ; failures++ {
-		if (failures > 0 || !first) && !c.sleep(probeEvery) {
-			return
-		}
-		err := c.probe(first)
-		c.mu.Lock()
-		was := c.storeErr
-		c.storeErr, c.probing = err, err != nil
-		c.mu.Unlock()
-		switch {
-		case err == nil && was == errNotTried:
-			return
-		case err == nil:
-			c.Logger.Info("the store is back", "after", was)
-			return
-		case failures == 0 && c.ctx.Err() == nil:
-			c.Logger.Error("the store is down; results wait on the workers' disks", "error", err)
-		}
-	}
-}
-
-func (c *collector) probe(makeFolder bool) error {
-	folder, _, err := c.place()
-	if err == nil && makeFolder {
-		err = c.store.MakeFolder(c.ctx, folder)
-	}
-	if err != nil {
-		return err
-	}
-	return c.put(folder, probeName, []byte("Collectors write this to learn whether the store is up.\n"))
 }

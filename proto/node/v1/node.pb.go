@@ -2658,7 +2658,9 @@ type AnnounceResponse struct {
 	// The ledger's clock: how long the cell has been up, whatever wall clocks do.
 	ClockMs int64 `protobuf:"varint,1,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// Random for each cell ever made, so that clusters can share a store.
-	CellUid       uint64 `protobuf:"fixed64,2,opt,name=cell_uid,json=cellUid,proto3" json:"cell_uid,omitempty"`
+	CellUid uint64 `protobuf:"fixed64,2,opt,name=cell_uid,json=cellUid,proto3" json:"cell_uid,omitempty"`
+	// Segments have been committed, so a store without the cell's folder is not the cell's store.
+	HasSegments   bool `protobuf:"varint,3,opt,name=has_segments,json=hasSegments,proto3" json:"has_segments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2705,6 +2707,13 @@ func (x *AnnounceResponse) GetCellUid() uint64 {
 		return x.CellUid
 	}
 	return 0
+}
+
+func (x *AnnounceResponse) GetHasSegments() bool {
+	if x != nil {
+		return x.HasSegments
+	}
+	return false
 }
 
 type CommitRequest struct {
@@ -3370,10 +3379,11 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x0fAnnounceRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x14\n" +
-	"\x05cells\x18\x03 \x01(\rR\x05cells\"H\n" +
+	"\x05cells\x18\x03 \x01(\rR\x05cells\"k\n" +
 	"\x10AnnounceResponse\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x19\n" +
-	"\bcell_uid\x18\x02 \x01(\x06R\acellUid\"\xc5\x02\n" +
+	"\bcell_uid\x18\x02 \x01(\x06R\acellUid\x12!\n" +
+	"\fhas_segments\x18\x03 \x01(\bR\vhasSegments\"\xc5\x02\n" +
 	"\rCommitRequest\x123\n" +
 	"\asegment\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\asegment\x12\x1c\n" +
 	"\tcollector\x18\x02 \x01(\tR\tcollector\x12?\n" +
