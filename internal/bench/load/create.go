@@ -118,21 +118,27 @@ func (g *Generator) settleElsewhere(ctx context.Context, avoid *scheduler, creat
 // settle sends creates until each has a definite answer. A refusal is one. A call to a scheduler
 // that falls silent is left running, as a real client's would be, and may yet answer first.
 func (g *Generator) settle(ctx context.Context, s *scheduler, silent <-chan struct{}, creates []*create, intended history.Time) {
-	for try := 0; ; try++ {
+	try := func(again bool) {
 		returned, to, batch := make(chan struct{}), s, creates
 		g.calls.Go(func() {
 			defer close(returned)
-			g.send(ctx, to, batch, intended, try > 0)
+			g.send(ctx, to, batch, intended, again)
 		})
 		select {
 		case <-returned:
 		case <-silent:
 		}
 		creates = slices.DeleteFunc(slices.Clone(creates), func(c *create) bool { return c.settled.Load() })
-		if len(creates) == 0 || !sleep(ctx, backoff(try)) {
+	}
+	try(false)
+	for failures := 0; len(creates) > 0 && sleep(ctx, backoff(failures)); failures++ {
+		count := int64(len(creates))
+		if g.failovers.Acquire(ctx, count) != nil {
 			return
 		}
 		s, silent = g.schedulers.pick(s)
+		try(true)
+		g.failovers.Release(count)
 	}
 }
 

@@ -10,14 +10,21 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/swarmbox/swarmbox/internal/bench/workload"
 	"github.com/swarmbox/swarmbox/internal/history"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 )
 
-// maxCallsInFlight bounds memory when the cluster stops answering. At the bound the generator falls
-// behind and says so; latencies still count from the intended times.
-const maxCallsInFlight = 50_000
+const (
+	// maxCallsInFlight bounds memory when the cluster stops answering. At the bound the generator
+	// falls behind and says so; latencies still count from the intended times.
+	maxCallsInFlight = 50_000
+	// The creates that are failing over at once are at most this much of the peak load. That is
+	// enough for a scheduler that falls silent, and spares a cluster in trouble a storm of retries.
+	failoverBudget = 250 * time.Millisecond
+)
 
 // Config is the same for every shard of a load, but for Shard, History and Clock.
 type Config struct {
@@ -51,7 +58,8 @@ type Generator struct {
 	// lastExit is when, left alone, the longest-lived sandbox so far should end.
 	lastExit atomic.Int64
 
-	inFlight chan struct{}
+	inFlight  chan struct{}
+	failovers *semaphore.Weighted
 	// calls are creates and kills, which must be settled before the end. helpers run until then.
 	calls, helpers sync.WaitGroup
 }
@@ -65,6 +73,8 @@ func New(ctx context.Context, config Config) (*Generator, error) {
 	for i := range g.Workload.Runs.Count {
 		g.runs = append(g.runs, fmt.Sprintf("%s-run%d", g.Tag, i))
 	}
+	peak, _ := g.Workload.PeakPhase()
+	g.failovers = semaphore.NewWeighted(max(maxCreateBatch, int64(peak.CreatesPerS*failoverBudget.Seconds())/int64(g.Shards)))
 	g.accepted = newRecent(g.Workload, g.Shards)
 	g.readers = g.dealReaders()
 	g.meter.init()

@@ -20,7 +20,9 @@ const (
 	// nothing at all comes back in probeTimeout, the scheduler is silent and its calls fail over.
 	// Failing over on slowness alone would double the load on a cluster that is merely busy.
 	probeAfter   = 30 * time.Millisecond
-	probeTimeout = 70 * time.Millisecond
+	probeTimeout = 60 * time.Millisecond
+	// secondChance is for when it was this process that stalled, with the answer waiting unread.
+	secondChance = 10 * time.Millisecond
 	reprobeEvery = 200 * time.Millisecond
 
 	callTimeout    = 10 * time.Second
@@ -123,7 +125,7 @@ func (s *scheduler) probe() {
 	}
 	defer s.probing.Store(false)
 	answers := s.answers.Load()
-	if s.ping(s.closed, probeTimeout) == nil || s.answers.Load() > answers {
+	if s.ping(s.closed, probeTimeout) == nil || s.answers.Load() > answers || s.ping(s.closed, secondChance) == nil {
 		return
 	}
 	close(*s.silent.Load())
