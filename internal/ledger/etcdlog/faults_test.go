@@ -33,12 +33,8 @@ var outages = []outage{
 	{"follower killed", func(_ *group, _, follower, _ *replica) func() { follower.kill(); return follower.start }},
 	{"follower paused", func(_ *group, _, follower, _ *replica) func() { follower.pause(); return follower.resume }},
 	{"follower cut off", func(g *group, _, follower, _ *replica) func() { g.isolate(follower); return g.heal }},
-	{"all cut for 5s", func(g *group, _, _, _ *replica) func() {
-		each(g.replicas, func(r *replica) { r.cut(g.replicas...) })
-		time.Sleep(5 * time.Second)
-		g.heal()
-		return func() {}
-	}},
+	{"all cut for 5s", cutAll(5 * time.Second)},
+	{"all cut for 3.5s", cutAll(3500 * time.Millisecond)}, // just after one of TCP's retries
 	{"all paused for 3s", func(g *group, _, _, _ *replica) func() {
 		each(g.replicas, (*replica).pause)
 		time.Sleep(3 * time.Second)
@@ -47,6 +43,15 @@ var outages = []outage{
 	}},
 	{"two restarted", func(_ *group, leader, follower, _ *replica) func() { return restartAll(leader, follower) }},
 	{"all restarted", func(g *group, _, _, _ *replica) func() { return restartAll(g.replicas...) }},
+}
+
+func cutAll(d time.Duration) func(*group, *replica, *replica, *replica) func() {
+	return func(g *group, _, _, _ *replica) func() {
+		each(g.replicas, func(r *replica) { r.cut(g.replicas...) })
+		time.Sleep(d)
+		g.heal()
+		return func() {}
+	}
 }
 
 func restartAll(replicas ...*replica) (undo func()) {

@@ -63,7 +63,7 @@ func (c Config) group() string { return fmt.Sprintf("%q (%d replicas)", c.Name, 
 type Log struct {
 	cfg      Config
 	disk     disk
-	client   *http.Client
+	peers    http.RoundTripper
 	follower *follower
 
 	// diskMu is held for writing to change the two fields below, and for reading to answer a peer.
@@ -93,7 +93,8 @@ func (l *Log) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer lock.Close()
-	if l.client, err = newClient(l.cfg); err != nil {
+	// An answer may be a while in starting: the peer first commits an entry and reads its WAL.
+	if l.peers, err = newTransport(l.cfg, standingTimeout); err != nil {
 		return err
 	}
 	port, err := listen(l.cfg, l.handler())

@@ -52,6 +52,9 @@ func (c slogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zap
 }
 
 func (c slogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
+	if entry.Message == "failed to update storage version" {
+		entry.Level = zapcore.InfoLevel // every new database says so once, and succeeds seconds later
+	}
 	details := zapcore.NewMapObjectEncoder()
 	for _, field := range slices.Concat(c.fields, fields) {
 		field.AddTo(details)

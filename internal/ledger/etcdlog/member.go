@@ -78,6 +78,9 @@ func startMember(cfg Config, dataDir string) (*member, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
+	if err := redialSilentStreams(server, cfg); err != nil {
+		return nil, err
+	}
 	server.Start()
 	return &member{etcd: server, handler: etcdhttp.NewPeerHandler(server.Logger(), server)}, nil
 }

@@ -6,9 +6,11 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
+	"reflect"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"github.com/swarmbox/swarmbox/internal/credentials"
@@ -20,10 +22,13 @@ const (
 	// A stream that is silent for this long is dialled afresh, rather than left to TCP's backoff,
 	// which can outlast a cut by as long again.
 	streamTimeout = 1500 * time.Millisecond
+	// dialTimeout is shorter than TCP's own wait between tries, so that a mended link is found soon.
+	dialTimeout = 400 * time.Millisecond
 	// transferTimeout ends a write or a copy of a peer's log that makes no progress.
 	transferTimeout = 3 * time.Second
 )
 
+// etcd sends something on an idle stream three times in each ConnReadTimeout.
 func init() { rafthttp.ConnReadTimeout = streamTimeout }
 
 // peerTLS secures the peer port, for etcd and for us, in both directions. Empty means plain TCP.
@@ -63,13 +68,41 @@ func listen(cfg Config, handler http.Handler) (*http.Server, error) {
 	return server, nil
 }
 
-// newClient returns the client for join's questions. etcd makes its own, from peerTLS.
-func newClient(cfg Config) (*http.Client, error) {
-	// An answer may be a while in starting: the peer first commits an entry and reads its WAL.
-	dialler, err := transport.NewTimeoutTransport(cfg.peerTLS(), streamTimeout, requestTimeout+transferTimeout, transferTimeout)
+// newTransport returns a transport whose connections end after readTimeout of silence.
+func newTransport(cfg Config, readTimeout time.Duration) (*http.Transport, error) {
+	t, err := transport.NewTimeoutTransport(cfg.peerTLS(), dialTimeout, readTimeout, transferTimeout)
 	if err != nil {
 		return nil, err
 	}
-	dialler.Proxy = nil
-	return &http.Client{Transport: dialler}, nil
+	// etcd 3.7 puts the timeouts in Dial, and then also sets DialContext, which net/http prefers.
+	t.DialContext, t.Proxy = nil, nil
+	return t, nil
+}
+
+// redialSilentStreams makes a server that has not started use newTransport for its Raft streams.
+// With its own, for the reason given there, they never time out. etcd has no setting for this, so
+// we reach into it. If a new version moves these fields, every test fails.
+func redialSilentStreams(server *etcdserver.EtcdServer, cfg Config) error {
+	streams, err := newTransport(cfg, streamTimeout)
+	if err != nil {
+		return err
+	}
+	raft := private[rafthttp.Transporter](server, "r", "transport")
+	(*raft).RemoveAllPeers()
+	*private[http.RoundTripper](*raft, "streamRt") = streams
+	for replica := range cfg.Peers {
+		if replica != cfg.Self {
+			(*raft).AddPeer(memberID(replica), []string{cfg.peerURL(replica).String()})
+		}
+	}
+	return nil
+}
+
+// private returns the address of an unexported field. It panics if there is none of type T.
+func private[T any](owner any, path ...string) *T {
+	field := reflect.ValueOf(owner).Elem()
+	for _, name := range path {
+		field = field.FieldByName(name)
+	}
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*T)
 }

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"os"
 	"sync"
@@ -16,15 +15,13 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/encoding/protodelim"
 )
 
 // What a starting replica asks its peers, on the port that etcd uses and whether or not etcd runs.
 const (
 	leadsPath    = "/join/leads"    // a standing with only Leads set, which costs nothing
 	standingPath = "/join/standing" // a whole standing, which may take a read of the WAL
-	logPath      = "/join/log"      // a tail as a Raft message, then the database if the asker needs it
+	logPath      = "/join/log"      // a tail, then the database if the asker needs it
 
 	leadsTimeout    = 500 * time.Millisecond
 	standingTimeout = 10 * time.Second
@@ -120,11 +117,7 @@ func (l *Log) serveLog(ctx context.Context, w io.Writer, q question) error {
 	if err != nil {
 		return err
 	}
-	log := own.tail
-	_, err = protodelim.MarshalTo(w, &raftpb.Message{
-		Term: &log.Term, Commit: &log.Commit, LogTerm: &log.Base.Term, Index: &log.Base.Index, Entries: log.Entries,
-	})
-	if err == nil && !log.continues(q.Applied) {
+	if err = own.tail.send(w); err == nil && !own.tail.continues(q.Applied) {
 		err = l.sendDatabase(w)
 	}
 	if err != nil {
@@ -177,7 +170,7 @@ func (l *Log) ask(ctx context.Context, replica int, path string, q question) (io
 	if err != nil {
 		return nil, err
 	}
-	reply, err := l.client.Do(request)
+	reply, err := l.peers.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}
@@ -220,10 +213,8 @@ func (l *Log) fetch(ctx context.Context, from source, applied position) (tail, i
 	if err != nil {
 		return tail{}, nil, err
 	}
-	var m raftpb.Message
 	rest := bufio.NewReader(body)
-	err = protodelim.UnmarshalOptions{MaxSize: math.MaxInt32}.UnmarshalFrom(rest, &m)
-	log := tail{m.GetTerm(), m.GetCommit(), position{m.GetLogTerm(), m.GetIndex()}, m.Entries}
+	log, err := receiveTail(rest)
 	if err != nil || log.continues(applied) {
 		body.Close()
 		return log, nil, err

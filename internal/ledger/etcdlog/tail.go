@@ -1,10 +1,13 @@
 package etcdlog
 
 import (
+	"bufio"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/fnv"
+	"io"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -12,6 +15,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
+	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -57,6 +61,43 @@ func (t tail) reaching(applied position) tail {
 		return t
 	}
 	return tail{Term: max(t.Term, applied.Term), Commit: applied.Index, Base: applied}
+}
+
+// tailHeader goes before a tail's entries on the wire.
+type tailHeader struct {
+	Term, Commit uint64
+	Base         position
+	Entries      uint64
+}
+
+func (t tail) send(w io.Writer) error {
+	err := binary.Write(w, binary.BigEndian, tailHeader{t.Term, t.Commit, t.Base, uint64(len(t.Entries))})
+	for i := 0; i < len(t.Entries) && err == nil; i++ {
+		_, err = protodelim.MarshalTo(w, t.Entries[i])
+	}
+	return err
+}
+
+func receiveTail(r *bufio.Reader) (tail, error) {
+	var header tailHeader
+	if err := binary.Read(r, binary.BigEndian, &header); err != nil {
+		return tail{}, err
+	}
+	t := tail{Term: header.Term, Commit: header.Commit, Base: header.Base}
+	for range header.Entries {
+		entry := &raftpb.Entry{}
+		if err := (protodelim.UnmarshalOptions{MaxSize: 2 * MaxEntryBytes}).UnmarshalFrom(r, entry); err != nil {
+			return tail{}, err
+		}
+		if entry.GetIndex() != t.last().Index+1 {
+			return tail{}, fmt.Errorf("entry %d follows entry %d", entry.GetIndex(), t.last().Index)
+		}
+		t.Entries = append(t.Entries, entry)
+	}
+	if t.Commit < t.Base.Index || t.Commit > t.last().Index {
+		return tail{}, fmt.Errorf("commit index %d is outside the log", t.Commit)
+	}
+	return t, nil
 }
 
 // readTail reads a WAL without changing it, also while etcd writes to it. It ignores a torn end.
