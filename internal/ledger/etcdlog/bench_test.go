@@ -80,6 +80,18 @@ func BenchmarkSteady(b *testing.B) {
 	}
 }
 
+// BenchmarkBarrier reports the time per Barrier on a follower with many callers, the test's own
+// HTTP included.
+func BenchmarkBarrier(b *testing.B) {
+	_, follower, _ := startGroup(b, 3).byRole()
+	b.ResetTimer()
+	b.RunParallel(func(pb *testing.PB) {
+		for pb.Next() {
+			follower.awaitAnswer("/leader")
+		}
+	})
+}
+
 // BenchmarkIdle reports what a replica uses when nothing is appended.
 func BenchmarkIdle(b *testing.B) {
 	g := startGroup(b, 3)

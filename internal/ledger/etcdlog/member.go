@@ -11,6 +11,7 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -28,6 +29,7 @@ const (
 	raftCatchUpEntries  = 500     // kept in memory for a slow follower; beyond them it gets the database
 	keptWALFiles        = 2       // at least; also all since the last such point
 	walFileBytes        = 8 << 20 // two are allocated ahead
+	purgeWALEvery       = 2 * time.Second
 )
 
 var errEtcdStopped = errors.New("etcd stopped")
@@ -61,7 +63,6 @@ func etcdConfig(cfg Config, dataDir string) config.ServerConfig {
 		SnapshotCount:          raftSnapshotEntries,
 		SnapshotCatchUpEntries: raftCatchUpEntries,
 		MaxSnapFiles:           1,
-		MaxWALFiles:            keptWALFiles,
 		BackendFreelistType:    bolt.FreelistMapType,
 		CompactionBatchLimit:   100, // appends wait while a batch is deleted
 		// At its quota etcd refuses writes until an operator steps in. Checkpoints bound the size.
@@ -91,6 +92,7 @@ func (m *member) run(ctx context.Context, f *follower, newLeader func(replica in
 	// etcd waits for attached goroutines before it closes its database.
 	m.etcd.GoAttach(func() { stop(f.follow(running, m)) })
 	m.etcd.GoAttach(func() { m.trackLeader(running, newLeader) })
+	m.etcd.GoAttach(func() { stop(m.purgeWAL(running)) })
 	m.etcd.GoAttach(func() { m.catchUp(running, f) })
 	select {
 	case <-running.Done():
@@ -111,6 +113,19 @@ func (m *member) handOver() {
 	select {
 	case <-done:
 	case <-time.After(electionTicks * tick):
+	}
+}
+
+// purgeWAL deletes the WAL files that etcd has let go of. Left to itself etcd does so every 30 s,
+// and under load the pile is most of the disk, and most of the time that readTail takes.
+func (m *member) purgeWAL(ctx context.Context) error {
+	done, failed := fileutil.PurgeFileWithDoneNotify(m.etcd.Logger(), m.etcd.Cfg.WALDir(), "wal", keptWALFiles, purgeWALEvery, ctx.Done())
+	<-done
+	select {
+	case err := <-failed:
+		return fmt.Errorf("%w: %v", errEtcdStopped, err)
+	default:
+		return nil
 	}
 }
 
