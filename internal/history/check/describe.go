@@ -13,13 +13,13 @@ import (
 // describeAll describes the records that are not nil, in the order of time.
 func describeAll(start history.Time, records []history.Record) []string {
 	var lines []string
-	for _, r := range records {
+	for _, r := range slices.Compact(records) {
 		if r != nil && !reflect.ValueOf(r).IsNil() {
 			lines = append(lines, describe(start, r))
 		}
 	}
 	slices.Sort(lines) // Each begins with its time, aligned to the right.
-	return slices.Compact(lines)
+	return lines
 }
 
 var purposes = map[history.Purpose]string{
