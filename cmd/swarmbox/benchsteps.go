@@ -66,6 +66,7 @@ func benchLoadCommand() *cobra.Command {
 	start := flags.Int64("start", 0, "when all shards begin, in seconds since 1970")
 	flags.StringVar(&shard.HistoryDir, "history", "", historyFlagHelp)
 	flags.DurationVar(&shard.ClockError, "clock-error", 50*time.Millisecond, "how far any two machines' clocks may differ")
+	flags.DurationVar(&shard.FaultsEnd, "faults-end", 0, "how long after the start all faults are over (default: as the workload says)")
 	readWorkload := workloadFlags(flags, &shard.Readers)
 	ca := flags.String("ca", "", "the cluster's ca.pem, which turns TLS on")
 	token := flags.String("token", "", "the cluster's token")

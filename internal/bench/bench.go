@@ -184,7 +184,7 @@ func (r *run) rolesByPID() map[int]string {
 func (r *run) offer(ctx context.Context) error {
 	config := load.Config{
 		Workload: r.Workload, Network: r.rig.Network, History: r.history, Clock: r.clock,
-		Tag: strings.ToLower(rand.Text()[:6]), Shards: 1, Readers: r.Readers,
+		Tag: strings.ToLower(rand.Text()[:6]), Shards: 1, Readers: r.Readers, Faulty: len(r.Workload.Faults) > 0,
 	}
 	for _, n := range r.rig.Role(cluster.Scheduler) {
 		config.Schedulers = append(config.Schedulers, load.Scheduler{Name: n.Name, Address: n.Address})

@@ -41,13 +41,15 @@ func Observe(ctx context.Context, historyDir, rootsDir string, workers []string,
 
 // A Shard is one process's share of the load on a cluster that is already running.
 type Shard struct {
-	// Config needs all but its Tag, History and Clock.
+	// Config needs all but its Tag, History, Clock and Faulty.
 	load.Config
 	// Start is the same for every shard. It also makes the runs' names and the keys new.
 	Start      time.Time
 	HistoryDir string
 	// ClockError bounds the difference between any two machines' clocks.
 	ClockError time.Duration
+	// FaultsEnd is how long after Start all faults are over, if that is later than the workload says.
+	FaultsEnd time.Duration
 	// Binary is this program, whose commit is taken to be the cluster's.
 	Binary   string
 	Progress io.Writer
@@ -56,6 +58,7 @@ type Shard struct {
 // Run offers the shard's load and writes its history. Shard 0 also describes the cluster and the run.
 func (s Shard) Run(ctx context.Context) (err error) {
 	s.Clock, s.Tag = history.NewClock(0), fmt.Sprintf("b%x", s.Start.Unix())
+	s.Faulty = s.FaultsEnd > 0 || len(s.Workload.Faults) > 0
 	start := time.Now().Add(time.Until(s.Start)) // on the monotonic clock from here on
 	if s.History, err = history.NewWriter(s.HistoryDir, fmt.Sprintf("load-%d", s.Shard)); err != nil {
 		return err
@@ -76,9 +79,8 @@ func (s Shard) Run(ctx context.Context) (err error) {
 		return fmt.Errorf("the start time passed %v ago: give every shard a later one", late.Round(time.Millisecond))
 	}
 
-	// Faults come from outside, and are taken to end when the workload says.
-	calm := make(chan struct{})
-	defer time.AfterFunc(time.Until(start.Add(s.Workload.FaultsEnd())), func() { close(calm) }).Stop()
+	calm, faultsEnd := make(chan struct{}), max(s.FaultsEnd, s.Workload.FaultsEnd())
+	defer time.AfterFunc(time.Until(start.Add(faultsEnd)), func() { close(calm) }).Stop()
 	drive(ctx, generator, start, calm, &progress{out: s.Progress}, &notes)
 	if s.Shard == 0 {
 		s.History.Add(newMeta(notes.Setting, s.Clock.Now(), s.ClockError))

@@ -56,7 +56,7 @@ func (g *Generator) finish(ctx context.Context) error {
 // stop: if they are wrong, the checker finds results missing.
 func (g *Generator) drain(ctx context.Context) error {
 	quiet := quietAlone
-	if g.Shards > 1 || len(g.Workload.Faults) > 0 {
+	if g.Shards > 1 || g.Faulty {
 		quiet = quietLong
 	}
 	var cancelledAt history.Time

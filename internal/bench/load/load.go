@@ -39,6 +39,8 @@ type Config struct {
 	// This process is shard Shard of Shards. Shards share the runs, and take turns with the calls
 	// and with the feeds' partitions.
 	Shard, Shards int
+	// Faulty says that there will be faults, after which results may come late.
+	Faulty bool
 	// Readers is about how many partitions all the feeds have together. Zero chooses by the load.
 	Readers int
 }

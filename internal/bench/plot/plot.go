@@ -41,7 +41,7 @@ const (
 )
 
 // colours can be told apart by people who are colour-blind.
-var colours = []string{"#0072b2", "#009e73", "#d55e00", "#cc79a7", "#e69f00", "#555555"}
+var colours = []string{"#0072b2", "#009e73", "#d55e00", "#cc79a7", "#e69f00", "#555555", "#56b4e9"}
 
 // canvas maps seconds and values to pixels.
 type canvas struct {

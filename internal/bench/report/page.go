@@ -6,11 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"html/template"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/swarmbox/swarmbox/internal/bench/plot"
+	"github.com/swarmbox/swarmbox/internal/bench/usage"
 	"github.com/swarmbox/swarmbox/internal/history/check"
 )
 
@@ -81,10 +84,19 @@ func (r *Report) Charts() []plot.Chart {
 		}},
 		{Title: "Backlog of results", Lines: []plot.Line{count("exited, not yet read", func(s second) int64 { return s.Backlog })}},
 	}
+	charts = append(charts, r.coresChart())
 	for i := range charts {
 		charts[i].Spans = r.spans()
 	}
 	return charts
+}
+
+func (r *Report) coresChart() plot.Chart {
+	chart := plot.Chart{Title: "Cores by role"}
+	for _, name := range slices.Sorted(maps.Keys(r.Cores)) {
+		chart.Lines = append(chart.Lines, plot.Line{Name: name, Values: r.Cores[name], Dashed: name == usage.Everything})
+	}
+	return chart
 }
 
 func (r *Report) spans() (spans []plot.Span) {

@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/bench/load"
 	"github.com/swarmbox/swarmbox/internal/bench/usage"
@@ -46,13 +47,16 @@ type Report struct {
 	GeneratorLate load.Lateness `json:"generator_late"`
 	Shards        int           `json:"shards"`
 	// Roles sums Machines.
-	Roles  map[string]usage.Role `json:"roles"`
-	Faults []Fault               `json:"faults"`
+	Roles map[string]usage.Role `json:"roles"`
+	// PeakPhaseCores is each role's average over the peak phase, and Cores that over each second.
+	PeakPhaseCores map[string]float64 `json:"peak_phase_cores"`
+	Faults         []Fault            `json:"faults"`
 
 	Setting
 	check.Figures
-	Cases    map[string]int64 `json:"cases"`
-	Machines []usage.Machine  `json:"machines"`
+	Cases    map[string]int64     `json:"cases"`
+	Cores    map[string][]float64 `json:"cores"`
+	Machines []usage.Machine      `json:"machines"`
 }
 
 // A Fault is one that was injected. Its times count from the start of the load.
@@ -79,6 +83,7 @@ func New(findings []*check.Findings, notes []Notes) (*Report, error) {
 		Setting: *settings[0].Setting, Name: settings[0].Setting.Workload.Name,
 		Figures: verdict.Figures, Violations: verdict.Violations, Unchecked: verdict.Unchecked, Cases: verdict.Cases,
 		FaultsNotInjected: []string{}, Faults: []Fault{}, Roles: map[string]usage.Role{},
+		Cores: map[string][]float64{}, PeakPhaseCores: map[string]float64{},
 	}
 	for _, n := range notes {
 		r.add(n)
@@ -113,12 +118,39 @@ func (r *Report) add(n Notes) {
 		r.GeneratorLate = load.Lateness{P99Ms: max(r.GeneratorLate.P99Ms, s.Late.P99Ms), MaxMs: max(r.GeneratorLate.MaxMs, s.Late.MaxMs)}
 	}
 	if n.Machine != nil {
-		r.Machines = append(r.Machines, *n.Machine)
-		for name, role := range n.Machine.Roles {
-			r.Roles[name] = r.Roles[name].Plus(role)
-		}
+		r.addMachine(*n.Machine)
 	}
 }
+
+// addMachine spreads each sample evenly over the seconds of the run that it covers.
+func (r *Report) addMachine(m usage.Machine) {
+	for name, role := range m.Roles {
+		r.Roles[name] = r.Roles[name].Plus(role)
+		if r.Cores[name] == nil {
+			r.Cores[name] = make([]float64, len(r.Seconds))
+		}
+	}
+	at := func(s usage.Sample) float64 {
+		return (time.Duration(s.UnixMs)*time.Millisecond - time.Duration(r.Start)).Seconds()
+	}
+	for i := 1; i < len(m.Samples); i++ {
+		from, until := at(m.Samples[i-1]), at(m.Samples[i])
+		for second := max(0, int(from)); from < until && second < len(r.Seconds) && float64(second) < until; second++ {
+			for name, ms := range m.Samples[i].CPUMs {
+				r.Cores[name][second] += float64(ms) / 1000 * overlap(second, from, until) / (until - from)
+			}
+		}
+	}
+	m.Samples = nil
+	r.Machines = append(r.Machines, m)
+}
+
+// overlap is how much of a second lies between two times.
+func overlap(second int, from, until float64) float64 {
+	return max(0, min(until, float64(second+1))-max(from, float64(second)))
+}
+
+func rounded(x float64) float64 { return math.Round(x*100) / 100 }
 
 func (r *Report) addFault(f history.Fault) {
 	fault := Fault{Do: f.Do, Victims: len(f.Nodes), Nodes: f.Nodes[:min(len(f.Nodes), namedVictims)], FromS: f.From.Sub(r.Start).Seconds()}
@@ -138,13 +170,17 @@ func (r *Report) addRates() {
 	peak, start := r.Workload.PeakPhase()
 	from, until := start.Seconds(), start.Seconds()+float64(peak.Seconds)
 	for i, second := range r.Seconds {
-		share := max(0, min(until, float64(i+1))-max(from, float64(i)))
-		r.PeakPhaseStartedPerS += share * float64(second.Started) / float64(peak.Seconds)
+		weight := overlap(i, from, until) / float64(peak.Seconds)
+		r.PeakPhaseStartedPerS += weight * float64(second.Started)
+		for name, cores := range r.Cores {
+			r.PeakPhaseCores[name] += weight * cores[i]
+			cores[i] = rounded(cores[i])
+		}
 		if second.Read > 0 {
 			r.DrainS = max(0, float64(i+1)-r.Workload.Length().Seconds())
 		}
 	}
-	r.PeakPhaseStartedPerS = math.Round(r.PeakPhaseStartedPerS*10) / 10
+	r.PeakPhaseStartedPerS = rounded(r.PeakPhaseStartedPerS)
 }
 
 // BrokenPromises returns the violations that a slow machine alone would not explain.
@@ -164,9 +200,9 @@ func (r *Report) Print(w io.Writer) {
 	}
 	var roles []string
 	for _, name := range slices.Sorted(maps.Keys(r.Roles)) {
-		roles = append(roles, fmt.Sprintf("%s %.1f s %.0f MiB", name, r.Roles[name].CPUSeconds, r.Roles[name].PeakMiB))
+		roles = append(roles, fmt.Sprintf("%s %.2f cores %.0f MiB", name, r.PeakPhaseCores[name], r.Roles[name].PeakMiB))
 	}
-	fmt.Fprintln(w, "CPU and peak memory:", strings.Join(roles, ", "))
+	fmt.Fprintln(w, "CPU in the peak phase, and peak memory:", strings.Join(roles, ", "))
 	fmt.Fprintln(w, r.Summary())
 }
 

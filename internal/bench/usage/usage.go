@@ -2,7 +2,9 @@
 package usage
 
 import (
+	"math"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"time"
@@ -13,6 +15,9 @@ import (
 // Bench is the role of this process: the load, the observer, or both.
 const Bench = "bench"
 
+// Everything is not a role, but all that runs: sandboxes, the kernel and other programs too.
+const Everything = "everything"
+
 // sampleEvery bounds the CPU time that is missed when a node is killed.
 const sampleEvery = time.Second
 
@@ -22,6 +27,12 @@ type Role struct {
 	CPUSeconds float64 `json:"cpu_s"`
 	// PeakMiB is the highest sum of their private resident memory.
 	PeakMiB float64 `json:"peak_mib"`
+}
+
+// A Sample is the CPU time that each role took since the sample before.
+type Sample struct {
+	UnixMs int64          `json:"unix_ms"`
+	CPUMs  map[string]int `json:"cpu_ms"`
 }
 
 // Plus adds the use of other processes.
@@ -37,11 +48,8 @@ type Machine struct {
 	MemoryMiB uint64 `json:"memory_mib"`
 	Kernel    string `json:"kernel"`
 
-	Seconds float64 `json:"seconds"`
-	// BusyCPUSeconds and PeakUsedMiB count everything: sandboxes, the kernel and other programs.
-	BusyCPUSeconds float64         `json:"busy_cpu_s"`
-	PeakUsedMiB    uint64          `json:"peak_used_mib"`
-	Roles          map[string]Role `json:"roles"`
+	Roles   map[string]Role `json:"roles"`
+	Samples []Sample        `json:"samples,omitempty"`
 }
 
 // A Meter samples until it is stopped.
@@ -50,7 +58,6 @@ type Meter struct {
 	nodes func() map[int]string
 
 	machine    Machine
-	began      time.Time
 	busyBefore float64
 	cpuOf      map[process]float64 // at the last sample
 	stop       chan struct{}
@@ -68,11 +75,11 @@ func Start(nodes func() map[int]string) (*Meter, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Meter{fs: fs, nodes: nodes, began: time.Now(), cpuOf: map[process]float64{}, stop: make(chan struct{}), stopped: make(chan struct{})}
+	m := &Meter{fs: fs, nodes: nodes, cpuOf: map[process]float64{}, stop: make(chan struct{}), stopped: make(chan struct{})}
 	m.describeMachine()
-	m.busyBefore = m.busySeconds()
 	m.sample()
-	m.machine.Roles = map[string]Role{} // what they took before now does not count
+	// What they took before now does not count.
+	m.machine.Roles, m.machine.Samples[0].CPUMs = map[string]Role{}, nil
 	go func() {
 		defer close(m.stopped)
 		for last := false; !last; m.sample() {
@@ -90,8 +97,6 @@ func Start(nodes func() map[int]string) (*Meter, error) {
 func (m *Meter) Stop() Machine {
 	close(m.stop)
 	<-m.stopped
-	m.machine.Seconds = time.Since(m.began).Seconds()
-	m.machine.BusyCPUSeconds = m.busySeconds() - m.busyBefore
 	return m.machine
 }
 
@@ -107,29 +112,35 @@ func (m *Meter) describeMachine() {
 	}
 }
 
-func (m *Meter) busySeconds() float64 {
-	stat, _ := m.fs.Stat()
-	c := stat.CPUTotal
-	return c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ
+// measureEverything returns the CPU that the machine has used since it was last measured, and its memory.
+func (m *Meter) measureEverything() (all Role) {
+	if stat, err := m.fs.Stat(); err == nil {
+		c := stat.CPUTotal
+		busy := c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ
+		all.CPUSeconds, m.busyBefore = busy-m.busyBefore, busy
+	}
+	if memory, _ := m.fs.Meminfo(); memory.MemTotal != nil && memory.MemAvailable != nil {
+		m.machine.MemoryMiB, all.PeakMiB = *memory.MemTotal>>10, float64((*memory.MemTotal-*memory.MemAvailable)>>10)
+	}
+	return all
 }
 
 func (m *Meter) sample() {
 	nodes := m.nodes()
 	nodes[os.Getpid()] = Bench
-	now := map[string]Role{}
+	now := map[string]Role{Everything: m.measureEverything()}
 	for pid, role := range nodes {
 		if cpuSeconds, mib, ok := m.measure(pid); ok {
 			now[role] = now[role].Plus(Role{1, cpuSeconds, mib})
 		}
 	}
+	sample := Sample{UnixMs: time.Now().UnixMilli(), CPUMs: map[string]int{}}
 	for role, sum := range now {
+		sample.CPUMs[role] = int(math.Round(sum.CPUSeconds * 1000))
 		before := m.machine.Roles[role]
 		m.machine.Roles[role] = Role{max(before.Processes, sum.Processes), before.CPUSeconds + sum.CPUSeconds, max(before.PeakMiB, sum.PeakMiB)}
 	}
-	if memory, _ := m.fs.Meminfo(); memory.MemTotal != nil && memory.MemAvailable != nil {
-		m.machine.MemoryMiB = *memory.MemTotal >> 10
-		m.machine.PeakUsedMiB = max(m.machine.PeakUsedMiB, (*memory.MemTotal-*memory.MemAvailable)>>10)
-	}
+	m.machine.Samples = append(m.machine.Samples, sample)
 }
 
 // measure returns the CPU that a process has taken since it was last measured, and its memory.
@@ -160,6 +171,8 @@ func FindNodes(roles []string) func() map[int]string {
 			if !found {
 				if args, _ := proc.CmdLine(); len(args) > 1 && slices.Contains(roles, args[1]) {
 					role = args[1]
+				} else if len(args) > 0 && filepath.Base(args[0]) == "weed" {
+					role = "store" // SeaweedFS
 				}
 			}
 			if seen[proc.PID] = role; role != "" {
