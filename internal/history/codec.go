@@ -66,7 +66,7 @@ func (*Gap) kind() kind     { return kindGap }
 func (r *Create) fields(c *codec) {
 	c.strings(&r.Run, &r.Key, &r.Scheduler, &r.ID, &r.Worker)
 	c.times(&r.Intended, &r.Sent, &r.Returned)
-	c.flags(&r.Retryable)
+	c.flags(&r.Retryable, &r.Stale)
 	numbers(c, &r.Purpose)
 	numbers(c, &r.CPUMillis, &r.MemoryMiB, &r.ResultBytes, &r.Attempts)
 	numbers(c, &r.Lifetime)

@@ -52,6 +52,7 @@ type Create struct {
 	Retryable  bool
 	ID, Worker string
 	State      apiv1.State
+	Stale      bool
 	Attempts   uint32
 }
 
@@ -59,7 +60,7 @@ type Create struct {
 func (c *Create) Answered(a *apiv1.Answer) *Create {
 	s := a.GetSandbox()
 	c.Code, c.Retryable, c.Attempts = a.GetError().GetCode(), a.GetError().GetRetryable(), a.GetAttempts()
-	c.ID, c.Worker, c.State = s.GetId(), s.GetWorker(), s.GetState()
+	c.ID, c.Worker, c.State, c.Stale = s.GetId(), s.GetWorker(), s.GetState(), s.GetStale()
 	return c
 }
 

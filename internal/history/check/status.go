@@ -48,8 +48,8 @@ func (s *sandbox) claims(withCreates bool) []claim {
 		claims = append(claims, claim{l.At, l.At, state, l})
 	}
 	for _, c := range s.creates {
-		// The reply to a key that was sent more than once may leave the state out, and so claim nothing.
-		silent := c.State == apiv1.State_unknown && len(s.creates) > 1
+		// A create that found its sandbox may say that it does not know the state, and so claim nothing.
+		silent := c.State == apiv1.State_unknown && c.Stale
 		if withCreates && c.Code == history.OK && c.ID == s.id && !silent {
 			claims = append(claims, claim{c.Sent, c.Returned, c.State, c})
 		}
