@@ -96,7 +96,7 @@ func (d disk) read(dataDir string) (c contents, err error) {
 		return c, err
 	}
 	// etcd may have stopped between logging a database from its leader and switching to it.
-	received := filepath.Join(datadir.ToSnapDir(dataDir), fmt.Sprintf("%016x.snap.db", c.tail.Base.Index))
+	received := receivedDatabase(dataDir, c.tail.Base.Index)
 	if c.applied, err = checkDatabase(dataDir); c.applied.Index < c.tail.Base.Index && exists(received) {
 		if err = os.Rename(received, datadir.ToBackendFileName(dataDir)); err == nil {
 			c.applied, err = checkDatabase(dataDir)
@@ -107,6 +107,10 @@ func (d disk) read(dataDir string) (c contents, err error) {
 	}
 	c.tail = c.tail.reaching(c.applied)
 	return c, err
+}
+
+func receivedDatabase(dataDir string, index uint64) string {
+	return filepath.Join(datadir.ToSnapDir(dataDir), fmt.Sprintf("%016x.snap.db", index))
 }
 
 // build makes the next data directory from a log and a peer's database. With no such database it

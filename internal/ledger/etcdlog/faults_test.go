@@ -104,7 +104,27 @@ func TestFallingBehindCheckpoints(t *testing.T) {
 	g.heal()
 	away.awaitLog("restored a checkpoint")
 	g.awaitAll()
-	restartAll(g.replicas...)
+
+	t.Log("killed between receiving a database and switching to it")
+	away.kill()
+	log, err := readTail(away.dataDir())
+	require.NoError(t, err)
+	require.NoError(t, os.Rename(away.database(), receivedDatabase(away.dataDir(), log.Base.Index)))
+	away.start()
+	g.awaitAll()
+	require.NotContains(t, away.log(), "disk is damaged")
+
+	t.Log("an empty disk, filled by a leader")
+	away.kill()
+	away.wipe()
+	away.start()
+	away.awaitLog("leader=true own_index=0 with_database=true")
+	g.awaitAll()
+
+	t.Log("an empty disk, after all have stopped")
+	each(g.replicas, (*replica).kill)
+	away.wipe()
+	each(g.replicas, (*replica).start)
 	g.verify()
 }
 

@@ -174,7 +174,7 @@ func (l *Log) build(ctx context.Context, own contents, from source) error {
 	}
 	log.Term = max(log.Term, from.term)
 	l.cfg.Logger.Info("ledger replica takes a peer's log", "peer", from.replica, "leader", from.leads,
-		"own_index", own.tail.last().Index, "index", log.last().Index, "with_database", database != nil)
+		"own_index", own.tail.last().Index, "with_database", database != nil, "index", log.last().Index)
 	if err := l.disk.build(own, log, database); err != nil {
 		return fmt.Errorf("copy from replica %d: %v", from.replica, err) // not %w: damage here is the peer's
 	}
