@@ -92,7 +92,7 @@ func nodeFlags(extra []string, viewDelay time.Duration) (map[cluster.Role][]stri
 		case cluster.Ledger, cluster.Collector, cluster.Worker, cluster.Scheduler:
 			flags[role] = append(flags[role], flag)
 		default:
-			return nil, fmt.Errorf("--node-flag %s: it must begin with ledger:, collector:, worker: or scheduler:", text)
+			return nil, fmt.Errorf("--node-flag %s: the role must be ledger, collector, worker or scheduler", text)
 		}
 	}
 	return flags, nil

@@ -105,7 +105,7 @@ func (r readings) print(t *traffic, machine usage.Machine, objects int) error {
 	for _, name := range slices.Sorted(maps.Keys(machine.Roles)) {
 		fmt.Printf(" %s %.0f (%.0f),", name, 1e6*machine.Roles[name].CPUSeconds/float64(n), machine.Roles[name].PeakMiB)
 	}
-	fmt.Printf(" whole machine %.0f\n", 1e6*machine.BusyCPUSeconds/float64(n))
+	fmt.Println()
 	if n < len(r) {
 		return fmt.Errorf("%d results were not read in time", len(r)-n)
 	}
