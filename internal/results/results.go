@@ -15,8 +15,12 @@ import (
 	"google.golang.org/grpc/metadata"
 )
 
-// SegmentBytes is the size at which a collector writes a segment without waiting for more.
-const SegmentBytes = 4 << 20
+// A segment is full at either of these, and a collector then writes it without waiting for more.
+// The count keeps commits small, since they share the ledger's log with leases.
+const (
+	SegmentBytes   = 4 << 20
+	SegmentResults = 2000
+)
 
 const bytesHeader = "ship-bytes"
 

@@ -13,12 +13,10 @@ const (
 	// goes at once, so that an idle cluster answers quickly.
 	segmentEvery = 400 * time.Millisecond
 	segmentBurst = 4
-	// maxSegmentBytes and maxSegmentResults stop a segment from taking another request. The second
-	// bounds a commit, which shares the ledger's log with leases.
-	maxSegmentBytes   = 2 * results.SegmentBytes
-	maxSegmentResults = 2000
-	maxWrites         = 8
-	maxQueuedBytes    = 64 << 20
+	// maxSegmentBytes stops a segment from taking another request.
+	maxSegmentBytes = 2 * results.SegmentBytes
+	maxWrites       = 8
+	maxQueuedBytes  = 64 << 20
 	// stuckAfter is how long every write may go unfinished before new requests are refused.
 	stuckAfter = 2 * time.Second
 )
@@ -63,7 +61,7 @@ func (p *packer) next(now time.Time) (parcels []parcel, wait time.Duration) {
 	if len(p.queue) == 0 || p.writes == maxWrites {
 		return nil, 0
 	}
-	full := p.queuedBytes >= results.SegmentBytes || p.queuedResults >= maxSegmentResults
+	full := p.queuedBytes >= results.SegmentBytes || p.queuedResults >= results.SegmentResults
 	if !full && now.Before(p.creditAt) {
 		return nil, p.creditAt.Sub(now)
 	}
@@ -82,7 +80,7 @@ func (p *packer) next(now time.Time) (parcels []parcel, wait time.Duration) {
 
 func (p *packer) take() []parcel {
 	var n, bytes, count int
-	for ; n < len(p.queue) && bytes < maxSegmentBytes && count < maxSegmentResults; n++ {
+	for ; n < len(p.queue) && bytes < maxSegmentBytes && count < results.SegmentResults; n++ {
 		bytes += p.queue[n].bytes
 		count += len(p.queue[n].request.Shipments)
 	}

@@ -15,9 +15,11 @@ import (
 )
 
 const (
-	// batchBytes is more than a segment, so that a collector writes a full batch without waiting,
-	// and a backlog drains as fast as the store can take it.
-	batchBytes = results.SegmentBytes * 5 / 4
+	// A full batch is more than a segment, so that a collector writes it without waiting, and a
+	// backlog drains as fast as the store can take it. The buffer has room to spare, since records
+	// do not fill it exactly.
+	fullBatchBytes = results.SegmentBytes * 9 / 8
+	bufferBytes    = results.SegmentBytes * 5 / 4
 	// tidyAfter bounds how long shipped results stay on disk, to be shipped again after a restart.
 	tidyAfter = 20 * time.Second
 )
@@ -103,7 +105,7 @@ func (sh *shipper) shipBatch(ctx context.Context) error {
 			return err
 		}
 	}
-	buffer := buffers.Pool.Get(int(min(sh.spool.Bytes(), batchBytes)))
+	buffer := buffers.Pool.Get(int(min(sh.spool.Bytes(), bufferBytes)))
 	defer buffers.Pool.Put(buffer)
 	b, err := sh.spool.readBatch(*buffer)
 	if err != nil {
@@ -164,7 +166,7 @@ func (sh *shipper) trim() {
 func (s *Spool) readBatch(buffer []byte) (batch, error) {
 	b := batch{end: wal.Pos(s.shipped.Load())}
 	_, durable, _ := s.log.Bounds()
-	for b.end < durable && len(buffer) > 0 {
+	for until := min(durable, b.end+fullBatchBytes); b.end < until && len(buffer) > 0; {
 		next, err := s.log.Read(b.end, buffer, func(at wal.Pos, record []byte) {
 			if sh := (&nodev1.Shipment{}); sh.UnmarshalVTUnsafe(record) == nil && sh.Exit != nil {
 				b.shipments, b.positions = append(b.shipments, sh), append(b.positions, at)
@@ -174,6 +176,9 @@ func (s *Spool) readBatch(buffer []byte) (batch, error) {
 			return batch{}, err
 		}
 		buffer, b.end = buffer[min(int(next-b.end), len(buffer)):], next
+	}
+	if n := results.SegmentResults; len(b.shipments) > n {
+		return batch{b.shipments[:n], b.positions[:n], b.positions[n]}, nil
 	}
 	return b, nil
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/results"
 	"github.com/swarmbox/swarmbox/internal/rpc/rpctest"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/wal/waltest"
@@ -139,6 +140,21 @@ func TestBacklogSurvivesPowerLossAndIsDeletedOnlyOnceAcknowledged(t *testing.T) 
 	require.Equal(t, want, c.got())
 	names, _ := disk.List(dir)
 	require.Empty(t, names)
+}
+
+func TestManySmallResultsGoInBoundedBatches(t *testing.T) {
+	c, s := newCollector(t), open(t, waltest.NewDisk(1))
+	var want []uint64
+	for seq := range uint64(2 * results.SegmentResults) {
+		record(s, seq, 0)
+		want = append(want, seq)
+	}
+	<-record(s, 1<<40, 0)
+	stop := ship(t, s, c.address)
+	awaitShipped(t, s)
+	require.Empty(t, stop())
+	require.Equal(t, append(want, 1<<40), c.got())
+	require.EqualValues(t, 3, c.loaded.Load())
 }
 
 func TestFailsOverFromDeadAndHungCollectors(t *testing.T) {
