@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -55,7 +56,17 @@ func TestCredentials(t *testing.T) {
 	t.Run("only ledgers reach etcd", c.testPeerPorts)
 	t.Run("a worker makes no other role's calls", c.testRoles)
 	t.Run("a worker cannot speak for another", c.testImpersonation)
-	t.Run("the job goes on", func(t *testing.T) { runJob(t, c.trainer, 1, 20) })
+	t.Run("the job goes on, also through a ledger that had to copy its log", func(t *testing.T) {
+		ledgers := c.Role(cluster.Ledger)
+		ledgers[0].Kill()
+		require.NoError(t, os.RemoveAll(ledgers[0].Dir))
+		require.NoError(t, ledgers[0].Start())
+		scheduler := nodeNetwork(t, c.set.RoleDir(credentials.Scheduler), credentials.Scheduler)
+		conn := dial(t, scheduler, ledgers[0].Address)
+		require.Eventually(t, func() bool { return probe(t, conn, nodev1.Ledger_ListRuns_FullMethodName) == nil }, patience, 100*time.Millisecond)
+		ledgers[1].Kill()
+		runJob(t, c.trainer, 1, 20)
+	})
 }
 
 func connect(t *testing.T, c *cluster.Cluster) *client.Client {

@@ -56,6 +56,8 @@ type columns struct {
 	Free  []int64  `json:"free"`
 	// Percent is how much of its scarcest resource a worker does not offer.
 	Percent []int64 `json:"percent"`
+	// Simulated counts the workers that only imitate sandboxes.
+	Simulated int `json:"simulated"`
 }
 
 func columnsOf(workers []*apiv1.Fleet_Worker) []*columns {
@@ -69,6 +71,9 @@ func columnsOf(workers []*apiv1.Fleet_Worker) []*columns {
 			cells = append(cells, &columns{Cell: w.Cell})
 		}
 		c := cells[len(cells)-1]
+		if w.Runtime == "simulated" {
+			c.Simulated++
+		}
 		c.Names = append(c.Names, w.Name)
 		c.Slots = append(c.Slots, w.Capacity.GetSlots())
 		c.Free = append(c.Free, w.Free.GetSlots())

@@ -59,7 +59,7 @@ func (f *bigFleet) GetFleet(_ context.Context, request *apiv1.GetFleetRequest) (
 			free = slots
 		}
 		fleet.Workers = append(fleet.Workers, &apiv1.Fleet_Worker{
-			Name: name(i), Cell: uint32(i % cells), Capacity: &apiv1.Resources{Slots: slots}, Free: &apiv1.Resources{Slots: free},
+			Runtime: "simulated", Name: name(i), Cell: uint32(i % cells), Capacity: &apiv1.Resources{Slots: slots}, Free: &apiv1.Resources{Slots: free},
 		})
 	}
 	return fleet, nil
@@ -108,6 +108,7 @@ func TestThirtyThousandWorkers(t *testing.T) {
 	page := open(t, "http://"+address)
 	page.shows("health", "^healthy$")
 	page.shows("summary", "^30,000 workers in 32 cells")
+	page.shows("simulated", "simulated")
 	page.shows("live", "^2,000,000$")
 	page.shows("backlog", "^3,200$")
 	page.shows("starts", `^3[12],\d{3}$`)

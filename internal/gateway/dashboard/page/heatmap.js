@@ -19,7 +19,7 @@ const labelHeight = 17;
 const blockGap = 10;
 const narrowestBlock = 60;
 const preferredHeight = 340;
-const [smallestPitch, largestPitch] = [3, 44];
+const [smallestPitch, labelledPitch, largestPitch] = [3, 30, 44];
 
 // layOut finds the largest squares at which all cells fit the preferred height.
 function layOut(cellCount, mostWorkers, width) {
@@ -75,6 +75,7 @@ export class HeatMap {
     block.order.forEach((worker, place) => {
       context.fillStyle = bandOf(block.percent[worker]).colour;
       context.fillRect(...cornerOf(place), side, side);
+      if (pitch >= labelledPitch) drawPercent(context, ...cornerOf(place), side, block.percent[worker]);
     });
     block.order.forEach((worker, place) => {
       if (block.witnesses.has(block.names[worker])) drawRing(context, ...cornerOf(place), side);
@@ -100,10 +101,15 @@ export class HeatMap {
   }
 }
 
+function drawPercent(context, left, top, side, percent) {
+  context.fillStyle = colour(percent < 50 ? "text" : "page");
+  context.fillText(percent, left + (side - context.measureText(percent).width) / 2, top + side / 2 + 4);
+}
+
 // drawRing draws light on dark, to show on any band.
 function drawRing(context, left, top, side) {
   context.beginPath();
-  context.arc(left + side / 2, top + side / 2, Math.max(2, side / 5), 0, 2 * Math.PI);
+  context.arc(left + side / 2, top + side / 2, Math.max(2, side * 0.38), 0, 2 * Math.PI);
   for (const [name, lineWidth] of [["page", 3], ["text", 1.25]]) {
     Object.assign(context, { strokeStyle: colour(name), lineWidth }).stroke();
   }

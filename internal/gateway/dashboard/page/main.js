@@ -37,6 +37,7 @@ async function refreshFigures() {
 
 async function refreshWorkers() {
   workers = await get("dashboard/data/workers");
+  byID("simulated").hidden = !workers.some((columns) => columns.simulated > 0);
   drawHeatMap();
 }
 
