@@ -15,7 +15,7 @@ import (
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-var errNoToken = apiv1.Errorf(apiv1.Error_unauthenticated, "send the cluster's token as \"Authorization: Bearer TOKEN\"")
+var errNoToken = apiv1.Errorf(apiv1.Error_unauthenticated, `the token is missing or wrong: set SWARMBOX_TOKEN, or send "Authorization: Bearer TOKEN"`)
 
 // A door decides who gets in.
 type door struct {

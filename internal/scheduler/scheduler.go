@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/swarmbox/swarmbox/internal/claim"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
@@ -96,13 +97,17 @@ type heldDigest struct {
 
 // watch follows one cell's digests, moving to another replica whenever one fails or goes silent.
 func (s *Scheduler) watch(ctx context.Context, cell uint32, held chan<- heldDigest) error {
+	// Nothing else would tell an operator of a wrong address or certificate.
+	seldom := rate.Sometimes{Interval: time.Minute}
 	for {
 		for _, replica := range s.ledgers[cell].ByPreference() {
 			err := apiv1.ErrorOf(s.watchReplica(ctx, cell, replica, held))
 			if !err.Retryable {
 				return fmt.Errorf("watching cell %d: %w", cell, err)
 			}
-			s.cfg.Logger.Debug("no digests", "cell", cell, "error", err)
+			if ctx.Err() == nil {
+				seldom.Do(func() { s.cfg.Logger.Warn("no digests from a replica", "cell", cell, "error", err) })
+			}
 		}
 		if !sleep(ctx, rewatchWait) {
 			return nil
