@@ -7,6 +7,9 @@ import (
 	"fmt"
 )
 
+// formatVersion must change when any fields method does.
+const formatVersion = 1
+
 // A record is its kind in one byte, and then its fields in order: numbers as varints, strings with
 // a length. The records of setting.go are one string of JSON.
 type kind uint8

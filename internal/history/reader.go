@@ -182,7 +182,7 @@ func decodeBlocks(r io.Reader, bucket int, visit func(Record)) error {
 			return errors.Join(errTruncated, err)
 		}
 		if got != bucket || checksum(bucket, body) != binary.LittleEndian.Uint32(header[6:]) {
-			return errors.New("a block is damaged")
+			return errors.New("a block is damaged, or is in the format of another version")
 		}
 		if err := decodeRecords(body, visit); err != nil {
 			return err
@@ -190,7 +190,7 @@ func decodeBlocks(r io.Reader, bucket int, visit func(Record)) error {
 	}
 }
 
-// checksum covers the bucket too, so that a block cannot move to another unnoticed.
+// checksum covers the bucket and the version too, so that a block is never misread.
 func checksum(bucket int, body []byte) uint32 {
-	return crc32.Update(uint32(bucket), castagnoli, body)
+	return crc32.Update(formatVersion<<16|uint32(bucket), castagnoli, body)
 }

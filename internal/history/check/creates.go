@@ -87,6 +87,10 @@ func (j *judge) acceptance(s *sandbox) {
 	if p == nil {
 		ended := len(s.losses) > 0 || s.resultWith(apiv1.Reason_killed, apiv1.Reason_failed_to_start)
 		j.require(acceptedRuns, ended || s.blind, "an accepted sandbox neither started nor visibly ended", c, first(s.delivered))
+		if by := c.Returned.Add(startWithin + j.e); ended && !s.blind && !s.worker.troubled.touch(s.sent, by) {
+			waited := len(s.losses) > 0 || s.resultWith(apiv1.Reason_killed) && !s.killedBy(by)
+			j.require(notQueued, !waited, "an accepted sandbox was still waiting to start when it was lost or killed", c, first(s.delivered), first(s.losses))
+		}
 		return
 	}
 	j.require(acceptedRuns, p.Worker == c.Worker, "a sandbox ran on another worker than its reply gave", c, p)

@@ -41,6 +41,7 @@ func crash(s *story) bugs {
 	unrecorded.lost(22)
 	recorded.result.At = at(25)
 	return bugs{
+		"P5.not-queued: a later crash hides the queue": func() { s.drop(a.proc) },
 		"P8.fence: survivors of a restart":             func() { a.dies(31) },
 		"P9.lost-in-time: the old run is never closed": func() { a.read(36, running) },
 		"P10.in-time: the spool is not synced":         func() { recorded.lost(22) },

@@ -162,12 +162,13 @@ func kills(s *story) bugs {
 	s.drop(unborn.proc)
 	later := s.run("w2", 60, 70)
 	return bugs{
-		"kill: acknowledged and ignored":           func() { a.killed(25.1) },
-		"kill: a run's kill misses one":            func() { b.killed(56) },
-		"P10.true: a run's kill outlives its call": func() { later.killed(61) },
-		"P10.true: killed by nobody":               func() { s.drop(one) },
-		"P10.true: a kill with exit code 0":        func() { a.result.ExitCode = 0 },
-		"P8.no-needless-kill: killed by nobody":    func() { s.drop(all) },
+		"kill: acknowledged and ignored":              func() { a.killed(25.1) },
+		"kill: a run's kill misses one":               func() { b.killed(56) },
+		"P10.true: a run's kill outlives its call":    func() { later.killed(61) },
+		"P5.not-queued: a later kill hides the queue": func() { s.drop(a.proc) },
+		"P10.true: killed by nobody":                  func() { s.drop(one) },
+		"P10.true: a kill with exit code 0":           func() { a.result.ExitCode = 0 },
+		"P8.no-needless-kill: killed by nobody":       func() { s.drop(all) },
 	}
 }
 
