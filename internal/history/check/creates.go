@@ -64,13 +64,12 @@ func (j *judge) replies(s *sandbox) {
 		if wasBound && c.Purpose != history.Mismatch {
 			excused := c.Code == apiv1.Error_unavailable && !j.calm(c.Sent, c.Returned)
 			j.require(retryFinds, c.Code == history.OK || excused, "a retry did not get the sandbox that its key had", s.accepted, s.proc, c)
+		} else if j.calm(c.Sent, c.Returned) {
+			j.require(answered, c.Code != apiv1.Error_unavailable, "a create's outcome was unknown, with no fault to explain it", c)
 		}
 	}
 	if onlyRefused {
 		j.require(refusalStartsNothing, s.id == "", "a key that was refused got a sandbox", s.offer, s.proc, first(s.delivered))
-	}
-	if last := s.creates[len(s.creates)-1]; j.calm(last.Sent, last.Returned) {
-		j.require(answered, last.Code != apiv1.Error_unavailable || s.accepted != nil, "a create's outcome stayed unknown, with no fault to explain it", last)
 	}
 }
 
@@ -83,6 +82,9 @@ func (j *judge) acceptance(s *sandbox) {
 	gone, ok := s.worker.absent.find(s.sent, s.sent)
 	impossible := ok && gone.from.Add(j.e) < s.sent && c.Returned.Add(j.e) < gone.until
 	j.require(acceptedFirst, !impossible, "a new key was accepted in the name of a worker that was stopped or cut off", gone.cause, c)
+	if cut, ok := s.worker.silent.find(s.sent, s.sent); ok && cut.from.Add(fenceAfter+j.e) < s.sent {
+		j.require(fenced, c.Returned.Add(j.e) >= cut.until, "a worker accepted a new key after 10 s without publishing", cut.cause, c)
+	}
 
 	if p == nil {
 		ended := len(s.losses) > 0 || s.resultWith(apiv1.Reason_killed, apiv1.Reason_failed_to_start)

@@ -61,6 +61,8 @@ func lostQuorum(s *story) bugs {
 	with, without := s.run("w1", 90, 130), s.run("w2", 90, 130).dies(109)
 	without.lost(113)
 	return bugs{
+		"P8.fence: it accepts what it cannot start":   func() { l := s.run("w1", 31, 32); s.drop(l.proc); l.lost(45) },
+		"P5.answered: the cell is slow to rejoin":     func() { s.run("w1", 133, 134).repeat(131, unavailable) },
 		"P8.fence: a minority renews the lease":       func() { a.dies(40) },
 		"P8.fence: on the far side of a split":        func() { without.dies(111) },
 		"P9.lost-in-time: the count starts again":     func() { a.read(42, running).Stale = true },

@@ -103,7 +103,7 @@ var rules = [ruleCount]struct{ name, promise string }{
 	refusalRetryable:     {"P5.retryable", "a good request fails only with a retryable error"},
 	refusalStartsNothing: {"P5.refused-is-final", "a key that was only ever refused has no sandbox"},
 	notQueued:            {"P5.not-queued", "an accepted sandbox starts within 3 s"},
-	answered:             {"P5.answered", "without faults, every create is accepted or refused"},
+	answered:             {"P5.answered", "from 10 s after the last fault, every create is accepted or refused"},
 	roomAccepts:          {"P5.room", "with room, a ledger quorum and a witness, no create is refused"},
 	forwardOnly:          {"P6.forward", "a state only moves forward, and a terminal one never changes"},
 	retryForwardOnly:     {"P6.forward-in-creates", "so do the states in replies to creates"},

@@ -40,7 +40,7 @@ type setting struct {
 	// stormy is the part of unsettled in which creates may fail.
 	stormy        intervals
 	blindAnywhere intervals
-	// noReading is when the store, or every scheduler, may have been impaired, or the network split.
+	// noReading is when the store, or every scheduler, may have been impaired, or the services split.
 	noReading intervals
 }
 
@@ -136,7 +136,8 @@ func (s *setting) prepareFaults() error {
 	s.storeDown = s.faultsOn(history.Store).maybe(anyEffect)
 	s.schedulerFaults = s.faultsOn(history.Scheduler)
 	s.unsettled = union(0, s.faultsOn(history.Worker, history.Scheduler, history.Ledger, history.Collector).maybe(anyEffect), s.keysInDoubt())
-	s.noReading = union(0, s.storeDown, s.allDown(cellRole{role: history.Scheduler}), s.faults.maybe(splits))
+	services := s.faultsOn(history.Scheduler, history.Ledger, history.Collector)
+	s.noReading = union(0, s.storeDown, s.allDown(cellRole{role: history.Scheduler}), services.maybe(splits))
 	return nil
 }
 
@@ -162,7 +163,10 @@ func (s *setting) blindSpots(n *history.Node) (blind intervals, explained bool) 
 		if i+1 < len(watches) {
 			until = watches[i+1].From
 		}
-		crash, ok := own.maybe(crashes).find(watch.From, until)
+		// The last crash excuses the least.
+		latestFirst := own.maybe(crashes)
+		slices.Reverse(latestFirst)
+		crash, ok := latestFirst.find(watch.From, until)
 		if explained = explained && ok; ok {
 			blind = append(blind, interval{from: crash.from.Add(-history.FlushInterval - observeWithin), until: until})
 		}
