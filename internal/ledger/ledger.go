@@ -136,7 +136,6 @@ func (l *ledger) Restore(snapshot []byte) error {
 	if err != nil {
 		return err
 	}
-	restored.CaughtUp(time.Now())
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.state = restored
@@ -187,17 +186,13 @@ func (l *ledger) leads() bool {
 
 // doChores proposes verdicts, panels and expiry as they fall due.
 func (l *ledger) doChores(ctx context.Context) {
-	caughtUp := false
 	for range ticks(ctx, choresEvery) {
 		if _, ok := l.log.Leader(); !ok {
 			continue
 		}
-		if !caughtUp {
-			caughtUp = true
-			l.mu.Lock()
-			l.state.CaughtUp(time.Now())
-			l.mu.Unlock()
-		}
+		l.mu.Lock()
+		l.state.CaughtUp(time.Now())
+		l.mu.Unlock()
 		leads := l.leads()
 		commands := peek(l, func(s *state.State) []*ledgerv1.Command { return s.Chores(time.Now(), leads, rand.Uint64()) })
 		if len(commands) == 0 {

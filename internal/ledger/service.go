@@ -22,7 +22,7 @@ const (
 	maxFeedWait      = time.Minute
 )
 
-var errNotFounded = sandbox.Unavailable("the cell is still starting")
+var errStarting = sandbox.Unavailable("this ledger replica is still starting")
 
 func (l *ledger) checkCell(cell, cells uint32) error {
 	if int(cell) != l.cfg.Cell || int(cells) != len(l.cfg.Ledgers) {
@@ -41,7 +41,7 @@ func (l *ledger) Join(ctx context.Context, req *nodev1.JoinRequest) (*nodev1.Joi
 	}
 	resp, err := write(ctx, l, l.leases, &ledgerv1.Command{Join: req}, func(s *state.State) *nodev1.JoinResponse { return s.Joined(req) })
 	if err == nil && resp == nil {
-		return nil, errNotFounded
+		return nil, errStarting
 	}
 	return resp, err
 }
@@ -57,13 +57,21 @@ func (l *ledger) Publish(ctx context.Context, req *nodev1.PublishRequest) (*node
 }
 
 func (l *ledger) Status(ctx context.Context, req *nodev1.StatusRequest) (*nodev1.StatusResponse, error) {
-	return read(ctx, l, func(s *state.State) *nodev1.StatusResponse {
+	resp, err := read(ctx, l, func(s *state.State) *nodev1.StatusResponse {
 		resp, now := &nodev1.StatusResponse{}, time.Now()
 		for _, id := range req.Ids {
-			resp.Statuses = append(resp.Statuses, s.Status(sandbox.IDOf(id), now))
+			status := s.Status(sandbox.IDOf(id), now)
+			if status.Error.GetRetryable() && !s.Warm(now) {
+				return nil
+			}
+			resp.Statuses = append(resp.Statuses, status)
 		}
 		return resp
 	})
+	if err == nil && resp == nil {
+		return nil, errStarting
+	}
+	return resp, err
 }
 
 func (l *ledger) List(ctx context.Context, req *nodev1.ListRequest) (*nodev1.ListResponse, error) {
@@ -151,7 +159,7 @@ func (l *ledger) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*node
 		return &nodev1.AnnounceResponse{ClockMs: s.ClockMs(time.Now()), CellUid: s.UID(), HasSegments: s.HasSegments()}
 	})
 	if _, caughtUp := l.log.Leader(); !caughtUp || resp.CellUid == 0 {
-		return nil, errNotFounded
+		return nil, errStarting
 	}
 	return resp, nil
 }

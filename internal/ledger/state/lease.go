@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	echoAge = 2200 * time.Millisecond
 	// staleAfter is the age at which published state is flagged, with a margin under the promised 5 s.
 	staleAfter = 4500 * time.Millisecond
+	// overdueAfter is the age at which published state is not given out at all. The sandboxes may be
+	// dead by then, and only a ledger that has been away has yet to say so.
+	overdueAfter = 14 * time.Second
 	// quietAfter is the silence after which a worker gets no more sandboxes, and loses its seat.
 	quietAfter = 3 * time.Second
 	// logPause is a gap between entries that means the ledger was silent, rather than its workers.
@@ -175,10 +179,23 @@ func (s *State) quiet(inc *incarnation) bool {
 	return s.appliedAt.Sub(inc.renewedAt) > quietAfter && s.appliedAt.Sub(s.resumedAt) > quietAfter
 }
 
-// stale reports whether what a live incarnation has published may be more than 5 s behind.
-func (s *State) stale(inc *incarnation, now time.Time) bool {
-	age := time.Duration(s.ClockMs(now)-inc.CurrentMs) * time.Millisecond
-	return inc.Last.Stalled || age > staleAfter || inc.renewedAt.Before(s.caughtUpAt)
+// publishedAge bounds how old a live incarnation's published state is. The cell's clock stops while
+// the whole ledger is down, so a replica knows no bound until it has heard from the worker itself.
+func (s *State) publishedAge(inc *incarnation, now time.Time) time.Duration {
+	if !s.heardSinceCatchUp(inc) {
+		return math.MaxInt64
+	}
+	return time.Duration(s.ClockMs(now)-inc.CurrentMs) * time.Millisecond
+}
+
+func (s *State) heardSinceCatchUp(inc *incarnation) bool {
+	return !s.caughtUpAt.IsZero() && !inc.renewedAt.Before(s.caughtUpAt)
+}
+
+// Warm reports whether every worker that is in touch has had time to publish since the replica
+// caught up. Until then, another replica can answer for more of them.
+func (s *State) Warm(now time.Time) bool {
+	return !s.caughtUpAt.IsZero() && now.Sub(s.caughtUpAt) > logPause
 }
 
 // Cancels counts the run cancellations so far.

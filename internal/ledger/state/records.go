@@ -183,6 +183,9 @@ func (s *State) Status(id sandbox.ID, now time.Time) *nodev1.Status {
 	case nodev1.AuditResponse_ORPHANED:
 		r = &record{seq: id.Seq, stateByte: uint8(apiv1.State_lost)}
 	}
+	if r.state() < apiv1.State_exited && s.publishedAge(inc, now) > overdueAfter {
+		return &nodev1.Status{Error: sandbox.Unavailable("the ledger has been away, and has yet to hear from the worker of %s or give it up", id)}
+	}
 	status := &nodev1.Status{Sandbox: s.describe(inc, r, now), Result: s.extent(r)}
 	if !inc.Ended {
 		status.Address = inc.Worker.Address
@@ -195,7 +198,7 @@ func (s *State) describe(inc *incarnation, r *record, now time.Time) *apiv1.Sand
 		Id:           s.id(inc, r).String(),
 		Worker:       inc.Worker.Name,
 		State:        r.state(),
-		Stale:        r.state() < apiv1.State_exited && s.stale(inc, now),
+		Stale:        r.state() < apiv1.State_exited && (inc.Last.Stalled || s.publishedAge(inc, now) > staleAfter),
 		Run:          s.runsByNumber[r.run].GetName(),
 		ExitCode:     r.exitCode,
 		Reason:       apiv1.Reason(r.reason),

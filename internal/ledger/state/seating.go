@@ -58,7 +58,7 @@ func (s *State) choose(draining bool, random uint64) []*incarnation {
 	}
 	for i := range s.live {
 		inc := s.live[(uint64(i)+random>>1)%uint64(len(s.live))]
-		heard := inc.Renewed > 0 && s.appliedAt.Sub(inc.renewedAt) < quietAfter && !inc.renewedAt.Before(s.caughtUpAt)
+		heard := inc.Renewed > 0 && s.appliedAt.Sub(inc.renewedAt) < quietAfter && s.heardSinceCatchUp(inc)
 		if heard && inc.Last.Draining == draining && !seated(s.head.Panel.Seats, inc) {
 			others = append(others, inc)
 		}

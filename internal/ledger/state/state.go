@@ -100,8 +100,12 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 	}
 }
 
-// CaughtUp says that the replica has finished replaying the log.
-func (s *State) CaughtUp(now time.Time) { s.caughtUpAt = now }
+// CaughtUp says that the replica has finished replaying the log. Only the first call counts.
+func (s *State) CaughtUp(now time.Time) {
+	if s.caughtUpAt.IsZero() {
+		s.caughtUpAt = now
+	}
+}
 
 // Chores returns what this replica should propose. It is called several times a second. Any replica
 // gives verdicts, so that one which has just restarted and become leader does not delay them.

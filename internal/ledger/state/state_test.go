@@ -33,6 +33,7 @@ type testWorker struct {
 
 func newCell() *testCell {
 	c := &testCell{State: New(testConfig), now: time.Unix(1000, 0)}
+	c.CaughtUp(c.now)
 	c.apply(c.Chores(c.now, true, 1<<40)...)
 	return c
 }
@@ -149,6 +150,20 @@ func TestAPublishThatWasHeldUpDoesNotLookRecent(t *testing.T) {
 	c.now = c.now.Add(5 * time.Second)
 	c.apply(held)
 	require.True(t, w.status(1).Sandbox.Stale)
+}
+
+func TestALedgerThatWasAwayDoesNotSayRunning(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	w.publish(change(1, apiv1.State_running))
+	c.now = c.now.Add(15 * time.Second)
+	require.True(t, w.status(1).Error.Retryable, "after a pause")
+
+	c.State, _ = Restore(testConfig, c.Checkpoint(), c.now)
+	c.CaughtUp(c.now.Add(time.Millisecond))
+	require.True(t, w.status(1).Error.Retryable, "after a restart")
+	c.pass(time.Second)
+	require.Equal(t, apiv1.State_running, w.status(1).Sandbox.State)
 }
 
 func TestAVerdictLosesToARenewalThatWasLoggedFirst(t *testing.T) {
