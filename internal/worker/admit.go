@@ -12,7 +12,7 @@ import (
 const (
 	// The start budget: a worker accepts only what it can start within a fraction of a second.
 	maxStarting  = 512
-	maxStartWait = 500 * time.Millisecond
+	maxStartWait = 400 * time.Millisecond
 	// stragglerWait is how long the answers to a batch are held for one undecided key.
 	stragglerWait = 100 * time.Millisecond
 )
@@ -104,15 +104,13 @@ func (w *worker) noRoomBecause(b *box, admitted int) string {
 	return ""
 }
 
-// startsAreLate needs two late starts, since one may just be a large one.
 func (w *worker) startsAreLate(now time.Time) bool {
-	late := 0
 	for b := range w.starting {
 		if now.Sub(b.acceptedAt) > maxStartWait {
-			late++
+			return true
 		}
 	}
-	return late >= 2
+	return false
 }
 
 // free is the room that the worker offers.
