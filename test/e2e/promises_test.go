@@ -177,12 +177,24 @@ func TestKeysAndStatusesExpireOnlyAfterTheSandboxAndTheRetention(t *testing.T) {
 	live := a.create(s.request("r", 0))
 	ended := a.result(a.create(echo("r", 1)).ID)
 
-	within(t, 2*patience, "the key to be freed", func() bool { return a.create(echo("r", 1)).ID != ended.ID })
+	// The key first gives the same sandbox, then may say that it has expired, and then is free.
+	var r response
+	within(t, patience, "the key to expire", func() bool {
+		r = a.persist(echo("r", 1))
+		return r.status != 200 || decode[sandbox](t, r, 200).ID != ended.ID
+	})
 	require.Greater(t, time.Since(time.UnixMicro(ended.EndedUs)), retention)
-	within(t, patience, "the status to expire", func() bool { return a.send("GET", "/v1/sandboxes/"+ended.ID, nil).status != 200 })
 	a.fails(410, "GET", "/v1/sandboxes/"+ended.ID, nil)
+	a.fails(410, "GET", "/v1/sandboxes/"+ended.ID+"/result", nil)
+	within(t, patience, "the key to be freed", func() bool {
+		if r.status == 410 {
+			r = a.persist(echo("r", 1))
+		}
+		return r.status != 410
+	})
+	require.NotEqual(t, ended.ID, decode[sandbox](t, r, 200).ID)
 
-	require.Equal(t, ended, a.result(ended.ID), "results have a retention of their own")
+	require.Equal(t, ended, a.feed("r", "", 2).Results[0], "a feed has a retention of its own")
 	require.Equal(t, live.ID, a.create(s.request("r", 0)).ID)
 	require.Equal(t, "running", a.get(live.ID).State)
 }
