@@ -63,16 +63,16 @@ func (c *Client) Result(ctx context.Context, id string) (*apiv1.Result, error) {
 }
 
 // WaitResult waits for a sandbox to exit and for its result to be stored. It returns ErrLost if
-// the sandbox is lost first. A result that is held up on a worker is waited for until ctx ends.
+// the platform loses either first. While the store is down, it waits until ctx ends.
 func (c *Client) WaitResult(ctx context.Context, id string) (*apiv1.Result, error) {
-	sb, err := c.Wait(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	if sb.State == apiv1.State_lost && !sb.ResultStored {
-		return nil, &Error{Kind: ErrLost, Message: id + " was lost with its worker"}
-	}
 	for {
+		sb, err := c.Wait(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		if !sb.ResultStored && (sb.State == apiv1.State_lost || sb.ResultLost) {
+			return nil, &Error{Kind: ErrLost, Message: "the worker " + sb.Worker + " went away with no result stored"}
+		}
 		if result, err := c.result(ctx, id, longPoll); !errors.Is(err, ErrNotFound) {
 			return result, err
 		}

@@ -88,6 +88,9 @@ func (c Console) Sandboxes(sandboxes []*apiv1.Sandbox) {
 		if sb.Stale {
 			state += " (stale)"
 		}
+		if sb.ResultLost {
+			state += " (result lost)"
+		}
 		if sb.State == apiv1.State_exited {
 			exit, reason = fmt.Sprint(sb.ExitCode), sb.Reason.String()
 		}

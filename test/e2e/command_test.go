@@ -210,6 +210,25 @@ func testFeedCommand(t *testing.T, a api, cli cli) {
 	requireEchoes(t, parse[page](t, cli(t, "results", "--run", "fed", "--json", "--cursor", cursor).succeeds()), []string{second})
 }
 
+func TestCommandsReportALossRatherThanHang(t *testing.T) {
+	c, a := start(t, cluster.Plan{Workers: workers(1, 2)})
+	s := newSleepers()
+	cluster.Each(c.Role(cluster.Collector), (*cluster.Node).Kill)
+	unshipped := a.waitForState(a.create(echo("r", 1)).ID, "exited").ID
+	results := swarmbox(t, "results", "--dir", c.Dir, "--follow", unshipped).begin()
+	run := swarmbox(t, "run", "--dir", c.Dir, "sleep", s.mark, "0").begin()
+	s.waitFor(t, 1)
+
+	c.Node("worker-0").Kill()
+	run.failsWith(125, "lost")
+	results.failsWith(1, "lost")
+	require.Contains(t, swarmbox(t, "status", "--dir", c.Dir, unshipped).succeeds(), "exited (result lost)")
+
+	clustertest.Restart(t, c)
+	require.Equal(t, "1", string(a.result(unshipped).Stdout))
+	require.NotContains(t, swarmbox(t, "status", "--dir", c.Dir, unshipped).succeeds(), "lost")
+}
+
 func TestDemoVerifiesAndCleansUp(t *testing.T) {
 	t.Parallel()
 	temp := t.TempDir()

@@ -203,6 +203,7 @@ func (s *State) describe(inc *incarnation, r *record, now time.Time) *apiv1.Sand
 		ExitCode:     r.exitCode,
 		Reason:       apiv1.Reason(r.reason),
 		ResultStored: r.segment != 0,
+		ResultLost:   r.segment == 0 && r.resultLost,
 		Labels:       inc.labels[r.seq].GetLabels(),
 	}
 }

@@ -545,9 +545,11 @@ type Sandbox struct {
 	Stale bool   `protobuf:"varint,4,opt,name=stale,proto3" json:"stale,omitempty"`
 	Run   string `protobuf:"bytes,5,opt,name=run,proto3" json:"run,omitempty"`
 	// Set once it has exited.
-	ExitCode      int32             `protobuf:"varint,6,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
-	Reason        Reason            `protobuf:"varint,7,opt,name=reason,proto3,enum=swarmbox.v1.Reason" json:"reason,omitempty"`
-	ResultStored  bool              `protobuf:"varint,8,opt,name=result_stored,json=resultStored,proto3" json:"result_stored,omitempty"`
+	ExitCode     int32  `protobuf:"varint,6,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	Reason       Reason `protobuf:"varint,7,opt,name=reason,proto3,enum=swarmbox.v1.Reason" json:"reason,omitempty"`
+	ResultStored bool   `protobuf:"varint,8,opt,name=result_stored,json=resultStored,proto3" json:"result_stored,omitempty"`
+	// It exited, but its worker went away before it shipped the result. The result may still arrive.
+	ResultLost    bool              `protobuf:"varint,10,opt,name=result_lost,json=resultLost,proto3" json:"result_lost,omitempty"`
 	Labels        map[string]string `protobuf:"bytes,9,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -635,6 +637,13 @@ func (x *Sandbox) GetReason() Reason {
 func (x *Sandbox) GetResultStored() bool {
 	if x != nil {
 		return x.ResultStored
+	}
+	return false
+}
+
+func (x *Sandbox) GetResultLost() bool {
+	if x != nil {
+		return x.ResultLost
 	}
 	return false
 }
@@ -2450,7 +2459,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe7\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x88\x03\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12(\n" +
@@ -2459,7 +2468,10 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x03run\x18\x05 \x01(\tR\x03run\x12\x1b\n" +
 	"\texit_code\x18\x06 \x01(\x05R\bexitCode\x12+\n" +
 	"\x06reason\x18\a \x01(\x0e2\x13.swarmbox.v1.ReasonR\x06reason\x12#\n" +
-	"\rresult_stored\x18\b \x01(\bR\fresultStored\x128\n" +
+	"\rresult_stored\x18\b \x01(\bR\fresultStored\x12\x1f\n" +
+	"\vresult_lost\x18\n" +
+	" \x01(\bR\n" +
+	"resultLost\x128\n" +
 	"\x06labels\x18\t \x03(\v2 .swarmbox.v1.Sandbox.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

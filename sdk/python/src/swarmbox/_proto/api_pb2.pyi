@@ -125,7 +125,7 @@ class CreateRequest(_message.Message):
     def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., output_files: _Optional[_Iterable[str]] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ..., timeout_s: _Optional[float] = ..., max_result_bytes: _Optional[int] = ..., root: _Optional[str] = ..., writable_root: bool = ...) -> None: ...
 
 class Sandbox(_message.Message):
-    __slots__ = ("id", "worker", "state", "stale", "run", "exit_code", "reason", "result_stored", "labels")
+    __slots__ = ("id", "worker", "state", "stale", "run", "exit_code", "reason", "result_stored", "result_lost", "labels")
     class LabelsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -141,6 +141,7 @@ class Sandbox(_message.Message):
     EXIT_CODE_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
     RESULT_STORED_FIELD_NUMBER: _ClassVar[int]
+    RESULT_LOST_FIELD_NUMBER: _ClassVar[int]
     LABELS_FIELD_NUMBER: _ClassVar[int]
     id: str
     worker: str
@@ -150,8 +151,9 @@ class Sandbox(_message.Message):
     exit_code: int
     reason: Reason
     result_stored: bool
+    result_lost: bool
     labels: _containers.ScalarMap[str, str]
-    def __init__(self, id: _Optional[str] = ..., worker: _Optional[str] = ..., state: _Optional[_Union[State, str]] = ..., stale: bool = ..., run: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., result_stored: bool = ..., labels: _Optional[_Mapping[str, str]] = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., worker: _Optional[str] = ..., state: _Optional[_Union[State, str]] = ..., stale: bool = ..., run: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., result_stored: bool = ..., result_lost: bool = ..., labels: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class CreateBatchRequest(_message.Message):
     __slots__ = ("requests",)
