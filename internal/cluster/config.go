@@ -131,9 +131,6 @@ func (p Plan) checkFollows(earlier Plan) error {
 	if p.Cells != earlier.Cells {
 		return fmt.Errorf("it was made with --cells %d, not %d, and every key's home depends on the number of cells", earlier.Cells, p.Cells)
 	}
-	if p.TLS != earlier.TLS {
-		return fmt.Errorf("it was made with TLS set to %t, and its ledgers remember how to reach each other", earlier.TLS)
-	}
 	if p.WorkerCount() < earlier.WorkerCount() {
 		return fmt.Errorf("it has %d workers, and their disks hold keys and results that %d would leave behind",
 			earlier.WorkerCount(), p.WorkerCount())

@@ -273,6 +273,21 @@ func (c secured) testImpersonation(t *testing.T) {
 	require.Empty(t, feed.Lost)
 }
 
+func TestCredentialsCanBeTurnedOnLater(t *testing.T) {
+	config, ids := cluster.Config{Dir: clustertest.Dir(t), Plan: cluster.Plan{Runtime: "simulated", Schedulers: 1}}, map[string]bool{}
+	for _, config.TLS = range []bool{false, true} {
+		t.Run(fmt.Sprint("TLS ", config.TLS), func(t *testing.T) {
+			trainer := connect(t, clustertest.Start(t, config))
+			created, err := trainer.Create(t.Context(), &apiv1.CreateRequest{Key: "k", Command: []string{"echo", "hi"}})
+			require.NoError(t, err)
+			_, err = trainer.WaitResult(t.Context(), created.Id)
+			require.NoError(t, err)
+			ids[created.Id] = true
+		})
+	}
+	require.Len(t, ids, 1)
+}
+
 func TestNodesRefuseToStartUnguarded(t *testing.T) {
 	set := credentials.Set(t.TempDir())
 	out, err := exec.Command(clustertest.Binary(t), "credentials", string(set), "--machine", "m1").CombinedOutput()
