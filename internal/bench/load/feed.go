@@ -14,10 +14,14 @@ import (
 
 const (
 	// What one reader is given at the workload's peak. It can do several times as much.
-	readerBytesPerS   = 25e6
+	readerBytesPerS   = 10e6
 	readerResultsPerS = 5000
 
 	feedWait = 500 * time.Millisecond
+	// A reader moves on after this long, so that a few schedulers do not carry all the bytes.
+	feedStay = 5 * time.Second
+	// A page that is on its way is worth waiting for, in case its scheduler was only busy.
+	silentGrace = time.Second
 	// Each reader keeps a fair sample of this many results, for a second look at the end.
 	sampledResults = 32
 )
@@ -54,12 +58,16 @@ func (g *Generator) dealReaders() (mine []*reader) {
 	return mine
 }
 
-// follow reads a partition until ctx ends. It stays with a scheduler for as long as that works.
+// follow reads a partition until ctx ends.
 func (g *Generator) follow(ctx context.Context, r *reader) {
 	request := &apiv1.ReadFeedRequest{Run: r.run, Partition: r.partition, Partitions: r.partitions, WaitS: feedWait.Seconds()}
 	s, silent := g.schedulers.pick(nil)
-	for failures := 0; ctx.Err() == nil; {
+	for failures, since := 0, g.Clock.Now(); ctx.Err() == nil; {
 		sent := g.Clock.Now()
+		if sent.Sub(since) > feedStay {
+			s, silent = g.schedulers.pick(nil)
+			since = sent
+		}
 		page, err := s.readFeed(ctx, silent, request)
 		if err != nil {
 			if codeOf(err) != apiv1.Error_unavailable {
@@ -79,13 +87,14 @@ func (g *Generator) follow(ctx context.Context, r *reader) {
 	}
 }
 
-// readFeed gives up at once if the scheduler falls silent. The cursor makes that safe.
+// readFeed gives up if the scheduler falls silent. The cursor makes that safe.
 func (s *scheduler) readFeed(ctx context.Context, silent <-chan struct{}, request *apiv1.ReadFeedRequest) (page *apiv1.ReadFeedResponse, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		select {
 		case <-silent:
+			sleep(ctx, silentGrace)
 			cancel()
 		case <-ctx.Done():
 		}

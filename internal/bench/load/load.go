@@ -81,7 +81,7 @@ func New(ctx context.Context, config Config) (*Generator, error) {
 	g.readers = g.dealReaders()
 	g.meter.init()
 	var err error
-	g.schedulers, err = dialSchedulers(ctx, g.Network, g.Schedulers, g.Shard)
+	g.schedulers, err = dialSchedulers(ctx, g.Network, g.Schedulers)
 	return g, err
 }
 

@@ -51,9 +51,8 @@ type scheduler struct {
 }
 
 // dialSchedulers needs one of them to answer. The rest may be down.
-func dialSchedulers(ctx context.Context, network rpc.Network, list []Scheduler, firstTurn int) (*schedulers, error) {
+func dialSchedulers(ctx context.Context, network rpc.Network, list []Scheduler) (*schedulers, error) {
 	p := &schedulers{}
-	p.turn.Store(uint64(firstTurn))
 	p.closed, p.stop = context.WithCancel(context.Background())
 	errs := make([]error, len(list))
 	var dialing sync.WaitGroup
@@ -65,6 +64,8 @@ func dialSchedulers(ctx context.Context, network rpc.Network, list []Scheduler, 
 		dialing.Go(func() { errs[i] = s.ping(ctx, connectTimeout) })
 	}
 	dialing.Wait()
+	// Neighbours in the list may share a machine, and other shards have the same list.
+	rand.Shuffle(len(p.all), func(i, j int) { p.all[i], p.all[j] = p.all[j], p.all[i] })
 	last := errors.New("none was given")
 	for _, last = range errs {
 		if last == nil {
@@ -137,7 +138,7 @@ func (s *scheduler) probe() {
 func (s *scheduler) ping(ctx context.Context, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	_, err := s.api.GetFleet(ctx, &apiv1.GetFleetRequest{CellsOnly: true})
+	_, err := s.api.GetBatch(ctx, &apiv1.GetBatchRequest{}) // costs nothing, whatever the fleet's size
 	return err
 }
 
