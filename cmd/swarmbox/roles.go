@@ -23,6 +23,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/runtime/simulated"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler"
+	"github.com/swarmbox/swarmbox/internal/sysmon"
 	"github.com/swarmbox/swarmbox/internal/topology"
 	"github.com/swarmbox/swarmbox/internal/worker"
 )
@@ -51,6 +52,7 @@ func (n *node) command(role, short string, run func(context.Context) error) *cob
 			return err
 		}
 		defer n.listener.Close()
+		sysmon.Calm()
 		return run(cmd.Context())
 	}
 	flags := cmd.Flags()
