@@ -7,14 +7,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/swarmbox/swarmbox/internal/buffers"
 	"github.com/swarmbox/swarmbox/internal/wal"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 const (
-	stalledAfter    = 2 * time.Second
-	retryWriteAfter = 200 * time.Millisecond
+	// A busy spool shares each fsync among many results, rather than syncing as fast as it can.
+	syncsPerS, syncBurst = 10, 4
+	stalledAfter         = 2 * time.Second
+	retryWriteAfter      = 200 * time.Millisecond
 	// minFreeBytes leaves room for the largest result, and for a witness on the same disk.
 	minFreeBytes   = 32 << 20
 	checkFreeEvery = 250 * time.Millisecond
@@ -137,9 +141,11 @@ func (s *Spool) Close() {
 func (s *Spool) writeLoop() {
 	defer close(s.closed)
 	var retry <-chan time.Time
+	pace := rate.NewLimiter(syncsPerS, syncBurst)
 	for {
 		select {
 		case <-s.appended:
+			time.Sleep(pace.Reserve().Delay())
 		case <-retry:
 		case <-s.closing:
 			s.write()
