@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// witnessPatience is how long a claim waits for unanimity before it also takes the slow path.
+	// witnessPatience is how long a claim waits for the other votes, once it has one, before it also
+	// takes the slow path. It waits longer if the first was slow, since then all may just be busy.
 	witnessPatience = 25 * time.Millisecond
 	// ledgerPatience is how long the slow path waits for one replica before it also asks another.
 	ledgerPatience = 100 * time.Millisecond
@@ -134,8 +135,8 @@ func (r *round) run(ctx context.Context) (voted bool) {
 	ballot := NewBallot(r.panel, r.claims)
 	replies := r.askWitnesses(ballot)
 	silent, patient := len(r.panel.Seats), r.panel.Fast
-	patience := time.NewTimer(witnessPatience)
-	defer patience.Stop()
+	began := time.Now()
+	var patience <-chan time.Time
 	var logged <-chan *nodev1.DecideResponse
 	var proposed []int
 
@@ -160,7 +161,10 @@ func (r *round) run(ctx context.Context) (voted bool) {
 			for i := range r.claims {
 				r.decide(i, ballot.Winner(i))
 			}
-		case <-patience.C:
+			if patience == nil && ballot.CanPropose() {
+				patience = time.After(witnessPatience + time.Since(began))
+			}
+		case <-patience:
 			patient = false
 		case resp := <-logged:
 			r.takeLogged(proposed, resp)
