@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/swarmbox/swarmbox/internal/ledger/etcdlog"
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -172,23 +173,28 @@ func (l *ledger) Garbage(ctx context.Context, req *nodev1.Segments) (*nodev1.Seg
 	return read(ctx, l, func(s *state.State) *nodev1.Segments { return s.Garbage(req) })
 }
 
+// Feed needs a round trip to the leader only to say that there is nothing more. Any entries that a
+// replica has are right, however far behind it is.
 func (l *ledger) Feed(ctx context.Context, req *nodev1.FeedRequest) (*nodev1.FeedResponse, error) {
 	var grew <-chan struct{}
 	feed := func(s *state.State) *nodev1.FeedResponse {
 		grew = l.feedGrew
 		return s.Feed(req)
 	}
-	resp, err := read(ctx, l, feed)
 	timeUp := time.After(min(time.Duration(req.WaitMs)*time.Millisecond, maxFeedWait))
-	for err == nil && len(resp.Entries) == 0 && !resp.Expired && req.WaitMs > 0 {
+	for {
+		if _, ok := l.log.Leader(); !ok {
+			return nil, etcdlog.ErrNoLeader
+		}
+		if resp := peek(l, feed); len(resp.Entries) > 0 || resp.Expired {
+			return resp, nil
+		}
 		select {
 		case <-grew:
-			resp = peek(l, feed)
 		case <-timeUp:
-			return resp, nil
+			return read(ctx, l, feed)
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
-	return resp, err
 }
