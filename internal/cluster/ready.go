@@ -79,16 +79,24 @@ func (c *Cluster) missingFrom(fleet *apiv1.Fleet, workers []*Node) error {
 	if len(fleet.Cells) != c.Cells {
 		return fmt.Errorf("it sees %d of %d cells", len(fleet.Cells), c.Cells)
 	}
-	hasRoom := map[string]bool{}
-	for _, w := range fleet.Workers {
-		hasRoom[w.Name] = hasRoom[w.Name] || w.Free.GetSlots() > 0
+	// After a restart, the ledger lists a worker's earlier process for a moment, with its free slots.
+	type process struct {
+		name string
+		pid  int
 	}
-	workersIn := map[uint32]int{}
-	for _, w := range workers {
-		if !hasRoom[w.Name] {
-			return fmt.Errorf("it sees no free slot on %s", w.Name)
+	listed := map[process]*apiv1.Fleet_Worker{}
+	for _, w := range fleet.Workers {
+		listed[process{w.Name, int(w.Pid)}] = w
+	}
+	workersIn, witnessesIn := map[uint32]int{}, map[uint32]int{}
+	for _, n := range workers {
+		w := listed[process{n.Name, n.PID()}]
+		if w.GetFree().GetSlots() == 0 {
+			return fmt.Errorf("it sees no free slot on %s", n.Name)
 		}
-		workersIn[uint32(w.Cell)]++
+		if workersIn[w.Cell]++; w.Witness {
+			witnessesIn[w.Cell]++
+		}
 	}
 	for _, cell := range fleet.Cells {
 		switch count := workersIn[cell.Cell]; {
@@ -96,7 +104,7 @@ func (c *Cluster) missingFrom(fleet *apiv1.Fleet, workers []*Node) error {
 			return fmt.Errorf("it cannot reach cell %d", cell.Cell)
 		case len(cell.Collectors) == 0:
 			return fmt.Errorf("cell %d has no collector", cell.Cell)
-		case len(cell.Witnesses) < min(witnessesPerCell, count), count > 0 && !cell.FastPath:
+		case witnessesIn[cell.Cell] < min(witnessesPerCell, count), count > 0 && !cell.FastPath:
 			return fmt.Errorf("the witnesses of cell %d have not all caught up", cell.Cell)
 		}
 	}

@@ -13,12 +13,9 @@ import (
 func (s *Scheduler) GetFleet(_ context.Context, req *apiv1.GetFleetRequest) (*apiv1.Fleet, error) {
 	fleet := &apiv1.Fleet{}
 	for number := range uint32(len(s.ledgers)) {
-		cell, workers := s.view.Describe(number, !req.CellsOnly)
 		panel := s.claimant.Panel(number)
+		cell, workers := s.view.Describe(number, !req.CellsOnly, panel.GetSeats())
 		cell.Ledgers, cell.Witnesses, cell.Epoch, cell.FastPath = s.cfg.Ledgers[number], panel.SeatNames(), panel.GetEpoch(), panel.GetFast()
-		for _, worker := range workers {
-			worker.Witness = slices.Contains(cell.Witnesses, worker.Name)
-		}
 		fleet.Cells, fleet.Workers = append(fleet.Cells, cell), append(fleet.Workers, workers...)
 	}
 	return fleet, nil

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -96,6 +97,7 @@ func Run(ctx context.Context, cfg Config) error {
 	w.info = &nodev1.WorkerInfo{
 		Name: cfg.Name, Address: cmp.Or(cfg.Advertise, cfg.Listener.Addr().String()), Boot: rand.Uint64(), Host: cfg.Host,
 		Capacity: cfg.Capacity.Proto(), Roots: w.runtime.Roots(), Runtime: w.runtime.Name(), PreferredWitness: cfg.PreferredWitness,
+		Pid: uint32(os.Getpid()),
 	}
 	witness, err := claim.OpenWitness(wal.OS, filepath.Join(cfg.Dir, "witness"), cfg.Name, w.info.Boot)
 	if err != nil {

@@ -124,9 +124,7 @@ func TestUpStaysUpStopsCleanlyAndCarriesOn(t *testing.T) {
 	for role, count := range map[string]int{"worker": 3, "scheduler": 3, "ledger": 3, "collector": 2} {
 		require.Len(t, u.role(role), count, role)
 	}
-	for key := range 6 { // ready means that every slot can be had
-		u.api.createAtOnce(s.request("live", key))
-	}
+	u.api.createAll(s.request, "live", 0, 6)
 	beginUp(t, dir).failsWith(1, "in use")
 	require.Equal(t, u.nodes, readNodes(t, dir))
 
@@ -155,6 +153,23 @@ func TestUpStaysUpStopsCleanlyAndCarriesOn(t *testing.T) {
 
 	again.signal(syscall.SIGKILL)
 	within(t, patience, "nodes to die with their parent", func() bool { return !slices.ContainsFunc(again.nodes, node.alive) })
+}
+
+func TestReadyMeansEverySlotCanBeHadAlsoAfterACrash(t *testing.T) {
+	t.Parallel()
+	dir, s := clustertest.Dir(t), newSleepers()
+	for life := range 5 {
+		u := beginUp(t, dir, "--workers", "6", "--slots", "1").ready(dir)
+		run := fmt.Sprint("life-", life)
+		for key := range 6 {
+			u.api.createAtOnce(s.request(run, key))
+		}
+		// The ledger is left believing that these workers are empty and well.
+		ok[object](u.api, "DELETE", "/v1/runs/"+run, nil)
+		u.api.feed(run, "", 6)
+		u.signal(syscall.SIGKILL).exits(-1)
+	}
+	beginUp(t, dir).ready(dir) // to clear up after the last
 }
 
 func TestTwoClustersSideBySide(t *testing.T) {

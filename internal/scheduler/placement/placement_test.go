@@ -73,7 +73,7 @@ func TestWorkersLeaveAndJoin(t *testing.T) {
 	next.Left, next.Joined = []uint32{2}, digestOf(0, 0, 0, 0).Joined[3:]
 	v.Update(0, next, false)
 	require.Nil(t, v.Owner(sandbox.ID{Incarnation: 2}))
-	_, workers := v.Describe(0, true)
+	_, workers := v.Describe(0, true, nil)
 	require.Len(t, workers, 3)
 	for _, w := range workers {
 		require.Equal(t, fmt.Sprint("w", w.Free.Slots), w.Name)

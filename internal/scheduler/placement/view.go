@@ -174,7 +174,7 @@ func (v *View) Owner(id sandbox.ID) *nodev1.WorkerInfo {
 }
 
 // Describe returns what the view has of one cell, and of its workers if they are wanted.
-func (v *View) Describe(number uint32, withWorkers bool) (*apiv1.Fleet_Cell, []*apiv1.Fleet_Worker) {
+func (v *View) Describe(number uint32, withWorkers bool, seats []*nodev1.Seat) (*apiv1.Fleet_Cell, []*apiv1.Fleet_Worker) {
 	c := v.cells[number]
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -185,7 +185,8 @@ func (v *View) Describe(number uint32, withWorkers bool) (*apiv1.Fleet_Cell, []*
 		if withWorkers {
 			workers = append(workers, &apiv1.Fleet_Worker{
 				Name: w.info.Name, Cell: number, Address: w.info.Address, Roots: w.info.Roots, Runtime: w.info.Runtime,
-				Capacity: w.info.Capacity, Free: c.published(w).Proto(),
+				Capacity: w.info.Capacity, Free: c.published(w).Proto(), Pid: w.info.Pid,
+				Witness: slices.ContainsFunc(seats, func(seat *nodev1.Seat) bool { return seat.Boot == w.info.Boot }),
 			})
 		}
 	}

@@ -2172,10 +2172,12 @@ type Fleet_Worker struct {
 	Address  string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Capacity *Resources             `protobuf:"bytes,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// Zero while it is draining, silent or out of disk.
-	Free          *Resources `protobuf:"bytes,5,opt,name=free,proto3" json:"free,omitempty"`
-	Roots         []string   `protobuf:"bytes,6,rep,name=roots,proto3" json:"roots,omitempty"`
-	Witness       bool       `protobuf:"varint,7,opt,name=witness,proto3" json:"witness,omitempty"`
-	Runtime       string     `protobuf:"bytes,8,opt,name=runtime,proto3" json:"runtime,omitempty"`
+	Free    *Resources `protobuf:"bytes,5,opt,name=free,proto3" json:"free,omitempty"`
+	Roots   []string   `protobuf:"bytes,6,rep,name=roots,proto3" json:"roots,omitempty"`
+	Witness bool       `protobuf:"varint,7,opt,name=witness,proto3" json:"witness,omitempty"`
+	Runtime string     `protobuf:"bytes,8,opt,name=runtime,proto3" json:"runtime,omitempty"`
+	// Its process, on its own machine. Just after a restart, this may still be the one before.
+	Pid           uint32 `protobuf:"varint,9,opt,name=pid,proto3" json:"pid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2264,6 +2266,13 @@ func (x *Fleet_Worker) GetRuntime() string {
 		return x.Runtime
 	}
 	return ""
+}
+
+func (x *Fleet_Worker) GetPid() uint32 {
+	if x != nil {
+		return x.Pid
+	}
+	return 0
 }
 
 type Fleet_Cell struct {
@@ -2578,10 +2587,10 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"memory_mib\x18\x03 \x01(\x03R\tmemoryMib\"0\n" +
 	"\x0fGetFleetRequest\x12\x1d\n" +
 	"\n" +
-	"cells_only\x18\x01 \x01(\bR\tcellsOnly\"\x81\x06\n" +
+	"cells_only\x18\x01 \x01(\bR\tcellsOnly\"\x93\x06\n" +
 	"\x05Fleet\x12-\n" +
 	"\x05cells\x18\x01 \x03(\v2\x17.swarmbox.v1.Fleet.CellR\x05cells\x123\n" +
-	"\aworkers\x18\x02 \x03(\v2\x19.swarmbox.v1.Fleet.WorkerR\aworkers\x1a\xf4\x01\n" +
+	"\aworkers\x18\x02 \x03(\v2\x19.swarmbox.v1.Fleet.WorkerR\aworkers\x1a\x86\x02\n" +
 	"\x06Worker\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x18\n" +
@@ -2590,7 +2599,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x04free\x18\x05 \x01(\v2\x16.swarmbox.v1.ResourcesR\x04free\x12\x14\n" +
 	"\x05roots\x18\x06 \x03(\tR\x05roots\x12\x18\n" +
 	"\awitness\x18\a \x01(\bR\awitness\x12\x18\n" +
-	"\aruntime\x18\b \x01(\tR\aruntime\x1a\x9c\x03\n" +
+	"\aruntime\x18\b \x01(\tR\aruntime\x12\x10\n" +
+	"\x03pid\x18\t \x01(\rR\x03pid\x1a\x9c\x03\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x18\n" +

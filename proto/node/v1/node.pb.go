@@ -891,6 +891,7 @@ type WorkerInfo struct {
 	Runtime          string        `protobuf:"bytes,8,opt,name=runtime,proto3" json:"runtime,omitempty"`
 	// Set by the ledger.
 	Incarnation   uint32 `protobuf:"varint,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Pid           uint32 `protobuf:"varint,10,opt,name=pid,proto3" json:"pid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -984,6 +985,13 @@ func (x *WorkerInfo) GetRuntime() string {
 func (x *WorkerInfo) GetIncarnation() uint32 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *WorkerInfo) GetPid() uint32 {
+	if x != nil {
+		return x.Pid
 	}
 	return 0
 }
@@ -3232,7 +3240,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\bbindings\x18\x01 \x03(\v2\x19.swarmbox.node.v1.BindingR\bbindings\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\rR\x05stamp\x12\x12\n" +
 	"\x04live\x18\x03 \x01(\bR\x04live\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\"\x95\x02\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\"\xa7\x02\n" +
 	"\n" +
 	"WorkerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -3243,7 +3251,9 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x05roots\x18\x06 \x03(\tR\x05roots\x12+\n" +
 	"\x11preferred_witness\x18\a \x01(\bR\x10preferredWitness\x12\x18\n" +
 	"\aruntime\x18\b \x01(\tR\aruntime\x12 \n" +
-	"\vincarnation\x18\t \x01(\rR\vincarnation\"\x9f\x01\n" +
+	"\vincarnation\x18\t \x01(\rR\vincarnation\x12\x10\n" +
+	"\x03pid\x18\n" +
+	" \x01(\rR\x03pid\"\x9f\x01\n" +
 	"\vJoinRequest\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x14\n" +

@@ -393,7 +393,7 @@ class GetFleetRequest(_message.Message):
 class Fleet(_message.Message):
     __slots__ = ("cells", "workers")
     class Worker(_message.Message):
-        __slots__ = ("name", "cell", "address", "capacity", "free", "roots", "witness", "runtime")
+        __slots__ = ("name", "cell", "address", "capacity", "free", "roots", "witness", "runtime", "pid")
         NAME_FIELD_NUMBER: _ClassVar[int]
         CELL_FIELD_NUMBER: _ClassVar[int]
         ADDRESS_FIELD_NUMBER: _ClassVar[int]
@@ -402,6 +402,7 @@ class Fleet(_message.Message):
         ROOTS_FIELD_NUMBER: _ClassVar[int]
         WITNESS_FIELD_NUMBER: _ClassVar[int]
         RUNTIME_FIELD_NUMBER: _ClassVar[int]
+        PID_FIELD_NUMBER: _ClassVar[int]
         name: str
         cell: int
         address: str
@@ -410,7 +411,8 @@ class Fleet(_message.Message):
         roots: _containers.RepeatedScalarFieldContainer[str]
         witness: bool
         runtime: str
-        def __init__(self, name: _Optional[str] = ..., cell: _Optional[int] = ..., address: _Optional[str] = ..., capacity: _Optional[_Union[Resources, _Mapping]] = ..., free: _Optional[_Union[Resources, _Mapping]] = ..., roots: _Optional[_Iterable[str]] = ..., witness: bool = ..., runtime: _Optional[str] = ...) -> None: ...
+        pid: int
+        def __init__(self, name: _Optional[str] = ..., cell: _Optional[int] = ..., address: _Optional[str] = ..., capacity: _Optional[_Union[Resources, _Mapping]] = ..., free: _Optional[_Union[Resources, _Mapping]] = ..., roots: _Optional[_Iterable[str]] = ..., witness: bool = ..., runtime: _Optional[str] = ..., pid: _Optional[int] = ...) -> None: ...
     class Cell(_message.Message):
         __slots__ = ("cell", "reachable", "ledgers", "leader", "collectors", "witnesses", "epoch", "fast_path", "workers", "capacity", "free", "counts", "backlog")
         CELL_FIELD_NUMBER: _ClassVar[int]

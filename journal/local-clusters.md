@@ -1,4 +1,4 @@
-# Addresses for local clusters
+# Local clusters: addresses, lifetimes and readiness
 
 **Problem.** Tests, benchmarks and people start clusters side by side, sometimes in the same
 millisecond, with up to 3,400 nodes. Nodes are killed and started again on the same address, and a
@@ -24,3 +24,10 @@ own in 127.0.0.0/8. Schedulers stay on 127.0.0.1, which is what tunnels and prox
 **Nodes die with their parent** by `PR_SET_PDEATHSIG`. That signal follows the parent *thread*, and
 Go ends a thread whenever a goroutine that locked it returns, as code that enters a namespace does.
 So each node is started and waited for on a locked thread of its own.
+
+**"Ready" was wrong after a restart.** It first meant that every scheduler lists every worker by name
+with a free slot. A restarted ledger replays its log, and for a moment lists each worker's *earlier*
+process, empty and well. Restarting `up` 11 times and filling its 12 slots at once, 4 starts refused
+1 to 8 creates with "it has no lease" (real sandboxes, a busy 32-core machine, 5db81ec). Checking that
+the worker's port was open had not been enough. The fleet now shows each worker's pid, and ready
+waits for the process that it started, as a witness too.
