@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -66,7 +67,20 @@ func (w *worker) Exec(req *apiv1.ExecRequest, stream grpc.ServerStreamingServer[
 	if err != nil {
 		return err
 	}
-	return process.Exec(stream.Context(), req, stream.Send)
+	return process.Exec(stream.Context(), req, func(event *apiv1.ExecEvent) error {
+		// The fence's kill is the platform's fault, and must not look like the command's exit.
+		if event.Exit.GetReason() == apiv1.Reason_killed && w.fenced(req.Id) {
+			return sandbox.Unavailable("the worker of sandbox %s has lost its lease", req.Id)
+		}
+		return stream.Send(event)
+	})
+}
+
+func (w *worker) fenced(text string) bool {
+	id, _ := sandbox.ParseID(text) // it named a process
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.current == nil || w.current.number != id.Incarnation || !time.Now().Before(w.current.lease.Deadline())
 }
 
 func (w *worker) ReadFile(ctx context.Context, req *apiv1.ReadFileRequest) (*apiv1.File, error) {
