@@ -14,7 +14,7 @@ check-generated: check-generated-python
 # Inspect's suite, /run_code, HumanEval and the SDK's own tests, on live clusters. Counts come last.
 conformance: build $(VENV)/installed
 	@scripts/need bash:bash ps:procps
-	@$(IN_SDK) pytest -q -n $(PYTHON_TESTS_AT_ONCE) --dist loadfile
+	@$(IN_SDK) pytest -q -n $(PYTHON_TESTS_AT_ONCE) --dist worksteal
 
 lint-python: $(VENV)/installed
 	$(IN_SDK) ruff format --no-cache --config pyproject.toml --check . ../../examples

@@ -15,9 +15,9 @@ _CONFORMANCE = {
 }
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture(scope="session")
 def cluster() -> Iterator[Cluster]:
-    """For tests that break nothing. The others start their own."""
+    """For tests that break nothing and leave nothing running. The others start their own."""
     with up("--workers=3", "--slots=16", "--schedulers=2") as started:
         yield started
 

@@ -10,7 +10,7 @@ import pytest
 import swarmbox
 from swarmbox import Job, Lost
 
-from .cluster import Cluster, up
+from .cluster import Cluster, eventually, up
 from .test_run import counts, echoes, outputs
 
 
@@ -46,6 +46,18 @@ def test_resuming_after_the_trainer_is_killed(cluster: Cluster, tmp_path: Path) 
 
     assert json.loads(file.read_text())["outputs"] == {str(n): str(n) for n in range(jobs)}
     assert counts(cluster, "training")["exited"] == jobs, "a job ran twice"
+
+
+def test_an_exec_that_the_fence_kills_has_no_exit_code() -> None:
+    with up("--workers=1") as cluster, swarmbox.Client(cluster.urls) as client:
+        box = client.start()
+        events = box.stream(["sh", "-c", "echo started; sleep 600"])
+        next(events)
+        cluster.signal("worker", 0, signal.SIGSTOP)
+        eventually(lambda: box.state() is swarmbox.State.LOST)
+        cluster.signal("worker", 0, signal.SIGCONT)
+        with pytest.raises(swarmbox.SandboxLost):
+            next(events)
 
 
 def test_a_loss_is_its_own_type() -> None:

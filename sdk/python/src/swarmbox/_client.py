@@ -51,11 +51,11 @@ class AsyncClient:
         """Open a run, which groups jobs and scopes their keys.
 
         Args:
-            name: Needed only to resume. By default the run is a new one.
+            name: Give one to resume, or so that cancelling also kills what others put in the run.
             cursor: A saved `run.cursor`, to resume from.
             max_reruns: How often a job whose sandbox was lost is run again before it is `Lost`.
         """
-        return AsyncRun(self._transport, name or f"run-{secrets.token_hex(8)}", cursor, max_reruns)
+        return AsyncRun(self._transport, name, cursor, max_reruns)
 
     async def start(self, job: Job = IDLE, *, run: str = "default") -> AsyncSandbox:
         """Start one sandbox. By default it idles for up to an hour, waiting for `exec`."""

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import secrets
 from collections.abc import AsyncIterator, Iterable, Iterator
 from typing import Self
 
@@ -22,8 +23,11 @@ _FEED_WAIT_S = 1.0
 class AsyncRun:
     """Made by `AsyncClient.run`. Leaving its `with` block cancels it."""
 
-    def __init__(self, transport: Transport, name: str, cursor: str, max_reruns: int) -> None:
-        self.name = name
+    def __init__(
+        self, transport: Transport, name: str | None, cursor: str, max_reruns: int
+    ) -> None:
+        self.name = name or f"run-{secrets.token_hex(8)}"
+        self._private = not name
         self.cursor = cursor
         """Save this beside the outcomes that you have, to resume from after a crash."""
         self._transport = transport
@@ -74,6 +78,9 @@ class AsyncRun:
             page.cancel()
             await asyncio.gather(page, return_exceptions=True)
         await self._submitter.stop()
+        # Killing a run waits to hear from every worker, which would add a second to each batch.
+        if self._private and not self._tracker.live and not self._submitter.unanswered:
+            return
         await self._transport.call("KillRun", pb.KillRunRequest(run=self.name), pb.Empty)
 
     async def __aenter__(self) -> Self:
@@ -103,8 +110,7 @@ class AsyncRun:
             self._tracker.rejected(key, answer)
         else:
             self._tracker.accepted(key, answer)
-            if self._resumed or self._tracker.skipped_results:
-                self._lookup.add(answer)
+            self._lookup.add(answer, behind_cursor=self._resumed or self._tracker.skipped_results)
         self._changed.set()
 
     async def _until_unanswered(self, at_most: int) -> None:

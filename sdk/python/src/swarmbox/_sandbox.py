@@ -22,6 +22,7 @@ from ._types import (
 
 _FILE_TIMEOUT_S = 60.0  # for up to 100 MiB
 _RESULT_WAIT_S = 2.0
+_LOST_WITHIN_S = 16.0  # the platform's promise, and a margin
 
 
 class ExecOptions(TypedDict, total=False):
@@ -138,8 +139,11 @@ class AsyncSandbox:
         try:
             yield
         except (Conflict, Unavailable) as error:
+            # A dead worker breaks calls at once, but its sandboxes are declared lost only later.
+            request = pb.WaitRequest(id=self.id, wait_s=_LOST_WITHIN_S)
+            timeout_s = _LOST_WITHIN_S + CALL_TIMEOUT_S
             with contextlib.suppress(Unavailable):
-                request = pb.SandboxRequest(id=self.id)
-                if (await self._transport.call_once("Get", request, pb.Sandbox)).state == pb.lost:
+                sandbox = await self._transport.call_once("Wait", request, pb.Sandbox, timeout_s)
+                if sandbox.state == pb.lost:
                     raise SandboxLost(f"sandbox {self.id} was lost") from error
             raise
