@@ -2,11 +2,9 @@ package rpc
 
 import (
 	"context"
-	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/credentials"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -36,28 +34,19 @@ func TestOnlyTheClustersOwnLedgerCanRenewALease(t *testing.T) {
 	ours, theirs := credentials.Set(t.TempDir()), credentials.Set(t.TempDir())
 	require.NoError(t, ours.Issue(credentials.Plan{Workers: []string{"a", "b"}}))
 	require.NoError(t, theirs.Issue(credentials.Plan{}))
-	load := func(dir string, role credentials.Role) Network {
-		node, err := credentials.LoadNode(dir, role)
-		require.NoError(t, err)
-		return Network{Node: node}
-	}
-	publishTo := func(server *grpc.Server) error {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		nodev1.RegisterLedgerServer(server, willingLedger{})
-		go func() { _ = Serve(t.Context(), server, listener) }()
-		conn := load(ours.WorkerDir("a"), worker).Dial(listener.Addr().String())
+	publishTo := func(server Network) error {
+		conn := load(t, ours.WorkerDir("a"), worker).Dial(serveLedger(t, server))
 		defer conn.Close()
-		_, err = nodev1.NewLedgerClient(conn).Publish(t.Context(), &nodev1.PublishRequest{Name: "a"})
+		_, err := nodev1.NewLedgerClient(conn).Publish(t.Context(), &nodev1.PublishRequest{Name: "a"})
 		return err
 	}
 
-	require.NoError(t, publishTo(load(ours.RoleDir(ledger), ledger).NewServer()))
-	err := publishTo(load(ours.WorkerDir("b"), worker).NewServer())
+	require.NoError(t, publishTo(load(t, ours.RoleDir(ledger), ledger)))
+	err := publishTo(load(t, ours.WorkerDir("b"), worker))
 	require.ErrorContains(t, err, "a worker may not answer")
 	require.True(t, apiv1.ErrorOf(err).Retryable, "the caller should go on to another replica")
-	require.ErrorContains(t, publishTo(load(theirs.RoleDir(ledger), ledger).NewServer()), "certificate")
-	require.ErrorContains(t, publishTo(Network{}.NewServer()), "handshake")
+	require.ErrorContains(t, publishTo(load(t, theirs.RoleDir(ledger), ledger)), "certificate")
+	require.ErrorContains(t, publishTo(Network{}), "handshake")
 }
 
 func TestIsLoopback(t *testing.T) {

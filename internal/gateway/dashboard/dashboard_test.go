@@ -124,8 +124,9 @@ func TestThirtyThousandWorkers(t *testing.T) {
 	page.do(chromedp.MouseEvent("mouseMoved", corner[0]+4, corner[1]+18))
 	page.shows("tip", `^worker-32\n\d+% taken, \d+ of 70 slots free`)
 
-	require.Equal(t, 429, evaluate[int](page, `fetch("v1/sandboxes", {method: "POST"}).then((r) => r.status)`))
-	page.shows("refusals", `^0\.[1-9]$|^1$`)
+	page.shows("refusals", "^0$")
+	evaluate[int](page, `setInterval(() => fetch("v1/sandboxes", {method: "POST"}), 200)`)
+	page.shows("refusals", "[1-9]")
 
 	fleet.cutOff.Store(true)
 	page.shows("health", "^1 cell: unreachable$")
