@@ -30,6 +30,7 @@ const (
 	kindSource
 	kindWatch
 	kindGap
+	kindStall
 )
 
 var blanks = [...]func() Record{
@@ -48,6 +49,7 @@ var blanks = [...]func() Record{
 	kindSource:  func() Record { return new(Source) },
 	kindWatch:   func() Record { return new(Watch) },
 	kindGap:     func() Record { return new(Gap) },
+	kindStall:   func() Record { return new(Stall) },
 }
 
 func (*Create) kind() kind  { return kindCreate }
@@ -65,6 +67,7 @@ func (*Fault) kind() kind   { return kindFault }
 func (*Source) kind() kind  { return kindSource }
 func (*Watch) kind() kind   { return kindWatch }
 func (*Gap) kind() kind     { return kindGap }
+func (*Stall) kind() kind   { return kindStall }
 
 func (r *Create) fields(c *codec) {
 	c.strings(&r.Run, &r.Key, &r.Scheduler, &r.ID, &r.Worker)
@@ -130,6 +133,7 @@ func (r *Fault) fields(c *codec)  { c.json(r) }
 func (r *Source) fields(c *codec) { c.json(r) }
 func (r *Watch) fields(c *codec)  { c.json(r) }
 func (r *Gap) fields(c *codec)    { c.json(r) }
+func (r *Stall) fields(c *codec)  { c.json(r) }
 
 var errTruncated = errors.New("a record is cut short")
 

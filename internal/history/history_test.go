@@ -71,10 +71,11 @@ func TestConcurrentRecordsAreReadHereAndOverHTTP(t *testing.T) {
 		ids := map[string]bool{}
 		for _, record := range records {
 			if r, ok := record.(*Read); ok {
+				require.False(t, ids[r.ID])
 				ids[r.ID] = true
 			}
 		}
-		require.Equal(t, []int{240_000, 240_002}, []int{len(ids), len(records)})
+		require.Len(t, ids, 240_000)
 	}
 	for _, path := range []string{"/", "/-1", "/257", "/../etc/passwd"} {
 		resp, err := http.Get(server.URL + path)

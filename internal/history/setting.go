@@ -88,3 +88,11 @@ type Gap struct {
 	At     Time   `json:"at"`
 	Why    string `json:"why"`
 }
+
+// Stall says that the machine of a Writer kept it waiting, for a CPU or for its disk. It excuses
+// nothing. It tells whoever reads a failed verdict that the test bed may have had a fault of its own.
+type Stall struct {
+	Source string        `json:"source"`
+	At     Time          `json:"at"`
+	Length time.Duration `json:"length_ns"`
+}

@@ -24,6 +24,7 @@ const (
 	maxBlockBytes = 64 << 20
 	// FlushInterval bounds what is lost when a writer's machine dies.
 	FlushInterval = time.Second
+	minStall      = time.Second
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -143,19 +144,21 @@ func (w *Writer) Flush() {
 
 func (w *Writer) flushRegularly() {
 	defer close(w.stopped)
-	tick := time.NewTicker(FlushInterval)
-	defer tick.Stop()
-	for {
+	for clock := NewClock(0); ; {
+		due := clock.Now().Add(FlushInterval)
 		select {
-		case <-tick.C:
-			w.Flush()
-			if err := w.file.Sync(); err != nil {
-				w.mu.Lock()
-				w.err = cmp.Or(w.err, err)
-				w.mu.Unlock()
-			}
+		case <-time.After(FlushInterval):
 		case <-w.stop:
 			return
+		}
+		w.Flush()
+		if err := w.file.Sync(); err != nil {
+			w.mu.Lock()
+			w.err = cmp.Or(w.err, err)
+			w.mu.Unlock()
+		}
+		if took := clock.Now().Sub(due); took > minStall {
+			w.Add(&Stall{Source: w.name, At: due, Length: took})
 		}
 	}
 }

@@ -32,6 +32,15 @@ func TestAViolationPrintsOnlyTheRecordsThatShowIt(t *testing.T) {
 note: `)
 }
 
+func TestAStallOfTheTestBedIsNotedAndExcusesNothing(t *testing.T) {
+	s := newStory()
+	s.run("w0", 10, 100).dies(29).lost(33)
+	add(s, &history.Stall{Source: "host", At: at(20), Length: 16e9})
+	verdict := s.judge(t)
+	require.Contains(t, verdict.Broken(), "P9.explained")
+	require.Contains(t, strings.Join(verdict.Unchecked, ""), "16.0 s from second 20 (host)")
+}
+
 func TestFigures(t *testing.T) {
 	s := newStory()
 	fullFleet(s)
@@ -70,7 +79,8 @@ func TestShardsOverHTTPAddUpToTheWhole(t *testing.T) {
 	}
 	merged, err := check.Conclude(shards...)
 	require.NoError(t, err)
-	whole.Cases["evidence"]++ // There is one more file.
+	whole.Cases["evidence"]++          // There is one more file.
+	merged.Unchecked = whole.Unchecked // Either may note that this machine stalled.
 	require.Equal(t, whole, merged)
 	require.Equal(t, []string{"P2.one-process", "P12.no-stall"}, merged.Broken())
 

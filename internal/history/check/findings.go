@@ -23,7 +23,8 @@ type Findings struct {
 	Latencies  Latencies        `json:"latencies"`
 	ResultLost int64            `json:"result_lost"`
 	// Blind counts the sandboxes whose observer was taken by a fault.
-	Blind int64 `json:"blind"`
+	Blind  int64  `json:"blind"`
+	Stalls string `json:"stalls,omitempty"`
 }
 
 // A Tally counts the cases to which a rule applied, and those that broke it.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/history"
@@ -21,6 +22,7 @@ type setting struct {
 	closed   map[string]bool // by source
 	watches  []*history.Watch
 	gaps     []*history.Gap
+	stalls   []*history.Stall
 	runKills map[string][]*history.Kill
 	losses   map[string][]*history.Loss
 
@@ -71,6 +73,8 @@ func (s *setting) add(record history.Record) {
 		s.watches = append(s.watches, r)
 	case *history.Gap:
 		s.gaps = append(s.gaps, r)
+	case *history.Stall:
+		s.stalls = append(s.stalls, r)
 	case *history.Kill:
 		s.runKills[r.Run] = append(s.runKills[r.Run], r)
 	case *history.Loss:
@@ -172,6 +176,21 @@ func (s *setting) blindSpots(n *history.Node) (blind intervals, explained bool) 
 		}
 	}
 	return blind, explained
+}
+
+// stallNote describes the longest times for which a machine kept a writer of the history waiting.
+func (s *setting) stallNote() string {
+	const shown = 4
+	if len(s.stalls) == 0 {
+		return ""
+	}
+	slices.SortFunc(s.stalls, func(a, b *history.Stall) int { return cmp.Compare(b.Length, a.Length) })
+	var longest []string
+	for _, stall := range s.stalls[:min(shown, len(s.stalls))] {
+		longest = append(longest, fmt.Sprintf("%.1f s from second %.0f (%s)", stall.Length.Seconds(), stall.At.Sub(s.meta.Start).Seconds(), stall.Source))
+	}
+	return fmt.Sprintf("the test bed itself stalled, which excuses nothing: %d syncs of the history took over a second; the longest were %s",
+		len(s.stalls), strings.Join(longest, ", "))
 }
 
 // sources requires that no part of the evidence is missing.

@@ -75,6 +75,9 @@ func (f *Findings) verdict() *Verdict {
 	if f.Blind > 0 {
 		v.Unchecked = append(v.Unchecked, fmt.Sprintf("a fault took the observer of %d sandboxes with their machine: only what clients saw of them was checked", f.Blind))
 	}
+	if f.Stalls != "" {
+		v.Unchecked = append(v.Unchecked, f.Stalls)
+	}
 	return v
 }
 

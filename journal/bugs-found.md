@@ -1,0 +1,25 @@
+# Bugs that the instruments found
+
+Each was found by `swarmbox bench` and its checker unless it says otherwise. Times are seconds since
+the load began. "Real" and "simulated" are the runtime; all ran on one 32-core machine.
+
+| | rule | faults | what the history showed | cause | fix |
+|---|---|---|---|---|---|
+| 1 | `P6.forward-in-creates` | any that slows a ledger; simulated and real | A read said `exited` at 16.1. A retried create said `accepted` at 18.2. | When the ledger took over 100 ms, the scheduler guessed the state. | `8ee7232`: it says `unknown`. |
+| 2 | `P7.stale` | every ledger node cut off, 44 to 49; simulated | A process started at 44.9. At 51.0 it read `accepted`, and not stale. | A publish that was held up by the cut counted as fresh when it was committed. | `0151a6a` |
+| 3 | seen in the figures | all three witnesses cut off, 27 to 32; simulated | 360 creates got 429 with the fleet half empty, 48 of them after the heal. | Waiting for witnesses was reported as a lack of room. | `8ee7232`: it is a 503. |
+| 4 | `P9.lost-in-time`, `P7.stale` | every ledger node killed, 5 to 23; real | At 23.8, 2,461 reads gave `accepted` or `running` for sandboxes of workers that had been unable to publish since 5, most not flagged stale. | A restarted replica counted a worker's silence from its own start. | `c03d858`: an error, until it has heard from the worker or has a verdict. |
+| 5 | `P9.lost-in-time` | power loss of everything at 8 and 20; real | A worker joined again at 11.5, but its old sandboxes read `running` until 33. | The worker's note of its last incarnation did not survive a power loss, so joining did not end it. | `d6b6825` |
+| 6 | none at first; now `P5.not-queued` | none, but the host's starts were saturated by other work; real | Creates were accepted in 20-50 ms and started over 2 s later. 68 had not started when a fault came. | Admission did not refuse when starts were already late. | `d6b6825`: it refuses once a start has waited 400 ms. |
+
+## Not bugs, but limits to know
+
+- **429 after 503.** A key whose first try had an unknown outcome can be refused on the second, and
+  still start from the first. That happened to 15 keys in the run of bug 3. The result reaches the feed.
+- **A key can be answered with a sandbox that never runs.** If a worker is fenced while its claim is
+  undecided, a retry gets that candidate's ID, which then reads `lost`.
+- **Two empty ledger disks of three** stop the cell until an operator steps in, as documented. A random
+  schedule got there by wiping a second replica before the first had a quorum to catch up from.
+- **A disk that all three replicas share is one fault.** When this machine stalled for about 16 s,
+  six separate clusters on it lost their ledgers' leaders at the same moment, and all lost sandboxes.
+  The checker failed those runs, rightly, since no logged fault explained it. It now notes such stalls.
