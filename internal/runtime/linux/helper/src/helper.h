@@ -68,6 +68,7 @@ extern bool lean;         // sandboxes have no /proc, and may use no sockets or 
 extern int child_signals; // readable when a child of whichever process reads it has ended
 _Noreturn void run_spawner(void);
 void enter_template(int root);
+void empty_bounding_set(void);
 
 // ---- seccomp.c ----
 

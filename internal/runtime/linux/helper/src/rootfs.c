@@ -167,5 +167,6 @@ void enter_user_namespace(void) {
     must(new_namespaces(CLONE_NEWUSER), "make a user namespace");
     write_text("/proc/self/uid_map", map);
     write_text("/proc/self/gid_map", map);
+    empty_bounding_set();
     must(prctl(PR_SET_DUMPABLE, 0), "hide init's memory");
 }

@@ -34,6 +34,11 @@ static void lower_limit(int resource, rlim_t to) {
     must(setrlimit(resource, &limit), "setrlimit");
 }
 
+// This takes nothing from us, but no exec can bring a capability back.
+void empty_bounding_set(void) {
+    for (int capability = 0; prctl(PR_CAPBSET_DROP, capability) == 0;) capability++;
+}
+
 static void set_what_sandboxes_inherit(void) {
     // Lean sandboxes stay in these network and ipc namespaces, which the filter keeps empty.
     must(new_namespaces(CLONE_NEWUTS | (lean ? CLONE_NEWNET | CLONE_NEWIPC : 0)),
@@ -47,7 +52,7 @@ static void set_what_sandboxes_inherit(void) {
     lower_limit(RLIMIT_CORE, 1); // unlike 0, this also keeps dumps from the host's crash handler
     lower_limit(RLIMIT_NICE, 0);
     lower_limit(RLIMIT_RTPRIO, 0);
-    for (int capability = 0; prctl(PR_CAPBSET_DROP, capability) == 0;) capability++;
+    empty_bounding_set();
     must(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "set no_new_privs");
     install_filter();
 }
