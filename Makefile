@@ -25,6 +25,7 @@ go-test: test-deps
 
 test-deps:
 	@scripts/need gcc:gcc python3:python3 chromium:chromium ip:iproute2 nsenter:util-linux
+	@scripts/need /usr/bin/python3:python3 busybox:busybox-static
 
 lint: $(TOOLS)/staticcheck check-generated
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)) && test -z "$$unformatted" || \
@@ -56,3 +57,12 @@ weed: $(TOOLS)/weed
 test-deps: weed
 $(TOOLS)/weed: tools/weed/go.mod
 	cd tools/weed && CGO_ENABLED=0 GOBIN=$(TOOLS) go install tool
+
+.PHONY: bench-runtime test-cgroup-v2
+bench-runtime:
+	@scripts/need bwrap:bubblewrap runc:runc
+	go generate ./internal/runtime/linux/helper
+	go run ./internal/runtime/linux/startbench
+
+test-cgroup-v2:
+	scripts/test-cgroup-v2

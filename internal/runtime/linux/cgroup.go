@@ -181,7 +181,7 @@ func (c *cgroups) limit(l limits) error {
 	}
 	err := apply(c.cpuDir(), setting{file: "cpu.cfs_quota_us", value: quotaUs})
 	if errors.Is(err, unix.EINVAL) { // v1 refuses a quota above an ancestor's, which then is the limit
-		err = apply(c.cpuDir(), setting{file: "cpu.cfs_quota_us", value: -1})
+		err = c.liftCPULimit()
 	}
 	return cmp.Or(err,
 		apply(c.cpuDir(), setting{file: "cpu.shares", value: l.cpuMillis * 1024 / 1000}),
@@ -189,6 +189,13 @@ func (c *cgroups) limit(l limits) error {
 			setting{file: "memory.limit_in_bytes", value: l.memoryBytes},
 			// v1 counts the buffers of TCP and UDP apart.
 			setting{file: "memory.kmem.tcp.limit_in_bytes", value: l.memoryBytes, optional: true}))
+}
+
+func (c *cgroups) liftCPULimit() error {
+	if c.v2 {
+		return apply(c.cpuDir(), setting{file: "cpu.max", value: "max"})
+	}
+	return apply(c.cpuDir(), setting{file: "cpu.cfs_quota_us", value: -1})
 }
 
 // entrances are the paths by which a process joins.

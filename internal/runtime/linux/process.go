@@ -17,6 +17,9 @@ import (
 // program that fills its disk is told so, instead of being killed.
 const scratchFraction = 2
 
+// slowDeath is how long a fenced sandbox may take to go before its CPU limit is suspected.
+const slowDeath = time.Second
+
 // writableRoot stands in for the number of a template.
 const writableRoot = -1
 
@@ -179,7 +182,12 @@ func (p *process) finish() *apiv1.Result {
 		return result
 	}
 	if p.enclosure.fenceExplains() {
-		<-p.enclosure.empty
+		select {
+		case <-p.enclosure.empty:
+		case <-time.After(slowDeath):
+			p.slot.unthrottle()
+			<-p.enclosure.empty
+		}
 		return nil
 	}
 	return &apiv1.Result{
@@ -223,6 +231,9 @@ func (p *process) readResult() (*apiv1.Result, error) {
 		switch f.kind {
 		case frameFile:
 			files = append(files, &apiv1.File{Path: p.outputFiles[f.value>>1], Executable: f.value&1 == 1, Content: f.body})
+		case frameSlowToDie:
+			p.slot.unthrottle()
+			p.slot.limits = limits{}
 		case frameEnded:
 			p.enclosure.giveNetwork(f.file)
 			result := parseEnding(f.body)

@@ -113,6 +113,14 @@ func (s *slot) prepare(l limits) error {
 	return nil
 }
 
+// unthrottle is for processes that have been killed: before Linux 6.18 they must wait for their
+// quota even to die. It is not done to all, because it walks every cgroup of the host.
+func (s *slot) unthrottle() {
+	if s.cgroups != nil {
+		_ = s.cgroups.liftCPULimit() // they die in the end either way
+	}
+}
+
 // outOfMemoryKills counts from the sandbox's start, because a cgroup that has had one is replaced.
 func (s *slot) outOfMemoryKills() int64 {
 	if s.cgroups == nil {

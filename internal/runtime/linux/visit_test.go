@@ -98,16 +98,15 @@ func TestExecTakesItsChildrenWithItOnlyIfKilled(t *testing.T) {
 
 func TestTimeoutHoldsWhileTheClientReadsNothing(t *testing.T) {
 	t.Parallel()
-	s, mark := liveSandbox(t), marker()
-	req := shell("sleep " + mark + " & yes")
+	s := liveSandbox(t)
+	req := shell("echo $$ > pid; exec yes")
 	req.TimeoutS = 3
 	var exit *apiv1.ExecEvent_Exit
 	stalled := false
 	require.NoError(t, s.Exec(t.Context(), req, func(event *apiv1.ExecEvent) error {
 		if !stalled {
 			stalled = true
-			awaitSleepers(t, mark, 1)
-			awaitSleepers(t, mark, 0)
+			s.Output("read pid < pid && while kill -0 $pid; do sleep 0.05; done")
 		}
 		exit = event.Exit
 		return nil

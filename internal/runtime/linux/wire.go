@@ -71,8 +71,9 @@ const (
 	frameFailed           // the value is an errno, and the body what was being done
 	frameStdout
 	frameStderr
-	frameFile  // the value is twice its index in output_files, plus 1 if it is executable
-	frameEnded // the value is the time, and the body an ending
+	frameFile      // the value is twice its index in output_files, plus 1 if it is executable
+	frameEnded     // the value is the time, and the body an ending
+	frameSlowToDie // the sandbox has been killed, and is not gone yet
 )
 
 // maxFrameBytes has room for a whole result and its ending.

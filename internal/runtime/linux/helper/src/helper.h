@@ -47,7 +47,15 @@ int take_fd(struct request *);         // -1 if the worker sent none
 // Returns a new channel that the worker has sent over this one, or -1 if it has hung up.
 int receive_channel(void);
 
-enum frame_kind { FRAME_OK, FRAME_FAILED, FRAME_STDOUT, FRAME_STDERR, FRAME_FILE, FRAME_ENDED };
+enum frame_kind {
+    FRAME_OK,
+    FRAME_FAILED,
+    FRAME_STDOUT,
+    FRAME_STDERR,
+    FRAME_FILE,
+    FRAME_ENDED,
+    FRAME_SLOW_TO_DIE
+};
 // Sends a frame whose body is the parts joined, with fd unless that is -1.
 void send_parts(enum frame_kind, int64_t value, const struct iovec *parts, int count, int fd);
 void send_frame(enum frame_kind, int64_t value, const void *body, size_t size);
@@ -124,7 +132,8 @@ void run_confined(void (*task)(struct request *), struct request *);
 void start_program(struct program *, struct request *);
 enum reason watch_program(struct program *);
 void kill_program(struct program *);
-bool reap_children(struct program *, int wait_flags);
+bool reap_children(struct program *);
+bool await_child(int wait_ms);
 void read_remaining_output(struct program *);
 ssize_t discard_output(int stream, int pipe);
 void send_ending(struct program *, enum reason, bool truncated, const struct iovec output[2],

@@ -4,7 +4,7 @@
 #include "helper.h"
 #include <linux/openat2.h>
 
-enum { WRITABLE_ROOT = -1 };
+enum { WRITABLE_ROOT = -1, SLOW_DEATH_MS = 200 };
 
 struct sandbox sandbox;
 
@@ -49,12 +49,15 @@ static void enter_root(struct request *request) {
     mount_private_directories();
 }
 
+// kill(-1) walks every process of the host, so it is kept for when the program leaves others.
 static void end_every_process(struct program *program) {
     kill_program(program);
-    // kill(-1) walks every process of the host, so it is kept for when something is left.
-    if (reap_children(program, WNOHANG)) {
-        kill(-1, SIGKILL);
-        reap_children(program, 0);
+    for (bool killed_all = false, slow = false; reap_children(program);) {
+        if (!killed_all && (program->reaped || slow)) killed_all = kill(-1, SIGKILL) == 0;
+        if (!await_child(SLOW_DEATH_MS) && !slow) {
+            slow = true;
+            send_frame(FRAME_SLOW_TO_DIE, 0, NULL, 0);
+        }
     }
 }
 

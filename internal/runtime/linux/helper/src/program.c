@@ -103,9 +103,9 @@ void start_program(struct program *program, struct request *request) {
 }
 
 // Returns whether any child is left.
-bool reap_children(struct program *program, int wait_flags) {
+bool reap_children(struct program *program) {
     pid_t pid;
-    for (int status; (pid = waitpid(-1, &status, wait_flags | __WALL)) > 0;)
+    for (int status; (pid = waitpid(-1, &status, WNOHANG | __WALL)) > 0;)
         if (pid == program->pid && !program->reaped) {
             program->reaped = true;
             program->exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
@@ -113,14 +113,18 @@ bool reap_children(struct program *program, int wait_flags) {
     return pid == 0;
 }
 
-// Kills the program and its process group, unless it has ended, and waits for the program.
+// Returns false if no child has ended within the time.
+bool await_child(int wait_ms) {
+    struct signalfd_siginfo signal;
+    return poll(&(struct pollfd){child_signals, POLLIN, 0}, 1, wait_ms) > 0 &&
+           read(child_signals, &signal, sizeof signal) > 0;
+}
+
+// Kills the program and its process group, unless it has ended.
 void kill_program(struct program *program) {
     if (program->reaped) return;
     kill(program->pid, SIGKILL);
     kill(-program->pid, SIGKILL);
-    waitpid(program->pid, NULL, __WALL);
-    program->reaped = true;
-    program->exit_code = 128 + SIGKILL;
 }
 
 ssize_t discard_output(int stream, int pipe) {
@@ -153,7 +157,7 @@ enum reason watch_program(struct program *program) {
     for (bool resting = false;;) {
         int64_t wait_us = program->deadline_us - now_us(CLOCK_MONOTONIC);
         if (wait_us <= 0) {
-            reap_children(program, WNOHANG);
+            reap_children(program);
             return program->reaped ? COMPLETED : TIMEOUT;
         }
         if (resting && wait_us > OUTPUT_REST_US) wait_us = OUTPUT_REST_US;
@@ -165,9 +169,8 @@ enum reason watch_program(struct program *program) {
         struct timespec wait = {wait_us / 1000000, wait_us % 1000000 * 1000};
         must(ppoll(events, resting || full ? 2 : 4, &wait, NULL), "poll");
 
-        if (events[0].revents && read(child_signals, &(struct signalfd_siginfo){0},
-                                      sizeof(struct signalfd_siginfo)) > 0) {
-            reap_children(program, WNOHANG);
+        if (events[0].revents && await_child(0)) {
+            reap_children(program);
             if (program->reaped) return COMPLETED;
         }
         if (events[1].revents & ~POLLOUT) {
@@ -184,7 +187,8 @@ enum reason watch_program(struct program *program) {
 
 void send_ending(struct program *program, enum reason reason, bool truncated,
                  const struct iovec output[2], int fd) {
-    int32_t ending[] = {program->exit_code, reason, truncated, output[0].iov_len};
+    int32_t exit_code = reason == COMPLETED ? program->exit_code : 128 + SIGKILL;
+    int32_t ending[] = {exit_code, reason, truncated, output[0].iov_len};
     struct iovec parts[] = {{ending, sizeof ending}, output[0], output[1]};
     send_parts(FRAME_ENDED, now_us(CLOCK_REALTIME), parts, COUNT(parts), fd);
 }

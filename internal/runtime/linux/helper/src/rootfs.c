@@ -22,7 +22,7 @@ static void give_to_sandbox(const char *path) {
 
 static void set_attributes(int fd, const char *path, int flags, struct mount_attr attributes) {
     must(privileged(SYS_mount_setattr, fd, (long)path, flags, (long)&attributes, sizeof attributes),
-         path);
+         *path ? path : "map owners, which a writable root needs of its filesystem");
 }
 
 static void bind_read_only(const char *source, const char *path, uint64_t more_attributes) {

@@ -2,6 +2,7 @@
 // that the worker sends it. It never reads a sandbox's request, so no init inherits another's.
 #include "helper.h"
 #include <grp.h>
+#include <linux/keyctl.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 
@@ -46,6 +47,7 @@ static void set_what_sandboxes_inherit(void) {
     must(sethostname("sandbox", strlen("sandbox")), "sethostname");
     must(setdomainname("", 0), "setdomainname");
     if (!rootless) must(setgroups(0, NULL), "setgroups");
+    syscall(SYS_keyctl, KEYCTL_JOIN_SESSION_KEYRING, NULL); // an empty one, if the kernel has any
     // If the whole host runs out of memory, the kernel takes a sandbox and not the worker.
     write_text("/proc/self/oom_score_adj", "1000");
     lower_limit(RLIMIT_NOFILE, MAX_OPEN_FILES);

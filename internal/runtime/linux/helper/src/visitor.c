@@ -67,15 +67,15 @@ static void serve_read(struct request *request) {
 // Orphans of the command become our children, so this reaches those that left its process group.
 static void kill_descendants(struct program *command) {
     kill_program(command);
-    while (reap_children(command, WNOHANG)) {
+    while (reap_children(command)) {
         FILE *children = fopen("/proc/thread-self/children", "re");
-        if (!children) return;
+        if (!children) return; // a lean sandbox has no /proc
         for (pid_t pid; fscanf(children, "%d", &pid) == 1;) {
             kill(pid, SIGKILL);
             kill(-pid, SIGKILL);
         }
         fclose(children);
-        usleep(1000);
+        await_child(10);
     }
 }
 
