@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -52,12 +53,15 @@ func swarmbox(t *testing.T, args ...string) *command {
 
 // begin starts the command, which is stopped when the test ends.
 func (c *command) begin() *command {
-	require.NoError(c.t, c.Start())
 	c.exited = make(chan struct{})
+	started := make(chan error)
 	go func() {
+		runtime.LockOSThread() // Pdeathsig fires when this thread ends, so let nobody else end it
+		started <- c.Start()
 		_ = c.Wait()
 		close(c.exited)
 	}()
+	require.NoError(c.t, <-started)
 	c.t.Cleanup(func() {
 		_ = c.Process.Signal(syscall.SIGTERM)
 		<-c.exited
