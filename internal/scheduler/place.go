@@ -3,9 +3,9 @@ package scheduler
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
 
@@ -75,15 +75,20 @@ func (s *Scheduler) place(ctx context.Context, home uint32, creates []*create) {
 	p.offer(creates)
 	hedge := time.NewTimer(time.Hour)
 	defer hedge.Stop()
+	var ping <-chan singleflight.Result
 	for slices.ContainsFunc(creates, func(c *create) bool { return !c.done() }) {
-		if hedge.Stop(); len(p.awaited) > 0 {
+		if hedge.Stop(); len(p.awaited) > 0 && ping == nil {
 			hedge.Reset(time.Until(p.awaited[0].hedgeAt))
 		}
 		select {
 		case a := <-p.replies:
 			p.takeReply(a)
 		case <-hedge.C:
-			p.moveOn(p.awaited[0], true)
+			p.awaited[0].offer.Slow()
+			ping = s.pingLedger(home)
+		case pong := <-ping:
+			ping = nil
+			p.hedgeOverdue(pong.Err == nil)
 		case l := <-p.lookups:
 			if l.create.unbound = l.winner.Id == nil; !l.create.unbound && l.create.winner == nil {
 				l.create.winner = l.winner
@@ -167,19 +172,16 @@ func (p *placing) takeReply(a *attempt) {
 			c.unknown = true
 		}
 	}
-	p.moveOn(a, false)
+	p.moveOn(a)
 }
 
 // moveOn stops waiting for an attempt, and offers elsewhere what it has not decided.
-func (p *placing) moveOn(a *attempt, slow bool) {
+func (p *placing) moveOn(a *attempt) {
 	i := slices.Index(p.awaited, a)
 	if i < 0 {
 		return
 	}
 	p.awaited = slices.Delete(p.awaited, i, i+1)
-	if slow {
-		a.offer.Slow()
-	}
 	if slices.ContainsFunc(a.creates, func(c *create) bool { return c.winner == nil }) {
 		p.search.Avoid(a.offer)
 		p.offer(a.creates)
@@ -196,19 +198,4 @@ func (p *placing) lookUp(creates []*create) {
 			p.lookups <- lookup{creates[i], winner}
 		})
 	}()
-}
-
-// hedgeDelay follows how long workers take, so that a fleet which is slow all over is not sent
-// everything twice.
-type hedgeDelay struct{ usual atomic.Int64 }
-
-const minHedge, maxHedge = 50 * time.Millisecond, time.Second
-
-func (h *hedgeDelay) get() time.Duration {
-	return min(max(4*time.Duration(h.usual.Load()), minHedge), maxHedge)
-}
-
-func (h *hedgeDelay) observe(took time.Duration) {
-	usual := h.usual.Load() // a lost update is only a lost sample
-	h.usual.Store(usual + (int64(min(took, h.get()))-usual)/16)
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/swarmbox/swarmbox/internal/claim"
@@ -52,6 +53,7 @@ type Scheduler struct {
 	claimant *claim.Claimant
 	feed     *feed.Reader
 	hedge    hedgeDelay
+	pings    singleflight.Group
 	creating chan struct{} // a place for each call that is creating
 }
 

@@ -112,6 +112,49 @@ func TestCreatesGoOnWhileEveryLedgerIsStopped(t *testing.T) {
 	require.Len(t, s.scan(), len(ids))
 }
 
+// A hedge would be a second candidate for the key, and only the ledger can settle a split vote.
+func TestASlowWitnessDoesNotMakeCreatesNeedTheLedger(t *testing.T) {
+	c, a := start(t, cluster.Plan{})
+	s := newSleepers()
+	a.createAll(s.request, "r", 0, 3)
+
+	cluster.Each(c.Role(cluster.Ledger), (*cluster.Node).Pause)
+	for key := 3; key < 12; key++ {
+		witness := c.Role(cluster.Worker)[key%3]
+		witness.Pause()
+		time.AfterFunc(250*time.Millisecond, witness.Resume)
+		a.createAtOnce(s.request("r", key))
+	}
+	s.waitFor(t, 12)
+}
+
+func TestAStoppedWorkerIsHedgedAroundWithOrWithoutTheLedger(t *testing.T) {
+	c, a := start(t, cluster.Plan{Workers: workers(4, 20)})
+	s := newSleepers()
+	a.createAll(s.request, "r", 0, 20) // so that the schedulers are connected to every worker
+	type fleet struct {
+		Workers []struct {
+			Name    string
+			Witness bool
+		}
+	}
+	for _, w := range ok[fleet](a, "GET", "/v1/fleet", nil).Workers {
+		if !w.Witness {
+			c.Node(w.Name).Pause()
+		}
+	}
+	key := 20
+	createFor := func(d time.Duration) {
+		for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+			a.createAtOnce(s.request("r", key))
+			key++
+		}
+	}
+	createFor(time.Second)
+	cluster.Each(c.Role(cluster.Ledger), (*cluster.Node).Pause)
+	createFor(3 * time.Second)
+}
+
 func TestCreatesGoOnWhileTheStoreIsDownAndEveryResultArrivesAfter(t *testing.T) {
 	c, a := start(t, cluster.Plan{Workers: workers(3, 4)})
 	before := a.createAll(echo, "r", 0, 10)
