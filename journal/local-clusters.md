@@ -31,3 +31,7 @@ process, empty and well. Restarting `up` 11 times and filling its 12 slots at on
 1 to 8 creates with "it has no lease" (real sandboxes, a busy 32-core machine, 5db81ec). Checking that
 the worker's port was open had not been enough. The fleet now shows each worker's pid, and ready
 waits for the process that it started, as a witness too.
+
+**Size.** Real processes with the simulated runtime, on a busy 32-core machine, one run each (e34e77c):
+3,000 workers in 3 cells were ready in 6.1 s and stopped in 1.8 s; 300 schedulers with 100 workers
+were ready in 2.8 s.
