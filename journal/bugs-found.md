@@ -11,6 +11,8 @@ the load began. "Real" and "simulated" are the runtime; all ran on one 32-core m
 | 4 | `P9.lost-in-time`, `P7.stale` | every ledger node killed, 5 to 23; real | At 23.8, 2,461 reads gave `accepted` or `running` for sandboxes of workers that had been unable to publish since 5, most not flagged stale. | A restarted replica counted a worker's silence from its own start. | `c03d858`: an error, until it has heard from the worker or has a verdict. |
 | 5 | `P9.lost-in-time` | power loss of everything at 8 and 20; real | A worker joined again at 11.5, but its old sandboxes read `running` until 33. | The worker's note of its last incarnation did not survive a power loss, so joining did not end it. | `d6b6825` |
 | 6 | none at first; now `P5.not-queued` | none, but the host's starts were saturated by other work; real | Creates were accepted in 20-50 ms and started over 2 s later. 68 had not started when a fault came. | Admission did not refuse when starts were already late. | `d6b6825`: it refuses once a start has waited 400 ms. |
+| 7 | `test/e2e` | every ledger node frozen, and one witness paused for 250 ms; real | A create got 503. | The scheduler's hedge split the witnesses' votes, which only the ledger can settle. See [hedging-and-the-ledger.md](hedging-and-the-ledger.md). | `e34e77c` |
+| 8 | a restart loop, now in `test/e2e` | everything stopped or killed, then `up`; real | Creates were refused just after `ready`, in 4 restarts of 11. | The ledger still listed the workers' earlier processes. | `31ed98e` |
 
 ## Not bugs, but limits to know
 

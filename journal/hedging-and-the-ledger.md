@@ -1,9 +1,11 @@
 # A hedge must not make a create need the ledger
 
 **Problem.** Creates are meant to go on while every ledger node is frozen. The test of that passed on
-a quiet machine and failed on a very busy one: one create got 503. My first guess was plain slowness.
+a quiet machine and failed on a very busy one: one create got 503. The machine's disk turned out to
+have stalled for 17 s just then, which alone may explain that run. But looking for the cause found a
+real one.
 
-The cause was the scheduler's own hedge. After 50 ms without an answer it offered the key to a second
+It was the scheduler's own hedge. After 50 ms without an answer it offered the key to a second
 worker. If the delay was a slow *witness*, both candidates waited at that witness, which took them in
 either order. The votes split, and only the ledger can settle a split. Pausing one witness for 250 ms
 under a frozen ledger failed 5 runs of 5 (real sandboxes, one busy 32-core machine, 31ed98e).
