@@ -49,16 +49,15 @@ func (t *target) kill(damage func() error) (undo, error) {
 	defer t.mu.Unlock()
 	if t.process != nil {
 		t.process.Kill()
+	} else if err := t.needDisk(); err != nil {
+		return nil, err
 	}
 	var err error
 	if damage != nil && t.dir != "" {
 		err = damage()
 	}
 	if t.kills++; t.process == nil && t.kills == 1 {
-		err = cmp.Or(err, t.needDisk())
-		if err == nil {
-			err = t.disk.Fail()
-		}
+		err = errors.Join(err, t.disk.Fail())
 	}
 	return t.revive, err
 }
@@ -71,10 +70,8 @@ func (t *target) revive() error {
 		return nil
 	case t.process != nil:
 		return t.process.Start()
-	case t.disk != nil:
-		return t.disk.Restart()
 	}
-	return nil
+	return t.disk.Restart()
 }
 
 func (t *target) crashed() bool {
