@@ -13,13 +13,17 @@ func bursts(b *bench) error {
 	if err != nil || *live == 0 {
 		return err
 	}
-	return b.withFleet(*workers, (*live+*burst) / *workers + 2, func(f *fleet) error {
+	return b.withFleet(*workers, (*live+*burst) / *workers + 2 + *atOnce, func(f *fleet) error {
 		began := time.Now()
 		if err := f.fill(*live); err != nil {
 			return err
 		}
 		fmt.Printf("filled to %d from cold pools at %.0f starts/s\n", *live, float64(*live)/time.Since(began).Seconds())
-		return measureBursts(fmt.Sprintf("%d workers, %d live", *workers, *live), f)
+		if err := measureBursts(fmt.Sprintf("%d workers, %d live", *workers, *live), f); err != nil {
+			return err
+		}
+		_, err := measureRate("when full", *atOnce, f.runBrief)
+		return err
 	})
 }
 

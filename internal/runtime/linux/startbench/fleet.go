@@ -87,6 +87,14 @@ func (f *fleet) start(program payload.Spec) (s started, err error) {
 	return started{process, done}, err
 }
 
+func (f *fleet) runBrief() (stdout []byte, err error) {
+	s, err := f.start(brief)
+	if err != nil {
+		return nil, err
+	}
+	return (<-s.done).GetStdout(), nil
+}
+
 // fill starts sandboxes that sleep until the fleet is closed.
 func (f *fleet) fill(count int) error {
 	all := make([]started, count)

@@ -19,13 +19,7 @@ import (
 func rate(b *bench) error {
 	var ours float64
 	err := b.withFleet(1, *atOnce, func(f *fleet) (err error) {
-		ours, err = measureRate("swarmbox", *atOnce, func() ([]byte, error) {
-			s, err := f.start(brief)
-			if err != nil {
-				return nil, err
-			}
-			return (<-s.done).GetStdout(), nil
-		})
+		ours, err = measureRate("swarmbox", *atOnce, f.runBrief)
 		return err
 	})
 	if err != nil || !*rivals {

@@ -7,7 +7,7 @@ int main(void) {
     channel = LEASE_FD;
     prctl(PR_SET_NAME, "swarmbox-helper");
     prctl(PR_SET_TIMERSLACK, 50000); // the usual, whatever the worker's thread had
-    signal(SIGCHLD, SIG_IGN); // the spawner leaves no zombie
+    signal(SIGCHLD, SIG_IGN);        // the spawner leaves no zombie
     pid_t spawner =
         must(syscall(SYS_clone, CLONE_NEWPID | SIGCHLD, 0, 0, 0, 0), "make a pid namespace");
     if (spawner == 0) {
