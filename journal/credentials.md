@@ -1,0 +1,53 @@
+# Credentials: who may call what, and what TLS costs
+
+## The problem
+
+A worker runs hostile code, so it is the node most likely to be broken into. With plain mutual TLS,
+any certificate of the cluster could publish for another worker, exec in its sandboxes, or join the
+ledger's Raft group. And a machine has 235 workers, whose credentials nobody wants to copy by hand.
+
+## Choices
+
+These were weighed, and only the chosen one was built.
+
+| question | chosen | not chosen |
+|---|---|---|
+| What does a certificate name? | A role. One table (`internal/rpc/access.go`) says which roles may make each call, and a call that is missing from it is refused. | Addresses: each move would need a new certificate, and an address says nothing of what its holder may do. |
+| How do 235 workers get identities? | One certificate for `MACHINE-*`, where the star is digits only, so that `a` cannot act for `a-1-0`. | An authority on each machine, signing for each worker. They run as one user and can read each other's keys, so it would protect nothing more. `--worker` still makes single ones. |
+| How does Prometheus get in? | With a certificate of its own. | With the client's token, which every scraped worker would then learn. |
+| One port for gRPC and HTTP? | Tell connections apart once, by their first bytes. With TLS, prefer HTTP/1.1 in ALPN, so that only gRPC gets HTTP/2. | gRPC through `net/http`, which would take the hot path off gRPC's own transport. |
+
+## What was wrong at first
+
+- **Checking the worker's name was not enough.** The ledger checks who owns a shipped sandbox, but
+  never sees the result; readers see only the result, and the ID inside it. So a worker could ship
+  for a sandbox of its own a result that named another's. Found by reading the path from the
+  attacker's side. Collectors now compare the two (12f5ee3).
+- **A guess that a cluster could never turn TLS on,** since etcd keeps its peers' URLs. That was
+  written as a refusal, and then tried: a stopped cluster comes back with TLS and its keys. The
+  refusal became a test (015ed1a).
+- **A scheduler that could not reach a ledger said nothing** at the default log level, which is how a
+  wrong certificate would have looked (dfac529).
+
+Six checks were each taken out in turn (the worker's name, the role table, the ID in a result, the
+role on etcd's port, verifying a client's certificate, a browser's origin), and a test failed each time.
+
+## What TLS costs
+
+Each run had a 32-core machine to itself. Runs alternated, and are listed in order.
+
+**Simulated sandboxes**, AMD EPYC, commit f2deca3: `one-host-simulated.json` cut to 20 s, with
+`--scale 0.5`. That is 20,000 creates a second on 150 workers, with 2 KB results. All six passed the
+checker, and started 20,383 to 20,385 a second.
+
+| | plain | `--tls` |
+|---|---|---|
+| CPU seconds, whole machine | 382, 359, 335 | 329, 343, 342 |
+| p99 to accepted, ms | 20.6, 30.6, 17.7 | 15.1, 16.7, 16.7 |
+| peak memory of 8 schedulers, MiB | 326, 323, 321 | 423, 409, 425 |
+| of 150 workers | 3,795, 3,770, 3,738 | 3,907, 3,883, 3,885 |
+| of 9 ledger nodes | 1,102, 1,104, 1,102 | 1,188, 1,220, 1,223 |
+
+TLS is not faster: the first two plain runs were disturbed. Against the best plain run it takes 2% more
+CPU, which is within the noise. Memory is the cost that shows: about 12 MiB a scheduler or ledger
+node, and under 1 MiB a worker.
