@@ -6,6 +6,7 @@ import pytest
 from inspect_ai.dataset import Sample
 from inspect_ai.scorer import includes
 from inspect_ai.solver import Generate, Solver, TaskState, solver
+from inspect_ai.tool import text_editor
 from inspect_ai.util import SandboxEnvironmentSpec, sandbox
 
 import swarmbox
@@ -71,14 +72,17 @@ def test_an_inspect_task(cluster: Cluster, tmp_path: Path, monkeypatch: pytest.M
     @solver
     def read_the_note() -> Solver:
         async def solve(state: TaskState, generate: Generate) -> TaskState:
-            state.output.completion = (await sandbox().exec(["cat", "note", "made"])).stdout
+            await text_editor()(command="create", path="/work/edited", file_text="?")
+            state.output.completion = (
+                await sandbox().exec(["cat", "note", "made", "edited"])
+            ).stdout
             return state
 
         return solve
 
     monkeypatch.setenv("SWARMBOX_URL", ",".join(cluster.urls))
     samples = [
-        Sample("?", target=f"word {n}!", files={"note": f"word {n}"}, setup="printf ! >made")
+        Sample("?", target=f"word {n}!?", files={"note": f"word {n}"}, setup="printf ! >made")
         for n in range(3)
     ]
     shape = SandboxEnvironmentSpec("swarmbox", SwarmboxConfig(memory_mib=256))

@@ -26,6 +26,8 @@ from ._sandbox import AsyncSandbox
 from ._types import Job, Reason
 
 _RUN = "inspect"
+# Inspect's text_editor installs a helper program, which needs what the default root lacks.
+_PREPARE = "mkdir -p /var/tmp; [ -e /etc/os-release ] || ln -s ../usr/lib/os-release /etc/"
 
 
 class SwarmboxConfig(BaseModel, frozen=True, extra="forbid"):
@@ -36,16 +38,16 @@ class SwarmboxConfig(BaseModel, frozen=True, extra="forbid"):
     timeout_s: float = 6 * 3600
     """For the whole sample, so that a crashed evaluation leaves nothing for ever."""
     root: str = ""
-    writable_root: bool = False
+    writable_root: bool = True
 
 
 @sandboxenv(name="swarmbox")
 class SwarmboxEnvironment(SandboxEnvironment):
     """One sandbox for each sample, on the cluster that the environment names."""
 
-    def __init__(self, client: AsyncClient, sandbox: AsyncSandbox) -> None:
+    def __init__(self, sandbox: AsyncSandbox, undo: contextlib.AsyncExitStack) -> None:
         super().__init__()
-        self._client = client
+        self._undo = undo
         self._sandbox = sandbox
 
     @classmethod
@@ -56,8 +58,11 @@ class SwarmboxEnvironment(SandboxEnvironment):
             raise TypeError(f"the swarmbox sandbox takes a SwarmboxConfig, not {config!r}")
         shape = (config or SwarmboxConfig()).model_dump()
         job = Job(IDLE.command, labels={"task": task_name}, **shape)
-        client = AsyncClient()
-        return {"default": cls(client, await client.start(job, run=_RUN))}
+        async with contextlib.AsyncExitStack() as undo:
+            client = await undo.enter_async_context(AsyncClient())
+            sandbox = await undo.enter_async_context(await client.start(job, run=_RUN))
+            await sandbox.exec(["sh", "-c", _PREPARE])
+            return {"default": cls(sandbox, undo.pop_all())}
 
     @classmethod
     async def sample_cleanup(
@@ -69,9 +74,7 @@ class SwarmboxEnvironment(SandboxEnvironment):
     ) -> None:
         with anyio.CancelScope(shield=True):
             for environment in environments.values():
-                ours = environment.as_type(cls)
-                async with ours._client:
-                    await ours._sandbox.kill()
+                await environment.as_type(cls)._undo.aclose()
 
     @classmethod
     def config_deserialize(cls, config: dict[str, Any]) -> BaseModel:
