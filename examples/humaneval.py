@@ -1,7 +1,7 @@
 """A reward loop on HumanEval's 164 problems, with each reference solution and a stub as rollouts.
 
     pip install ./sdk/python human-eval
-    bin/swarmbox up --dir /tmp/box &
+    bin/swarmbox up --dir /tmp/box --slots 64 &
     python examples/humaneval.py /tmp/box/cluster.json --kill-a-worker
 
 With --kill-a-worker it scores everything a second time, and kills a worker with SIGKILL partway.
