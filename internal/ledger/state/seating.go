@@ -14,6 +14,8 @@ const (
 	panelSeats = 3
 	// settleWithin is how long a seat may hold up the fast path once another has settled.
 	settleWithin = 30 * time.Second
+	// settlingGrace is how long a new panel keeps even a quiet seat.
+	settlingGrace = 5 * time.Second
 	// deafWitnessGrace is longer than a witness goes on voting once it cannot hear its ledger.
 	deafWitnessGrace = 90 * time.Second
 )
@@ -50,9 +52,11 @@ func (s *State) panelChore(now time.Time, random uint64) *ledgerv1.Command {
 // choose picks a panel from the workers that are draining, or from those that are not. It keeps
 // the present witnesses where it can, since a newcomer has a map to copy.
 func (s *State) choose(draining bool, random uint64) []*incarnation {
+	// If witnesses go quiet one after another, the cause is likely load, and copying maps adds to it.
+	settling := !s.head.Panel.Fast && s.age(s.head.EpochBeganMs) < settlingGrace
 	var chosen, others []*incarnation
 	for _, seat := range s.head.Panel.Seats {
-		if inc := s.occupant(seat); inc != nil && inc.Last.Draining == draining && !s.quiet(inc) {
+		if inc := s.occupant(seat); inc != nil && inc.Last.Draining == draining && (!s.quiet(inc) || settling) {
 			chosen = append(chosen, inc)
 		}
 	}
