@@ -16,9 +16,9 @@ const (
 	// witnessPatience is how long a claim waits for the other votes, once it has one, before it also
 	// takes the slow path. It waits longer if the first was slow, since then all may just be busy.
 	witnessPatience = 25 * time.Millisecond
-	// ledgerPatience is how long the slow path waits for one replica before it also asks another.
-	ledgerPatience = 100 * time.Millisecond
-	roundTimeout   = time.Second
+	// Each round of a claim waits twice as long as the last, so that a cell which is merely slow is
+	// not sent everything again and again.
+	minRoundTimeout, maxRoundTimeout = time.Second, 4 * time.Second
 	// stuckAfter is how long claims go without any vote before their cell counts as stuck.
 	stuckAfter = time.Second
 
@@ -78,16 +78,20 @@ func (c *Claimant) Resolve(ctx context.Context, home uint32, claims []*nodev1.Bi
 	for i := range open {
 		open[i] = i
 	}
-	votedAt, stuck := time.Now(), false
+	votedAt, stuck, timeout := time.Now(), false, minRoundTimeout
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		panel := c.Panel(home)
-		r := round{claimant: c, home: home, panel: panel, done: make([]bool, len(open)), left: len(open)}
+		r := round{claimant: c, home: home, panel: panel, timeout: timeout, done: make([]bool, len(open)), left: len(open)}
 		r.decided = func(j int, winner *nodev1.Binding) { decided(open[j], winner) }
 		for _, i := range open {
 			r.claims = append(r.claims, claims[i])
 		}
+		began := time.Now()
 		if r.run(ctx) {
 			votedAt = time.Now()
+		}
+		if time.Since(began) >= timeout {
+			timeout = min(2*timeout, maxRoundTimeout)
 		}
 		if r.left == 0 {
 			return nil
@@ -116,6 +120,7 @@ type round struct {
 	claimant *Claimant
 	home     uint32
 	panel    *nodev1.Panel
+	timeout  time.Duration
 	claims   []*nodev1.Binding
 	decided  func(int, *nodev1.Binding)
 	done     []bool
@@ -125,7 +130,7 @@ type round struct {
 // run reports whether any witness voted. The two paths race: a slow witness does not hold up the
 // slow path, and a frozen ledger does not hold up the fast one.
 func (r *round) run(ctx context.Context) (voted bool) {
-	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
 	if r.panel == nil {
 		r.takeLogged(nil, <-r.askLedger(ctx, nil))
@@ -186,7 +191,7 @@ func (r *round) askWitnesses(ballot *Ballot) <-chan *nodev1.ClaimResponse {
 	for _, seat := range r.panel.Seats {
 		req := ballot.Request(seat)
 		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), 2*roundTimeout)
+			ctx, cancel := context.WithTimeout(context.Background(), 2*r.timeout)
 			defer cancel()
 			resp, _ := nodev1.NewWitnessClient(r.claimant.peers.Conn(seat.Address)).Claim(ctx, req) // no reply is no vote
 			replies <- resp
@@ -199,9 +204,9 @@ func (r *round) askLedger(ctx context.Context, proposals []*nodev1.Binding) <-ch
 	reply := make(chan *nodev1.DecideResponse, 1)
 	req := &nodev1.DecideRequest{Epoch: r.panel.GetEpoch(), Candidates: proposals}
 	go func() {
-		ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+		ctx, cancel := context.WithTimeout(ctx, r.timeout)
 		defer cancel()
-		resp, _ := ledgerclient.Hedge(ctx, r.claimant.ledgers[r.home], ledgerPatience, nodev1.LedgerClient.Decide, req) // the next round tries again
+		resp, _ := ledgerclient.Hedge(ctx, r.claimant.ledgers[r.home], r.timeout/8, nodev1.LedgerClient.Decide, req) // the next round tries again
 		r.claimant.Learn(resp.GetPanel())
 		reply <- resp
 	}()
