@@ -116,7 +116,7 @@ func (s *Scheduler) whyNot(c *create) *apiv1.Error {
 	case c.unknown || c.outstanding > 0:
 		return sandbox.Unavailable("no worker answered in time, and one may yet start it; retry with the same key")
 	case !c.unbound || c.witnessesStuck:
-		return sandbox.Unavailable("the key's witnesses did not answer in time; retry with the same key")
+		return sandbox.Unavailable("the key's cell is slow or out of reach; retry with the same key")
 	case s.view.NeverFits(c.spec):
 		root := ""
 		if c.spec.Root != "" {

@@ -36,8 +36,14 @@ func (p *placing) hedgeOverdue(ledgerAnswers bool) {
 		due = due.Add(-silentLedgerDelay)
 	}
 	for len(p.awaited) > 0 && !p.awaited[0].hedgeAt.After(due) {
-		p.awaited[0].offer.Slow()
-		p.moveOn(p.awaited[0])
+		a := p.awaited[0]
+		a.offer.Slow()
+		if p.hedges.spend() {
+			p.moveOn(a)
+		} else {
+			a.hedgeAt = time.Now().Add(maxHedge)
+			p.awaited = append(p.awaited[1:], a)
+		}
 	}
 }
 

@@ -16,8 +16,12 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// maxAttempts bounds the workers that one create is offered to, hedges included.
-const maxAttempts = 6
+const (
+	// maxAttempts bounds the workers that one create is offered to, hedges included.
+	maxAttempts = 6
+	// maxBusy bounds those of them that were too busy. If several are, so are the rest.
+	maxBusy = 3
+)
 
 // A create is one request on its way to a worker.
 type create struct {
@@ -32,6 +36,7 @@ type create struct {
 	unknown        bool // some worker may have taken it without saying so
 	refusal        string
 	witnessesStuck bool // a worker refused because of them, and not for want of room
+	busy           int  // workers that refused for being behind
 	lookingUp      bool
 	unbound        bool // a look-up found no sandbox
 }
@@ -72,6 +77,13 @@ func (s *Scheduler) place(ctx context.Context, home uint32, creates []*create) {
 		Scheduler: s, ctx: ctx, home: home, search: s.view.Search(home),
 		replies: make(chan *attempt, maxAttempts*len(creates)), lookups: make(chan lookup, len(creates)),
 	}
+	backlog := &s.backlogs[home]
+	if backlog.tooLong() {
+		return
+	}
+	overdue, overdueAt := 0, time.After(overdueAfter)
+	defer func() { backlog.add(len(creates)-overdue, -overdue) }()
+
 	p.offer(creates)
 	hedge := time.NewTimer(time.Hour)
 	defer hedge.Stop()
@@ -93,6 +105,9 @@ func (s *Scheduler) place(ctx context.Context, home uint32, creates []*create) {
 			if l.create.unbound = l.winner.Id == nil; !l.create.unbound && l.create.winner == nil {
 				l.create.winner = l.winner
 			}
+		case <-overdueAt:
+			overdue = len(slices.DeleteFunc(slices.Clone(creates), (*create).done))
+			backlog.add(0, overdue)
 		case <-ctx.Done():
 			return
 		}
@@ -107,7 +122,7 @@ func (p *placing) offer(creates []*create) {
 	for _, c := range creates {
 		switch {
 		case c.winner != nil || c.lookingUp:
-		case c.answer.Attempts < maxAttempts:
+		case c.answer.Attempts < maxAttempts && c.busy < maxBusy:
 			wanting, specs = append(wanting, c), append(specs, c.spec)
 		default:
 			unplaced = append(unplaced, c)
@@ -147,6 +162,7 @@ func (p *placing) send(a *attempt, specs []*sandbox.Spec) {
 		a.resp, _ = nodev1.NewWorkerClient(a.offer.Conn()).Place(p.ctx, req, grpc.Peer(&reached)) // any error is no reply
 		if len(a.resp.GetPlacements()) == len(specs) {
 			p.hedge.observe(time.Since(began))
+			p.hedges.earn()
 		} else {
 			a.resp = nil
 		}
@@ -167,7 +183,10 @@ func (p *placing) takeReply(a *attempt) {
 		case placed.Winner != nil:
 			c.winner, c.fresh = placed.Winner, c.fresh || placed.Fresh
 		case placed.Refusal != "":
-			c.refusal, c.witnessesStuck = placed.Refusal, c.witnessesStuck || placed.WitnessesStuck
+			c.refusal, c.witnessesStuck = placed.Refusal, c.witnessesStuck || a.resp.Behind == nodev1.PlaceResponse_CLAIMS
+			if a.resp.Behind != nodev1.PlaceResponse_NOTHING {
+				c.busy++
+			}
 		default:
 			c.unknown = true
 		}

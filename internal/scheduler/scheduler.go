@@ -54,6 +54,8 @@ type Scheduler struct {
 	feed     *feed.Reader
 	hedge    hedgeDelay
 	pings    singleflight.Group
+	hedges   *hedgeBudget
+	backlogs []backlog     // by home cell
 	creating chan struct{} // a place for each call that is creating
 }
 
@@ -64,6 +66,8 @@ func New(cfg Config) *Scheduler {
 		ledgers:  ledgerclient.New(cfg.Network, cfg.Ledgers),
 		peers:    rpc.NewPeers(cfg.Network),
 		view:     placement.NewView(len(cfg.Ledgers), cfg.Network.Dial),
+		hedges:   newHedgeBudget(),
+		backlogs: make([]backlog, len(cfg.Ledgers)),
 		creating: make(chan struct{}, maxCreatingCalls),
 	}
 	s.claimant = claim.NewClaimant(s.ledgers, s.peers)

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -35,7 +36,7 @@ func (w *worker) Place(ctx context.Context, req *nodev1.PlaceRequest) (*nodev1.P
 	w.claimant.Learn(req.Panel)
 
 	resp := &nodev1.PlaceResponse{Placements: make([]*nodev1.Placement, len(boxes))}
-	inc, admitted := w.admit(home, boxes, resp.Placements)
+	inc, admitted := w.admit(home, boxes, resp)
 	if len(admitted) > 0 {
 		await(ctx, w.claim(inc, home, boxes, admitted), len(admitted), resp.Placements)
 	}
@@ -46,30 +47,26 @@ func (w *worker) Place(ctx context.Context, req *nodev1.PlaceRequest) (*nodev1.P
 }
 
 // admit checks and reserves in one step, and returns the indexes of the boxes that it admitted.
-func (w *worker) admit(home uint32, boxes []*box, placements []*nodev1.Placement) (inc *incarnation, admitted []int) {
+func (w *worker) admit(home uint32, boxes []*box, resp *nodev1.PlaceResponse) (inc *incarnation, admitted []int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	inc, now := w.current, time.Now()
 	closed := w.closedBecause(inc, now)
-	stuck := w.claimant.Stuck(home)
 	switch {
 	case closed != "":
-	case stuck:
-		closed = "its claims are stuck" // more would only tie up more room
+	case w.claimant.Stuck(home):
+		closed, resp.Behind = "its claims are stuck", nodev1.PlaceResponse_CLAIMS // more would only tie up more room
 	case w.startsAreLate(now):
-		closed = "its starts are late"
+		closed, resp.Behind = "its starts are late", nodev1.PlaceResponse_STARTS
 	}
 
 	for i, b := range boxes {
-		placements[i] = &nodev1.Placement{Refusal: closed, WitnessesStuck: stuck}
-		if closed == "" {
-			placements[i].Refusal = w.noRoomBecause(b, len(admitted))
-		}
-		if placements[i].Refusal == "" {
+		refusal := cmp.Or(closed, w.noRoomBecause(b, len(admitted)))
+		if resp.Placements[i] = (&nodev1.Placement{Refusal: refusal}); refusal == "" {
 			w.reserve(inc, b, now)
 			admitted = append(admitted, i)
 		} else {
-			refusalsMetric.WithLabelValues(placements[i].Refusal).Inc()
+			refusalsMetric.WithLabelValues(refusal).Inc()
 		}
 	}
 	return inc, admitted

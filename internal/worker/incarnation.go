@@ -120,11 +120,15 @@ func (w *worker) keepLease(inc *incarnation) error {
 }
 
 func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
+	w.mu.Lock()
+	if w.newsTimer != nil {
+		w.newsTimer.Stop()
+	}
+	w.newsTimer, w.newsFrom = nil, time.Now().Add(w.linger())
 	select {
 	case <-w.news: // this publish carries it
 	default:
 	}
-	w.mu.Lock()
 	req := inc.lease.Next(time.Now())
 	req.Free, req.Draining = w.free(inc).Proto(), w.draining
 	if inc.lease.Waiting() {
@@ -162,6 +166,7 @@ func (w *worker) publish(ctx context.Context, inc *incarnation) (*nodev1.Publish
 	}
 	w.cancelRuns(inc, resp.CancelledRuns)
 	w.keeper.Hear(resp.Panel)
+	w.lingerMs.Store(resp.LingerMs)
 	if len(resp.Collectors) > 0 {
 		w.collectors.Store(&resp.Collectors)
 	}

@@ -76,7 +76,7 @@ func (w *worker) release(inc *incarnation, b *box, last *nodev1.Change) {
 	if last != nil {
 		inc.lease.Note(last)
 	}
-	w.tell()
+	w.tellLater()
 }
 
 // decide acts on the winner of a candidate's key. This is the only way to a start.
@@ -122,7 +122,7 @@ func (w *worker) start(inc *incarnation, b *box) {
 		b.process, killed = process, b.killed
 		b.wakeWaiters()
 		inc.lease.Note(b.change(apiv1.State_running))
-		w.tell()
+		w.tellLater()
 	}
 	w.mu.Unlock()
 

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -64,6 +65,7 @@ type worker struct {
 
 	collectors atomic.Pointer[[]string]
 	news       chan struct{} // asks for a publish
+	lingerMs   atomic.Uint32 // as the ledger last asked
 
 	// mu guards what follows, and the incarnation with its lease and sandboxes. It is never held
 	// over I/O.
@@ -73,6 +75,8 @@ type worker struct {
 	reservedBytes int64
 	starting      map[*box]struct{}
 	draining      bool
+	newsFrom      time.Time   // until when news of sandboxes lingers
+	newsTimer     *time.Timer // set while some does
 }
 
 // Run serves until ctx ends, or until the worker has drained.
@@ -126,7 +130,7 @@ func (w *worker) serve(ctx context.Context, peers *rpc.Peers) error {
 	group.Go(func() error { w.keeper.Run(rest); return nil })
 	group.Go(func() error {
 		collectors := func() []string { return *w.collectors.Load() }
-		w.spool.Ship(rest, spool.Shipping{Worker: w.cfg.Name, Peers: peers, Collectors: collectors, Unreadable: w.unreadable})
+		w.spool.Ship(rest, spool.Shipping{Worker: w.cfg.Name, Peers: peers, Collectors: collectors, Linger: w.linger, Unreadable: w.unreadable})
 		return nil
 	})
 	return group.Wait()
@@ -137,5 +141,14 @@ func (w *worker) tell() {
 	select {
 	case w.news <- struct{}{}:
 	default:
+	}
+}
+
+func (w *worker) linger() time.Duration { return time.Duration(w.lingerMs.Load()) * time.Millisecond }
+
+// tellLater is for news of sandboxes, which can wait for more. It is called with mu held.
+func (w *worker) tellLater() {
+	if w.newsTimer == nil {
+		w.newsTimer = time.AfterFunc(time.Until(w.newsFrom), w.tell)
 	}
 }

@@ -26,6 +26,9 @@ const (
 	quietAfter = 3 * time.Second
 	// logPause is a gap between entries that means the ledger was silent, rather than its workers.
 	logPause = 1200 * time.Millisecond
+	// A cell takes about one publish in this time, until its workers are down to one a second each.
+	lingerPerWorker = time.Millisecond
+	maxLinger       = time.Second
 	// cancelMemory is how long a cancellation is remembered in case its request is repeated.
 	cancelMemory = time.Minute
 )
@@ -131,6 +134,7 @@ func (s *State) Published(req *nodev1.PublishRequest) *nodev1.PublishResponse {
 		resp.Ended = true
 		return resp
 	}
+	resp.LingerMs = uint32(min(time.Duration(len(s.live))*lingerPerWorker, maxLinger).Milliseconds())
 	resp.Renewed = inc.Renewed >= req.Number
 	for i, cancel := range s.head.Cancels {
 		if s.head.CancelsDropped+uint64(i) >= req.Cancels {

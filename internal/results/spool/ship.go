@@ -20,6 +20,8 @@ const (
 	// do not fill it exactly.
 	fullBatchBytes = results.SegmentBytes * 9 / 8
 	bufferBytes    = results.SegmentBytes * 5 / 4
+	// A batch this large has already paid for its call.
+	lingerBelowBytes = 256 << 10
 	// tidyAfter bounds how long shipped results stay on disk, to be shipped again after a restart.
 	tidyAfter = 20 * time.Second
 )
@@ -30,6 +32,8 @@ type Shipping struct {
 	Peers  *rpc.Peers
 	// Collectors returns the addresses of the cell's collectors, as far as they are known.
 	Collectors func() []string
+	// Linger, if set, returns how long a small batch should be given to grow.
+	Linger func() time.Duration
 	// Unreadable is told of each exit that this Spool recorded and cannot read back.
 	Unreadable func(incarnation uint32, exit *nodev1.Change)
 	// Instead, if set, takes the results in place of the collectors.
@@ -55,6 +59,12 @@ type batch struct {
 func (s *Spool) Ship(ctx context.Context, to Shipping) {
 	sh := &shipper{Shipping: to, spool: s, route: newRoute(to.Worker)}
 	for sh.awaitWork(ctx) {
+		if to.Linger != nil && s.Bytes() < lingerBelowBytes {
+			select {
+			case <-time.After(to.Linger()):
+			case <-ctx.Done():
+			}
+		}
 		err := sh.shipBatch(ctx)
 		if err == nil || ctx.Err() != nil {
 			continue

@@ -13,10 +13,8 @@ import (
 
 const (
 	// samples is how many workers with room are compared. More would herd the schedulers.
-	samples = 2
-	// An offer takes at most this share of a worker's room, which other schedulers also see.
-	shareOfRoom = 8
-	maxOffer    = 64
+	samples  = 2
+	maxOffer = 64
 	// probesPerS bounds offers to workers that look full, in a cell whose digests are arriving.
 	probesPerS = 10
 	shunFor    = time.Second
@@ -47,15 +45,13 @@ func (v *View) Search(home uint32) *Search { return &Search{view: v, home: home}
 // Next returns an offer of the first spec and perhaps more, or nil if no worker seems to have room.
 func (s *Search) Next(specs []*sandbox.Spec) *Offer {
 	cells, now := s.view.cells, time.Now()
-	for _, shunned := range [...]bool{false, true} {
-		if offer := cells[s.home].offer(s, specs, shunned, now); offer != nil {
-			return offer
-		}
-		for i, first := 0, rand.N(len(cells)); i < len(cells); i++ {
-			if c := cells[(first+i)%len(cells)]; c != cells[s.home] {
-				if offer := c.offer(s, specs, shunned, now); offer != nil {
-					return offer
-				}
+	if offer := cells[s.home].offer(s, specs, now); offer != nil {
+		return offer
+	}
+	for i, first := 0, rand.N(len(cells)); i < len(cells); i++ {
+		if c := cells[(first+i)%len(cells)]; c != cells[s.home] {
+			if offer := c.offer(s, specs, now); offer != nil {
+				return offer
 			}
 		}
 	}
@@ -65,27 +61,40 @@ func (s *Search) Next(specs []*sandbox.Spec) *Offer {
 // Avoid keeps the search away from a worker that has refused or is slow.
 func (s *Search) Avoid(o *Offer) { s.failed = append(s.failed, o.worker) }
 
-func (c *cell) offer(s *Search, specs []*sandbox.Spec, shunned bool, now time.Time) *Offer {
+func (c *cell) offer(s *Search, specs []*sandbox.Spec, now time.Time) *Offer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	spec, shape := specs[0], sandbox.Shape(specs[0])
 	holds := func(w *worker) int64 {
 		room := c.room(w, now)
-		if !room.Fits(shape) || !suits(w.info, spec) || slices.Contains(s.failed, w) || !shunned && w.link != nil && now.Before(w.link.shunned) {
+		if !room.Fits(shape) || !suits(w.info, spec) || slices.Contains(s.failed, w) {
 			return 0
 		}
 		return room.Holds(shape)
 	}
 
-	best, room := sample(c.pool, holds)
-	if best == nil && c.most.Fits(shape) {
-		best, room = sample(c.workers, holds)
+	prompt := func(w *worker) int64 {
+		if w.link != nil && now.Before(w.link.shunned) {
+			return 0
+		}
+		return holds(w)
+	}
+
+	best, room := sample(c.pool, prompt)
+	if best == nil {
+		best, room = sample(c.pool, holds)
+		// When the whole fleet is slow, dialling more of it only adds to its load.
+		if c.most.Fits(shape) && (best == nil || c.dials.AllowN(now, 1)) {
+			if other, its := sample(c.workers, prompt); other != nil {
+				best, room = other, its
+			}
+		}
 	}
 	if best == nil {
 		return nil
 	}
 	c.connect(best, now)
-	offer := c.take(best, specs, room/shareOfRoom, c.room(best, now))
+	offer := c.take(best, specs, c.view.share.of(room), c.room(best, now))
 
 	// Workers in few pools gather room, and are then drawn into more.
 	if other := c.workers[rand.N(len(c.workers))]; other.link == nil && holds(other) > room && c.dials.AllowN(now, 1) {
@@ -167,10 +176,14 @@ func (o *Offer) Answered(resp *nodev1.PlaceResponse) {
 	defer o.cell.mu.Unlock()
 	l, now := o.link, time.Now()
 	l.offers, l.offered = l.offers-1, l.offered.Minus(o.shape)
-	if resp == nil {
+	if resp != nil {
+		l.free, l.repliedAt = sandbox.ResourcesOf(resp.Free), now
+	}
+	if resp == nil || resp.Behind != nodev1.PlaceResponse_NOTHING {
 		l.shunned = now.Add(shunFor)
 	} else {
-		l.free, l.repliedAt, l.shunned = sandbox.ResourcesOf(resp.Free), now, time.Time{}
+		l.shunned = time.Time{}
+		o.cell.view.share.learn(resp.Placements)
 	}
 	l.closeIfDone()
 }

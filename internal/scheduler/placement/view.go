@@ -24,6 +24,7 @@ const SilentAfter = 2500 * time.Millisecond
 type View struct {
 	dial  func(address string) *grpc.ClientConn
 	cells []*cell
+	share share
 
 	mu    sync.RWMutex
 	kinds []*nodev1.WorkerInfo // one of each capacity and set of roots ever seen

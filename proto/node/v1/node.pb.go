@@ -24,6 +24,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// What a worker is so far behind with that it refuses everything, though it may have room.
+type PlaceResponse_Behind int32
+
+const (
+	PlaceResponse_NOTHING PlaceResponse_Behind = 0
+	PlaceResponse_STARTS  PlaceResponse_Behind = 1
+	PlaceResponse_CLAIMS  PlaceResponse_Behind = 2
+)
+
+// Enum value maps for PlaceResponse_Behind.
+var (
+	PlaceResponse_Behind_name = map[int32]string{
+		0: "NOTHING",
+		1: "STARTS",
+		2: "CLAIMS",
+	}
+	PlaceResponse_Behind_value = map[string]int32{
+		"NOTHING": 0,
+		"STARTS":  1,
+		"CLAIMS":  2,
+	}
+)
+
+func (x PlaceResponse_Behind) Enum() *PlaceResponse_Behind {
+	p := new(PlaceResponse_Behind)
+	*p = x
+	return p
+}
+
+func (x PlaceResponse_Behind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PlaceResponse_Behind) Descriptor() protoreflect.EnumDescriptor {
+	return file_node_v1_node_proto_enumTypes[0].Descriptor()
+}
+
+func (PlaceResponse_Behind) Type() protoreflect.EnumType {
+	return &file_node_v1_node_proto_enumTypes[0]
+}
+
+func (x PlaceResponse_Behind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PlaceResponse_Behind.Descriptor instead.
+func (PlaceResponse_Behind) EnumDescriptor() ([]byte, []int) {
+	return file_node_v1_node_proto_rawDescGZIP(), []int{3, 0}
+}
+
 type ClaimResponse_Standing int32
 
 const (
@@ -59,11 +109,11 @@ func (x ClaimResponse_Standing) String() string {
 }
 
 func (ClaimResponse_Standing) Descriptor() protoreflect.EnumDescriptor {
-	return file_node_v1_node_proto_enumTypes[0].Descriptor()
+	return file_node_v1_node_proto_enumTypes[1].Descriptor()
 }
 
 func (ClaimResponse_Standing) Type() protoreflect.EnumType {
-	return &file_node_v1_node_proto_enumTypes[0]
+	return &file_node_v1_node_proto_enumTypes[1]
 }
 
 func (x ClaimResponse_Standing) Number() protoreflect.EnumNumber {
@@ -114,11 +164,11 @@ func (x AuditResponse_Fate) String() string {
 }
 
 func (AuditResponse_Fate) Descriptor() protoreflect.EnumDescriptor {
-	return file_node_v1_node_proto_enumTypes[1].Descriptor()
+	return file_node_v1_node_proto_enumTypes[2].Descriptor()
 }
 
 func (AuditResponse_Fate) Type() protoreflect.EnumType {
-	return &file_node_v1_node_proto_enumTypes[1]
+	return &file_node_v1_node_proto_enumTypes[2]
 }
 
 func (x AuditResponse_Fate) Number() protoreflect.EnumNumber {
@@ -253,11 +303,9 @@ type Placement struct {
 	// The winner was minted by this call.
 	Fresh bool `protobuf:"varint,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
 	// Why the worker refused. A refusal leaves no state anywhere.
-	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// It refused because the key's witnesses are not answering it, and may well have room.
-	WitnessesStuck bool `protobuf:"varint,4,opt,name=witnesses_stuck,json=witnessesStuck,proto3" json:"witnesses_stuck,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Refusal       string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
@@ -311,17 +359,11 @@ func (x *Placement) GetRefusal() string {
 	return ""
 }
 
-func (x *Placement) GetWitnessesStuck() bool {
-	if x != nil {
-		return x.WitnessesStuck
-	}
-	return false
-}
-
 type PlaceResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Placements    []*Placement           `protobuf:"bytes,1,rep,name=placements,proto3" json:"placements,omitempty"`
 	Free          *v1.Resources          `protobuf:"bytes,2,opt,name=free,proto3" json:"free,omitempty"`
+	Behind        PlaceResponse_Behind   `protobuf:"varint,3,opt,name=behind,proto3,enum=swarmbox.node.v1.PlaceResponse_Behind" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +410,13 @@ func (x *PlaceResponse) GetFree() *v1.Resources {
 		return x.Free
 	}
 	return nil
+}
+
+func (x *PlaceResponse) GetBehind() PlaceResponse_Behind {
+	if x != nil {
+		return x.Behind
+	}
+	return PlaceResponse_NOTHING
 }
 
 // Binding ties a key to a sandbox. With no ID it only names the key.
@@ -1405,6 +1454,8 @@ type PublishResponse struct {
 	Collectors    []string `protobuf:"bytes,4,rep,name=collectors,proto3" json:"collectors,omitempty"`
 	CancelledRuns []string `protobuf:"bytes,5,rep,name=cancelled_runs,json=cancelledRuns,proto3" json:"cancelled_runs,omitempty"`
 	Cancels       uint64   `protobuf:"varint,6,opt,name=cancels,proto3" json:"cancels,omitempty"`
+	// How long news of sandboxes, and their results, should wait for company. It grows with the cell.
+	LingerMs      uint32 `protobuf:"varint,7,opt,name=linger_ms,json=lingerMs,proto3" json:"linger_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1477,6 +1528,13 @@ func (x *PublishResponse) GetCancelledRuns() []string {
 func (x *PublishResponse) GetCancels() uint64 {
 	if x != nil {
 		return x.Cancels
+	}
+	return 0
+}
+
+func (x *PublishResponse) GetLingerMs() uint32 {
+	if x != nil {
+		return x.LingerMs
 	}
 	return 0
 }
@@ -3189,17 +3247,23 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\"o\n" +
 	"\fPlaceRequest\x120\n" +
 	"\x05specs\x18\x01 \x03(\v2\x1a.swarmbox.v1.CreateRequestR\x05specs\x12-\n" +
-	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\"\x97\x01\n" +
+	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\"n\n" +
 	"\tPlacement\x121\n" +
 	"\x06winner\x18\x01 \x01(\v2\x19.swarmbox.node.v1.BindingR\x06winner\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\x12'\n" +
-	"\x0fwitnesses_stuck\x18\x04 \x01(\bR\x0ewitnessesStuck\"x\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"\xe7\x01\n" +
 	"\rPlaceResponse\x12;\n" +
 	"\n" +
 	"placements\x18\x01 \x03(\v2\x1b.swarmbox.node.v1.PlacementR\n" +
 	"placements\x12*\n" +
-	"\x04free\x18\x02 \x01(\v2\x16.swarmbox.v1.ResourcesR\x04free\"\x9e\x01\n" +
+	"\x04free\x18\x02 \x01(\v2\x16.swarmbox.v1.ResourcesR\x04free\x12>\n" +
+	"\x06behind\x18\x03 \x01(\x0e2&.swarmbox.node.v1.PlaceResponse.BehindR\x06behind\"-\n" +
+	"\x06Behind\x12\v\n" +
+	"\aNOTHING\x10\x00\x12\n" +
+	"\n" +
+	"\x06STARTS\x10\x01\x12\n" +
+	"\n" +
+	"\x06CLAIMS\x10\x02\"\x9e\x01\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12$\n" +
 	"\x02id\x18\x02 \x01(\v2\x14.swarmbox.node.v1.IDR\x02id\x12\x1b\n" +
@@ -3293,7 +3357,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x11handed_over_epoch\x18\f \x01(\rR\x0fhandedOverEpoch\x12\x1f\n" +
 	"\vwants_epoch\x18\r \x01(\bR\n" +
 	"wantsEpoch\x12\x18\n" +
-	"\acancels\x18\x0e \x01(\x04R\acancels\"\xd1\x01\n" +
+	"\acancels\x18\x0e \x01(\x04R\acancels\"\xee\x01\n" +
 	"\x0fPublishResponse\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\bR\arenewed\x12-\n" +
@@ -3302,7 +3366,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"collectors\x18\x04 \x03(\tR\n" +
 	"collectors\x12%\n" +
 	"\x0ecancelled_runs\x18\x05 \x03(\tR\rcancelledRuns\x12\x18\n" +
-	"\acancels\x18\x06 \x01(\x04R\acancels\"8\n" +
+	"\acancels\x18\x06 \x01(\x04R\acancels\x12\x1b\n" +
+	"\tlinger_ms\x18\a \x01(\rR\blingerMs\"8\n" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
 	"\x05cells\x18\x02 \x01(\rR\x05cells\"\xef\x03\n" +
@@ -3466,186 +3531,188 @@ func file_node_v1_node_proto_rawDescGZIP() []byte {
 	return file_node_v1_node_proto_rawDescData
 }
 
-var file_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_node_v1_node_proto_goTypes = []any{
-	(ClaimResponse_Standing)(0), // 0: swarmbox.node.v1.ClaimResponse.Standing
-	(AuditResponse_Fate)(0),     // 1: swarmbox.node.v1.AuditResponse.Fate
-	(*ID)(nil),                  // 2: swarmbox.node.v1.ID
-	(*PlaceRequest)(nil),        // 3: swarmbox.node.v1.PlaceRequest
-	(*Placement)(nil),           // 4: swarmbox.node.v1.Placement
-	(*PlaceResponse)(nil),       // 5: swarmbox.node.v1.PlaceResponse
-	(*Binding)(nil),             // 6: swarmbox.node.v1.Binding
-	(*Seat)(nil),                // 7: swarmbox.node.v1.Seat
-	(*Panel)(nil),               // 8: swarmbox.node.v1.Panel
-	(*ClaimRequest)(nil),        // 9: swarmbox.node.v1.ClaimRequest
-	(*ClaimResponse)(nil),       // 10: swarmbox.node.v1.ClaimResponse
-	(*CopyRequest)(nil),         // 11: swarmbox.node.v1.CopyRequest
-	(*CopyChunk)(nil),           // 12: swarmbox.node.v1.CopyChunk
-	(*WorkerInfo)(nil),          // 13: swarmbox.node.v1.WorkerInfo
-	(*JoinRequest)(nil),         // 14: swarmbox.node.v1.JoinRequest
-	(*JoinResponse)(nil),        // 15: swarmbox.node.v1.JoinResponse
-	(*Change)(nil),              // 16: swarmbox.node.v1.Change
-	(*PublishRequest)(nil),      // 17: swarmbox.node.v1.PublishRequest
-	(*PublishResponse)(nil),     // 18: swarmbox.node.v1.PublishResponse
-	(*WatchRequest)(nil),        // 19: swarmbox.node.v1.WatchRequest
-	(*Digest)(nil),              // 20: swarmbox.node.v1.Digest
-	(*StatusRequest)(nil),       // 21: swarmbox.node.v1.StatusRequest
-	(*Status)(nil),              // 22: swarmbox.node.v1.Status
-	(*StatusResponse)(nil),      // 23: swarmbox.node.v1.StatusResponse
-	(*ListRequest)(nil),         // 24: swarmbox.node.v1.ListRequest
-	(*ListResponse)(nil),        // 25: swarmbox.node.v1.ListResponse
-	(*CancelRunRequest)(nil),    // 26: swarmbox.node.v1.CancelRunRequest
-	(*DecideRequest)(nil),       // 27: swarmbox.node.v1.DecideRequest
-	(*DecideResponse)(nil),      // 28: swarmbox.node.v1.DecideResponse
-	(*BindingsRequest)(nil),     // 29: swarmbox.node.v1.BindingsRequest
-	(*AuditRequest)(nil),        // 30: swarmbox.node.v1.AuditRequest
-	(*AuditResponse)(nil),       // 31: swarmbox.node.v1.AuditResponse
-	(*AdoptRequest)(nil),        // 32: swarmbox.node.v1.AdoptRequest
-	(*Shipment)(nil),            // 33: swarmbox.node.v1.Shipment
-	(*ShipRequest)(nil),         // 34: swarmbox.node.v1.ShipRequest
-	(*Segment)(nil),             // 35: swarmbox.node.v1.Segment
-	(*Segments)(nil),            // 36: swarmbox.node.v1.Segments
-	(*Extent)(nil),              // 37: swarmbox.node.v1.Extent
-	(*ReadResponse)(nil),        // 38: swarmbox.node.v1.ReadResponse
-	(*AnnounceRequest)(nil),     // 39: swarmbox.node.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),    // 40: swarmbox.node.v1.AnnounceResponse
-	(*CommitRequest)(nil),       // 41: swarmbox.node.v1.CommitRequest
-	(*CommitResponse)(nil),      // 42: swarmbox.node.v1.CommitResponse
-	(*FeedRequest)(nil),         // 43: swarmbox.node.v1.FeedRequest
-	(*FeedEntry)(nil),           // 44: swarmbox.node.v1.FeedEntry
-	(*FeedResponse)(nil),        // 45: swarmbox.node.v1.FeedResponse
-	nil,                         // 46: swarmbox.node.v1.Change.LabelsEntry
-	(*Digest_Column)(nil),       // 47: swarmbox.node.v1.Digest.Column
-	(*CommitRequest_Entry)(nil), // 48: swarmbox.node.v1.CommitRequest.Entry
-	(*v1.CreateRequest)(nil),    // 49: swarmbox.v1.CreateRequest
-	(*v1.Resources)(nil),        // 50: swarmbox.v1.Resources
-	(v1.State)(0),               // 51: swarmbox.v1.State
-	(v1.Reason)(0),              // 52: swarmbox.v1.Reason
-	(*v1.Counts)(nil),           // 53: swarmbox.v1.Counts
-	(*v1.Sandbox)(nil),          // 54: swarmbox.v1.Sandbox
-	(*v1.Error)(nil),            // 55: swarmbox.v1.Error
-	(*v1.SandboxRequest)(nil),   // 56: swarmbox.v1.SandboxRequest
-	(*v1.ExecRequest)(nil),      // 57: swarmbox.v1.ExecRequest
-	(*v1.ReadFileRequest)(nil),  // 58: swarmbox.v1.ReadFileRequest
-	(*v1.WriteFileRequest)(nil), // 59: swarmbox.v1.WriteFileRequest
-	(*v1.DrainRequest)(nil),     // 60: swarmbox.v1.DrainRequest
-	(*v1.ListRunsRequest)(nil),  // 61: swarmbox.v1.ListRunsRequest
-	(*v1.Empty)(nil),            // 62: swarmbox.v1.Empty
-	(*v1.ExecEvent)(nil),        // 63: swarmbox.v1.ExecEvent
-	(*v1.File)(nil),             // 64: swarmbox.v1.File
-	(*v1.ListRunsResponse)(nil), // 65: swarmbox.v1.ListRunsResponse
+	(PlaceResponse_Behind)(0),   // 0: swarmbox.node.v1.PlaceResponse.Behind
+	(ClaimResponse_Standing)(0), // 1: swarmbox.node.v1.ClaimResponse.Standing
+	(AuditResponse_Fate)(0),     // 2: swarmbox.node.v1.AuditResponse.Fate
+	(*ID)(nil),                  // 3: swarmbox.node.v1.ID
+	(*PlaceRequest)(nil),        // 4: swarmbox.node.v1.PlaceRequest
+	(*Placement)(nil),           // 5: swarmbox.node.v1.Placement
+	(*PlaceResponse)(nil),       // 6: swarmbox.node.v1.PlaceResponse
+	(*Binding)(nil),             // 7: swarmbox.node.v1.Binding
+	(*Seat)(nil),                // 8: swarmbox.node.v1.Seat
+	(*Panel)(nil),               // 9: swarmbox.node.v1.Panel
+	(*ClaimRequest)(nil),        // 10: swarmbox.node.v1.ClaimRequest
+	(*ClaimResponse)(nil),       // 11: swarmbox.node.v1.ClaimResponse
+	(*CopyRequest)(nil),         // 12: swarmbox.node.v1.CopyRequest
+	(*CopyChunk)(nil),           // 13: swarmbox.node.v1.CopyChunk
+	(*WorkerInfo)(nil),          // 14: swarmbox.node.v1.WorkerInfo
+	(*JoinRequest)(nil),         // 15: swarmbox.node.v1.JoinRequest
+	(*JoinResponse)(nil),        // 16: swarmbox.node.v1.JoinResponse
+	(*Change)(nil),              // 17: swarmbox.node.v1.Change
+	(*PublishRequest)(nil),      // 18: swarmbox.node.v1.PublishRequest
+	(*PublishResponse)(nil),     // 19: swarmbox.node.v1.PublishResponse
+	(*WatchRequest)(nil),        // 20: swarmbox.node.v1.WatchRequest
+	(*Digest)(nil),              // 21: swarmbox.node.v1.Digest
+	(*StatusRequest)(nil),       // 22: swarmbox.node.v1.StatusRequest
+	(*Status)(nil),              // 23: swarmbox.node.v1.Status
+	(*StatusResponse)(nil),      // 24: swarmbox.node.v1.StatusResponse
+	(*ListRequest)(nil),         // 25: swarmbox.node.v1.ListRequest
+	(*ListResponse)(nil),        // 26: swarmbox.node.v1.ListResponse
+	(*CancelRunRequest)(nil),    // 27: swarmbox.node.v1.CancelRunRequest
+	(*DecideRequest)(nil),       // 28: swarmbox.node.v1.DecideRequest
+	(*DecideResponse)(nil),      // 29: swarmbox.node.v1.DecideResponse
+	(*BindingsRequest)(nil),     // 30: swarmbox.node.v1.BindingsRequest
+	(*AuditRequest)(nil),        // 31: swarmbox.node.v1.AuditRequest
+	(*AuditResponse)(nil),       // 32: swarmbox.node.v1.AuditResponse
+	(*AdoptRequest)(nil),        // 33: swarmbox.node.v1.AdoptRequest
+	(*Shipment)(nil),            // 34: swarmbox.node.v1.Shipment
+	(*ShipRequest)(nil),         // 35: swarmbox.node.v1.ShipRequest
+	(*Segment)(nil),             // 36: swarmbox.node.v1.Segment
+	(*Segments)(nil),            // 37: swarmbox.node.v1.Segments
+	(*Extent)(nil),              // 38: swarmbox.node.v1.Extent
+	(*ReadResponse)(nil),        // 39: swarmbox.node.v1.ReadResponse
+	(*AnnounceRequest)(nil),     // 40: swarmbox.node.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),    // 41: swarmbox.node.v1.AnnounceResponse
+	(*CommitRequest)(nil),       // 42: swarmbox.node.v1.CommitRequest
+	(*CommitResponse)(nil),      // 43: swarmbox.node.v1.CommitResponse
+	(*FeedRequest)(nil),         // 44: swarmbox.node.v1.FeedRequest
+	(*FeedEntry)(nil),           // 45: swarmbox.node.v1.FeedEntry
+	(*FeedResponse)(nil),        // 46: swarmbox.node.v1.FeedResponse
+	nil,                         // 47: swarmbox.node.v1.Change.LabelsEntry
+	(*Digest_Column)(nil),       // 48: swarmbox.node.v1.Digest.Column
+	(*CommitRequest_Entry)(nil), // 49: swarmbox.node.v1.CommitRequest.Entry
+	(*v1.CreateRequest)(nil),    // 50: swarmbox.v1.CreateRequest
+	(*v1.Resources)(nil),        // 51: swarmbox.v1.Resources
+	(v1.State)(0),               // 52: swarmbox.v1.State
+	(v1.Reason)(0),              // 53: swarmbox.v1.Reason
+	(*v1.Counts)(nil),           // 54: swarmbox.v1.Counts
+	(*v1.Sandbox)(nil),          // 55: swarmbox.v1.Sandbox
+	(*v1.Error)(nil),            // 56: swarmbox.v1.Error
+	(*v1.SandboxRequest)(nil),   // 57: swarmbox.v1.SandboxRequest
+	(*v1.ExecRequest)(nil),      // 58: swarmbox.v1.ExecRequest
+	(*v1.ReadFileRequest)(nil),  // 59: swarmbox.v1.ReadFileRequest
+	(*v1.WriteFileRequest)(nil), // 60: swarmbox.v1.WriteFileRequest
+	(*v1.DrainRequest)(nil),     // 61: swarmbox.v1.DrainRequest
+	(*v1.ListRunsRequest)(nil),  // 62: swarmbox.v1.ListRunsRequest
+	(*v1.Empty)(nil),            // 63: swarmbox.v1.Empty
+	(*v1.ExecEvent)(nil),        // 64: swarmbox.v1.ExecEvent
+	(*v1.File)(nil),             // 65: swarmbox.v1.File
+	(*v1.ListRunsResponse)(nil), // 66: swarmbox.v1.ListRunsResponse
 }
 var file_node_v1_node_proto_depIdxs = []int32{
-	49, // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
-	8,  // 1: swarmbox.node.v1.PlaceRequest.panel:type_name -> swarmbox.node.v1.Panel
-	6,  // 2: swarmbox.node.v1.Placement.winner:type_name -> swarmbox.node.v1.Binding
-	4,  // 3: swarmbox.node.v1.PlaceResponse.placements:type_name -> swarmbox.node.v1.Placement
-	50, // 4: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
-	2,  // 5: swarmbox.node.v1.Binding.id:type_name -> swarmbox.node.v1.ID
-	7,  // 6: swarmbox.node.v1.Panel.seats:type_name -> swarmbox.node.v1.Seat
-	7,  // 7: swarmbox.node.v1.Panel.sources:type_name -> swarmbox.node.v1.Seat
-	6,  // 8: swarmbox.node.v1.ClaimRequest.claims:type_name -> swarmbox.node.v1.Binding
-	0,  // 9: swarmbox.node.v1.ClaimResponse.standing:type_name -> swarmbox.node.v1.ClaimResponse.Standing
-	6,  // 10: swarmbox.node.v1.ClaimResponse.held:type_name -> swarmbox.node.v1.Binding
-	8,  // 11: swarmbox.node.v1.ClaimResponse.panel:type_name -> swarmbox.node.v1.Panel
-	6,  // 12: swarmbox.node.v1.CopyChunk.bindings:type_name -> swarmbox.node.v1.Binding
-	50, // 13: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
-	13, // 14: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	51, // 15: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
-	52, // 16: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
-	46, // 17: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
-	16, // 18: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	50, // 19: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	8,  // 20: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
-	13, // 21: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	47, // 22: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	47, // 23: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	47, // 24: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
-	8,  // 25: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	53, // 26: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	2,  // 27: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	54, // 28: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	55, // 29: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	37, // 30: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
-	22, // 31: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	51, // 32: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	2,  // 33: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	54, // 34: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	6,  // 35: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	6,  // 36: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	8,  // 37: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	2,  // 38: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
-	1,  // 39: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	6,  // 40: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	16, // 41: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
-	33, // 42: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
-	35, // 43: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
-	35, // 44: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
-	35, // 45: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	48, // 46: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	37, // 47: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	2,  // 48: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	2,  // 49: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	44, // 50: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	16, // 51: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	3,  // 52: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
-	56, // 53: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	57, // 54: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	58, // 55: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	59, // 56: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	60, // 57: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	9,  // 58: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
-	11, // 59: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
-	14, // 60: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	17, // 61: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	19, // 62: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	21, // 63: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	24, // 64: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	61, // 65: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	26, // 66: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	27, // 67: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	29, // 68: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	30, // 69: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	32, // 70: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	62, // 71: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	39, // 72: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	41, // 73: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	43, // 74: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	36, // 75: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	34, // 76: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	37, // 77: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	5,  // 78: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	62, // 79: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	63, // 80: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	64, // 81: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.v1.File
-	62, // 82: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	62, // 83: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	10, // 84: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	12, // 85: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	15, // 86: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	18, // 87: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	20, // 88: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	23, // 89: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	25, // 90: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	65, // 91: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	62, // 92: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	28, // 93: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	12, // 94: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	31, // 95: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	62, // 96: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	62, // 97: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	40, // 98: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	42, // 99: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	45, // 100: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	36, // 101: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	62, // 102: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.v1.Empty
-	38, // 103: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	78, // [78:104] is the sub-list for method output_type
-	52, // [52:78] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	50, // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
+	9,  // 1: swarmbox.node.v1.PlaceRequest.panel:type_name -> swarmbox.node.v1.Panel
+	7,  // 2: swarmbox.node.v1.Placement.winner:type_name -> swarmbox.node.v1.Binding
+	5,  // 3: swarmbox.node.v1.PlaceResponse.placements:type_name -> swarmbox.node.v1.Placement
+	51, // 4: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
+	0,  // 5: swarmbox.node.v1.PlaceResponse.behind:type_name -> swarmbox.node.v1.PlaceResponse.Behind
+	3,  // 6: swarmbox.node.v1.Binding.id:type_name -> swarmbox.node.v1.ID
+	8,  // 7: swarmbox.node.v1.Panel.seats:type_name -> swarmbox.node.v1.Seat
+	8,  // 8: swarmbox.node.v1.Panel.sources:type_name -> swarmbox.node.v1.Seat
+	7,  // 9: swarmbox.node.v1.ClaimRequest.claims:type_name -> swarmbox.node.v1.Binding
+	1,  // 10: swarmbox.node.v1.ClaimResponse.standing:type_name -> swarmbox.node.v1.ClaimResponse.Standing
+	7,  // 11: swarmbox.node.v1.ClaimResponse.held:type_name -> swarmbox.node.v1.Binding
+	9,  // 12: swarmbox.node.v1.ClaimResponse.panel:type_name -> swarmbox.node.v1.Panel
+	7,  // 13: swarmbox.node.v1.CopyChunk.bindings:type_name -> swarmbox.node.v1.Binding
+	51, // 14: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	14, // 15: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	52, // 16: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
+	53, // 17: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
+	47, // 18: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
+	17, // 19: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
+	51, // 20: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	9,  // 21: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
+	14, // 22: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
+	48, // 23: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	48, // 24: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	48, // 25: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	9,  // 26: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
+	54, // 27: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	3,  // 28: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	55, // 29: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	56, // 30: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	38, // 31: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	23, // 32: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
+	52, // 33: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	3,  // 34: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	55, // 35: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	7,  // 36: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	7,  // 37: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	9,  // 38: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	3,  // 39: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	2,  // 40: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
+	7,  // 41: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	17, // 42: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
+	34, // 43: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
+	36, // 44: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
+	36, // 45: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
+	36, // 46: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	49, // 47: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	38, // 48: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	3,  // 49: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	3,  // 50: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	45, // 51: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	17, // 52: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	4,  // 53: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
+	57, // 54: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
+	58, // 55: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	59, // 56: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	60, // 57: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	61, // 58: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	10, // 59: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
+	12, // 60: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
+	15, // 61: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	18, // 62: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	20, // 63: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	22, // 64: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	25, // 65: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	62, // 66: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	27, // 67: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	28, // 68: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	30, // 69: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	31, // 70: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	33, // 71: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	63, // 72: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	40, // 73: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	42, // 74: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	44, // 75: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	37, // 76: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	35, // 77: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	38, // 78: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	6,  // 79: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	63, // 80: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	64, // 81: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	65, // 82: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.v1.File
+	63, // 83: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	63, // 84: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	11, // 85: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	13, // 86: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	16, // 87: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	19, // 88: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	21, // 89: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	24, // 90: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	26, // 91: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	66, // 92: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	63, // 93: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	29, // 94: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	13, // 95: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	32, // 96: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	63, // 97: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	63, // 98: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	41, // 99: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	43, // 100: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	46, // 101: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	37, // 102: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	63, // 103: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.v1.Empty
+	39, // 104: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	79, // [79:105] is the sub-list for method output_type
+	53, // [53:79] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_node_proto_init() }
@@ -3658,7 +3725,7 @@ func file_node_v1_node_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_node_proto_rawDesc), len(file_node_v1_node_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   4,

@@ -77,7 +77,6 @@ func (m *Placement) CloneVT() *Placement {
 	r.Winner = m.Winner.CloneVT()
 	r.Fresh = m.Fresh
 	r.Refusal = m.Refusal
-	r.WitnessesStuck = m.WitnessesStuck
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -94,6 +93,7 @@ func (m *PlaceResponse) CloneVT() *PlaceResponse {
 		return (*PlaceResponse)(nil)
 	}
 	r := new(PlaceResponse)
+	r.Behind = m.Behind
 	if rhs := m.Placements; rhs != nil {
 		tmpContainer := make([]*Placement, len(rhs))
 		for k, v := range rhs {
@@ -456,6 +456,7 @@ func (m *PublishResponse) CloneVT() *PublishResponse {
 	r.Renewed = m.Renewed
 	r.Panel = m.Panel.CloneVT()
 	r.Cancels = m.Cancels
+	r.LingerMs = m.LingerMs
 	if rhs := m.Collectors; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1294,16 +1295,6 @@ func (m *Placement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WitnessesStuck {
-		i--
-		if m.WitnessesStuck {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
 	if len(m.Refusal) > 0 {
 		i -= len(m.Refusal)
 		copy(dAtA[i:], m.Refusal)
@@ -1363,6 +1354,11 @@ func (m *PlaceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Behind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Behind))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Free != nil {
 		if vtmsg, ok := interface{}(m.Free).(interface {
@@ -2367,6 +2363,11 @@ func (m *PublishResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LingerMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LingerMs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Cancels != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cancels))
@@ -4151,9 +4152,6 @@ func (m *Placement) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.WitnessesStuck {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4179,6 +4177,9 @@ func (m *PlaceResponse) SizeVT() (n int) {
 			l = proto.Size(m.Free)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Behind != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Behind))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4600,6 +4601,9 @@ func (m *PublishResponse) SizeVT() (n int) {
 	}
 	if m.Cancels != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cancels))
+	}
+	if m.LingerMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LingerMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5591,26 +5595,6 @@ func (m *Placement) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Refusal = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WitnessesStuck", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.WitnessesStuck = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5740,6 +5724,25 @@ func (m *PlaceResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Behind", wireType)
+			}
+			m.Behind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Behind |= PlaceResponse_Behind(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8329,6 +8332,25 @@ func (m *PublishResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Cancels |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LingerMs", wireType)
+			}
+			m.LingerMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LingerMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12485,26 +12507,6 @@ func (m *Placement) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Refusal = stringValue
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WitnessesStuck", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.WitnessesStuck = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12634,6 +12636,25 @@ func (m *PlaceResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Behind", wireType)
+			}
+			m.Behind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Behind |= PlaceResponse_Behind(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15281,6 +15302,25 @@ func (m *PublishResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Cancels |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LingerMs", wireType)
+			}
+			m.LingerMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LingerMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
