@@ -67,6 +67,9 @@ type Fault struct {
 	FromS   float64  `json:"from_s"`
 	// UntilS is nil if it was never undone.
 	UntilS *float64 `json:"until_s"`
+	// ServingAfterS is how long after its end the cluster served again. It is nil if it did not
+	// before the next fault or the end of the load, or if another fault outlasted this one.
+	ServingAfterS *float64 `json:"serving_after_s"`
 }
 
 // New needs the findings of every shard of the check, and the notes of every process of the run.
@@ -92,9 +95,8 @@ func New(findings []*check.Findings, notes []Notes) (*Report, error) {
 	if want := settings[0].Shard.Count; r.Shards != want {
 		r.fail(runnerRule, fmt.Sprintf("there are notes from %d load shards, and the load had %d", r.Shards, want))
 	}
-	if limit, lost := r.Workload.Expect.MaxLost, r.Lost+r.ResultLost; limit != nil && float64(lost) > *limit {
-		r.fail(runnerRule, fmt.Sprintf("%d sandboxes or results were lost, and max_lost is %g", lost, *limit))
-	}
+	r.addRecoveries()
+	r.holdToExpectations()
 	if len(r.Faults)+len(r.FaultsNotInjected) == 0 {
 		for _, f := range r.Workload.Faults {
 			r.FaultsNotInjected = append(r.FaultsNotInjected, f.String()+": no fault log was given")

@@ -136,7 +136,7 @@ func (p *problems) fault(field string, f Fault) {
 }
 
 func (p *problems) expect(e Expect) {
-	for _, limit := range []*float64{e.AcceptP99Ms, e.RunningP99Ms, e.RefuseP99Ms, e.ResultP99Ms, e.MaxAttempts, e.MaxLost} {
+	for _, limit := range []*float64{e.AcceptP99Ms, e.RunningP99Ms, e.RefuseP99Ms, e.ResultP99Ms, e.MaxAttempts, e.MaxLost, e.ServingWithinS} {
 		p.need(limit == nil || *limit >= 0, "expect: a limit must not be negative")
 	}
 	for _, limit := range []*float64{e.MinAcceptedFraction, e.WorstSecondFraction} {

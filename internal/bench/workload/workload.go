@@ -121,6 +121,11 @@ type Expect struct {
 	WorstSecondFraction *float64 `json:"worst_second_fraction,omitempty"`
 	MaxAttempts         *float64 `json:"max_attempts_per_create,omitempty"`
 	MaxLost             *float64 `json:"max_lost,omitempty"`
+	// ServingWithinS limits the time from the end of each fault until the cluster serves again.
+	ServingWithinS *float64 `json:"serving_within_s,omitempty"`
+	// Exercises names rules of the checker that must have had cases, so that a run cannot pass
+	// because nothing happened.
+	Exercises []string `json:"exercises,omitempty"`
 }
 
 // Read parses a workload file.

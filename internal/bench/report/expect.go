@@ -1,0 +1,59 @@
+package report
+
+import (
+	"fmt"
+	"math"
+	"slices"
+)
+
+// A cluster is serving in a second if this share of that second's offers started on time.
+const servingFraction = 0.95
+
+// holdToExpectations applies the workload's limits that the checker does not.
+func (r *Report) holdToExpectations() {
+	expect := r.Workload.Expect
+	if limit, lost := expect.MaxLost, r.Lost+r.ResultLost; limit != nil && float64(lost) > *limit {
+		r.fail(runnerRule, fmt.Sprintf("%d sandboxes or results were lost, and max_lost is %g", lost, *limit))
+	}
+	for _, rule := range expect.Exercises {
+		if r.Cases[rule] == 0 {
+			r.fail(runnerRule, "nothing put "+rule+" to the test")
+		}
+	}
+	for _, f := range r.Faults {
+		if limit := expect.ServingWithinS; limit != nil && !r.outlasted(f) && (f.ServingAfterS == nil || *f.ServingAfterS > *limit) {
+			r.fail(runnerRule, fmt.Sprintf("the cluster was not serving within %g s of the end of %s at %.1f s", *limit, f.Do, *f.UntilS))
+		}
+	}
+}
+
+// outlasted says whether a fault never ended, or another was still in force when it did.
+func (r *Report) outlasted(f Fault) bool {
+	return f.UntilS == nil || slices.ContainsFunc(r.Faults, func(other Fault) bool {
+		return other.FromS <= *f.UntilS && (other.UntilS == nil || *other.UntilS > *f.UntilS)
+	})
+}
+
+// addRecoveries sets each fault's ServingAfterS.
+func (r *Report) addRecoveries() {
+	for i, f := range r.Faults {
+		if r.outlasted(f) {
+			continue
+		}
+		calmUntil := min(r.Workload.Length().Seconds(), float64(len(r.Seconds)))
+		for _, next := range r.Faults {
+			if next.FromS > *f.UntilS {
+				calmUntil = min(calmUntil, next.FromS)
+			}
+		}
+		// Walk back from the end of the calm, so that a relapse counts too.
+		for second := int(calmUntil) - 1; second >= int(math.Floor(*f.UntilS)) && r.serving(second); second-- {
+			r.Faults[i].ServingAfterS = new(rounded(max(0, float64(second)-*f.UntilS)))
+		}
+	}
+}
+
+func (r *Report) serving(second int) bool {
+	s := r.Seconds[second]
+	return s.Offered > 0 && float64(s.OnTime) >= servingFraction*float64(s.Offered)
+}
