@@ -13,15 +13,27 @@ demo: build
 	bin/swarmbox demo
 
 # test is everything that must pass, and installs what it needs. It runs as root on Linux.
-test: lint go-test
+test: lint go-test fault-test
 
 # Most packages' tests start whole clusters, so each package gets about four cores.
 TEST_PACKAGES_AT_ONCE ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
-TEST_PACKAGES ?= ./...
+TEST_PACKAGES ?= $(filter-out %/test/faults,$(shell go list ./...))
 
 go-test: test-deps
 	go build -race ./...
 	go test -race -count=1 -timeout 60m -p $(TEST_PACKAGES_AT_ONCE) $(TEST_PACKAGES)
+
+# The fault suites hold the system to deadlines, so they run alone and without the race detector.
+# The short one keeps its filesystems in memory, where no other program can stall them all at once.
+.PHONY: fault-test soak fault-deps
+fault-test: fault-deps
+	TMPDIR=$$(scripts/memory-dir) go test -count=1 -timeout 80m -v ./test/faults
+
+soak: fault-deps weed
+	go test -count=1 -timeout 8h -v ./test/faults -suites scenarios,soak
+
+fault-deps:
+	@scripts/need gcc:gcc nft:nftables mkfs.ext4:e2fsprogs
 
 test-deps:
 	@scripts/need gcc:gcc python3:python3 chromium:chromium ip:iproute2 nsenter:util-linux

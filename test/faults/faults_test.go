@@ -1,0 +1,160 @@
+// Package faults is the fault suite. Each file in scenarios/ and soak/ is a workload for
+// `swarmbox bench`, which runs it on real processes and checks the record against every promise.
+//
+//	make fault-test
+//	make soak
+//	go test ./test/faults -run TestScenarios/store-dead
+//
+// When one fails, fix the system. Do not change its limits, timing, load or seed, nor run it until
+// it passes. Its report, history and logs are kept in out/faults.
+package faults
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/bench/report"
+	"github.com/swarmbox/swarmbox/internal/bench/workload"
+	"github.com/swarmbox/swarmbox/internal/cluster/clustertest"
+	"github.com/swarmbox/swarmbox/internal/results/store/seaweed"
+)
+
+const evidenceDir = "../../out/faults"
+
+var (
+	suites = flag.String("suites", "scenarios", "the directories of scenarios to run, with commas between")
+	// A scenario takes under a core, and its deadlines need room to spare.
+	atOnce = flag.Int("at-once", max(1, runtime.NumCPU()/2), "how many scenarios run side by side")
+)
+
+// everyScenarioExercises these rules, besides those that its file names.
+var everyScenarioExercises = []string{
+	"P1.accepted-first", "P1.accepted-runs", "P2.one-process", "P3.one-id", "P3.retry-finds", "P4.capacity", "P5.not-queued",
+	"P6.forward", "P6.true", "P7.lag", "P8.no-needless-kill", "P10.once", "P10.true", "P10.in-time", "P10.durable",
+	"P10.reaches-feed", "P12.isolated",
+}
+
+// proofs show that a scenario brought about what it is for, where the checker's counts cannot.
+var proofs = map[string]func(t *testing.T, r *report.Report, dir string){
+	"collector-dies-before-commit": collectorsHadWritten,
+	"worker-ships-backlog": func(t *testing.T, r *report.Report, _ string) {
+		require.Greater(t, r.Seconds[int(*r.Faults[0].UntilS)-1].Backlog, int64(400))
+	},
+	"worker-cpus-saturated": func(t *testing.T, r *report.Report, _ string) {
+		require.Greater(t, r.PeakLive, int64(20))
+	},
+}
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+func TestScenarios(t *testing.T) {
+	require.Zero(t, os.Geteuid(), "cuts and disk faults need root")
+	require.NoError(t, os.RemoveAll(evidenceDir))
+	turns := make(chan struct{}, *atOnce)
+	for suite := range strings.SplitSeq(*suites, ",") {
+		paths, _ := filepath.Glob(suite + "/*.json")
+		require.NotEmpty(t, paths)
+		for _, path := range paths {
+			w, err := workload.Read(path)
+			require.NoError(t, err)
+			t.Run(w.Name, func(t *testing.T) {
+				if w.BurnFraction == 0 { // one that burns CPUs would starve the others
+					t.Parallel()
+				}
+				turns <- struct{}{}
+				defer func() { <-turns }()
+				run(t, path, w)
+			})
+		}
+	}
+}
+
+func run(t *testing.T, path string, w *workload.Workload) {
+	dir, out := clustertest.Dir(t), t.TempDir()
+	t.Cleanup(func() { keepEvidence(t, w.Name, dir+"/history", dir+"/logs", out+"/.") })
+	command := []string{clustertest.Binary(t), "bench", path, "--dir", dir, "--keep", "--report", out + "/report.json"}
+	if strings.HasPrefix(w.Name, "s3-") {
+		weed, err := seaweed.Build()
+		require.NoError(t, err)
+		command = append(command, "--seaweed", weed)
+	}
+	if w.BurnFraction > 0 { // so that it saturates its CPUs on any machine
+		command = append([]string{"taskset", "--cpu-list", twoCPUs(t)}, command...)
+	}
+	text, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput()
+	require.NoError(t, err, "%s", text)
+
+	var r report.Report
+	require.NoError(t, report.ReadJSON(out+"/report.json", &r))
+	t.Log(r.Summary(), recoveries(&r))
+	require.True(t, r.Passed)
+	for _, rule := range everyScenarioExercises {
+		require.Positive(t, r.Cases[rule], "nothing put %s to the test", rule)
+	}
+	if prove := proofs[w.Name]; prove != nil {
+		prove(t, &r, dir)
+	}
+}
+
+// collectorsHadWritten looks for a segment that was written after the ledgers were out of reach, so
+// that it could not be committed, and before the collectors were killed.
+func collectorsHadWritten(t *testing.T, r *report.Report, dir string) {
+	const slack = 50 * time.Millisecond // for a file's coarse clock
+	at := func(f report.Fault) time.Time {
+		return time.Unix(0, int64(r.Start)).Add(workload.Seconds(f.FromS).Duration())
+	}
+	segments, err := filepath.Glob(dir + "/cluster/store/*/*")
+	require.NoError(t, err)
+	for faults := range slices.Chunk(r.Faults, 2) {
+		require.True(t, slices.ContainsFunc(segments, func(path string) bool {
+			var info fs.FileInfo
+			info, err = os.Stat(path)
+			return err == nil && info.ModTime().After(at(faults[0]).Add(slack)) && info.ModTime().Before(at(faults[1]))
+		}), "no segment was written between %v and %v", faults[0], faults[1])
+	}
+}
+
+func recoveries(r *report.Report) string {
+	var text bytes.Buffer
+	for _, f := range r.Faults {
+		if f.ServingAfterS != nil {
+			fmt.Fprintf(&text, " %s %g", f.Do, *f.ServingAfterS)
+		}
+	}
+	return "; serving after s:" + text.String()
+}
+
+func twoCPUs(t *testing.T) string {
+	var allowed unix.CPUSet
+	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
+	var cpus []string
+	for cpu := 0; len(cpus) < allowed.Count(); cpu++ {
+		if allowed.IsSet(cpu) {
+			cpus = append(cpus, fmt.Sprint(cpu))
+		}
+	}
+	return strings.Join(cpus[max(0, len(cpus)-2):], ",")
+}
+
+func keepEvidence(t *testing.T, name string, paths ...string) {
+	if !t.Failed() {
+		return
+	}
+	into := filepath.Join(evidenceDir, name)
+	require.NoError(t, os.MkdirAll(into, 0o755))
+	said, _ := exec.Command("cp", append([]string{"-r", "-t", into}, paths...)...).CombinedOutput() // some may be missing
+	t.Logf("the evidence is in out/faults/%s %s", name, said)
+}
