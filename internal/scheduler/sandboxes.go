@@ -23,6 +23,8 @@ const (
 	defaultWaitS, maxWaitS = 30, 60
 	minPoll, maxPoll       = 10 * time.Millisecond, 250 * time.Millisecond
 	fileTimeout            = 2 * time.Minute
+	// lossPoll is how often a long call on a worker looks whether its sandbox has been lost.
+	lossPoll = time.Second
 )
 
 func (s *Scheduler) parseID(text string) (sandbox.ID, error) {
@@ -134,6 +136,29 @@ func (s *Scheduler) owner(ctx context.Context, text string) (string, error) {
 	return status.Address, nil
 }
 
+// untilLost returns a context that also ends when a sandbox reads lost. Nothing else would end a call
+// on a worker that is paused or cut off, until its connection gave up a minute later.
+func (s *Scheduler) untilLost(ctx context.Context, text string) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	id, _ := sandbox.ParseID(text) // it has an owner
+	go func() {
+		for sleep(ctx, lossPoll) {
+			if s.view.Owner(id) == nil && s.statuses(ctx, []string{text})[0].Sandbox.GetState() == apiv1.State_lost {
+				cancel(sandbox.Unavailable("sandbox %s was lost with its worker", text))
+			}
+		}
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+// workerError prefers untilLost's reason to the error that it caused.
+func workerError(ctx context.Context, err error) error {
+	if lost, ok := errors.AsType[*apiv1.Error](context.Cause(ctx)); ok {
+		return lost
+	}
+	return apiv1.ErrorOf(err)
+}
+
 // ask makes a call on a live sandbox's worker.
 func ask[Req interface{ GetId() string }, Resp any](ctx context.Context, s *Scheduler, timeout time.Duration,
 	method func(nodev1.WorkerClient, context.Context, Req, ...grpc.CallOption) (Resp, error), req Req,
@@ -144,8 +169,10 @@ func ask[Req interface{ GetId() string }, Resp any](ctx context.Context, s *Sche
 	if err != nil {
 		return resp, err
 	}
+	ctx, stop := s.untilLost(ctx, req.GetId())
+	defer stop()
 	if resp, err = method(nodev1.NewWorkerClient(s.peers.Conn(address)), ctx, req); err != nil {
-		return resp, apiv1.ErrorOf(err)
+		return resp, workerError(ctx, err)
 	}
 	return resp, nil
 }
@@ -186,7 +213,9 @@ func (s *Scheduler) Exec(req *apiv1.ExecRequest, out grpc.ServerStreamingServer[
 	}
 	conn := s.cfg.Network.Dial(address) // its own, since a command can outlast a shared one
 	defer conn.Close()
-	in, err := nodev1.NewWorkerClient(conn).Exec(out.Context(), req)
+	ctx, stop := s.untilLost(out.Context(), req.Id)
+	defer stop()
+	in, err := nodev1.NewWorkerClient(conn).Exec(ctx, req)
 	for err == nil {
 		var event *apiv1.ExecEvent
 		if event, err = in.Recv(); err == nil {
@@ -196,5 +225,5 @@ func (s *Scheduler) Exec(req *apiv1.ExecRequest, out grpc.ServerStreamingServer[
 	if errors.Is(err, io.EOF) {
 		return nil
 	}
-	return apiv1.ErrorOf(err)
+	return workerError(ctx, err)
 }
