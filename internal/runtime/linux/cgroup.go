@@ -109,10 +109,11 @@ func (c *cgroups) make() error {
 			return err
 		}
 	}
-	// However many sandboxes spin, together they weigh as much as one thread on each CPU.
-	all, cpus := filepath.Dir(c.cpuDir()), goruntime.NumCPU()
+	// However many sandboxes spin, together they weigh no more than the worker does on each CPU. On v2
+	// that is the default, since the worker is in one group beside theirs.
+	all := filepath.Dir(c.cpuDir())
 	if !c.v2 {
-		return cmp.Or(apply(all, setting{file: "cpu.shares", value: 1024 * cpus}),
+		return cmp.Or(apply(all, setting{file: "cpu.shares", value: sandboxShares(filepath.Dir(all))}),
 			apply(c.memoryDir(), setting{file: "memory.swappiness", value: 0}))
 	}
 	enable := setting{file: "cgroup.subtree_control", value: "+memory +cpu"}
@@ -127,7 +128,19 @@ func (c *cgroups) make() error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(apply(all, enable, setting{file: "cpu.weight", value: min(100*cpus, 10_000)}), apply(c.cpuDir(), enable))
+	return cmp.Or(apply(all, enable), apply(c.cpuDir(), enable))
+}
+
+// sandboxShares is for v1, where each of a worker's threads has 1024 shares, unless the kernel groups
+// them by session. Then they have 1024 in all, and sandboxes with more would cost the worker its lease.
+func sandboxShares(inherited string) int {
+	const shares = 1024
+	autogroups, _ := readNumber("/proc/sys/kernel/sched_autogroup_enabled", "") // absent if the kernel has none
+	// Sessions are grouped only in the root cgroup, and only the root has this file.
+	if autogroups == 1 && unix.Access(inherited+"/release_agent", unix.F_OK) == nil {
+		return shares
+	}
+	return shares * goruntime.NumCPU()
 }
 
 func moveProcessesDown(dir string) error {
