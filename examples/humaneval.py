@@ -78,8 +78,8 @@ def main() -> None:
     with swarmbox.Client([node["url"] for node in nodes if node["role"] == "scheduler"]) as client:
         rewards = score(client, rollouts())
         if args.kill_a_worker:
-            # These programs take milliseconds. The delay makes sure that the kill catches some.
-            if score(client, rollouts(delay_s=2), partway=kill) != rewards:
+            # These programs take milliseconds. With a delay, the kill is sure to catch some.
+            if score(client, rollouts(delay_s=8), partway=kill) != rewards:
                 raise SystemExit("the rewards changed")
             print("the rewards are the same")
 
