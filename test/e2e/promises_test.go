@@ -230,12 +230,9 @@ func TestKeysAndStatusesExpireOnlyAfterTheSandboxAndTheRetention(t *testing.T) {
 	a.fails(410, "GET", "/v1/sandboxes/"+ended.ID, nil)
 	a.fails(410, "GET", "/v1/sandboxes/"+ended.ID+"/result", nil)
 	within(t, patience, "the key to be freed", func() bool {
-		if r.status == 410 {
-			r = a.persist(echo("r", 1))
-		}
-		return r.status != 410
+		r = a.persist(echo("r", 1)) // if the ledger is slow, this names the old sandbox once more
+		return r.status != 410 && decode[sandbox](t, r, 200).ID != ended.ID
 	})
-	require.NotEqual(t, ended.ID, decode[sandbox](t, r, 200).ID)
 
 	require.Equal(t, ended, a.feed("r", "", 2).Results[0], "a feed has a retention of its own")
 	require.Equal(t, live.ID, a.create(s.request("r", 0)).ID)

@@ -27,6 +27,7 @@ const (
 	readyTimeout   = 2 * time.Minute
 	crashLogBytes  = 8192
 	shownLogsLimit = 16
+	diskProbeEvery = 250 * time.Millisecond
 )
 
 var (
@@ -70,6 +71,7 @@ func Binary(t testing.TB) string {
 func Dir(t testing.TB) string {
 	dir := t.TempDir()
 	t.Cleanup(func() { checkLogs(t, dir) })
+	watchDisk(t, dir)
 	return dir
 }
 
@@ -100,6 +102,32 @@ func Restart(t testing.TB, c *cluster.Cluster) {
 	ctx, cancel := context.WithTimeout(t.Context(), readyTimeout)
 	defer cancel()
 	require.NoError(t, c.Start(ctx))
+}
+
+// watchDisk says in a failed test how slow the disk was. Every node shares it, so its stall is a
+// fault of them all at once. That may explain a failure, and does not excuse it.
+func watchDisk(t testing.TB, dir string) {
+	file, err := os.CreateTemp(dir, "disk-probe")
+	require.NoError(t, err)
+	var slowest time.Duration
+	var slowestAt time.Time
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		defer file.Close()
+		for ; t.Context().Err() == nil; time.Sleep(diskProbeEvery) {
+			began := time.Now()
+			_, _ = file.Write([]byte{0})
+			_ = file.Sync()
+			if took := time.Since(began); took > slowest {
+				slowest, slowestAt = took, began
+			}
+		}
+	})
+	t.Cleanup(func() {
+		if watcher.Wait(); t.Failed() {
+			t.Logf("the slowest fsync on this test's disk took %s, from %s", slowest, slowestAt.Format(time.TimeOnly))
+		}
+	})
 }
 
 func checkLogs(t testing.TB, dir string) {
