@@ -62,7 +62,9 @@ static void set_what_sandboxes_inherit(void) {
 // No helper handles a signal, and programs start with all of them at their defaults.
 static void block_signals(void) {
     sigset_t set;
-    for (int number = 1; number < NSIG; number++) signal(number, SIG_DFL);
+    // The C library will not reset its own two signals, which its posix_spawn leaves ignored.
+    const uint64_t default_action[4] = {0};
+    for (int number = 1; number < NSIG; number++) syscall(SYS_rt_sigaction, number, default_action, NULL, NSIG / 8);
     sigfillset(&set);
     sigprocmask(SIG_SETMASK, &set, NULL);
     sigemptyset(&set);
