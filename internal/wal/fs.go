@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 
@@ -24,6 +25,8 @@ type FS interface {
 	Remove(path string) error
 	// FreeBytes returns the room left on the filesystem that holds dir.
 	FreeBytes(dir string) (int64, error)
+	// Salt returns a number that nobody can guess, unless this is a simulation that must replay.
+	Salt() uint32
 }
 
 // A File is open for writing if it was created, and for reading otherwise.
@@ -90,6 +93,9 @@ func (osFS) FreeBytes(dir string) (int64, error) {
 	}
 	return int64(stat.Bavail) * stat.Bsize, nil
 }
+
+// Salt uses a generator that Go seeds from the kernel, and that is strong enough.
+func (osFS) Salt() uint32 { return rand.Uint32() }
 
 type osFile struct{ *os.File }
 

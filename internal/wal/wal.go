@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"path/filepath"
 	"sync"
 	"time"
@@ -248,6 +247,5 @@ func (l *Log) Close() error {
 }
 
 func newLog(fs FS, dir string) *Log {
-	// Go seeds this generator from the kernel, and it is strong enough to be unguessable.
-	return &Log{fs: fs, dir: dir, salt: rand.Uint32(), writing: make(chan struct{}, 1)}
+	return &Log{fs: fs, dir: dir, salt: fs.Salt(), writing: make(chan struct{}, 1)}
 }

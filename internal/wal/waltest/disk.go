@@ -171,6 +171,13 @@ func (d *Disk) FreeBytes(string) (int64, error) {
 	return d.freeBytes, nil
 }
 
+// Salt implements wal.FS.
+func (d *Disk) Salt() uint32 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.random.Uint32()
+}
+
 type file struct {
 	disk *Disk
 	*inode

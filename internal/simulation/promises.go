@@ -1,0 +1,289 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// The promises' own figures, rather than the constants of the code under test.
+const (
+	statusLag  = 5 * time.Second
+	lostWithin = 15 * time.Second
+)
+
+// truth is what really happened, in true time, and what clients were told.
+type truth struct {
+	boxes   map[sandbox.ID]*box
+	minted  []*box
+	told    []*box
+	winners map[sandbox.Key][]*box // each key's sandboxes, one after another as they expire
+}
+
+func newTruth() truth { return truth{boxes: map[sandbox.ID]*box{}, winners: map[sandbox.Key][]*box{}} }
+
+// A box is a candidate, and the sandbox that it may become. A time of zero means never.
+type box struct {
+	id       sandbox.ID
+	key      sandbox.Key
+	run      string
+	inc      *incarnation
+	exitCode int32
+
+	wonAt, startedAt, exitedAt, recordedAt time.Duration
+	void, told                             bool
+	// Beyond the promises: its witnesses' maps were given up on before it was published; its
+	// worker's disk was replaced.
+	keyLost, diskLost bool
+
+	read            apiv1.State // the latest that a read has returned
+	readExpired     bool
+	results, losses int // in the feed
+}
+
+func (b *box) unfinished() bool { return b.read < apiv1.State_exited && !b.readExpired }
+
+func (w *world) minted(id sandbox.ID, key sandbox.Key, run string, inc *incarnation) *box {
+	w.require(w.truth.boxes[id] == nil, "P2", "%s was minted twice", id)
+	b := &box{id: id, key: key, run: run, inc: inc, exitCode: w.random.Int32N(256)}
+	w.truth.boxes[id], w.truth.minted = b, append(w.truth.minted, b)
+	w.note("minted", "%s for key %x on %s", id, key[:4], inc.worker.name)
+	return b
+}
+
+// expired reports whether a sandbox ended at least the retention ago.
+func (w *world) expired(b *box) bool {
+	return b.exitedAt != 0 && w.now-b.exitedAt > time.Duration(float64(w.retention)*(1-2*maxDrift))
+}
+
+// reused reports whether a key has outlived a sandbox. Until its witnesses have all freed it, a
+// create may then be answered with that sandbox, or with a loser, and both read as expired.
+func (w *world) reused(key sandbox.Key) bool {
+	return slices.ContainsFunc(w.truth.winners[key], func(b *box) bool { return w.expired(b) || b.keyLost })
+}
+
+// holder returns the sandbox that a key must be answered with, if there is one.
+func (w *world) holder(key sandbox.Key) *box {
+	for _, b := range w.truth.winners[key] {
+		if !w.expired(b) && !b.keyLost && !b.void {
+			return b
+		}
+	}
+	return nil
+}
+
+func (w *world) won(b *box) {
+	if holder := w.holder(b.key); b.wonAt == 0 {
+		if holder != nil {
+			w.require(false, "P3", "key %x has both %s and %s", b.key[:4], holder.id, b.id)
+		}
+		if len(w.truth.winners[b.key]) > 0 {
+			w.note("key used again", "%x", b.key[:4])
+		}
+		b.wonAt, w.truth.winners[b.key] = w.now, append(w.truth.winners[b.key], b)
+	}
+}
+
+func (w *world) started(b *box) {
+	w.note("started", "%s", b.id)
+	b.startedAt = w.now
+	if b.keyLost { // it has won again, among the new witnesses
+		b.keyLost, b.wonAt = false, 0
+		w.truth.winners[b.key] = slices.DeleteFunc(w.truth.winners[b.key], func(other *box) bool { return other == b })
+	}
+	w.won(b)
+	w.require(b.read < apiv1.State_lost, "P9", "%s started after it read lost", b.id)
+}
+
+func (w *world) voided(b *box) {
+	w.require(!b.told || b.keyLost || w.reused(b.key), "P1", "a client was given %s, and its worker dropped it", b.id)
+	b.void = true
+}
+
+// told takes the answer to a create or a look-up. The zero ID says that the key is free.
+func (w *world) told(key sandbox.Key, id sandbox.ID, sentAt time.Duration) {
+	w.note("told", "key %x is %s, asked at %v", key[:4], id, sentAt)
+	b := w.truth.boxes[id]
+	if holder := w.holder(key); holder != nil && holder.wonAt < sentAt {
+		w.require(b == holder, "P3", "key %x has %s, and was answered with %s", key[:4], holder.id, id)
+	}
+	switch {
+	case b == nil:
+	case b.key != key:
+		w.require(false, "P3", "key %x was answered with %s, which is another key's", key[:4], id)
+	case b.void:
+		w.require(w.reused(key), "P1", "a client was given %s, which its worker had dropped", id)
+		w.note("answered with a loser", "%s", id)
+	case !b.told:
+		w.won(b)
+		b.told, w.truth.told = true, append(w.truth.told, b)
+	}
+}
+
+func (c *cell) panelChanged(old, panel *nodev1.Panel) {
+	c.note("panel", "cell %d, epoch %d, base %d, fast %v, closing %v: %v", c.number, panel.Epoch, panel.Base, panel.Fast, panel.Closing, panel.SeatNames())
+	if !panel.Rebuild || panel.Base == old.Base {
+		return
+	}
+	c.note("maps given up on", "cell %d", c.number)
+	for _, b := range c.truth.minted {
+		audit := c.cells[b.id.Cell].latest.Audit(&nodev1.AuditRequest{Ids: []*nodev1.ID{b.id.Proto()}})
+		if b.key.Home(len(c.cells)) == c.number && audit.Fates[0] != nodev1.AuditResponse_KEPT {
+			b.keyLost = true
+		}
+	}
+}
+
+// An expectation is what a read must show, as of when it was sent.
+type expectation struct {
+	atLeast, unlessStale apiv1.State
+	expired, overdue     bool
+	silence              time.Duration
+}
+
+func (w *world) expect(b *box) expectation {
+	e := expectation{atLeast: b.read, expired: b.readExpired, silence: w.now - b.inc.heardAt}
+	e.overdue = e.silence > lostWithin
+	if b.recordedAt != 0 && w.now-b.recordedAt > statusLag {
+		e.unlessStale = apiv1.State_exited
+	} else if b.startedAt != 0 && w.now-b.startedAt > statusLag {
+		e.unlessStale = apiv1.State_running
+	}
+	return e
+}
+
+func (w *world) wasRead(b *box, e expectation, status *nodev1.Status) {
+	switch status.Error.GetCode() {
+	case apiv1.Error_expired:
+		b.readExpired = true
+		w.require(w.expired(b) || b.void, "P6", "%s read as expired too soon", b.id)
+		return
+	case apiv1.Error_unavailable:
+		disturbedUntil := max(w.cells[b.id.Cell].disturbedUntil, w.network.noisyUntil)
+		w.require(w.now < disturbedUntil+calmAfter, "P9", "a sound ledger could not say what became of %s", b.id)
+		return
+	}
+	state := status.Sandbox.GetState()
+	w.require(status.Error == nil, "P6", "%s read as %v", b.id, status.Error)
+	w.require(!e.expired && state >= e.atLeast, "P6", "%s read %s after %s", b.id, state, e.atLeast)
+	w.require(state < apiv1.State_exited || b.read < apiv1.State_exited || state == b.read, "P6", "%s read both exited and lost", b.id)
+	w.require(state >= e.unlessStale || status.Sandbox.GetStale(), "P7", "%s read %s, over 5 s behind and not stale", b.id, state)
+	w.require(state >= apiv1.State_exited || !e.overdue, "P9", "%s read %s when its worker had been cut off for %v", b.id, state, e.silence)
+	switch state {
+	case apiv1.State_running:
+		w.require(b.startedAt != 0, "P6", "%s read running, and never started", b.id)
+	case apiv1.State_exited:
+		w.require(b.exitedAt != 0 && status.Sandbox.ExitCode == b.exitCode, "P10", "%s did not exit as it read", b.id)
+	case apiv1.State_lost:
+		w.require(!b.inc.enclosed(), "P9", "%s read lost before its fence", b.id)
+	}
+	b.read = max(b.read, state)
+}
+
+func (w *world) fedLoss(id sandbox.ID, run string) {
+	w.note("fed a loss", "%s", id)
+	b := w.truth.boxes[id]
+	b.losses++
+	w.require(b.run == run && b.losses == 1 && b.results == 0, "P10", "the loss of %s came twice, after its result, or to another run", id)
+	w.require(!b.inc.enclosed(), "P9", "%s was fed as lost before its fence", id)
+}
+
+func (w *world) fedResult(result *apiv1.Result, run string) {
+	id, err := sandbox.ParseID(result.Id)
+	must(err)
+	w.note("fed a result", "%s", id)
+	b := w.truth.boxes[id]
+	b.results++
+	w.require(b.run == run && b.results == 1, "P10", "the result of %s came twice, or to another run", id)
+	w.require(b.exitedAt != 0 && result.ExitCode == b.exitCode, "P10", "%s did not exit as its result says", id)
+}
+
+// demandProgress runs once every fault has healed.
+func (w *world) demandProgress() {
+	w.eventually("recovery", w.unrecovered)
+	for range 3 {
+		w.eventually("P3", w.retry(recent(w, w.client.keys), false))
+	}
+	w.eventually("P5", w.retry(w.client.newKey(), true))
+	w.eventually("P10", w.undelivered)
+	w.eventually("expiry", w.unfreed)
+	for _, c := range w.cells {
+		for _, m := range c.machines {
+			r := m.process.serves.(*replica)
+			r.follow(len(c.log))
+			w.require(bytes.Equal(r.state.Checkpoint(), c.latest.Checkpoint()), "replicas agree", "%s differs at the end", m.name)
+		}
+	}
+}
+
+// eventually runs until nothing is missing.
+func (w *world) eventually(promise string, missing func() string) {
+	for deadline := w.now + recoverWithin; !w.failed(); w.runUntil(w.now+time.Second, w.failed) {
+		what := missing()
+		if what == "" {
+			return
+		}
+		w.require(w.now < deadline, promise, "long after the last fault, %s", what)
+	}
+}
+
+func (w *world) unrecovered() string {
+	for _, h := range w.hosts {
+		if worker := h.worker(); worker == nil || worker.current == nil || worker.draining {
+			return h.name + " is not serving"
+		}
+	}
+	for _, c := range w.cells {
+		if !c.latest.Panel().Fast {
+			return fmt.Sprintf("cell %d has no fast path", c.number)
+		}
+	}
+	return ""
+}
+
+// retry sends a create until it is answered.
+func (w *world) retry(req request, mustStart bool) func() string {
+	var b *box
+	return func() string {
+		if b != nil && (b.startedAt != 0 || !mustStart) {
+			return ""
+		}
+		w.client.spawn(func() { w.client.create(req, func(id sandbox.ID) { b = w.truth.boxes[id] }) })
+		return fmt.Sprintf("key %x gets no sandbox", req.key[:4])
+	}
+}
+
+func (w *world) undelivered() string {
+	for _, b := range w.truth.minted {
+		switch {
+		case b.recordedAt != 0 && !b.diskLost && b.results == 0:
+			return fmt.Sprintf("the result of %s has not come", b.id)
+		case b.told && !b.void && !b.keyLost && b.results+b.losses == 0:
+			return fmt.Sprintf("%s is not in its feed", b.id)
+		}
+	}
+	return ""
+}
+
+// unfreed looks for a key that is still held although its sandbox's record has expired.
+func (w *world) unfreed() string {
+	for _, h := range w.hosts {
+		k := h.worker().keeper
+		if !k.seated() {
+			continue
+		}
+		for chunk := range k.witness.Copy(&nodev1.CopyRequest{}) {
+			for _, b := range chunk.Bindings {
+				if w.truth.boxes[sandbox.IDOf(b.Id)].results > 0 && w.cells[b.Id.Cell].latest.Status(sandbox.IDOf(b.Id), time.Time{}).Error.GetCode() == apiv1.Error_expired {
+					return fmt.Sprintf("%s still holds key %x for %s", h.name, b.Key[:4], sandbox.IDOf(b.Id))
+				}
+			}
+		}
+	}
+	return ""
+}

@@ -1,0 +1,95 @@
+package simulation
+
+import (
+	"flag"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	seeds = flag.Uint64("seeds", 200, "how many seeds to run")
+	first = flag.Uint64("first", 0, "the first seed")
+	trace = flag.Bool("trace", false, "print each run's story; use with -seeds 1")
+)
+
+// runSeeds gives each outcome to take, one at a time, until that returns false.
+func runSeeds(plant Bug, from, n uint64, take func(seed uint64, o Outcome) bool) {
+	var group errgroup.Group
+	var mu sync.Mutex
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	goOn := true
+	going := func() bool {
+		mu.Lock()
+		defer mu.Unlock()
+		return goOn
+	}
+	for seed := from; seed < from+n && going(); seed++ {
+		group.Go(func() error {
+			cfg := Config{Seed: seed, Plant: plant}
+			if *trace {
+				cfg.Trace = os.Stdout
+			}
+			outcome := Run(cfg)
+			mu.Lock()
+			defer mu.Unlock()
+			goOn = take(seed, outcome) && goOn
+			return nil
+		})
+	}
+	_ = group.Wait() // none fails
+}
+
+func TestPromisesHold(t *testing.T) {
+	totals := map[string]int{}
+	runSeeds("", *first, *seeds, func(seed uint64, o Outcome) bool {
+		if o.Broken != "" {
+			t.Errorf("seed %d breaks %s", seed, o.Broken)
+		}
+		for kind, n := range o.Counts {
+			totals[kind] += n
+		}
+		return true
+	})
+	for _, kind := range slices.Sorted(maps.Keys(totals)) {
+		t.Logf("%9d %s", totals[kind], kind)
+	}
+	if *seeds >= 100 {
+		for _, kind := range []string{"fast path", "slow path", "fenced", "adopted", "copied a disk", "old disk", "handed over", "key used again", "restored"} {
+			require.Positive(t, totals[kind], "no run got as far as: %s", kind)
+		}
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	runSeeds("", *first, *seeds/20, func(seed uint64, o Outcome) bool {
+		if again := Run(Config{Seed: seed}); again.Fingerprint != o.Fingerprint {
+			t.Errorf("seed %d ran differently the second time", seed)
+		}
+		return true
+	})
+}
+
+func TestPlantedBugsAreFound(t *testing.T) {
+	for _, bug := range []Bug{
+		NoSeal, NoOverlay, NoEpochCheck, Majority, OneDisk, NoVoteSync, EarlyExpiry, NoHandOver, NoAdoption, LateFence, NoSpoolSync, AckTooSoon,
+	} {
+		t.Run(string(bug), func(t *testing.T) {
+			found := false
+			runSeeds(bug, 0, 1000, func(seed uint64, o Outcome) bool {
+				if o.Broken != "" {
+					found = true
+					t.Logf("seed %d breaks %s", seed, o.Broken)
+				}
+				return !found
+			})
+			require.True(t, found)
+		})
+	}
+}
