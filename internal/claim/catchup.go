@@ -79,7 +79,7 @@ func (c *catchUp) copySources(ctx context.Context, merge *Merge) {
 	}
 	sources := merge.Sources()
 	offers := make(chan offer, len(sources))
-	req := &nodev1.CopyRequest{Epoch: merge.panel.Epoch, Base: merge.panel.Base}
+	req := merge.Request()
 	for _, source := range sources {
 		go func() {
 			// A connection of its own, so that a large copy does not hold up votes.

@@ -2,6 +2,7 @@ package claim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,7 +36,7 @@ func merge(panel *nodev1.Panel, sources ...*Witness) *Merge {
 	m := NewMerge(panel)
 	for _, source := range sources {
 		var header *nodev1.CopyChunk
-		for chunk := range source.Copy(&nodev1.CopyRequest{Epoch: panel.Epoch, Base: panel.Base}) {
+		for chunk := range source.Copy(m.Request()) {
 			if m.Add(chunk.Bindings); header == nil {
 				header = chunk
 			}
@@ -103,6 +104,13 @@ func TestCopyingSealsTheOldEpoch(t *testing.T) {
 	require.False(t, vote(t, next, 1, newcomer).CanPropose(), "it has not caught up")
 	settle(t, newcomer, next, nil, ws[2])
 	require.Nil(t, vote(t, old, 1, ws...).Winner(0))
+}
+
+func TestAWitnessOfAnotherCellNeitherGivesItsMapNorIsSealed(t *testing.T) {
+	ws, _, own := seatThree(t)
+	foreign := NewMerge(&nodev1.Panel{CellUid: 7, Epoch: 9, Base: 1})
+	require.Empty(t, slices.Collect(ws[0].Copy(foreign.Request())))
+	require.NotNil(t, vote(t, own, 1, ws...).Winner(0))
 }
 
 func TestALoggedWinnerOutlivesTheOnlyWitnessThatHeldIt(t *testing.T) {

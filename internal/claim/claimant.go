@@ -161,7 +161,9 @@ func (r *round) run(ctx context.Context) (voted bool) {
 		select {
 		case resp := <-replies:
 			silent--
-			r.claimant.Learn(resp.GetPanel())
+			if resp.GetPanel().GetCellUid() == r.panel.CellUid {
+				r.claimant.Learn(resp.GetPanel())
+			}
 			ballot.Count(resp)
 			for i := range r.claims {
 				r.decide(i, ballot.Winner(i))

@@ -171,7 +171,7 @@ func (k *Keeper) persist(ctx context.Context, what string, chore func() error) b
 
 // handOver logs the whole map with the ledger, so that the cell's last worker can leave.
 func (k *Keeper) handOver(ctx context.Context, panel *nodev1.Panel) error {
-	for chunk := range k.witness.Copy(&nodev1.CopyRequest{}) {
+	for chunk := range k.witness.Copy(&nodev1.CopyRequest{CellUid: panel.CellUid}) {
 		req := &nodev1.DecideRequest{Epoch: panel.Epoch, Candidates: chunk.Bindings}
 		resp, err := ledgerclient.Call(ctx, k.claimant.ledgers[k.cell], nodev1.LedgerClient.Decide, req)
 		if err != nil {

@@ -37,6 +37,11 @@ func (m *Merge) Sources() (sources []*nodev1.Seat) {
 	return sources
 }
 
+// Request returns what to ask of each source.
+func (m *Merge) Request() *nodev1.CopyRequest {
+	return &nodev1.CopyRequest{CellUid: m.panel.CellUid, Epoch: m.panel.Epoch, Base: m.panel.Base}
+}
+
 // Useful reports whether the copy that begins with this chunk is recent enough.
 func (m *Merge) Useful(header *nodev1.CopyChunk) bool { return header.Stamp >= m.panel.Base }
 

@@ -51,6 +51,8 @@ type Witness struct {
 
 	mu   sync.Mutex
 	held map[sandbox.Key]entry
+	// cellUID is zero until it has heard from its ledger.
+	cellUID uint64
 	// seen is the latest epoch that it has heard of. It votes in no earlier one.
 	seen uint32
 	// stamp is the epoch in which held last settled; it has every fast winner up to then.
@@ -97,7 +99,7 @@ func (w *Witness) Sync() error { return w.log.Sync() }
 func (w *Witness) Hear(panel *nodev1.Panel, now time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.seen, w.heardAt = max(w.seen, panel.Epoch), now
+	w.cellUID, w.seen, w.heardAt = panel.CellUid, max(w.seen, panel.Epoch), now
 }
 
 // Claim votes: it holds each candidate whose key is free, and says what it holds.
@@ -160,10 +162,14 @@ func (w *Witness) append(bindings []*nodev1.Binding, stamp uint32) {
 
 // Copy seals the witness against epochs before the request's, so that no fast winner can be missing
 // from what it yields: first a chunk that says what kind of map it has, and then, if that map is
-// recent enough, its bindings.
+// recent enough, its bindings. It yields nothing to another cell, whose epochs mean nothing here.
 func (w *Witness) Copy(req *nodev1.CopyRequest) iter.Seq[*nodev1.CopyChunk] {
 	return func(yield func(*nodev1.CopyChunk) bool) {
 		w.mu.Lock()
+		if req.CellUid != w.cellUID {
+			w.mu.Unlock()
+			return
+		}
 		w.seen = max(w.seen, req.Epoch)
 		header, held := &nodev1.CopyChunk{Stamp: w.stamp, Live: w.live, Name: w.name}, w.held
 		w.mu.Unlock()

@@ -52,7 +52,7 @@ func (s *State) hearWitness(inc *incarnation) {
 		s.nextEpoch(func(p *nodev1.Panel) { p.Base, p.Seats, p.Sources, p.Rebuild = p.Epoch, nil, nil, false })
 	case !panel.Closing && s.settledSeats() == len(panel.Seats):
 		s.head.Panel = &nodev1.Panel{
-			Cell: panel.Cell, Epoch: panel.Epoch, Seats: panel.Seats,
+			Cell: panel.Cell, CellUid: panel.CellUid, Epoch: panel.Epoch, Seats: panel.Seats,
 			Base: panel.Epoch, Sources: panel.Seats, Fast: true,
 		}
 	}

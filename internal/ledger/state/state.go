@@ -133,7 +133,8 @@ func (s *State) found(uid uint64) {
 	if s.head.Uid != 0 {
 		return
 	}
-	s.head.Uid = uid
+	s.head.Uid, s.head.Panel = uid, s.head.Panel.CloneVT()
+	s.head.Panel.CellUid = uid
 	// Starting at a random number keeps one cluster from mistaking another's IDs for its own.
 	s.head.FirstIncarnation = uint32(uid>>34) + 1
 	s.head.NextIncarnation = s.head.FirstIncarnation

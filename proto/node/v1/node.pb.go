@@ -581,7 +581,9 @@ type Panel struct {
 	// The last witness is leaving, and is to log its map with the ledger.
 	Closing bool `protobuf:"varint,7,opt,name=closing,proto3" json:"closing,omitempty"`
 	// Unanimous witnesses decide a key without the ledger.
-	Fast          bool `protobuf:"varint,8,opt,name=fast,proto3" json:"fast,omitempty"`
+	Fast bool `protobuf:"varint,8,opt,name=fast,proto3" json:"fast,omitempty"`
+	// Random for each cell ever made. A seat's address may since have gone to a worker of another.
+	CellUid       uint64 `protobuf:"fixed64,9,opt,name=cell_uid,json=cellUid,proto3" json:"cell_uid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,6 +672,13 @@ func (x *Panel) GetFast() bool {
 		return x.Fast
 	}
 	return false
+}
+
+func (x *Panel) GetCellUid() uint64 {
+	if x != nil {
+		return x.CellUid
+	}
+	return 0
 }
 
 type ClaimRequest struct {
@@ -804,9 +813,11 @@ func (x *ClaimResponse) GetPanel() *Panel {
 }
 
 type CopyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Base          uint32                 `protobuf:"varint,2,opt,name=base,proto3" json:"base,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Base  uint32                 `protobuf:"varint,2,opt,name=base,proto3" json:"base,omitempty"`
+	// A witness of any other cell yields nothing.
+	CellUid       uint64 `protobuf:"fixed64,3,opt,name=cell_uid,json=cellUid,proto3" json:"cell_uid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +862,13 @@ func (x *CopyRequest) GetEpoch() uint32 {
 func (x *CopyRequest) GetBase() uint32 {
 	if x != nil {
 		return x.Base
+	}
+	return 0
+}
+
+func (x *CopyRequest) GetCellUid() uint64 {
+	if x != nil {
+		return x.CellUid
 	}
 	return 0
 }
@@ -3274,7 +3292,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04Seat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xed\x01\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\x88\x02\n" +
 	"\x05Panel\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12,\n" +
@@ -3283,7 +3301,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\asources\x18\x05 \x03(\v2\x16.swarmbox.node.v1.SeatR\asources\x12\x18\n" +
 	"\arebuild\x18\x06 \x01(\bR\arebuild\x12\x18\n" +
 	"\aclosing\x18\a \x01(\bR\aclosing\x12\x12\n" +
-	"\x04fast\x18\b \x01(\bR\x04fast\"\x7f\n" +
+	"\x04fast\x18\b \x01(\bR\x04fast\x12\x19\n" +
+	"\bcell_uid\x18\t \x01(\x06R\acellUid\"\x7f\n" +
 	"\fClaimRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\rR\x04base\x12\x12\n" +
@@ -3296,10 +3315,11 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\bStanding\x12\f\n" +
 	"\bABSTAINS\x10\x00\x12\t\n" +
 	"\x05VOTES\x10\x01\x12\x12\n" +
-	"\x0ePUBLISHED_ONLY\x10\x02\"7\n" +
+	"\x0ePUBLISHED_ONLY\x10\x02\"R\n" +
 	"\vCopyRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
-	"\x04base\x18\x02 \x01(\rR\x04base\"\x80\x01\n" +
+	"\x04base\x18\x02 \x01(\rR\x04base\x12\x19\n" +
+	"\bcell_uid\x18\x03 \x01(\x06R\acellUid\"\x80\x01\n" +
 	"\tCopyChunk\x125\n" +
 	"\bbindings\x18\x01 \x03(\v2\x19.swarmbox.node.v1.BindingR\bbindings\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\rR\x05stamp\x12\x12\n" +

@@ -175,6 +175,7 @@ func (m *Panel) CloneVT() *Panel {
 	r.Rebuild = m.Rebuild
 	r.Closing = m.Closing
 	r.Fast = m.Fast
+	r.CellUid = m.CellUid
 	if rhs := m.Seats; rhs != nil {
 		tmpContainer := make([]*Seat, len(rhs))
 		for k, v := range rhs {
@@ -258,6 +259,7 @@ func (m *CopyRequest) CloneVT() *CopyRequest {
 	r := new(CopyRequest)
 	r.Epoch = m.Epoch
 	r.Base = m.Base
+	r.CellUid = m.CellUid
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1555,6 +1557,12 @@ func (m *Panel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CellUid != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CellUid))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.Fast {
 		i--
 		if m.Fast {
@@ -1777,6 +1785,12 @@ func (m *CopyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CellUid != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CellUid))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.Base != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Base))
@@ -4274,6 +4288,9 @@ func (m *Panel) SizeVT() (n int) {
 	if m.Fast {
 		n += 2
 	}
+	if m.CellUid != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4337,6 +4354,9 @@ func (m *CopyRequest) SizeVT() (n int) {
 	}
 	if m.Base != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Base))
+	}
+	if m.CellUid != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6318,6 +6338,16 @@ func (m *Panel) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Fast = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CellUid", wireType)
+			}
+			m.CellUid = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CellUid = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6680,6 +6710,16 @@ func (m *CopyRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CellUid", wireType)
+			}
+			m.CellUid = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CellUid = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13243,6 +13283,16 @@ func (m *Panel) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Fast = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CellUid", wireType)
+			}
+			m.CellUid = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CellUid = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13605,6 +13655,16 @@ func (m *CopyRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CellUid", wireType)
+			}
+			m.CellUid = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CellUid = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
