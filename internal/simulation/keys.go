@@ -198,7 +198,8 @@ func (k *keeper) findBase(panel *nodev1.Panel) *claim.Merge {
 }
 
 func (k *keeper) copySources(panel *nodev1.Panel) *claim.Merge {
-	merge, req := claim.NewMerge(panel), &nodev1.CopyRequest{Epoch: panel.Epoch, Base: panel.Base}
+	merge := claim.NewMerge(panel)
+	req := merge.Request()
 	if k.Plant == NoSeal {
 		req.Epoch = 0
 	}
@@ -206,7 +207,7 @@ func (k *keeper) copySources(panel *nodev1.Panel) *claim.Merge {
 	for _, source := range merge.Sources() {
 		ask(k.process, source.Address, func(w *worker) *[]*nodev1.CopyChunk { return new(slices.Collect(w.keeper.witness.Copy(req))) },
 			func(chunks *[]*nodev1.CopyChunk) {
-				if silent--; reading && chunks != nil && merge.Useful((*chunks)[0]) {
+				if silent--; reading && chunks != nil && len(*chunks) > 0 && merge.Useful((*chunks)[0]) {
 					k.take(merge, *chunks)
 					reading = !merge.Complete()
 				}
@@ -250,7 +251,7 @@ func (k *keeper) readPublished(panel *nodev1.Panel) *claim.Merge {
 }
 
 func (k *keeper) handOver(panel *nodev1.Panel) {
-	for _, chunk := range slices.Collect(k.witness.Copy(&nodev1.CopyRequest{})) {
+	for _, chunk := range slices.Collect(k.witness.Copy(&nodev1.CopyRequest{CellUid: panel.CellUid})) {
 		req := &nodev1.DecideRequest{Epoch: panel.Epoch, Candidates: chunk.Bindings}
 		if k.Plant != NoHandOver && k.claimant.askLedger(panel.Cell, req).GetPanel().GetEpoch() != panel.Epoch {
 			return

@@ -277,7 +277,7 @@ func (w *world) unfreed() string {
 		if !k.seated() {
 			continue
 		}
-		for chunk := range k.witness.Copy(&nodev1.CopyRequest{}) {
+		for chunk := range k.witness.Copy(&nodev1.CopyRequest{CellUid: k.panel.CellUid}) {
 			for _, b := range chunk.Bindings {
 				if w.truth.boxes[sandbox.IDOf(b.Id)].results > 0 && w.cells[b.Id.Cell].latest.Status(sandbox.IDOf(b.Id), time.Time{}).Error.GetCode() == apiv1.Error_expired {
 					return fmt.Sprintf("%s still holds key %x for %s", h.name, b.Key[:4], sandbox.IDOf(b.Id))
