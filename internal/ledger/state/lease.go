@@ -22,6 +22,8 @@ const (
 	// overdueAfter is the age at which published state is not given out at all. The sandboxes may be
 	// dead by then, and only a ledger that has been away has yet to say so.
 	overdueAfter = 14 * time.Second
+	// longestRepeat is how long a worker can go on repeating a publish, before it is fenced.
+	longestRepeat = 10 * time.Second
 	// quietAfter is the silence after which a worker gets no more sandboxes, and loses its seat.
 	quietAfter = 3 * time.Second
 	// logPause is a gap between entries that means the ledger was silent, rather than its workers.
@@ -41,6 +43,8 @@ type incarnation struct {
 	// When this replica applied its last publish, and its last renewal. Both are later than the
 	// worker sent them, so a count from here outlasts the worker's own.
 	heardAt, renewedAt time.Time
+	// When it applied the publishes that ArrivedMs and CurrentMs date.
+	arrivedAt, currentAt time.Time
 }
 
 func (inc *incarnation) number() uint32 { return inc.Worker.Incarnation }
@@ -72,6 +76,8 @@ func (s *State) join(req *nodev1.JoinRequest, now time.Time) {
 		},
 		heardAt:   now,
 		renewedAt: now,
+		arrivedAt: now,
+		currentAt: now,
 	}
 	s.incarnations[inc.number()] = inc
 	s.live = append(s.live, inc)
@@ -115,6 +121,7 @@ func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
 		s.step(inc, change)
 	}
 	inc.CurrentMs, inc.ArrivedMs = inc.ArrivedMs, p.ArrivedMs
+	inc.currentAt, inc.arrivedAt = inc.arrivedAt, now
 	changes := req.Changes
 	req.Changes = nil
 	inc.Last = req.CloneVT()
@@ -188,6 +195,10 @@ func (s *State) quiet(inc *incarnation) bool {
 func (s *State) publishedAge(inc *incarnation, now time.Time) time.Duration {
 	if !s.heardSinceCatchUp(inc) {
 		return math.MaxInt64
+	}
+	if inc.currentAt.Before(s.caughtUpAt) {
+		// The one publish that it has heard may have been repeated all through the outage.
+		return now.Sub(inc.renewedAt) + longestRepeat
 	}
 	return time.Duration(s.ClockMs(now)-inc.CurrentMs) * time.Millisecond
 }
