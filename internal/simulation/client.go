@@ -20,6 +20,8 @@ var runs = []string{"red", "blue"}
 type client struct {
 	*claimant
 	keys []request
+	// newKeys is the share of creates that have a new key. The fewer, the more race with expiry.
+	newKeys float64
 }
 
 type request struct {
@@ -29,7 +31,7 @@ type request struct {
 
 func (w *world) addClient() {
 	w.addMachine("client", func(p *process) {
-		c := &client{claimant: newClaimant(p)}
+		c := &client{claimant: newClaimant(p), newKeys: pick(w, []float64{0.02, 0.25, 0.5})}
 		w.client = c
 		for _, cell := range w.cells {
 			for _, run := range runs {
@@ -55,7 +57,7 @@ func recent[T any](w *world, from []T) T {
 }
 
 func (c *client) createOrLookUp() {
-	if len(c.keys) == 0 || c.chance(0.25) {
+	if len(c.keys) == 0 || c.chance(c.newKeys) {
 		c.create(c.newKey(), func(sandbox.ID) {})
 		return
 	}

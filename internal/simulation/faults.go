@@ -7,24 +7,44 @@ import (
 	"github.com/swarmbox/swarmbox/internal/wal/waltest"
 )
 
-const maxFault = 40 * time.Second
+// faults gives each seed its own pace and its own few kinds of fault, which reaches rare states more
+// often than an even mix of all.
+type faults struct {
+	kinds   []func()
+	longest time.Duration
+	// ambushes is the share of panel changes that a fault follows closely.
+	ambushes float64
+}
 
-// scheduleFaults gives each seed its own pace and its own few kinds of fault, which reaches rare
-// states more often than an even mix of all.
 func (w *world) scheduleFaults() {
-	all := []func(){w.noise, w.cutLinks, w.isolate, w.pause, w.crash, w.crashCell, w.spoilDisk, w.slowDisk, w.failDisk, w.drain, w.swapAddresses}
-	var kinds []func()
-	for range 2 + w.random.IntN(8) {
-		kinds = append(kinds, pick(w, all))
+	all := []func(){
+		w.noise, w.cutLinks, w.isolate, w.strand, w.pause, w.crash, w.crashCell, w.stop, w.drain, w.swapAddresses,
+		w.spoilDisk, w.slowDisk, w.failDisk,
 	}
-	gap := w.between(2*time.Second, 16*time.Second)
-	for at := 3 * time.Second; at < faultsFor-time.Second; at += w.between(0, gap) {
-		w.schedule(at, pick(w, kinds))
+	w.faults = faults{longest: pick(w, []time.Duration{15, 40, 40, 140}) * time.Second, ambushes: pick(w, []float64{0, 0.1, 0.3})}
+	for range 2 + w.random.IntN(8) {
+		w.faults.kinds = append(w.faults.kinds, pick(w, all))
+	}
+	gap := w.between(w.faults.longest/10, w.faults.longest/2)
+	for at := 3 * time.Second; at < faultsFor; at += w.between(0, gap) {
+		w.schedule(at, w.inject)
+	}
+}
+
+func (w *world) inject() {
+	if w.now < faultsFor {
+		pick(w, w.faults.kinds)()
+	}
+}
+
+func (w *world) ambush() {
+	if w.chance(w.faults.ambushes) {
+		w.schedule(w.upTo(2*time.Second), w.inject)
 	}
 }
 
 // lasting returns how long a fault lasts. None outlasts the time for faults.
-func (w *world) lasting() time.Duration { return min(w.upTo(maxFault), faultsFor-w.now) }
+func (w *world) lasting() time.Duration { return min(w.upTo(w.faults.longest), faultsFor-w.now) }
 
 func (w *world) heal() {
 	w.note("healed", "")
@@ -56,7 +76,7 @@ func (w *world) strike(kind string, m *machine, d time.Duration) {
 }
 
 func (w *world) noise() {
-	w.network.noise, w.network.noisyUntil = 0.3*w.random.Float64(), w.now+min(w.between(0, maxFault), faultsFor-w.now)
+	w.network.noise, w.network.noisyUntil = 0.3*w.random.Float64(), w.now+min(w.between(0, w.faults.longest), faultsFor-w.now)
 	w.note("noise", "%.2f until %v", w.network.noise, w.network.noisyUntil)
 }
 
@@ -93,6 +113,20 @@ func (w *world) isolate() {
 				w.cutLink(m, peer, d)
 			}
 		}
+	}
+}
+
+// strand leaves a worker with only its own ledger and the client, so that it keeps its seat.
+func (w *world) strand() {
+	h, d := pick(w, w.hosts), w.lasting()
+	w.strike("stranded", h.machine, d)
+	for _, peer := range w.machines {
+		if peer != w.client.machine && !slices.Contains(h.cell.machines, peer) {
+			w.cutLink(h.machine, peer, d)
+		}
+	}
+	if w.chance(0.5) { // and it has a map to find
+		w.kill(h.machine, 0)
 	}
 }
 
@@ -176,6 +210,14 @@ func (w *world) failDisk() {
 	disk := h.disk
 	disk.SetFailing(true)
 	w.schedule(d, func() { disk.SetFailing(false) })
+}
+
+// stop asks a worker to stop at once, as SIGTERM does.
+func (w *world) stop() {
+	if worker := pick(w, w.hosts).worker(); worker != nil {
+		w.note("stopping", "%s", worker.name)
+		worker.stopping = true
+	}
 }
 
 // drain drains one worker, or all of a cell's. Each comes back some time after it has left.

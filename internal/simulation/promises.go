@@ -127,7 +127,7 @@ func (w *world) told(key sandbox.Key, id sandbox.ID, sentAt time.Duration) {
 
 func (c *cell) panelChanged(old, panel *nodev1.Panel) {
 	c.note("panel", "cell %d, epoch %d, base %d, fast %v, closing %v: %v", c.number, panel.Epoch, panel.Base, panel.Fast, panel.Closing, panel.SeatNames())
-	if !panel.Rebuild || panel.Base == old.Base {
+	if c.ambush(); !panel.Rebuild || panel.Base == old.Base {
 		return
 	}
 	c.note("maps given up on", "cell %d", c.number)
@@ -234,7 +234,7 @@ func (w *world) eventually(promise string, missing func() string) {
 
 func (w *world) unrecovered() string {
 	for _, h := range w.hosts {
-		if worker := h.worker(); worker == nil || worker.current == nil || worker.draining {
+		if worker := h.worker(); worker == nil || worker.current == nil || worker.draining || worker.stopping {
 			return h.name + " is not serving"
 		}
 	}

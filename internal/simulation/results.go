@@ -92,7 +92,7 @@ func (c *collector) ship(req *nodev1.ShipRequest) *struct{} {
 	if c.queue = append(c.queue, p); len(c.queue) == 1 {
 		c.after(c.upTo(time.Second), func() { c.spawn(c.write) })
 	}
-	if !c.await(ledgerTimeout, func() bool { return p.stored }) {
+	if c.Plant != AckTooSoon && !c.await(ledgerTimeout, func() bool { return p.stored }) {
 		return nil
 	}
 	return &struct{}{}
@@ -112,7 +112,7 @@ func (c *collector) write() {
 	c.cell.store[segment.Name(req.Segment)] = data
 	resp := query(c.process, c.cell.number, func(r *replica) *nodev1.CommitResponse { return r.state.Committed(req) }, &ledgerv1.Command{Commit: req})
 	for _, p := range parcels {
-		p.stored = resp != nil && !resp.TooOld || c.Plant == AckTooSoon
+		p.stored = resp != nil && !resp.TooOld
 		p.sender.wake(0)
 	}
 }

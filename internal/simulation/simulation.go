@@ -48,7 +48,7 @@ const (
 	NoAdoption   Bug = "orphans are not reported"
 	LateFence    Bug = "the fence is 4 s late"
 	NoSpoolSync  Bug = "an exit is not fsynced"
-	AckTooSoon   Bug = "a collector acknowledges a failed commit"
+	AckTooSoon   Bug = "a collector acknowledges before it commits"
 )
 
 // An Outcome is the same for every run of one Config.
@@ -74,6 +74,7 @@ type world struct {
 	hosts    []*host
 	client   *client
 	truth    truth
+	faults   faults
 	healed   bool
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -77,19 +78,23 @@ func TestASeedReplaysExactly(t *testing.T) {
 }
 
 func TestPlantedBugsAreFound(t *testing.T) {
-	for _, bug := range []Bug{
-		NoSeal, NoOverlay, NoEpochCheck, Majority, OneDisk, NoVoteSync, EarlyExpiry, NoHandOver, NoAdoption, LateFence, NoSpoolSync, AckTooSoon,
+	for promise, bugs := range map[string][]Bug{
+		"P3:":  {NoSeal, NoOverlay, NoEpochCheck, Majority, OneDisk, NoVoteSync, EarlyExpiry, NoHandOver},
+		"P9:":  {LateFence},
+		"P10:": {NoAdoption, NoSpoolSync, AckTooSoon},
 	} {
-		t.Run(string(bug), func(t *testing.T) {
-			found := false
-			runSeeds(bug, 0, 1000, func(seed uint64, o Outcome) bool {
-				if o.Broken != "" {
-					found = true
-					t.Logf("seed %d breaks %s", seed, o.Broken)
-				}
-				return !found
+		for _, bug := range bugs {
+			t.Run(string(bug), func(t *testing.T) {
+				found := false
+				runSeeds(bug, 0, 1000, func(seed uint64, o Outcome) bool {
+					if !found && strings.HasPrefix(o.Broken, promise) {
+						found = true
+						t.Logf("seed %d breaks %s", seed, o.Broken)
+					}
+					return !found
+				})
+				require.True(t, found)
 			})
-			require.True(t, found)
-		})
+		}
 	}
 }

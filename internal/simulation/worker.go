@@ -56,6 +56,7 @@ type worker struct {
 	current   *incarnation
 	used      int64
 	draining  bool
+	stopping  bool
 	news      bool
 	publisher *task
 }
@@ -88,9 +89,9 @@ func (h *host) runWorker(p *process) {
 	p.spawn(w.spool.ship)
 	for {
 		inc := w.join()
-		w.keepLease(inc)
+		leaving := w.keepLease(inc)
 		w.current, inc.fenceAt = nil, min(inc.fenceAt, w.now)
-		if w.drained(inc) {
+		if leaving {
 			w.leave(inc)
 			return
 		}
@@ -115,21 +116,24 @@ func (w *worker) join() *incarnation {
 	}
 }
 
-// keepLease publishes until the incarnation is fenced or has drained.
-func (w *worker) keepLease(inc *incarnation) {
-	for {
+// keepLease publishes until the incarnation is over, and reports whether the worker is to leave.
+func (w *worker) keepLease(inc *incarnation) (leaving bool) {
+	for !w.stopping {
 		req := w.nextPublish(inc)
 		resp := w.publish(inc, req)
 		if resp == nil || !inc.lease.Acknowledged(resp, w.clock()) {
-			return
+			return false
 		}
 		inc.heardAt = w.now
 		w.keeper.hear(resp.Panel)
 		if !resp.Renewed {
 			continue
 		}
-		if w.current == inc && !inc.enclosed() || req.Draining && w.drained(inc) {
-			return
+		if w.current == inc && !inc.enclosed() {
+			return false
+		}
+		if req.Draining && w.drained(inc) {
+			return true
 		}
 		if w.current, inc.fenceAt = inc, w.trueTime(inc.lease.Deadline()); w.Plant == LateFence {
 			inc.fenceAt += 4 * time.Second
@@ -137,6 +141,7 @@ func (w *worker) keepLease(inc *incarnation) {
 		w.sleep(w.between(0, publishPace))
 		w.await(lease.PublishEvery-publishPace, func() bool { return w.news })
 	}
+	return true
 }
 
 func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
@@ -161,11 +166,11 @@ func (w *worker) publish(inc *incarnation, req *nodev1.PublishRequest) *nodev1.P
 }
 
 func (w *worker) drained(inc *incarnation) bool {
-	return w.draining && w.used == 0 && !inc.lease.Waiting() && w.spool.empty() && !w.keeper.needed()
+	return w.used == 0 && !inc.lease.Waiting() && w.spool.empty() && !w.keeper.needed()
 }
 
 func (w *worker) leave(inc *incarnation) {
-	w.note("drained", "%s", w.name)
+	w.note("left", "%s", w.name)
 	w.machine.process = nil
 	w.schedule(w.upTo(time.Minute), w.start)
 	req := w.nextPublish(inc)
