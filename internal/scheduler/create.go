@@ -46,6 +46,7 @@ func (s *Scheduler) CreateBatch(ctx context.Context, req *apiv1.CreateBatchReque
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 
+	blind := !s.view.Complete() // before placing, since a view that arrives later was not searched
 	creates, homes := make([]*create, len(req.Requests)), make([]int, len(req.Requests))
 	answers := &apiv1.Answers{Answers: make([]*apiv1.Answer, len(req.Requests))}
 	for i, spec := range req.Requests {
@@ -54,7 +55,7 @@ func (s *Scheduler) CreateBatch(ctx context.Context, req *apiv1.CreateBatchReque
 			answers.Answers[i].Error = apiv1.ErrorOf(err)
 			continue
 		}
-		creates[i] = &create{spec: spec, key: sandbox.KeyOf(spec), answer: answers.Answers[i]}
+		creates[i] = &create{spec: spec, key: sandbox.KeyOf(spec), answer: answers.Answers[i], blind: blind}
 		homes[i] = int(creates[i].key.Home(len(s.ledgers)))
 	}
 	s.byCell(homes, func(home uint32, indexes []int) {
@@ -117,6 +118,8 @@ func (s *Scheduler) whyNot(c *create) *apiv1.Error {
 		return sandbox.Unavailable("no worker answered in time, and one may yet start it; retry with the same key")
 	case !c.unbound || c.witnessesStuck:
 		return sandbox.Unavailable("the key's cell is slow or out of reach; retry with the same key")
+	case c.blind:
+		return sandbox.Unavailable("this scheduler has yet to hear from every cell, so there may be room; try another")
 	case s.view.NeverFits(c.spec):
 		root := ""
 		if c.spec.Root != "" {

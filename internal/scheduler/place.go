@@ -28,6 +28,7 @@ type create struct {
 	spec   *sandbox.Spec
 	key    sandbox.Key
 	answer *apiv1.Answer
+	blind  bool // it came before the scheduler had the whole fleet in view
 
 	winner *nodev1.Binding
 	fresh  bool // the winner was minted for this call

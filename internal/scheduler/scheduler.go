@@ -106,6 +106,7 @@ func (s *Scheduler) watch(ctx context.Context, cell uint32, held chan<- heldDige
 	// Nothing else would tell an operator of a wrong address or certificate.
 	seldom := rate.Sometimes{Interval: time.Minute}
 	for {
+		<-s.pingLedger(cell) // which makes a replica that answers the preferred one
 		for _, replica := range s.ledgers[cell].ByPreference() {
 			err := apiv1.ErrorOf(s.watchReplica(ctx, cell, replica, held))
 			if !err.Retryable {

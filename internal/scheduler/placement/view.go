@@ -7,6 +7,7 @@ package placement
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -24,6 +25,7 @@ const SilentAfter = 2500 * time.Millisecond
 type View struct {
 	dial  func(address string) *grpc.ClientConn
 	cells []*cell
+	heard atomic.Int32 // cells that have a digest
 	share share
 
 	mu    sync.RWMutex
@@ -72,6 +74,9 @@ func (v *View) Update(number uint32, digest *nodev1.Digest, first bool) {
 		c.updateWorkers(digest, first)
 	}
 	digest.Joined, digest.Left = nil, nil
+	if c.digest == nil {
+		v.heard.Add(1)
+	}
 	c.digest, c.heardAt = digest, time.Now()
 	c.most = sandbox.Resources{Slots: most(digest.Slots), CPUMillis: most(digest.CpuMillis), MemoryMiB: most(digest.MemoryMib)}
 	c.fillPool()
@@ -147,11 +152,7 @@ func (v *View) NeverFits(spec *sandbox.Spec) bool {
 
 // Complete reports whether every cell has been heard from at some time.
 func (v *View) Complete() bool {
-	return !slices.ContainsFunc(v.cells, func(c *cell) bool {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		return c.digest == nil
-	})
+	return int(v.heard.Load()) == len(v.cells)
 }
 
 // Collectors returns the addresses of a cell's collectors.
