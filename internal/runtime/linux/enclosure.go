@@ -30,9 +30,8 @@ type enclosure struct {
 	broken  chan struct{} // closed once the spawner has begun to die
 	empty   chan struct{} // closed once it, and so every sandbox, is gone
 
-	networks chan *os.File  // namespaces that are as good as new
-	drawn    chan struct{}  // a start has taken from the pools
-	users    sync.WaitGroup // starts in flight, and calls of done that are still owed
+	drawn chan struct{}  // a start has taken from the pools
+	users sync.WaitGroup // starts in flight, and calls of done that are still owed
 
 	renewing sync.Mutex // held while talking to the holder; taken before mu
 	mu       sync.Mutex
@@ -41,8 +40,17 @@ type enclosure struct {
 }
 
 func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
+	e, err := r.enclose(deadline)
+	if err != nil {
+		return nil, err
+	}
+	e.users.Go(e.keepSpares)
+	return e, nil
+}
+
+func (r *linuxRuntime) enclose(deadline time.Time) (*enclosure, error) {
 	e := &enclosure{
-		linuxRuntime: r, deadline: deadline, networks: make(chan *os.File, cap(r.slots.free)),
+		linuxRuntime: r, deadline: deadline,
 		reaped: make(chan struct{}), broken: make(chan struct{}), empty: make(chan struct{}),
 		drawn: make(chan struct{}, 1),
 	}
@@ -57,7 +65,6 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 		return nil, fmt.Errorf("set up the sandboxes' spawner: %w", err)
 	}
 	go e.watchSpawner()
-	e.users.Go(e.keepSpares)
 	return e, nil
 }
 
@@ -104,7 +111,7 @@ func (e *enclosure) setUp() error {
 	q := newRequest()
 	q.flag(e.rootless)
 	q.flag(e.lean)
-	q.number(int64(experiment("spawners", min(1+goruntime.NumCPU()/cpusPerSpawner, maxSpawners))))
+	q.number(int64(min(1+goruntime.NumCPU()/cpusPerSpawner, maxSpawners)))
 	q.number(int64(len(e.roots)))
 	for _, name := range slices.Sorted(maps.Keys(e.roots)) {
 		q.recipe(e.roots[name].template)
@@ -224,8 +231,8 @@ func (e *enclosure) Close() error {
 	e.users.Wait()
 	e.endHolder()
 	e.pidfd.Close()
-	for len(e.networks) > 0 {
-		e.takeNetwork().Close()
+	if e.rootless { // they belong to the holder's user namespace
+		return e.closeNetworks()
 	}
 	return nil
 }

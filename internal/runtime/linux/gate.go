@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxStartsInFlight is for the whole host: past it, starts only queue on the kernel's locks.
-	maxStartsInFlight = 400
+	maxStartsInFlight = 32
 	// passTime is how long a pass is good for. One that is held by a worker that has been stopped
 	// or killed, or by a start that is slow, is free again after this.
 	passTime = 10 * time.Millisecond
@@ -64,7 +64,7 @@ func (g *gate) enter() pass {
 	for {
 		returns, now := g.shared.returns.Load(), clockNs(unix.CLOCK_MONOTONIC)
 		mine := now + int64(passTime)
-		for number := range experiment("gate", 16) {
+		for number := range g.shared.expiries {
 			expiry := &g.shared.expiries[number]
 			// One that is far in the future was taken under another time namespace.
 			if old := expiry.Load(); (old < now || old > now+int64(time.Second)) && expiry.CompareAndSwap(old, mine) {

@@ -7,6 +7,7 @@
 package linux
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -31,6 +32,9 @@ type Config struct {
 	// Lean sandboxes have no /proc, sockets or System V IPC. They are contained just as tightly, and
 	// take less than half the memory on a host that has thousands: see journal/sandbox-memory.md.
 	Lean bool
+	// Spares is how many unused slots are kept ready; 0 means DefaultSpares. Open makes the first.
+	// A host makes only about 1,500 a second, and each takes up to 0.5 MB of the kernel's memory.
+	Spares int
 }
 
 // MaxProcesses is how many processes and threads one sandbox may have.
@@ -47,6 +51,8 @@ type linuxRuntime struct {
 	gate     *gate
 	program  *os.File // the helper's executable
 	slots    *slotPool
+	networks chan *os.File // namespaces that are as good as new
+	spares   int
 	roots    map[string]*root
 	undo     []func() error
 }
@@ -54,7 +60,7 @@ type linuxRuntime struct {
 // Open prepares to run sandboxes. As root it enforces every limit or fails. As any other user it
 // works through user namespaces, and Unenforced says what that costs.
 func Open(config Config) (runtime.Runtime, error) {
-	r := &linuxRuntime{rootless: os.Geteuid() != 0, lean: config.Lean}
+	r := &linuxRuntime{rootless: os.Geteuid() != 0, lean: config.Lean, spares: cmp.Or(config.Spares, DefaultSpares)}
 	if err := r.open(config); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the linux runtime: %w", err), r.Close())
 	}
@@ -71,7 +77,28 @@ func (r *linuxRuntime) open(config Config) (err error) {
 	if config.Dir, err = filepath.Abs(config.Dir); err != nil {
 		return err
 	}
-	if r.dirLock, err = lockDir(config.Dir); err != nil {
+	if err := r.joinHost(config.Dir); err != nil {
+		return err
+	}
+	if r.roots, err = describeRoots(config, r.seat); err != nil {
+		return err
+	}
+	cgroups, err := findCgroups()
+	if err == nil {
+		err = r.seat.makeCgroups(cgroups)
+	} else if r.rootless {
+		err = nil // as Unenforced says
+	}
+	if err != nil {
+		return err
+	}
+	r.slots, r.networks = newSlotPool(config.Slots, cgroups, r.seat), make(chan *os.File, config.Slots)
+	r.undo = append(r.undo, r.closeNetworks)
+	return r.stockUp()
+}
+
+func (r *linuxRuntime) joinHost(dir string) (err error) {
+	if r.dirLock, err = lockDir(dir); err != nil {
 		return err
 	}
 	r.undo = append(r.undo, r.dirLock.Close)
@@ -90,19 +117,7 @@ func (r *linuxRuntime) open(config Config) (err error) {
 		return err
 	}
 	r.undo = append(r.undo, r.program.Close)
-
-	cgroups, err := findCgroups()
-	if err == nil {
-		err = r.seat.makeCgroups(cgroups)
-	} else if r.rootless {
-		cgroups, err = nil, nil // as Unenforced says
-	}
-	if err != nil {
-		return err
-	}
-	r.slots = newSlotPool(config.Slots, cgroups, r.seat)
-	r.roots, err = describeRoots(config, r.seat)
-	return err
+	return nil
 }
 
 // Unenforced lists, in words for people, what the runtime cannot do for the present user.

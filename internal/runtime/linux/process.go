@@ -105,10 +105,7 @@ func (p *process) launch(spec *sandbox.Spec, root *root) (err error) {
 		q.flag(false)
 		q.texts(nil)
 	}
-	if experiment("fresh-root", 0) == 1 {
-		q.number(writableRoot)
-		q.recipe(root.template)
-	} else if spec.WritableRoot {
+	if spec.WritableRoot {
 		q.number(writableRoot)
 		q.recipe(root.writable)
 	} else {

@@ -93,7 +93,7 @@ func (s *slot) prepare(l limits) error {
 		return nil
 	}
 	if s.limits != (limits{}) {
-		if used, err := s.cgroups.memoryUsedBytes(); err != nil || experiment("fresh-cgroups", 0) == 1 || used > l.memoryBytes/maxLeftoverFraction {
+		if used, err := s.cgroups.memoryUsedBytes(); err != nil || used > l.memoryBytes/maxLeftoverFraction {
 			s.limits = limits{}
 		}
 	}

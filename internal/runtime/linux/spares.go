@@ -5,13 +5,14 @@ import (
 	"time"
 )
 
-const (
-	// spares is how many slots and network namespaces are kept ready, so that a burst on a worker
-	// that has never been this full does not have to make them.
-	spares = 16
-	// restockDelay keeps that work out of the burst that has drawn on them.
-	restockDelay = 200 * time.Millisecond
-)
+// Making a slot's cgroups and a network namespace takes locks of the whole host, and ten times as
+// long as using old ones. So both are pooled, and some are made ahead.
+
+// DefaultSpares is enough for a worker that has its host to itself.
+const DefaultSpares = 16
+
+// restockDelay keeps the making of spares out of the burst that has drawn on them.
+const restockDelay = 200 * time.Millisecond
 
 // takeNetwork returns nil if the pool is empty, and the init then makes a namespace.
 func (e *enclosure) takeNetwork() *os.File {
@@ -27,10 +28,7 @@ func (e *enclosure) giveNetwork(network *os.File) {
 	if network == nil {
 		return
 	}
-	if experiment("fresh-network", 0) == 1 {
-		network.Close()
-		return
-	}
+
 	select {
 	case e.networks <- network:
 	default:
@@ -45,14 +43,20 @@ func (e *enclosure) noteDrawn() {
 	}
 }
 
+// stockUp makes the first spares, in an enclosure of their own, since that may outlast a lease.
+func (r *linuxRuntime) stockUp() error {
+	e, err := r.enclose(time.Now().Add(time.Hour))
+	if err != nil {
+		return err
+	}
+	e.restock()
+	return e.Close()
+}
+
 // keepSpares runs until the spawner dies.
 func (e *enclosure) keepSpares() {
 	for {
-		for len(e.slots.free) < spares && e.slots.addSpare() {
-		}
-		for missing := min(spares, len(e.slots.free)) - len(e.networks); missing > 0 && !e.lean; missing-- {
-			e.giveNetwork(e.makeNetwork())
-		}
+		e.restock()
 		select {
 		case <-e.drawn:
 		case <-e.broken:
@@ -64,6 +68,25 @@ func (e *enclosure) keepSpares() {
 			return
 		}
 	}
+}
+
+func (e *enclosure) restock() {
+	for len(e.slots.free) < e.spares && !e.fenced() && e.slots.addSpare() {
+	}
+	for !e.lean && len(e.networks) < min(e.spares, len(e.slots.free)) {
+		network := e.makeNetwork()
+		if network == nil {
+			return
+		}
+		e.giveNetwork(network)
+	}
+}
+
+func (r *linuxRuntime) closeNetworks() error {
+	for len(r.networks) > 0 {
+		(<-r.networks).Close()
+	}
+	return nil
 }
 
 // makeNetwork asks an init for a namespace and no sandbox. If that fails, a start will say why.

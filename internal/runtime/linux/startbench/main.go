@@ -17,10 +17,12 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/payload"
+	"github.com/swarmbox/swarmbox/internal/runtime/linux"
 )
 
 var (
 	lean    = flag.Bool("lean", false, "measure lean sandboxes")
+	spares  = flag.Int("spares", linux.DefaultSpares, "slots that each runtime keeps ready")
 	seconds = flag.Float64("seconds", 5, "rate: how long each contender runs")
 	atOnce  = flag.Int("at-once", 2*goruntime.NumCPU(), "rate: sandboxes in flight")
 	rivals  = flag.Bool("rivals", true, "rate: run bubblewrap and runc too")

@@ -64,7 +64,8 @@ static void block_signals(void) {
     sigset_t set;
     // The C library will not reset its own two signals, which its posix_spawn leaves ignored.
     const uint64_t default_action[4] = {0};
-    for (int number = 1; number < NSIG; number++) syscall(SYS_rt_sigaction, number, default_action, NULL, NSIG / 8);
+    for (int number = 1; number < NSIG; number++)
+        syscall(SYS_rt_sigaction, number, default_action, NULL, NSIG / 8);
     sigfillset(&set);
     sigprocmask(SIG_SETMASK, &set, NULL);
     sigemptyset(&set);
