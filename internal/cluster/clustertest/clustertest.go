@@ -109,6 +109,7 @@ func Restart(t testing.TB, c *cluster.Cluster) {
 func watchDisk(t testing.TB, dir string) {
 	file, err := os.CreateTemp(dir, "disk-probe")
 	require.NoError(t, err)
+	require.NoError(t, os.Remove(file.Name())) // the directory must stay empty
 	var slowest time.Duration
 	var slowestAt time.Time
 	var watcher sync.WaitGroup
