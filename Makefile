@@ -78,3 +78,12 @@ bench-runtime:
 
 test-cgroup-v2:
 	scripts/test-cgroup-v2
+
+.PHONY: fuzz simulate
+FUZZ_FOR ?= 30s
+fuzz:
+	scripts/fuzz $(FUZZ_FOR) $(TEST_PACKAGES)
+
+SEEDS ?= 10000
+simulate:
+	GOGC=400 go test ./internal/simulation -run TestPromisesHold -v -timeout 0 -seeds $(SEEDS)

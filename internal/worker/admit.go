@@ -23,6 +23,9 @@ func (w *worker) Place(ctx context.Context, req *nodev1.PlaceRequest) (*nodev1.P
 	boxes := make([]*box, len(req.Specs))
 	var home uint32
 	for i, spec := range req.Specs {
+		if len(spec.Command) == 0 { // the runtimes count on this much of what schedulers check
+			return nil, sandbox.BadRequest("command must name a program")
+		}
 		boxes[i] = newBox(spec)
 		cell := boxes[i].key.Home(len(w.cfg.Ledgers))
 		if i > 0 && cell != home || req.Panel != nil && req.Panel.Cell != cell {

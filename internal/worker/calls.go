@@ -63,6 +63,9 @@ func (w *worker) Kill(_ context.Context, req *apiv1.SandboxRequest) (_ *apiv1.Em
 }
 
 func (w *worker) Exec(req *apiv1.ExecRequest, stream grpc.ServerStreamingServer[apiv1.ExecEvent]) error {
+	if err := sandbox.CheckExec(req); err != nil {
+		return err
+	}
 	process, err := w.process(stream.Context(), req.Id)
 	if err != nil {
 		return err
@@ -92,6 +95,9 @@ func (w *worker) ReadFile(ctx context.Context, req *apiv1.ReadFileRequest) (*api
 }
 
 func (w *worker) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) (*apiv1.Empty, error) {
+	if err := sandbox.CheckFile(req.File); err != nil {
+		return nil, err
+	}
 	process, err := w.process(ctx, req.Id)
 	if err != nil {
 		return nil, err

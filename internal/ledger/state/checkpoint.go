@@ -54,8 +54,9 @@ func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
 		s.logged[sandbox.KeyFrom(b.Key)] = b
 	}
 	for _, saved := range c.Incarnations {
-		if saved.Incarnation.GetWorker() == nil || saved.Incarnation.Last == nil || len(saved.Records)%recordBytes != 0 {
-			return nil, errors.New("reading a checkpoint: an incarnation is incomplete")
+		if saved.Incarnation.GetWorker() == nil || saved.Incarnation.Last == nil || len(saved.Records)%recordBytes != 0 ||
+			s.incarnations[saved.Incarnation.Worker.Incarnation] != nil {
+			return nil, errors.New("reading a checkpoint: an incarnation is incomplete or repeated")
 		}
 		inc := &incarnation{Incarnation: saved.Incarnation, labels: saved.Labels, heardAt: now, renewedAt: now}
 		inc.records = make([]record, 0, len(saved.Records)/recordBytes)
@@ -67,7 +68,34 @@ func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
 			s.live = append(s.live, inc)
 		}
 	}
+	if err := s.check(c.Runs); err != nil {
+		return nil, fmt.Errorf("reading a checkpoint: %w", err)
+	}
 	return s, nil
+}
+
+// check makes sure that whatever a restored state refers to is there.
+func (s *State) check(runs []*ledgerv1.Run) error {
+	records := map[uint32]uint64{}
+	for _, inc := range s.incarnations {
+		for i := range inc.records {
+			r := &inc.records[i]
+			if s.runsByNumber[r.run] == nil || uint64(r.segment) > uint64(s.head.SegmentsDropped)+uint64(len(s.head.Segments)) {
+				return errors.New("a sandbox's run or segment is missing")
+			}
+			records[r.run]++
+		}
+	}
+	for _, run := range runs {
+		blank := slices.ContainsFunc(run.Feed, func(item *ledgerv1.FeedItem) bool { return item.Entry == nil })
+		if blank || run.Counts == nil || run.Records != records[run.Number] || s.runs[run.Name] != run || s.runsByNumber[run.Number] != run {
+			return fmt.Errorf("run %.64q is inconsistent", run.Name)
+		}
+	}
+	if slices.ContainsFunc(s.head.Cancels, func(c *ledgerv1.Cancel) bool { return c.Request == nil }) {
+		return errors.New("a cancellation is blank")
+	}
+	return nil
 }
 
 var le = binary.LittleEndian

@@ -227,25 +227,38 @@ func (p *process) readResult() (*apiv1.Result, error) {
 		}
 		switch f.kind {
 		case frameFile:
+			if uint64(f.value>>1) >= uint64(len(p.outputFiles)) {
+				return nil, errBadFrame
+			}
 			files = append(files, &apiv1.File{Path: p.outputFiles[f.value>>1], Executable: f.value&1 == 1, Content: f.body})
 		case frameSlowToDie:
 			p.slot.unthrottle()
 			p.slot.limits = limits{}
 		case frameEnded:
 			p.enclosure.giveNetwork(f.file)
-			result := parseEnding(f.body)
+			result, err := parseEnding(f.body)
+			if err != nil {
+				return nil, err
+			}
 			result.Files, result.StartedUs, result.EndedUs = files, p.startedUs, f.value
 			return result, nil
 		}
 	}
 }
 
+// errBadFrame costs one sandbox its result. An init lives beside hostile code, so what it sends must
+// not be able to crash the worker.
+var errBadFrame = errors.New("a helper sent a frame that makes no sense")
+
 // parseEnding reads what send_ending writes, in helper/src/program.c.
-func parseEnding(body []byte) *apiv1.Result {
+func parseEnding(body []byte) (*apiv1.Result, error) {
 	field := func(i int) int32 { return int32(binary.NativeEndian.Uint32(body[4*i:])) }
+	if len(body) < 16 || field(3) < 0 || int(field(3)) > len(body)-16 {
+		return nil, errBadFrame
+	}
 	output, stdoutBytes := body[16:], field(3)
 	return &apiv1.Result{
 		ExitCode: field(0), Reason: apiv1.Reason(field(1)), Truncated: field(2) != 0,
 		Stdout: output[:stdoutBytes:stdoutBytes], Stderr: output[stdoutBytes:],
-	}
+	}, nil
 }

@@ -84,7 +84,10 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest, emit func(*a
 		case frameStderr:
 			return false, emit(&apiv1.ExecEvent{Stderr: f.body})
 		case frameEnded:
-			result := parseEnding(f.body)
+			result, err := parseEnding(f.body)
+			if err != nil {
+				return true, err
+			}
 			if p.slot.outOfMemoryKills() > killsBefore {
 				result.Reason = blameMemory(result.Reason, result.ExitCode)
 			}
