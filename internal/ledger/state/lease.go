@@ -173,7 +173,7 @@ func (s *State) verdict(v *ledgerv1.Verdict) {
 
 // end closes all of an incarnation's sandboxes, and tells their feeds.
 func (s *State) end(inc *incarnation) {
-	inc.Ended, inc.EndedMs = true, s.head.ClockMs
+	inc.Ended, inc.EndedMs = true, s.steadyMs()
 	s.live = slices.DeleteFunc(s.live, func(other *incarnation) bool { return other == inc })
 	for i := range inc.records {
 		switch r := &inc.records[i]; r.state() {
@@ -218,7 +218,7 @@ func (s *State) Cancels() uint64 { return s.head.CancelsDropped + uint64(len(s.h
 
 func (s *State) cancelRun(req *nodev1.CancelRunRequest) {
 	if !slices.ContainsFunc(s.head.Cancels, func(c *ledgerv1.Cancel) bool { return c.Request.Nonce == req.Nonce }) {
-		s.head.Cancels = append(s.head.Cancels, &ledgerv1.Cancel{Request: req, AtMs: s.head.ClockMs})
+		s.head.Cancels = append(s.head.Cancels, &ledgerv1.Cancel{Request: req, AtMs: s.steadyMs()})
 	}
 }
 

@@ -19,11 +19,11 @@ func (s *State) Panel() *nodev1.Panel { return s.head.Panel }
 func (s *State) nextEpoch(edit func(*nodev1.Panel)) {
 	panel := s.head.Panel.CloneVT()
 	if panel.Fast {
-		s.head.SlowSinceMs = s.head.ClockMs
+		s.head.SlowSinceMs = s.steadyMs()
 	}
 	panel.Epoch, panel.Fast, panel.Closing = panel.Epoch+1, false, false
 	edit(panel)
-	s.head.Panel, s.head.EpochBeganMs = panel, s.head.ClockMs
+	s.head.Panel, s.head.EpochBeganMs = panel, s.steadyMs()
 }
 
 func (s *State) reseat(r *ledgerv1.Reseat) {

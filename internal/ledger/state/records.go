@@ -140,7 +140,8 @@ func (s *State) id(inc *incarnation, r *record) sandbox.ID {
 	return sandbox.ID{Cell: uint32(s.cfg.Cell), Incarnation: inc.number(), Seq: r.seq}
 }
 
-func (s *State) clockS() uint32 { return uint32(s.head.ClockMs/1000) + 1 }
+// clockS rounds up, and allows for one step of the clock that was really a leap.
+func (s *State) clockS() uint32 { return uint32((s.steadyMs()+maxClockStep.Milliseconds())/1000) + 1 }
 
 // find returns what became of a sandbox, with its incarnation and record if they are still kept.
 func (s *State) find(id sandbox.ID) (nodev1.AuditResponse_Fate, *incarnation, *record) {

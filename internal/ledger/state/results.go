@@ -57,17 +57,17 @@ func (s *State) appendFeed(r *record, entry *nodev1.FeedEntry) {
 	s.head.FeedHead++
 	entry.Position = s.head.FeedHead
 	run := s.runsByNumber[r.run]
-	run.Feed = append(run.Feed, &ledgerv1.FeedItem{Entry: entry, AtMs: s.head.ClockMs})
+	run.Feed = append(run.Feed, &ledgerv1.FeedItem{Entry: entry, AtMs: s.steadyMs()})
 }
 
 // commit makes a segment's results visible. A sandbox's result counts only if no earlier commit
 // has one for it: that is the exactly-once.
 func (s *State) commit(req *nodev1.CommitRequest) {
-	if req.Segment == nil || s.segments[nameOf(req.Segment)] || s.age(req.Segment.BornMs) > commitWindow {
+	if req.Segment == nil || s.segments[nameOf(req.Segment)] || s.tooOld(req.Segment) {
 		return
 	}
 	s.segments[nameOf(req.Segment)] = true
-	s.head.Segments = append(s.head.Segments, &ledgerv1.StoredSegment{Name: req.Segment, Collector: req.Collector, AtMs: s.head.ClockMs})
+	s.head.Segments = append(s.head.Segments, &ledgerv1.StoredSegment{Name: req.Segment, Collector: req.Collector, AtMs: s.steadyMs()})
 	number := s.head.SegmentsDropped + uint32(len(s.head.Segments))
 
 	var open *nodev1.Extent // the last feed entry, while adjacent results of its run can extend it
@@ -83,6 +83,10 @@ func (s *State) commit(req *nodev1.CommitRequest) {
 			s.appendFeed(r, &nodev1.FeedEntry{Results: open})
 		}
 	}
+}
+
+func (s *State) tooOld(segment *nodev1.Segment) bool {
+	return s.head.ClockMs-segment.GetBornMs() > commitWindow.Milliseconds()
 }
 
 // store notes where a result is, and returns nil if it does not count.
@@ -124,7 +128,7 @@ func (s *State) HasSegments() bool { return len(s.head.Segments) > 0 }
 func (s *State) Garbage(req *nodev1.Segments) *nodev1.Segments {
 	garbage := &nodev1.Segments{}
 	for _, segment := range req.Segments {
-		if !s.segments[nameOf(segment)] && s.age(segment.GetBornMs()) > commitWindow {
+		if !s.segments[nameOf(segment)] && s.tooOld(segment) {
 			garbage.Segments = append(garbage.Segments, segment)
 		}
 	}

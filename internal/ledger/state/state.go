@@ -15,6 +15,9 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
+// maxClockStep is the most that one entry adds to the age of anything. Entries come every second.
+const maxClockStep = 2 * time.Second
+
 // Config describes the cell.
 type Config struct {
 	Cell, Cells int
@@ -126,6 +129,9 @@ func (s *State) Chores(now time.Time, leader bool, random uint64) []*ledgerv1.Co
 			ResultRetentionMs: s.cfg.ResultRetention.Milliseconds(),
 		}})
 	}
+	if len(s.live) == 0 && now.Sub(s.appliedAt) >= maxClockStep/2 {
+		commands = append(commands, &ledgerv1.Command{}) // no publishes are moving the clock on
+	}
 	return commands
 }
 
@@ -153,13 +159,19 @@ func (s *State) ClockMs(now time.Time) int64 {
 }
 
 func (s *State) advanceClock(ms int64, now time.Time) {
+	s.head.LeaptMs += max(0, ms-s.head.ClockMs-maxClockStep.Milliseconds())
 	s.head.ClockMs = max(s.head.ClockMs, ms)
 	if s.clockZero.IsZero() || s.head.ClockMs > s.ClockMs(now) {
 		s.clockZero = now.Add(-time.Duration(s.head.ClockMs) * time.Millisecond)
 	}
 }
 
-// age is the time since the cell's clock read ms, as of the last entry.
+// steadyMs is the cell's clock as of the last entry, without its leaps. A replica that was away
+// while the others restarted comes back with a clock far ahead of theirs, and nothing may expire
+// early for that.
+func (s *State) steadyMs() int64 { return s.head.ClockMs - s.head.LeaptMs }
+
+// age is the time since steadyMs read ms.
 func (s *State) age(ms int64) time.Duration {
-	return time.Duration(s.head.ClockMs-ms) * time.Millisecond
+	return time.Duration(s.steadyMs()-ms) * time.Millisecond
 }

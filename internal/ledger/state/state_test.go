@@ -276,3 +276,11 @@ func TestTheSlowPathKeepsTheFirstWinnerAndRefusesAnOldEpoch(t *testing.T) {
 	require.EqualValues(t, 2, decide(epoch, 2)[0].Id.Seq)
 	require.EqualValues(t, 2, decide(epoch, 3)[0].Id.Seq)
 }
+
+func TestALeapOfTheClockExpiresNothing(t *testing.T) {
+	s := busyCell(time.Unix(1000, 0))
+	s.incarnations[1].Last.Settled = 2
+	expire := &ledgerv1.Command{Expire: &ledgerv1.Expire{RetentionMs: testConfig.Retention.Milliseconds()}}
+	s.Apply(&ledgerv1.Batch{ClockMs: time.Hour.Milliseconds(), Commands: []*ledgerv1.Command{expire}}, time.Unix(1001, 0))
+	require.NotNil(t, s.Status(sandbox.ID{Incarnation: 1, Seq: 1}, time.Unix(1001, 0)).Result)
+}

@@ -79,7 +79,8 @@ func (x *Batch) GetCommands() []*Command {
 	return nil
 }
 
-// Command has one field set. Applying one twice does no more than applying it once.
+// Command has one field set, or none just to move the clock on.
+// Applying one twice does no more than applying it once.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Founds the cell under this random number.
@@ -512,13 +513,16 @@ func (x *Checkpoint) GetLogged() []*v1.Binding {
 }
 
 type Header struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Uid              uint64                 `protobuf:"fixed64,1,opt,name=uid,proto3" json:"uid,omitempty"`
-	ClockMs          int64                  `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
-	FirstIncarnation uint32                 `protobuf:"varint,3,opt,name=first_incarnation,json=firstIncarnation,proto3" json:"first_incarnation,omitempty"`
-	NextIncarnation  uint32                 `protobuf:"varint,4,opt,name=next_incarnation,json=nextIncarnation,proto3" json:"next_incarnation,omitempty"`
-	LastRun          uint32                 `protobuf:"varint,5,opt,name=last_run,json=lastRun,proto3" json:"last_run,omitempty"`
-	Counts           *v11.Counts            `protobuf:"bytes,6,opt,name=counts,proto3" json:"counts,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Uid     uint64                 `protobuf:"fixed64,1,opt,name=uid,proto3" json:"uid,omitempty"`
+	ClockMs int64                  `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// How much of clock_ms came in leaps. Other times in a checkpoint leave that out, except for
+	// those of publishes and a segment's birth.
+	LeaptMs          int64       `protobuf:"varint,17,opt,name=leapt_ms,json=leaptMs,proto3" json:"leapt_ms,omitempty"`
+	FirstIncarnation uint32      `protobuf:"varint,3,opt,name=first_incarnation,json=firstIncarnation,proto3" json:"first_incarnation,omitempty"`
+	NextIncarnation  uint32      `protobuf:"varint,4,opt,name=next_incarnation,json=nextIncarnation,proto3" json:"next_incarnation,omitempty"`
+	LastRun          uint32      `protobuf:"varint,5,opt,name=last_run,json=lastRun,proto3" json:"last_run,omitempty"`
+	Counts           *v11.Counts `protobuf:"bytes,6,opt,name=counts,proto3" json:"counts,omitempty"`
 	// Exits that were published, and whose results are neither stored nor given up on.
 	Backlog      uint64    `protobuf:"varint,7,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	Panel        *v1.Panel `protobuf:"bytes,8,opt,name=panel,proto3" json:"panel,omitempty"`
@@ -578,6 +582,13 @@ func (x *Header) GetUid() uint64 {
 func (x *Header) GetClockMs() int64 {
 	if x != nil {
 		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *Header) GetLeaptMs() int64 {
+	if x != nil {
+		return x.LeaptMs
 	}
 	return 0
 }
@@ -1182,10 +1193,11 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x1a.swarmbox.ledger.v1.HeaderR\x06header\x12M\n" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
-	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\"\xf1\x04\n" +
+	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\"\x8c\x05\n" +
 	"\x06Header\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\x06R\x03uid\x12\x19\n" +
-	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12+\n" +
+	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x19\n" +
+	"\bleapt_ms\x18\x11 \x01(\x03R\aleaptMs\x12+\n" +
 	"\x11first_incarnation\x18\x03 \x01(\rR\x10firstIncarnation\x12)\n" +
 	"\x10next_incarnation\x18\x04 \x01(\rR\x0fnextIncarnation\x12\x19\n" +
 	"\blast_run\x18\x05 \x01(\rR\alastRun\x12+\n" +

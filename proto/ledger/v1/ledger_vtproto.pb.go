@@ -254,6 +254,7 @@ func (m *Header) CloneVT() *Header {
 	r := new(Header)
 	r.Uid = m.Uid
 	r.ClockMs = m.ClockMs
+	r.LeaptMs = m.LeaptMs
 	r.FirstIncarnation = m.FirstIncarnation
 	r.NextIncarnation = m.NextIncarnation
 	r.LastRun = m.LastRun
@@ -1114,6 +1115,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeaptMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaptMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.FeedExpired != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedExpired))
@@ -2070,6 +2078,9 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if m.FeedExpired != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedExpired))
+	}
+	if m.LeaptMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaptMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3915,6 +3926,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FeedExpired |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaptMs", wireType)
+			}
+			m.LeaptMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaptMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6823,6 +6853,25 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FeedExpired |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaptMs", wireType)
+			}
+			m.LeaptMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaptMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
