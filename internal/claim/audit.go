@@ -118,7 +118,7 @@ func (w *Witness) WantsEpoch(now time.Time) bool {
 // dropExpired frees the entries that a new epoch has already hidden.
 func (w *Witness) dropExpired() {
 	w.mu.Lock()
-	expired := w.audits.expired
+	expired, due := w.audits.expired, w.audits.nextEpochAt
 	w.audits.expired, w.audits.nextEpochAt = nil, time.Time{}
 	w.mu.Unlock()
 
@@ -127,8 +127,8 @@ func (w *Witness) dropExpired() {
 		for _, key := range chunk {
 			if e := w.held[key]; w.gone(e) {
 				delete(w.held, key)
-			} else if e.expiredIn != 0 {
-				w.audits.expired = append(w.audits.expired, key)
+			} else if e.expiredIn != 0 { // marked in this very epoch, so it needs one more
+				w.audits.expired, w.audits.nextEpochAt = append(w.audits.expired, key), due
 			}
 		}
 		w.mu.Unlock()
