@@ -161,7 +161,7 @@ func (w *world) wasRead(b *box, e expectation, status *nodev1.Status) {
 	switch status.Error.GetCode() {
 	case apiv1.Error_expired:
 		b.readExpired = true
-		w.require(w.expired(b) || b.void, "P6", "%s read as expired too soon", b.id)
+		w.require(w.expired(b) || b.void, "P6", "%s read as expired, and it exited at %v", b.id, b.exitedAt)
 		return
 	case apiv1.Error_unavailable:
 		disturbedUntil := max(w.cells[b.id.Cell].disturbedUntil, w.network.noisyUntil)
@@ -212,6 +212,9 @@ func (w *world) demandProgress() {
 	w.eventually("P5", w.retry(w.client.newKey(), true))
 	w.eventually("P10", w.undelivered)
 	w.eventually("expiry", w.unfreed)
+	if w.failed() {
+		return
+	}
 	for _, c := range w.cells {
 		for _, m := range c.machines {
 			r := m.process.serves.(*replica)

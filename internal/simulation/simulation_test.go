@@ -17,7 +17,7 @@ import (
 var (
 	seeds = flag.Uint64("seeds", 200, "how many seeds to run")
 	first = flag.Uint64("first", 0, "the first seed")
-	trace = flag.Bool("trace", false, "print each run's story; use with -seeds 1")
+	story = flag.Bool("story", false, "print each run's story; use with -seeds 1")
 )
 
 // runSeeds gives each outcome to take, one at a time, until that returns false.
@@ -34,7 +34,7 @@ func runSeeds(plant Bug, from, n uint64, take func(seed uint64, o Outcome) bool)
 	for seed := from; seed < from+n && going(); seed++ {
 		group.Go(func() error {
 			cfg := Config{Seed: seed, Plant: plant}
-			if *trace {
+			if *story {
 				cfg.Trace = os.Stdout
 			}
 			outcome := Run(cfg)
