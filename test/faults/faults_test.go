@@ -13,7 +13,6 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -50,6 +49,11 @@ var everyScenarioExercises = []string{
 // proofs show that a scenario brought about what it is for, where the checker's counts cannot.
 var proofs = map[string]func(t *testing.T, r *report.Report, dir string){
 	"collector-dies-before-commit": collectorsHadWritten,
+	"ledger-leader-disk-crawls": func(t *testing.T, _ *report.Report, dir string) {
+		log, err := os.ReadFile(dir + "/logs/ledger-0.log")
+		require.NoError(t, err)
+		require.Greater(t, bytes.Count(log, []byte("ledger has a leader")), 1, "the leader never changed")
+	},
 	"worker-ships-backlog": func(t *testing.T, r *report.Report, _ string) {
 		require.Greater(t, r.Seconds[int(*r.Faults[0].UntilS)-1].Backlog, int64(400))
 	},
@@ -94,7 +98,7 @@ func run(t *testing.T, path string, w *workload.Workload) {
 	if w.BurnFraction > 0 { // so that it saturates its CPUs on any machine
 		command = append([]string{"taskset", "--cpu-list", twoCPUs(t)}, command...)
 	}
-	text, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput()
+	text, err := exec.Command(command[0], command[1:]...).CombinedOutput()
 	require.NoError(t, err, "%s", text)
 
 	var r report.Report
@@ -120,8 +124,7 @@ func collectorsHadWritten(t *testing.T, r *report.Report, dir string) {
 	require.NoError(t, err)
 	for faults := range slices.Chunk(r.Faults, 2) {
 		require.True(t, slices.ContainsFunc(segments, func(path string) bool {
-			var info fs.FileInfo
-			info, err = os.Stat(path)
+			info, err := os.Stat(path)
 			return err == nil && info.ModTime().After(at(faults[0]).Add(slack)) && info.ModTime().Before(at(faults[1]))
 		}), "no segment was written between %v and %v", faults[0], faults[1])
 	}

@@ -102,6 +102,9 @@ func (l *Log) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer port.Close()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go l.leaveSlowDisk(ctx)
 
 	var damage error
 	for {

@@ -43,6 +43,7 @@ func (l *Log) handler() http.Handler {
 	mux.Handle(leadsPath, l.answer(l.serveLeads))
 	mux.Handle(standingPath, l.answer(l.serveStanding))
 	mux.Handle(logPath, l.answer(l.serveLog))
+	mux.Handle(probePath, l.answer(l.serveProbe))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		if m := l.member.Load(); m != nil {
 			m.handler.ServeHTTP(w, r)
