@@ -204,7 +204,7 @@ func (r *round) askWitnesses(ballot *Ballot) <-chan *nodev1.ClaimResponse {
 
 func (r *round) askLedger(ctx context.Context, proposals []*nodev1.Binding) <-chan *nodev1.DecideResponse {
 	reply := make(chan *nodev1.DecideResponse, 1)
-	req := &nodev1.DecideRequest{Epoch: r.panel.GetEpoch(), Candidates: proposals}
+	req := &nodev1.DecideRequest{Epoch: r.panel.GetEpoch(), Fast: r.panel.GetFast(), Candidates: proposals}
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, r.timeout)
 		defer cancel()

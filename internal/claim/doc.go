@@ -14,7 +14,8 @@
 // Any change to a panel is a new epoch, which has no fast path until every seat has settled. To
 // settle, a witness gets the map of the last fast epoch (the base), if it lacks it, and lays the
 // logged winners over it. Expired keys are dropped only as an epoch begins, so that within an epoch
-// a witness never changes its vote for any but the logged winner.
+// a witness never changes its vote for any but the logged winner, and not at all once the fast path
+// is open. From then on the ledger refuses the votes that came before.
 //
 // Witness, Ballot and Merge are the protocol, and do no network I/O. Keeper and Claimant drive them.
 // models/claim.pml is the same protocol for a model checker.

@@ -68,7 +68,7 @@ func (c *claimant) round(panel *nodev1.Panel, b *nodev1.Binding) *nodev1.Binding
 	c.await(c.between(0, 50*time.Millisecond), over)
 
 	if ballot.Winner(0) == nil {
-		req := &nodev1.DecideRequest{Epoch: panel.Epoch}
+		req := &nodev1.DecideRequest{Epoch: panel.Epoch, Fast: panel.Fast}
 		if ballot.CanPropose() {
 			req.Candidates = append(req.Candidates, ballot.Proposal(0))
 		}
@@ -86,7 +86,7 @@ func (c *claimant) round(panel *nodev1.Panel, b *nodev1.Binding) *nodev1.Binding
 func (c *claimant) askLedger(home uint32, req *nodev1.DecideRequest) *nodev1.DecideResponse {
 	resp := callLedger(c.process, home, roundTimeout, func(r *replica) *nodev1.DecideResponse {
 		if c.Plant == NoEpochCheck {
-			req = &nodev1.DecideRequest{Epoch: r.state.Panel().Epoch, Candidates: req.Candidates}
+			req = &nodev1.DecideRequest{Epoch: r.state.Panel().Epoch, Fast: r.state.Panel().Fast, Candidates: req.Candidates}
 		}
 		var commands []*ledgerv1.Command
 		if slices.ContainsFunc(req.Candidates, func(b *nodev1.Binding) bool { return b.Id != nil }) {

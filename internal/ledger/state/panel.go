@@ -101,8 +101,14 @@ func (s *State) abandonBase(base uint32) {
 	}
 }
 
+// current reports whether the witnesses must still hold a request's candidates. A vote from before
+// they had all settled may have been overlaid since, with a winner that has then been forgotten.
+func (s *State) current(req *nodev1.DecideRequest) bool {
+	return req.Epoch == s.head.Panel.Epoch && req.Fast == s.head.Panel.Fast
+}
+
 func (s *State) decide(req *nodev1.DecideRequest) {
-	if req.Epoch != s.head.Panel.Epoch {
+	if !s.current(req) {
 		return
 	}
 	for _, b := range req.Candidates {
@@ -115,7 +121,7 @@ func (s *State) decide(req *nodev1.DecideRequest) {
 // Decided answers a request that has been applied, or that only reads.
 func (s *State) Decided(req *nodev1.DecideRequest) *nodev1.DecideResponse {
 	resp := &nodev1.DecideResponse{Panel: s.head.Panel}
-	if req.Epoch != s.head.Panel.Epoch {
+	if !s.current(req) {
 		return resp
 	}
 	for _, b := range req.Candidates {

@@ -232,7 +232,7 @@ func TestACheckpointRestoresEverything(t *testing.T) {
 	labelled.Labels, labelled.ExitCode, labelled.Reason = map[string]string{"a": "b"}, -3, apiv1.Reason_timeout
 	w.publish(change(1, apiv1.State_running), labelled)
 	w.ship(1, 2)
-	c.apply(&ledgerv1.Command{Decide: &nodev1.DecideRequest{Epoch: c.Panel().Epoch, Candidates: []*nodev1.Binding{{Key: []byte{1}, Id: &nodev1.ID{Seq: 1}}}}})
+	c.apply(&ledgerv1.Command{Decide: &nodev1.DecideRequest{Epoch: c.Panel().Epoch, Fast: c.Panel().Fast, Candidates: []*nodev1.Binding{{Key: []byte{1}, Id: &nodev1.ID{Seq: 1}}}}})
 	before, checkpoint := w.status(2), c.Checkpoint()
 
 	var err error
@@ -275,6 +275,15 @@ func TestTheSlowPathKeepsTheFirstWinnerAndRefusesAnOldEpoch(t *testing.T) {
 	require.Empty(t, decide(epoch-1, 1))
 	require.EqualValues(t, 2, decide(epoch, 2)[0].Id.Seq)
 	require.EqualValues(t, 2, decide(epoch, 3)[0].Id.Seq)
+}
+
+func TestAVoteFromBeforeTheFastPathOpenedIsRefused(t *testing.T) {
+	c := newCell()
+	c.join("a")
+	c.pass(3 * time.Second)
+	require.True(t, c.Panel().Fast)
+	c.apply(&ledgerv1.Command{Decide: &nodev1.DecideRequest{Epoch: c.Panel().Epoch, Candidates: []*nodev1.Binding{{Id: &nodev1.ID{Seq: 1}}}}})
+	require.Empty(t, c.Logged())
 }
 
 func TestALeapOfTheClockExpiresNothing(t *testing.T) {

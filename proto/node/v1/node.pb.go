@@ -2055,7 +2055,9 @@ type DecideRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Candidates that a witness of the epoch holds. One with no ID only reads the logged winner.
-	Candidates    []*Binding `protobuf:"bytes,2,rep,name=candidates,proto3" json:"candidates,omitempty"`
+	Candidates []*Binding `protobuf:"bytes,2,rep,name=candidates,proto3" json:"candidates,omitempty"`
+	// The witnesses were asked after the epoch's fast path had opened.
+	Fast          bool `protobuf:"varint,3,opt,name=fast,proto3" json:"fast,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2104,9 +2106,16 @@ func (x *DecideRequest) GetCandidates() []*Binding {
 	return nil
 }
 
+func (x *DecideRequest) GetFast() bool {
+	if x != nil {
+		return x.Fast
+	}
+	return false
+}
+
 type DecideResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each candidate, or none at all if the epoch is not the current one.
+	// One for each candidate, or none at all if the request is of an earlier panel.
 	Winners       []*Binding `protobuf:"bytes,1,rep,name=winners,proto3" json:"winners,omitempty"`
 	Panel         *Panel     `protobuf:"bytes,2,opt,name=panel,proto3" json:"panel,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3428,12 +3437,13 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\tsandboxes\x18\x01 \x03(\v2\x14.swarmbox.v1.SandboxR\tsandboxes\":\n" +
 	"\x10CancelRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"`\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"t\n" +
 	"\rDecideRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x129\n" +
 	"\n" +
 	"candidates\x18\x02 \x03(\v2\x19.swarmbox.node.v1.BindingR\n" +
-	"candidates\"t\n" +
+	"candidates\x12\x12\n" +
+	"\x04fast\x18\x03 \x01(\bR\x04fast\"t\n" +
 	"\x0eDecideResponse\x123\n" +
 	"\awinners\x18\x01 \x03(\v2\x19.swarmbox.node.v1.BindingR\awinners\x12-\n" +
 	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\"C\n" +
