@@ -13,7 +13,7 @@ the load began. "Real" and "simulated" are the runtime; all ran on one 32-core m
 | 6 | none at first; now `P5.not-queued` | none, but the host's starts were saturated by other work; real | Creates were accepted in 20-50 ms and started over 2 s later. 68 had not started when a fault came. | Admission did not refuse when starts were already late. | `d6b6825`: it refuses once a start has waited 400 ms. |
 | 7 | `test/e2e` | every ledger node frozen, and one witness paused for 250 ms; real | A create got 503. | The scheduler's hedge split the witnesses' votes, which only the ledger can settle. See [hedging-and-the-ledger.md](hedging-and-the-ledger.md). | `e34e77c` |
 | 8 | a restart loop, now in `test/e2e` | everything stopped or killed, then `up`; real | Creates were refused just after `ready`, in 4 restarts of 11. | The ledger still listed the workers' earlier processes. | `31ed98e` |
-| 9 | `P12.no-stall`, `P5.room` | `kestrel-faults.json` at scale 0.002: a scheduler restarts at 50 while one ledger node is paused; real | At 50.8 and 51.0 it refused 199 creates without trying a worker, with 676 slots free. | Probably that it had no view yet, and took that for a full fleet. | open |
+| 9 | `P12.no-stall`, `P5.room` | `kestrel-faults.json` at scale 0.002: a scheduler restarts at 50 while one ledger node is paused; real | At 50.8 and 51.0 it refused 199 creates without trying a worker, with 676 slots free. | It had no view yet, and took that for a full fleet. | `d419a5f`: it is a 503. At `61479cf` that workload passes. |
 
 ## Not bugs, but limits to know
 
@@ -26,7 +26,7 @@ the load began. "Real" and "simulated" are the runtime; all ran on one 32-core m
 - **A disk that all three replicas share is one fault.** When this machine stalled for about 16 s,
   six separate clusters on it lost their ledgers' leaders at the same moment, and all lost sandboxes.
   The checker failed those runs, rightly, since no logged fault explained it. It now notes such stalls.
-  With no such stall, the same five random schedules and `kestrel-faults.json` broke no promise but bug 9's.
+  With no such stall, the same five random schedules and `kestrel-faults.json` were run again, and broke no promise but bug 9's.
 - **A panel shrinks to the workers that are alive.** With two left, wiping two disks put a cell's keys in
   doubt. In the same run a worker lost its disk 60 ms after accepting two sandboxes, and both witnesses'
   disks went too. They read `lost` by ID, but never reached the feed. `P10.reaches-feed` fails that.

@@ -73,6 +73,7 @@ All are in `internal/history/check`. None changed a limit.
 - **A new answer is allowed.** The fix for [bug 1](bugs-found.md) lets a create say that the state is
   `unknown`, flagged `stale`. The rule used to demand one of the four states. Skipping every reply that
   is flagged `stale` was proposed and turned down: `accepted` after `exited` still fails, flag or no flag.
+  Someone else reviewed the change (`d96b060`), and found it as strict.
 
 ## Wrong guesses
 

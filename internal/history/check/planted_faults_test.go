@@ -134,6 +134,7 @@ func storeDown(s *story) bugs {
 	s.run("w0", 80, 82).result.At = at(95)
 	return bugs{
 		"P11.store-down: slots are held until upload": func() { s.refuse(85) },
+		"P11.store-down: starts slow down":            func() { s.meta.Expect.WorstSecondFraction = 0.95; a.proc.Started = at(32) },
 		"P11.store-down: refusing while catching up":  func() { s.refuse(100) },
 		"P5.answered: creates hang with the store":    func() { s.refuse(50).Code = unavailable },
 		"P7.lag: status waits for the store":          func() { a.read(46, running) },

@@ -116,7 +116,11 @@ func (f *Findings) judgeSeconds(fig *Figures) {
 		line := fmt.Sprintf("second %d: %d offered, %d accepted, %d refused, %d started within 1 s; %d healthy workers had free %v",
 			i, c.Offered.Slots, c.Accepted, c.Refused, c.OnTime, c.HealthyWorkers, c.Free)
 		if limit := f.Meta.Expect.WorstSecondFraction; limit > 0 && c.fits() {
-			f.require(noStall, c.onTimeFraction() >= limit, fmt.Sprintf("a second started less than %v of its offers", limit), line)
+			met, summary := c.onTimeFraction() >= limit, fmt.Sprintf("a second started less than %v of its offers", limit)
+			f.require(noStall, met, summary, line)
+			if c.Weather.StoreDown && c.Weather.Calm {
+				f.require(storeOutage, met, summary, line)
+			}
 		}
 		if c.Weather.Clear && c.Offered.Slots > 0 {
 			var recent int64
