@@ -101,6 +101,7 @@ func oneSandbox(s *story) bugs {
 		"P10.reaches-feed: the readers stopped early":       func() { s.drop(a.result); s.meta.End = at(30) },
 		"P10.reaches-feed: unknown, and forgotten":          func() { a.create.Code = unavailable; s.drop(a.result) },
 		"P10.durable: acked before fsync":                   func() { second.Code = apiv1.Error_not_found },
+		"P10.durable: expired early":                        func() { second.Code = apiv1.Error_expired },
 		"P10.durable: unreadable":                           func() { second.Code = unavailable },
 		"P10.durable: it rotted":                            func() { second.Intact = false },
 		"P12.isolated: the host's pid namespace":            func() { a.proc.PID = 4321 },

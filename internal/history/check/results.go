@@ -29,6 +29,8 @@ func (j *judge) results(s *sandbox) {
 			same.At, same.Again = r.At, false
 			j.require(resultStays, same == *r, "a result changed", r, again)
 		case again.At < r.At:
+		case again.Code == apiv1.Error_expired && again.At > s.sent.Add(minRetention):
+			// A result is kept by ID only as long as its status is.
 		case again.Code == apiv1.Error_unavailable:
 			excused := !j.calm(again.At, again.At) || j.storeDown.touch(again.At.Add(-rejoinWithin), again.At)
 			j.require(resultStays, excused, "a result could not be read again, with no fault to explain it", r, again)
