@@ -79,7 +79,7 @@ bench-runtime:
 test-cgroup-v2:
 	scripts/test-cgroup-v2
 
-.PHONY: fuzz simulate
+.PHONY: fuzz simulate models
 FUZZ_FOR ?= 30s
 fuzz:
 	scripts/fuzz $(FUZZ_FOR) $(TEST_PACKAGES)
@@ -87,3 +87,9 @@ fuzz:
 SEEDS ?= 10000
 simulate:
 	GOGC=400 go test ./internal/simulation -run TestPromisesHold -v -timeout 0 -seeds $(SEEDS)
+
+MODEL_SIZES ?= models/small.txt
+test: models
+models:
+	@scripts/need spin:spin gcc:gcc
+	models/check $(MODEL_SIZES)
