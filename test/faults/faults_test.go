@@ -11,6 +11,7 @@ package faults
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
 	"os"
@@ -103,11 +104,12 @@ func run(t *testing.T, path string, w *workload.Workload) {
 
 	var r report.Report
 	require.NoError(t, report.ReadJSON(out+"/report.json", &r))
-	t.Log(r.Summary(), recoveries(&r))
 	require.True(t, r.Passed)
-	for _, rule := range everyScenarioExercises {
-		require.Positive(t, r.Cases[rule], "nothing put %s to the test", rule)
-	}
+	scarcest := slices.MinFunc(slices.Concat(everyScenarioExercises, w.Expect.Exercises), func(a, b string) int {
+		return cmp.Compare(r.Cases[a], r.Cases[b])
+	})
+	require.Positive(t, r.Cases[scarcest], "nothing put %s to the test", scarcest)
+	t.Logf("%s\nfewest cases: %d, of %s; seconds until serving, after each fault:%s", r.Summary(), r.Cases[scarcest], scarcest, recoveries(&r))
 	if prove := proofs[w.Name]; prove != nil {
 		prove(t, &r, dir)
 	}
@@ -137,7 +139,7 @@ func recoveries(r *report.Report) string {
 			fmt.Fprintf(&text, " %s %g", f.Do, *f.ServingAfterS)
 		}
 	}
-	return "; serving after s:" + text.String()
+	return text.String()
 }
 
 func twoCPUs(t *testing.T) string {
