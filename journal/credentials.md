@@ -51,3 +51,8 @@ checker, and started 20,383 to 20,385 a second.
 TLS is not faster: the first two plain runs were disturbed. Against the best plain run it takes 2% more
 CPU, which is within the noise. Memory is the cost that shows: about 12 MiB a scheduler or ledger
 node, and under 1 MiB a worker.
+
+**Under faults**, real sandboxes, commit 6e2184f, once: `kestrel-faults.json --scale 0.001 --tls`
+injected every fault and held all 37 rules that applied. It failed the workload's three limits on
+latency (p99 to accepted 1.7 s, against 0.2 s). The machine was shared, at a load average over 140,
+and there was no plain run beside it, so that says nothing about TLS either way.
