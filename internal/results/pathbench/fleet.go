@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -13,9 +12,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/cluster"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
-	"github.com/swarmbox/swarmbox/internal/results/direct"
 	"github.com/swarmbox/swarmbox/internal/results/spool"
-	"github.com/swarmbox/swarmbox/internal/results/store"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/wal"
@@ -40,16 +37,11 @@ type worker struct {
 	cell, incarnation uint32
 	collectors        []string
 	spool             *spool.Spool
-	direct            nodev1.CollectorClient
 }
 
 func joinFleet(ctx context.Context, c *cluster.Cluster, dir string) (*fleet, error) {
 	f := &fleet{ledgers: ledgerclient.New(rpc.Network{}, c.Ledgers)}
 	f.ctx, f.stop = context.WithCancel(ctx)
-	objects, err := store.Open(cmp.Or(c.Store, c.DefaultStore()))
-	if err != nil {
-		return f, err
-	}
 	var joins errgroup.Group
 	for i := range *workers {
 		w := &worker{name: fmt.Sprint("spool-", i), cell: uint32(i % *cells)}
@@ -58,19 +50,12 @@ func joinFleet(ctx context.Context, c *cluster.Cluster, dir string) (*fleet, err
 				w.collectors = append(w.collectors, node.Address)
 			}
 		}
+		var err error
 		if w.spool, err = spool.Open(wal.OS, filepath.Join(dir, w.name)); err != nil {
 			return f, err
 		}
 		f.workers = append(f.workers, w)
 		joins.Go(func() error { return f.join(w) })
-		if *objectPer != "segment" {
-			writer := &direct.Writer{
-				Store: objects, Ledger: f.ledgers[w.cell], PerResult: *objectPer == "result", Every: *batchEvery,
-				Cell: &nodev1.AnnounceRequest{Address: w.collectors[i / *cells % len(w.collectors)], Cell: w.cell, Cells: uint32(*cells)},
-			}
-			w.direct = writer
-			joins.Go(func() error { return writer.Start(ctx) })
-		}
 	}
 	return f, joins.Wait()
 }
@@ -107,7 +92,6 @@ func (f *fleet) shipAfter(hold time.Duration) {
 				Worker: w.name, Peers: peers,
 				Collectors: func() []string { return w.collectors },
 				Unreadable: func(uint32, *nodev1.Change) {}, // readers will miss it
-				Instead:    w.direct,
 			})
 		})
 	}

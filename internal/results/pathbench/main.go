@@ -28,8 +28,6 @@ var (
 	workers    = flag.Int("workers", 300, "spools; the busiest has many times the results of the quietest")
 	cells      = flag.Int("cells", 2, "cells, each with three ledger nodes and two collectors")
 	partitions = flag.Int("partitions", 8, "readers of the run that has most of the results")
-	objectPer  = flag.String("object-per", "segment", "what one object holds: a segment, one worker's batch, or one result")
-	batchEvery = flag.Duration("batch-every", 0, "the least time between one worker's batches, without segments")
 	useS3      = flag.Bool("s3", false, "store in SeaweedFS, with fsync on, instead of a directory")
 	dataDir    = flag.String("dir", os.TempDir(), "where the ledgers and the store keep their data")
 	spoolDir   = flag.String("spool-dir", os.TempDir(), "where the spools are")

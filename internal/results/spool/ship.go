@@ -36,8 +36,6 @@ type Shipping struct {
 	Linger func() time.Duration
 	// Unreadable is told of each exit that this Spool recorded and cannot read back.
 	Unreadable func(incarnation uint32, exit *nodev1.Change)
-	// Instead, if set, takes the results in place of the collectors.
-	Instead nodev1.CollectorClient
 }
 
 type shipper struct {
@@ -105,10 +103,7 @@ func (sh *shipper) shipBatch(ctx context.Context) error {
 	if !ok {
 		return errors.New("the cell has no collector")
 	}
-	collector := sh.Instead
-	if collector == nil {
-		collector = nodev1.NewCollectorClient(sh.Peers.Conn(address))
-	}
+	collector := nodev1.NewCollectorClient(sh.Peers.Conn(address))
 	if sh.route.failures > 0 {
 		// Ask with no results first, or a fleet would send its whole backlog at every try.
 		if err := sh.send(ctx, collector, nil, probeTimeout); err != nil {

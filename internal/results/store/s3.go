@@ -16,7 +16,7 @@ import (
 )
 
 // idleConnections is enough that a busy collector does not dial for each read.
-const idleConnections = 256
+const idleConnections = 64
 
 type s3 struct {
 	client *minio.Core
