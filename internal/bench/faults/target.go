@@ -69,9 +69,18 @@ func (t *target) revive() error {
 	case t.kills > 0:
 		return nil
 	case t.process != nil:
-		return t.process.Start()
+		return t.start()
 	}
 	return t.disk.Restart()
+}
+
+// start is called with mu held. A pause that is in force holds the new process too.
+func (t *target) start() error {
+	err := t.process.Start()
+	if t.pauses > 0 {
+		t.process.Pause()
+	}
+	return err
 }
 
 func (t *target) crashed() bool {
@@ -119,7 +128,9 @@ func (t *target) onDisk(do func(*disk.Disk) (undo, error)) (undo, error) {
 		if err := heal(); err != nil || !t.crashed() {
 			return err
 		}
-		return t.process.Start()
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		return t.start()
 	}, nil
 }
 
