@@ -47,6 +47,7 @@ The subcommands do the same in steps, on a cluster of many machines. See docs/be
 	flags.StringVar(&config.Cluster.Store, "store", "", "a directory or S3 URL for results (default: a directory of the run's own)")
 	flags.StringVar(&config.Weed, "seaweed", "", "run this SeaweedFS program as the store ('make weed' builds .tools/weed)")
 	flags.BoolVar(&config.Cluster.TLS, "tls", false, "use TLS and credentials everywhere")
+	flags.BoolVar(&config.Cluster.Metrics, "counters", false, "report each role's messages, bytes and durable writes in the peak phase")
 	flags.StringVar(&config.Cluster.Binary, "binary", "", "run the nodes from this build of swarmbox (default: this one)")
 	flags.StringVar(&config.Dir, "dir", "", "an empty directory, in which the history and the logs are kept")
 	flags.BoolVar(&config.KeepDisks, "keep", false, "keep the nodes' disks and the store in --dir too")

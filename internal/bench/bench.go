@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/bench/counters"
 	"github.com/swarmbox/swarmbox/internal/bench/faults"
 	"github.com/swarmbox/swarmbox/internal/bench/load"
 	"github.com/swarmbox/swarmbox/internal/bench/report"
@@ -201,8 +202,11 @@ func (r *run) offer(ctx context.Context) error {
 		defer close(calm)
 		outcomes = r.rig.Inject(ctx, r.clock, start, func(news string) { r.progress.say("fault: %s", news) })
 	}()
+	counted := make(chan map[string]*counters.Role, 1)
+	go func() { counted <- r.count(ctx, start) }()
 	drive(ctx, generator, start, calm, r.progress, &r.notes)
 	<-calm
+	r.notes.Counters = <-counted
 	r.noteFaults(outcomes)
 
 	meta := newMeta(r.notes.Setting, r.clock.Now(), localClockError)
@@ -211,6 +215,19 @@ func (r *run) offer(ctx context.Context) error {
 	}
 	r.history.Add(meta)
 	return nil
+}
+
+// count reads the nodes' counters over the peak phase, if they serve them.
+func (r *run) count(ctx context.Context, start time.Time) map[string]*counters.Role {
+	if !r.Cluster.Metrics {
+		return nil
+	}
+	var nodes []counters.Node
+	for _, n := range r.rig.Nodes {
+		nodes = append(nodes, counters.Node{Role: string(n.Role), Address: n.MetricsAddress})
+	}
+	peak, after := r.Workload.PeakPhase()
+	return counters.Measure(ctx, nodes, start.Add(after), start.Add(after+peak.Seconds.Duration()))
 }
 
 func (r *run) noteFaults(outcomes []faults.Outcome) {

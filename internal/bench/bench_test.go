@@ -50,7 +50,7 @@ func needRoot(t *testing.T) {
 func TestTheCommandReportsAndItsHistoryChecksAgain(t *testing.T) {
 	t.Parallel()
 	binary, dir, out := clustertest.Binary(t), clustertest.Dir(t), t.TempDir()
-	text, err := exec.Command(binary, "bench", writeWorkload(t, ""), "--dir", dir, "--report", out+"/r.json").CombinedOutput()
+	text, err := exec.Command(binary, "bench", writeWorkload(t, ""), "--dir", dir, "--report", out+"/r.json", "--counters").CombinedOutput()
 	require.NoError(t, err, "%s", text)
 	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
 	require.Contains(t, lines[len(lines)-1], "PASSED small (real sandboxes")
@@ -64,6 +64,12 @@ func TestTheCommandReportsAndItsHistoryChecksAgain(t *testing.T) {
 	}
 	require.EqualValues(t, smallOffers, fields["offered"])
 	require.Equal(t, fields["accepted"], fields["results_read"])
+	var saved report.Report
+	require.NoError(t, report.ReadJSON(out+"/r.json", &saved))
+	for role, counter := range map[string]string{"worker": "disk_writes", "ledger": "raft_bytes_sent", "scheduler": "messages_sent"} {
+		require.Positive(t, saved.Counters[role].PerS[counter], role)
+		require.Zero(t, saved.Counters[role].Unread, role)
+	}
 	page, err := os.ReadFile(out + "/r.html")
 	require.NoError(t, err)
 	require.Contains(t, string(page), "<svg")

@@ -65,6 +65,8 @@ type Config struct {
 	Dir string
 	// Flags are added to the command of every node of a role.
 	Flags map[Role][]string
+	// Metrics gives every node a MetricsAddress, on loopback.
+	Metrics bool
 	// Network reaches the schedulers, to see whether the cluster is ready. With TLS, New fills it in.
 	Network rpc.Network
 	// StillWaiting, if set, is told now and then why a start is taking long.

@@ -35,6 +35,14 @@ func (c *Cluster) layOut(saved layout) error {
 		n.Command = append(n.command(c.Binary, n.Address, c.Ledgers), c.planFlags(n)...)
 		n.Command = append(n.Command, c.Flags[n.Role]...)
 		n.env = threadLimit(len(c.Role(n.Role)))
+		if c.Metrics {
+			address, err := c.ports.pick(ledgerHost, 1)
+			if err != nil {
+				return err
+			}
+			n.MetricsAddress = address.String()
+			n.Command = append(n.Command, "--metrics-listen", n.MetricsAddress)
+		}
 	}
 	if c.TLS {
 		if err := c.secure(); err != nil {

@@ -29,6 +29,8 @@ type Node struct {
 	// Index counts the nodes of this role, from 0.
 	Index   int
 	Address string
+	// MetricsAddress is empty unless Config.Metrics is set.
+	MetricsAddress string
 	// Dir is its disk. Only workers and ledgers use one.
 	Dir     string
 	LogPath string

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/swarmbox/swarmbox/internal/bench/counters"
 	"github.com/swarmbox/swarmbox/internal/bench/load"
 	"github.com/swarmbox/swarmbox/internal/bench/usage"
 	"github.com/swarmbox/swarmbox/internal/bench/workload"
@@ -30,6 +31,8 @@ type Notes struct {
 	Machine     *usage.Machine  `json:"machine,omitempty"`
 	Faults      []history.Fault `json:"faults,omitempty"`
 	NotInjected []string        `json:"not_injected,omitempty"`
+	// Counters come from at most one process.
+	Counters map[string]*counters.Role `json:"counters,omitempty"`
 	// Problems fail the run, whatever the checker finds.
 	Problems []string `json:"problems,omitempty"`
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/bench/counters"
 	"github.com/swarmbox/swarmbox/internal/bench/load"
 	"github.com/swarmbox/swarmbox/internal/bench/usage"
 	"github.com/swarmbox/swarmbox/internal/history"
@@ -50,7 +51,9 @@ type Report struct {
 	Roles map[string]usage.Role `json:"roles"`
 	// PeakPhaseCores is each role's average over the peak phase, and Cores that over each second.
 	PeakPhaseCores map[string]float64 `json:"peak_phase_cores"`
-	Faults         []Fault            `json:"faults"`
+	// Counters are by role, over the peak phase, if they were asked for.
+	Counters map[string]*counters.Role `json:"counters,omitempty"`
+	Faults   []Fault                   `json:"faults"`
 
 	Setting
 	check.Figures
@@ -118,6 +121,9 @@ func (r *Report) add(n Notes) {
 		r.Shards++
 		r.ResultBytes += s.ResultBytes
 		r.GeneratorLate = load.Lateness{P99Ms: max(r.GeneratorLate.P99Ms, s.Late.P99Ms), MaxMs: max(r.GeneratorLate.MaxMs, s.Late.MaxMs)}
+	}
+	if n.Counters != nil {
+		r.Counters = n.Counters
 	}
 	if n.Machine != nil {
 		r.addMachine(*n.Machine)
