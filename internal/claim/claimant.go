@@ -9,7 +9,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
-	"github.com/swarmbox/swarmbox/internal/trial"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -138,10 +137,6 @@ func (r *round) run(ctx context.Context) (voted bool) {
 		return false
 	}
 
-	if trial.Keys != "" {
-		return r.runWithoutWitnesses(ctx)
-	}
-
 	ballot := NewBallot(r.panel, r.claims)
 	replies := r.askWitnesses(ballot)
 	silent, patient := len(r.panel.Seats), r.panel.Fast
@@ -189,17 +184,6 @@ func (r *round) run(ctx context.Context) (voted bool) {
 		}
 	}
 	return true
-}
-
-func (r *round) runWithoutWitnesses(ctx context.Context) (answered bool) {
-	winners := r.claims
-	if trial.Keys != "none" {
-		winners = (<-r.askLedger(ctx, r.claims)).GetWinners()
-	}
-	for i, winner := range winners {
-		r.decide(i, winner)
-	}
-	return r.left == 0
 }
 
 // askWitnesses does not stop when the round does. A slow witness should still hear of the claim, so

@@ -9,7 +9,6 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
-	"github.com/swarmbox/swarmbox/internal/trial"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -25,7 +24,6 @@ const (
 type digests struct {
 	mu       sync.Mutex
 	watchers map[chan *nodev1.Digest]struct{}
-	relays   sync.Map // of chan *nodev1.Digest
 }
 
 func (d *digests) watch() (<-chan *nodev1.Digest, func()) {
@@ -76,9 +74,6 @@ func (l *ledger) makeDigests(ctx context.Context) {
 		digest := l.digest()
 		sent := time.Duration(l.digests.send(digest)) * time.Second
 		every := max(sent/digestsPerS, sent*time.Duration(len(digest.GetJoined()))/digestWorkersPerS)
-		if trial.EveryUpdate {
-			every = maxDigestEvery
-		}
 		due = time.Now().Add(min(every, maxDigestEvery))
 	}
 }
@@ -89,8 +84,6 @@ func (l *ledger) Watch(req *nodev1.WatchRequest, stream grpc.ServerStreamingServ
 	}
 	latest, stop := l.digests.watch()
 	defer stop()
-	updates, stopUpdates := l.digests.watchUpdates()
-	defer stopUpdates()
 	var known []*nodev1.WorkerInfo
 	var panel *nodev1.Panel
 	for digest := l.digest(); digest != nil; {
@@ -98,13 +91,7 @@ func (l *ledger) Watch(req *nodev1.WatchRequest, stream grpc.ServerStreamingServ
 			return err
 		}
 		known, panel = digest.Joined, digest.Panel
-	wait:
 		select {
-		case update := <-updates:
-			if err := stream.Send(update); err != nil {
-				return err
-			}
-			goto wait
 		case digest = <-latest:
 		case <-stream.Context().Done():
 			return nil

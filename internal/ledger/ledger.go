@@ -20,7 +20,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/metrics"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/topology"
-	"github.com/swarmbox/swarmbox/internal/trial"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -74,9 +73,6 @@ func Run(ctx context.Context, cfg Config) error {
 	l := &ledger{cfg: cfg, state: state.New(cfg.stateConfig()), feedGrew: make(chan struct{})}
 	l.log = etcdlog.New(logConfig, l)
 	l.leases, l.urgent = newLane(leaseWritesPerS, l.append), newLane(urgentWritesPerS, l.append)
-	if trial.Keys == "unpaced" {
-		l.urgent = newLane(1e9, l.append)
-	}
 	server := cfg.Network.NewServer()
 	nodev1.RegisterLedgerServer(server, l)
 
@@ -122,9 +118,6 @@ func (l *ledger) Apply(entry []byte) {
 	defer l.mu.Unlock()
 	head, panel := l.state.FeedHead(), l.state.Panel()
 	l.state.Apply(&batch, time.Now())
-	if trial.EveryUpdate {
-		l.digests.relay(&batch)
-	}
 	if l.state.FeedHead() != head {
 		close(l.feedGrew)
 		l.feedGrew = make(chan struct{})

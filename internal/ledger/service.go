@@ -11,7 +11,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/ledger/etcdlog"
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
-	"github.com/swarmbox/swarmbox/internal/trial"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -100,9 +99,6 @@ func (l *ledger) CancelRun(ctx context.Context, req *nodev1.CancelRunRequest) (*
 func (l *ledger) Decide(ctx context.Context, req *nodev1.DecideRequest) (*nodev1.DecideResponse, error) {
 	decided := func(s *state.State) *nodev1.DecideResponse { return s.Decided(req) }
 	if slices.ContainsFunc(req.Candidates, func(b *nodev1.Binding) bool { return b.Id != nil }) {
-		if trial.Keys == "each" {
-			return l.decideEach(ctx, req)
-		}
 		return write(ctx, l, l.urgent, &ledgerv1.Command{Decide: req}, decided)
 	}
 	return read(ctx, l, decided)

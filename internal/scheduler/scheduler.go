@@ -136,10 +136,6 @@ func (s *Scheduler) watchReplica(ctx context.Context, cell uint32, replica nodev
 		if err != nil {
 			return err
 		}
-		if digest.UpdateOf != 0 {
-			s.view.Patch(cell, digest)
-			continue
-		}
 		silence.Reset(placement.SilentAfter)
 		s.claimant.Learn(digest.Panel)
 		held <- heldDigest{digest, first, time.Now().Add(s.cfg.ViewDelay)}

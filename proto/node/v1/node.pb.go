@@ -1618,14 +1618,11 @@ type Digest struct {
 	CpuMillis *Digest_Column         `protobuf:"bytes,4,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
 	MemoryMib *Digest_Column         `protobuf:"bytes,5,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
 	// Only when it has changed.
-	Panel      *Panel     `protobuf:"bytes,6,opt,name=panel,proto3" json:"panel,omitempty"`
-	Collectors []string   `protobuf:"bytes,7,rep,name=collectors,proto3" json:"collectors,omitempty"`
-	Counts     *v1.Counts `protobuf:"bytes,8,opt,name=counts,proto3" json:"counts,omitempty"`
-	Backlog    uint64     `protobuf:"varint,9,opt,name=backlog,proto3" json:"backlog,omitempty"`
-	Leader     string     `protobuf:"bytes,10,opt,name=leader,proto3" json:"leader,omitempty"`
-	// A trial: if these are set, the message is only the new room of one incarnation.
-	UpdateOf      uint32        `protobuf:"varint,101,opt,name=update_of,json=updateOf,proto3" json:"update_of,omitempty"`
-	UpdateFree    *v1.Resources `protobuf:"bytes,102,opt,name=update_free,json=updateFree,proto3" json:"update_free,omitempty"`
+	Panel         *Panel     `protobuf:"bytes,6,opt,name=panel,proto3" json:"panel,omitempty"`
+	Collectors    []string   `protobuf:"bytes,7,rep,name=collectors,proto3" json:"collectors,omitempty"`
+	Counts        *v1.Counts `protobuf:"bytes,8,opt,name=counts,proto3" json:"counts,omitempty"`
+	Backlog       uint64     `protobuf:"varint,9,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Leader        string     `protobuf:"bytes,10,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1728,20 +1725,6 @@ func (x *Digest) GetLeader() string {
 		return x.Leader
 	}
 	return ""
-}
-
-func (x *Digest) GetUpdateOf() uint32 {
-	if x != nil {
-		return x.UpdateOf
-	}
-	return 0
-}
-
-func (x *Digest) GetUpdateFree() *v1.Resources {
-	if x != nil {
-		return x.UpdateFree
-	}
-	return nil
 }
 
 type StatusRequest struct {
@@ -3416,7 +3399,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\tlinger_ms\x18\a \x01(\rR\blingerMs\"8\n" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
-	"\x05cells\x18\x02 \x01(\rR\x05cells\"\xc5\x04\n" +
+	"\x05cells\x18\x02 \x01(\rR\x05cells\"\xef\x03\n" +
 	"\x06Digest\x124\n" +
 	"\x06joined\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06joined\x12\x12\n" +
 	"\x04left\x18\x02 \x03(\rR\x04left\x125\n" +
@@ -3432,10 +3415,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x06counts\x18\b \x01(\v2\x13.swarmbox.v1.CountsR\x06counts\x12\x18\n" +
 	"\abacklog\x18\t \x01(\x04R\abacklog\x12\x16\n" +
 	"\x06leader\x18\n" +
-	" \x01(\tR\x06leader\x12\x1b\n" +
-	"\tupdate_of\x18e \x01(\rR\bupdateOf\x127\n" +
-	"\vupdate_free\x18f \x01(\v2\x16.swarmbox.v1.ResourcesR\n" +
-	"updateFree\x1a6\n" +
+	" \x01(\tR\x06leader\x1a6\n" +
 	"\x06Column\x12\x12\n" +
 	"\x04unit\x18\x01 \x01(\x03R\x04unit\x12\x18\n" +
 	"\aamounts\x18\x02 \x03(\rR\aamounts\"7\n" +
@@ -3681,89 +3661,88 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	48, // 25: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
 	9,  // 26: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
 	54, // 27: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	51, // 28: swarmbox.node.v1.Digest.update_free:type_name -> swarmbox.v1.Resources
-	3,  // 29: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	55, // 30: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	56, // 31: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	38, // 32: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
-	23, // 33: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	52, // 34: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	3,  // 35: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	55, // 36: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	7,  // 37: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	7,  // 38: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	9,  // 39: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	3,  // 40: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
-	2,  // 41: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	7,  // 42: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	17, // 43: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
-	34, // 44: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
-	36, // 45: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
-	36, // 46: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
-	36, // 47: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	49, // 48: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	38, // 49: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	3,  // 50: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	3,  // 51: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	45, // 52: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	17, // 53: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	4,  // 54: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
-	57, // 55: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	58, // 56: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	59, // 57: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	60, // 58: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	61, // 59: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	10, // 60: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
-	12, // 61: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
-	15, // 62: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	18, // 63: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	20, // 64: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	22, // 65: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	25, // 66: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	62, // 67: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	27, // 68: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	28, // 69: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	30, // 70: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	31, // 71: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	33, // 72: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	63, // 73: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	40, // 74: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	42, // 75: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	44, // 76: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	37, // 77: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	35, // 78: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	38, // 79: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	6,  // 80: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	63, // 81: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	64, // 82: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	65, // 83: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.v1.File
-	63, // 84: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	63, // 85: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	11, // 86: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	13, // 87: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	16, // 88: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	19, // 89: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	21, // 90: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	24, // 91: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	26, // 92: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	66, // 93: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	63, // 94: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	29, // 95: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	13, // 96: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	32, // 97: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	63, // 98: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	63, // 99: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	41, // 100: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	43, // 101: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	46, // 102: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	37, // 103: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	63, // 104: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.v1.Empty
-	39, // 105: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	80, // [80:106] is the sub-list for method output_type
-	54, // [54:80] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	3,  // 28: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	55, // 29: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	56, // 30: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	38, // 31: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	23, // 32: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
+	52, // 33: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	3,  // 34: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	55, // 35: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	7,  // 36: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	7,  // 37: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	9,  // 38: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	3,  // 39: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	2,  // 40: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
+	7,  // 41: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	17, // 42: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
+	34, // 43: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
+	36, // 44: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
+	36, // 45: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
+	36, // 46: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	49, // 47: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	38, // 48: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	3,  // 49: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	3,  // 50: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	45, // 51: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	17, // 52: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	4,  // 53: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
+	57, // 54: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
+	58, // 55: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	59, // 56: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	60, // 57: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	61, // 58: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	10, // 59: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
+	12, // 60: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
+	15, // 61: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	18, // 62: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	20, // 63: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	22, // 64: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	25, // 65: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	62, // 66: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	27, // 67: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	28, // 68: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	30, // 69: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	31, // 70: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	33, // 71: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	63, // 72: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	40, // 73: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	42, // 74: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	44, // 75: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	37, // 76: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	35, // 77: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	38, // 78: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	6,  // 79: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	63, // 80: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	64, // 81: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	65, // 82: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.v1.File
+	63, // 83: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	63, // 84: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	11, // 85: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	13, // 86: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	16, // 87: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	19, // 88: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	21, // 89: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	24, // 90: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	26, // 91: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	66, // 92: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	63, // 93: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	29, // 94: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	13, // 95: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	32, // 96: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	63, // 97: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	63, // 98: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	41, // 99: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	43, // 100: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	46, // 101: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	37, // 102: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	63, // 103: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.v1.Empty
+	39, // 104: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	79, // [79:105] is the sub-list for method output_type
+	53, // [53:79] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_node_proto_init() }
