@@ -51,17 +51,6 @@ func (w *worker) process(ctx context.Context, id string) (runtime.Process, error
 	}
 }
 
-func (w *worker) Kill(_ context.Context, req *apiv1.SandboxRequest) (_ *apiv1.Empty, err error) {
-	w.kill(func() []*box {
-		var b *box
-		if b, err = w.find(req.Id); err != nil {
-			return nil
-		}
-		return []*box{b}
-	})
-	return &apiv1.Empty{}, err
-}
-
 func (w *worker) Exec(req *apiv1.ExecRequest, stream grpc.ServerStreamingServer[apiv1.ExecEvent]) error {
 	if err := sandbox.CheckExec(req); err != nil {
 		return err

@@ -36,6 +36,8 @@ type incarnation struct {
 	lease     *lease.Lease
 	enclosure runtime.Enclosure // nil until the first renewal
 	boxes     map[uint64]*box
+	toKill    []*box // of cancelled runs
+	killing   int
 	unacked   *nodev1.PublishRequest
 }
 
@@ -130,7 +132,7 @@ func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
 	default:
 	}
 	req := inc.lease.Next(time.Now())
-	req.Free, req.Draining = w.free(inc).Proto(), w.draining
+	req.Free, req.Draining, req.Killing = w.free(inc).Proto(), w.draining, inc.killing > 0
 	if inc.lease.Waiting() {
 		w.tell()
 	}

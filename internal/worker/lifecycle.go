@@ -2,7 +2,6 @@ package worker
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/runtime"
@@ -34,6 +33,8 @@ type box struct {
 	process  runtime.Process
 	started  chan struct{} // made by a call that waits for the start
 	killed   bool
+	ended    bool
+	onEnd    func() // set by a cancellation that waits for the end
 	released bool
 }
 
@@ -145,6 +146,11 @@ func neverRan(reason apiv1.Reason, code int32, stderr string) *apiv1.Result {
 // finish records a result, and only then publishes the exit and frees the room. A sandbox that the
 // fence killed has no result, and reads as lost.
 func (w *worker) finish(inc *incarnation, b *box, result *apiv1.Result) {
+	w.mu.Lock()
+	if b.ended = true; b.onEnd != nil {
+		b.onEnd()
+	}
+	w.mu.Unlock()
 	if result == nil {
 		w.release(inc, b, nil)
 		return
@@ -171,37 +177,4 @@ func (w *worker) unreadable(incarnation uint32, exit *nodev1.Change) {
 		w.current.lease.Note(exit)
 		w.tell()
 	}
-}
-
-// kill ends the boxes that pick chooses, including any that have yet to start.
-func (w *worker) kill(pick func() []*box) {
-	var processes []runtime.Process
-	w.mu.Lock()
-	for _, b := range pick() {
-		b.killed = true
-		if b.process != nil {
-			processes = append(processes, b.process)
-		}
-	}
-	w.mu.Unlock()
-	go func() { // thousands of kills must not hold up the lease
-		for _, process := range processes {
-			process.Kill()
-		}
-	}()
-}
-
-func (w *worker) cancelRuns(inc *incarnation, runs []string) {
-	if len(runs) == 0 {
-		return
-	}
-	w.kill(func() (boxes []*box) {
-		for _, b := range inc.boxes {
-			if slices.Contains(runs, b.run) {
-				boxes = append(boxes, b)
-			}
-		}
-		return boxes
-	})
-	w.tell() // the caller is waiting to hear
 }

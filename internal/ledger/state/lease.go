@@ -226,7 +226,7 @@ func (s *State) cancelRun(req *nodev1.CancelRunRequest) {
 // One that is silent will do so when it is back, or be fenced.
 func (s *State) CarriedOut(cancels uint64, now time.Time) bool {
 	return !slices.ContainsFunc(s.live, func(inc *incarnation) bool {
-		return inc.Last.Cancels < cancels && now.Sub(inc.renewedAt) < quietAfter
+		return (inc.Last.Cancels < cancels || inc.Last.Killing) && now.Sub(inc.renewedAt) < quietAfter
 	})
 }
 

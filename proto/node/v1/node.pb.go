@@ -1328,8 +1328,9 @@ type PublishRequest struct {
 	HandedOverEpoch uint32 `protobuf:"varint,12,opt,name=handed_over_epoch,json=handedOverEpoch,proto3" json:"handed_over_epoch,omitempty"`
 	// Its witness has expired keys, which it can drop only under a new epoch.
 	WantsEpoch bool `protobuf:"varint,13,opt,name=wants_epoch,json=wantsEpoch,proto3" json:"wants_epoch,omitempty"`
-	// How many run cancellations it has carried out.
+	// How many run cancellations it has heard of, and whether it is still killing for any of them.
 	Cancels       uint64 `protobuf:"varint,14,opt,name=cancels,proto3" json:"cancels,omitempty"`
+	Killing       bool   `protobuf:"varint,15,opt,name=killing,proto3" json:"killing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1460,6 +1461,13 @@ func (x *PublishRequest) GetCancels() uint64 {
 		return x.Cancels
 	}
 	return 0
+}
+
+func (x *PublishRequest) GetKilling() bool {
+	if x != nil {
+		return x.Killing
+	}
+	return false
 }
 
 type PublishResponse struct {
@@ -3369,7 +3377,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"resultLost\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc8\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe2\x03\n" +
 	"\x0ePublishRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -3386,7 +3394,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x11handed_over_epoch\x18\f \x01(\rR\x0fhandedOverEpoch\x12\x1f\n" +
 	"\vwants_epoch\x18\r \x01(\bR\n" +
 	"wantsEpoch\x12\x18\n" +
-	"\acancels\x18\x0e \x01(\x04R\acancels\"\xee\x01\n" +
+	"\acancels\x18\x0e \x01(\x04R\acancels\x12\x18\n" +
+	"\akilling\x18\x0f \x01(\bR\akilling\"\xee\x01\n" +
 	"\x0fPublishResponse\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\bR\arenewed\x12-\n" +
