@@ -87,6 +87,9 @@ func (c *cell) updateWorkers(digest *nodev1.Digest, first bool) {
 	c.workers = slices.DeleteFunc(c.workers, func(w *worker) bool {
 		_, left := slices.BinarySearch(digest.Left, w.info.Incarnation)
 		if left || first {
+			if twin := gone[w.info.Incarnation]; twin != nil { // only a faulty ledger lists one twice
+				c.disconnect(twin)
+			}
 			gone[w.info.Incarnation] = w
 		}
 		return left || first
