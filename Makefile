@@ -84,9 +84,10 @@ FUZZ_FOR ?= 30s
 fuzz:
 	scripts/fuzz $(FUZZ_FOR) $(TEST_PACKAGES)
 
-SEEDS ?= 10000
+SEEDS ?= 300
+test: simulate
 simulate:
-	GOGC=400 go test ./internal/simulation -run TestPromisesHold -v -timeout 0 -seeds $(SEEDS)
+	GOGC=400 go test -count=1 -timeout 0 ./internal/simulation -seeds $(SEEDS)
 
 MODEL_SIZES ?= models/small.txt
 test: models

@@ -15,6 +15,23 @@ the load began. "Real" and "simulated" are the runtime; all ran on one 32-core m
 | 8 | a restart loop, now in `test/e2e` | everything stopped or killed, then `up`; real | Creates were refused just after `ready`, in 4 restarts of 11. | The ledger still listed the workers' earlier processes. | `31ed98e` |
 | 9 | `P12.no-stall`, `P5.room` | `kestrel-faults.json` at scale 0.002: a scheduler restarts at 50 while one ledger node is paused; real | At 50.8 and 51.0 it refused 199 creates without trying a worker, with 676 slots free. | It had no view yet, and took that for a full fleet. | `d419a5f`: it is a 503. At `61479cf` that workload passes. |
 
+## Found by the simulation and the fuzzers
+
+A seed replays at the commit named with it; see [simulation.md](simulation.md). The first two were
+found before the simulation was first published, and its seeds have since been dealt afresh.
+
+| | promise | found by | what happened | fix |
+|---|---|---|---|---|
+| S1 | P3, and recovery | 6 of the first 600 seeds | A worker of another cell restarted at a witness's address. A newcomer copied its map, so a key got two sandboxes. The copy also sealed it with the wrong cell's epoch, so its own cell never had a fast path again. | `65aa444`: a copy names the cell's random ID. |
+| S2 | P7 | 1 of the first 600 seeds | Every ledger node restarted. A publish that had been repeated through the outage then counted as fresh, and a sandbox that had run for 6.8 s read `accepted`, not stale. Bug 4's fix had missed this. | `cdd432f`: stale until a second publish. |
+| S3 | retention | seeds 509 and 2395 at `9013a83` | The cell's clock leapt when a replica that was ahead proposed again, and a record expired early. The leap can be as long as an outage that only that replica sat through. | `7b43067` |
+| S4 | keys are freed | seed 2136 at `9013a83` | A key marked as expired in the epoch being settled was held for good, unless other keys came. | `14015f2` |
+| S5 | P3, for a key used again | seed 990 at `53055c5`; `NO_FAST_CHECK` in the model | A vote from before the fast path opened was logged after it. Retries then got the expired ID instead of the new one. | `4e8a7a4` |
+| S6 | bad input | `FuzzCalls` | A `Place` or `Exec` with no command crashed a worker with the simulated runtime. Only a scheduler can send one, and schedulers check. | `f8b066b` |
+| S7 | bad input | `FuzzRestore` | A checkpoint that named a missing run was accepted, and crashed the replica later. Checkpoints have checksums, so this needs a bug. | `f8b066b` |
+| S8 | bad input | reading, to write `FuzzParseEnding` | A malformed frame from a sandbox's init would have crashed its worker. | `f8b066b` |
+| S9 | bad input | `FuzzDigestsAndReplies` | A digest that listed a worker twice could later crash a scheduler. | `edbc02d` |
+
 ## Not bugs, but limits to know
 
 - **429 after 503.** A key whose first try had an unknown outcome can be refused on the second, and

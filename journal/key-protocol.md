@@ -35,6 +35,11 @@ One more race turned up while writing it: a witness reads logged winner c0, the 
 c1 is logged, and the witness then lays c0 over c1. So the ledger forgets nothing while a panel is
 settling.
 
+And one that paper missed, and the [simulation](simulation.md) found: a witness votes for c1 while it
+is settling, and then has c0 laid over it. The fast path opens, the ledger forgets c0, and the delayed
+`Decide(c1)` is logged, while the panel is unanimous for c0. So once the fast path is open, the ledger
+refuses votes from before it was. That costs one more round for the claims in flight at that moment.
+
 ## Orphans are pushed by witnesses
 
 A worker can tell a client an ID and die before publishing it. That ID must reach the feed.

@@ -24,6 +24,10 @@ clock expires nothing. The first plan for it added the time since the last entry
 loses the commit latency on every entry, so on paper it runs about 30% slow under load. Each replica
 now keeps the highest offset that it has seen.
 
+That makes the clock leap when a replica proposes again after the others have restarted or drifted,
+which the [simulation](simulation.md) showed as records expiring early. Ages are now counted in steps
+of at most 2 s an entry, and a cell with no workers writes an empty entry each second.
+
 ## Silence is measured in the log's time
 
 If the whole ledger is stopped for 3 s, every worker looks quiet when it wakes. Acting on that would

@@ -1,3 +1,8 @@
+//go:build !race
+
+// A simulation has one thread, so the race detector would only make it ten times slower.
+// `make simulate` runs these tests without it.
+
 package simulation
 
 import (
@@ -15,7 +20,7 @@ import (
 )
 
 var (
-	seeds = flag.Uint64("seeds", 200, "how many seeds to run")
+	seeds = flag.Uint64("seeds", 300, "how many seeds to run")
 	first = flag.Uint64("first", 0, "the first seed")
 	story = flag.Bool("story", false, "print each run's story; use with -seeds 1")
 )
@@ -69,7 +74,7 @@ func TestPromisesHold(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	runSeeds("", *first, *seeds/20, func(seed uint64, o Outcome) bool {
+	runSeeds("", *first, min(*seeds, 30), func(seed uint64, o Outcome) bool {
 		if again := Run(Config{Seed: seed}); again.Fingerprint != o.Fingerprint {
 			t.Errorf("seed %d ran differently the second time", seed)
 		}

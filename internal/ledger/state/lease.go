@@ -20,7 +20,7 @@ const (
 	// staleAfter is the age at which published state is flagged, with a margin under the promised 5 s.
 	staleAfter = 4500 * time.Millisecond
 	// overdueAfter is the age at which published state is not given out at all. The sandboxes may be
-	// dead by then, and only a ledger that has been away has yet to say so.
+	// dead by then, and the verdict is late: the ledger has been away, or the last publish was held up.
 	overdueAfter = 14 * time.Second
 	// longestRepeat is how long a worker can go on repeating a publish, before it is fenced.
 	longestRepeat = 10 * time.Second

@@ -185,7 +185,7 @@ func (s *State) Status(id sandbox.ID, now time.Time) *nodev1.Status {
 		r = &record{seq: id.Seq, stateByte: uint8(apiv1.State_lost)}
 	}
 	if r.state() < apiv1.State_exited && s.publishedAge(inc, now) > overdueAfter {
-		return &nodev1.Status{Error: sandbox.Unavailable("the ledger has been away, and has yet to hear from the worker of %s or give it up", id)}
+		return &nodev1.Status{Error: sandbox.Unavailable("the ledger has yet to hear from the worker of %s or give it up", id)}
 	}
 	status := &nodev1.Status{Sandbox: s.describe(inc, r, now), Result: s.extent(r)}
 	if !inc.Ended {
