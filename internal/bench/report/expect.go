@@ -6,8 +6,12 @@ import (
 	"slices"
 )
 
-// A cluster is serving in a second if this share of that second's offers started on time.
-const servingFraction = 0.95
+const (
+	// A cluster is serving in a second if this share of that second's offers started on time.
+	servingFraction = 0.95
+	// An offer has this long to start, so a fault that comes sooner can make it miss.
+	inFlightS = 1
+)
 
 // holdToExpectations applies the workload's limits that the checker does not.
 func (r *Report) holdToExpectations() {
@@ -43,7 +47,7 @@ func (r *Report) addRecoveries() {
 		calmUntil := min(r.Workload.Length().Seconds(), float64(len(r.Seconds)))
 		for _, next := range r.Faults {
 			if next.FromS > *f.UntilS {
-				calmUntil = min(calmUntil, next.FromS)
+				calmUntil = min(calmUntil, next.FromS-inFlightS)
 			}
 		}
 		// Walk back from the end of the calm, so that a relapse counts too.

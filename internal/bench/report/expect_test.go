@@ -9,10 +9,10 @@ import (
 	"github.com/swarmbox/swarmbox/internal/history/check"
 )
 
-// judged returns the report of a run with one fault, over at 1.5 s. Each mark is a second, in which
+// judged returns the report of a run whose first fault is over at 1.5 s. Each mark is a second, in which
 // the cluster served if it is a plus.
-func judged(marks string, expect workload.Expect) *Report {
-	r := &Report{Faults: []Fault{{UntilS: new(1.5)}}, Cases: map[string]int64{"P8.fence": 1}}
+func judged(marks string, expect workload.Expect, later ...Fault) *Report {
+	r := &Report{Faults: append([]Fault{{UntilS: new(1.5)}}, later...), Cases: map[string]int64{"P8.fence": 1}}
 	r.Workload = &workload.Workload{Phases: []workload.Phase{{Seconds: workload.Seconds(len(marks))}}, Expect: expect}
 	for _, mark := range marks {
 		r.Seconds = append(r.Seconds, check.Second{Offered: 100, OnTime: map[rune]int64{'+': 95, '-': 94}[mark]})
@@ -29,6 +29,12 @@ func TestServingLateOrNotForGoodFails(t *testing.T) {
 	for _, marks := range []string{"----++", "--++-+", "--+++-", "------"} {
 		require.Len(t, judged(marks, expect).Violations, 1, marks)
 	}
+}
+
+func TestOnlyOffersThatTheNextFaultCaughtAreLeftOut(t *testing.T) {
+	expect, next := workload.Expect{ServingWithinS: new(2.0)}, Fault{FromS: 6}
+	require.Empty(t, judged("---++--", expect, next).Violations)
+	require.Len(t, judged("---+-+-", expect, next).Violations, 1)
 }
 
 func TestARuleWithNoCasesFails(t *testing.T) {
