@@ -273,7 +273,7 @@ func newMeta(s *report.Setting, end history.Time, clockError time.Duration) *his
 		Name: s.Workload.Name, Runtime: s.Runtime, Start: s.Start, End: end, ClockError: clockError,
 		Expect: history.Expect{
 			AcceptP99Ms: limit(e.AcceptP99Ms), RunningP99Ms: limit(e.RunningP99Ms), RefuseP99Ms: limit(e.RefuseP99Ms),
-			ResultP99Ms: limit(e.ResultP99Ms), MinAcceptedFraction: limit(e.MinAcceptedFraction),
+			ResultP99Ms: limit(e.ResultP99Ms), MinAcceptedFraction: limit(e.MinAcceptedFraction), MinShapeFraction: limit(e.MinShapeFraction),
 			WorstSecondFraction: limit(e.WorstSecondFraction), AttemptsPerCreate: limit(e.MaxAttempts),
 		},
 	}

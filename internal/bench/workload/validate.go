@@ -139,7 +139,7 @@ func (p *problems) expect(e Expect) {
 	for _, limit := range []*float64{e.AcceptP99Ms, e.RunningP99Ms, e.RefuseP99Ms, e.ResultP99Ms, e.MaxAttempts, e.MaxLost, e.ServingWithinS} {
 		p.need(limit == nil || *limit >= 0, "expect: a limit must not be negative")
 	}
-	for _, limit := range []*float64{e.MinAcceptedFraction, e.WorstSecondFraction} {
+	for _, limit := range []*float64{e.MinAcceptedFraction, e.MinShapeFraction, e.WorstSecondFraction} {
 		if limit != nil {
 			p.fraction("expect: a fraction", *limit)
 		}

@@ -22,6 +22,7 @@ type Findings struct {
 	Seconds    []Counts         `json:"seconds"`
 	Latencies  Latencies        `json:"latencies"`
 	ResultLost int64            `json:"result_lost"`
+	Shapes     []Shape          `json:"shapes"`
 	// Blind counts the sandboxes whose observer was taken by a fault.
 	Blind  int64  `json:"blind"`
 	Stalls string `json:"stalls,omitempty"`
@@ -140,6 +141,9 @@ func (f *Findings) add(o *Findings) {
 	for i := range f.Seconds {
 		f.Seconds[i].add(&o.Seconds[i])
 	}
+	for _, shape := range o.Shapes {
+		f.addShape(shape)
+	}
 	f.Latencies.add(&o.Latencies)
 	f.ResultLost, f.Blind = f.ResultLost+o.ResultLost, f.Blind+o.Blind
 }
@@ -183,10 +187,13 @@ func (j *judge) count(s *sandbox) {
 	cohort := f.second(intended)
 	shape := Resources{1, int64(s.offer.CPUMillis), int64(s.offer.MemoryMiB)}
 	cohort.Offered = cohort.Offered.plus(1, shape)
+	ofShape := Shape{CPUMillis: shape.CPUMillis, MemoryMiB: shape.MemoryMiB, Offered: 1}
 	if s.accepted != nil {
+		ofShape.Accepted++
 		cohort.Accepted++
 		cohort.Attempts += int64(max(outcome.Attempts, 1))
 	}
+	f.addShape(ofShape)
 	switch {
 	case outcome.Code == apiv1.Error_refused:
 		cohort.Refused++

@@ -189,6 +189,7 @@ func fullFleet(s *story) bugs {
 		"P5.room: slots leak":                         func() { s.refuse(70) },
 		"expect: a refusal waits in the client":       func() { refusal.Intended = at(19.8) },
 		"expect: unanswered calls count as very slow": func() { refusal.Code = unavailable },
+		"expect: a shape starves":                     func() { s.meta.Expect.MinShapeFraction = 0.999 },
 		"expect: too few are accepted":                func() { s.meta.Expect.MinAcceptedFraction = 0.999 },
 	}
 }

@@ -22,6 +22,7 @@ type Figures struct {
 	WorstSecondFraction float64 `json:"worst_second_fraction"`
 	AttemptsPerCreate   float64 `json:"attempts_per_create"`
 	Percentiles
+	Shapes  []Shape  `json:"shapes"`
 	Seconds []Second `json:"seconds"`
 }
 
@@ -65,7 +66,7 @@ type Second struct {
 }
 
 func (f *Findings) figures() Figures {
-	fig := Figures{ResultLost: f.ResultLost, WorstSecondFraction: 1, Percentiles: f.Latencies.percentiles()}
+	fig := Figures{ResultLost: f.ResultLost, Shapes: f.Shapes, WorstSecondFraction: 1, Percentiles: f.Latencies.percentiles()}
 	var live, backlog, attempts int64
 	for i := range f.Seconds {
 		c := &f.Seconds[i]
@@ -166,6 +167,7 @@ func (f *Findings) judgeTotals(fig *Figures) {
 	if limit, got := want.MinAcceptedFraction, ratio(fig.Accepted, fig.Offered); limit > 0 {
 		f.require(expectations, got >= limit, fmt.Sprintf("the accepted fraction is %.6g, under the limit of %v", got, limit))
 	}
+	f.judgeShapes()
 	if objects := f.Meta.StoreObjects; objects > 0 {
 		byTime := int64(cmp.Or(f.Collectors, 1) * len(f.Seconds) * maxObjectsPerSecond)
 		f.atMost(batchedWrites, "the number of objects in the store", float64(objects), float64(max(byTime, fig.ResultsRead/minSandboxesPerObject)))

@@ -32,7 +32,7 @@ func Conclude(shards ...*Findings) (*Verdict, error) {
 		return nil, errors.New("there are no findings")
 	}
 	all := *shards[0]
-	all.Rules, all.Latencies, all.Seconds = [ruleCount]Tally{}, Latencies{}, nil
+	all.Rules, all.Latencies, all.Seconds, all.Shapes = [ruleCount]Tally{}, Latencies{}, nil, nil
 	all.ResultLost, all.Blind = 0, 0
 	for _, c := range shards[0].Seconds {
 		all.Seconds = append(all.Seconds, Counts{Weather: c.Weather})
@@ -114,6 +114,11 @@ func (v *Verdict) Print(w io.Writer) {
 		}
 	}
 	f := v.Figures
+	if len(f.Shapes) > 1 {
+		for _, shape := range f.Shapes {
+			fmt.Fprintln(w, shape)
+		}
+	}
 	fmt.Fprintf(w, "%d offered, %d accepted, %d started, %d results read, %d lost: %d rules held, %d broken\n",
 		f.Offered, f.Accepted, f.Started, f.ResultsRead, f.Lost, held, len(v.Broken()))
 }
