@@ -104,7 +104,7 @@ func (l *ledger) Watch(req *nodev1.WatchRequest, stream grpc.ServerStreamingServ
 func delta(d *nodev1.Digest, known []*nodev1.WorkerInfo, panel *nodev1.Panel) *nodev1.Digest {
 	out := &nodev1.Digest{
 		Joined: d.Joined, Slots: d.Slots, CpuMillis: d.CpuMillis, MemoryMib: d.MemoryMib,
-		Collectors: d.Collectors, Counts: d.Counts, Backlog: d.Backlog, Leader: d.Leader,
+		Collectors: d.Collectors, Counts: d.Counts, Backlog: d.Backlog, Leader: d.Leader, Wanted: d.Wanted, LingerMs: d.LingerMs,
 	}
 	if d.Panel != panel {
 		out.Panel = d.Panel

@@ -1,6 +1,10 @@
 package sandbox
 
-import apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+import (
+	"math/bits"
+
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
 
 // Resources is what a worker has, or what sandboxes take.
 type Resources struct {
@@ -30,6 +34,16 @@ func (r Resources) Fits(o Resources) bool {
 // Holds returns how many sandboxes of one shape fit in r.
 func (r Resources) Holds(shape Resources) int64 {
 	return max(0, min(r.Slots, r.CPUMillis/shape.CPUMillis, r.MemoryMiB/shape.MemoryMiB))
+}
+
+// Max returns the least that has room for either.
+func (r Resources) Max(o Resources) Resources {
+	return Resources{max(r.Slots, o.Slots), max(r.CPUMillis, o.CPUMillis), max(r.MemoryMiB, o.MemoryMiB)}
+}
+
+// Class sorts shapes by size: those of class n take up to 2^n default sandboxes' worth of CPU or memory.
+func (r Resources) Class() int {
+	return bits.Len64(uint64(max(0, (r.CPUMillis-1)/DefaultCPUMillis, (r.MemoryMiB-1)/DefaultMemoryMiB)))
 }
 
 // Proto returns r's form on the wire.

@@ -16,12 +16,8 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-const (
-	// maxAttempts bounds the workers that one create is offered to, hedges included.
-	maxAttempts = 6
-	// maxBusy bounds those of them that were too busy. If several are, so are the rest.
-	maxBusy = 3
-)
+// maxBusy bounds a create's attempts at workers that were too busy. If several are, so are the rest.
+const maxBusy = 3
 
 // A create is one request on its way to a worker.
 type create struct {
@@ -76,7 +72,7 @@ type lookup struct {
 func (s *Scheduler) place(ctx context.Context, home uint32, creates []*create) {
 	p := &placing{
 		Scheduler: s, ctx: ctx, home: home, search: s.view.Search(home),
-		replies: make(chan *attempt, maxAttempts*len(creates)), lookups: make(chan lookup, len(creates)),
+		replies: make(chan *attempt, placement.MaxAttempts*len(creates)), lookups: make(chan lookup, len(creates)),
 	}
 	backlog := &s.backlogs[home]
 	if backlog.tooLong() {
@@ -123,45 +119,37 @@ func (p *placing) offer(creates []*create) {
 	for _, c := range creates {
 		switch {
 		case c.winner != nil || c.lookingUp:
-		case c.answer.Attempts < maxAttempts && c.busy < maxBusy:
+		case c.answer.Attempts < placement.MaxAttempts && c.busy < maxBusy:
 			wanting, specs = append(wanting, c), append(specs, c.spec)
 		default:
 			unplaced = append(unplaced, c)
 		}
 	}
-	var noRoom *sandbox.Spec // the last spec that found none, which saves looking again for its like
-	for len(wanting) > 0 {
-		var offer *placement.Offer
-		if noRoom == nil || specs[0].Root != noRoom.Root || !sandbox.Shape(specs[0]).Fits(sandbox.Shape(noRoom)) {
-			offer = p.search.Next(specs)
-		}
-		n := 1
+	for i, offer := range p.search.Offers(specs) {
 		if offer == nil {
-			noRoom, unplaced = specs[0], append(unplaced, wanting[0])
-		} else {
-			n = offer.Specs
-			p.send(&attempt{offer: offer, creates: wanting[:n], hedgeAt: time.Now().Add(p.hedge.get())}, specs[:n])
+			unplaced = append(unplaced, wanting[i])
+			continue
 		}
-		wanting, specs = wanting[n:], specs[n:]
+		p.send(&attempt{offer: offer, creates: wanting[i : i+len(offer.Specs)], hedgeAt: time.Now().Add(p.hedge.get())})
 	}
 	if len(unplaced) > 0 {
 		p.lookUp(unplaced)
 	}
 }
 
-func (p *placing) send(a *attempt, specs []*sandbox.Spec) {
+func (p *placing) send(a *attempt) {
 	for _, c := range a.creates {
 		c.outstanding++
 		c.answer.Attempts++
 		metrics.Attempts.Inc()
 	}
 	p.awaited = append(p.awaited, a)
-	req := &nodev1.PlaceRequest{Specs: specs, Panel: p.claimant.Panel(p.home)}
+	req := &nodev1.PlaceRequest{Specs: a.offer.Specs, Panel: p.claimant.Panel(p.home)}
 	go func() {
 		began := time.Now()
 		var reached peer.Peer
 		a.resp, _ = nodev1.NewWorkerClient(a.offer.Conn()).Place(p.ctx, req, grpc.Peer(&reached)) // any error is no reply
-		if len(a.resp.GetPlacements()) == len(specs) {
+		if len(a.resp.GetPlacements()) == len(req.Specs) {
 			p.hedge.observe(time.Since(began))
 			p.hedges.earn()
 		} else {

@@ -39,6 +39,7 @@ type Config struct {
 	Ledgers topology.Ledgers
 	// ViewDelay holds every digest back, to show how placement does with a stale view.
 	ViewDelay time.Duration
+	Placement placement.Policy
 	Network   rpc.Network
 	Logger    *slog.Logger
 }
@@ -65,7 +66,7 @@ func New(cfg Config) *Scheduler {
 		cfg:      cfg,
 		ledgers:  ledgerclient.New(cfg.Network, cfg.Ledgers),
 		peers:    rpc.NewPeers(cfg.Network),
-		view:     placement.NewView(len(cfg.Ledgers), cfg.Network.Dial),
+		view:     placement.NewView(len(cfg.Ledgers), func(address string) placement.Conn { return cfg.Network.Dial(address) }, cfg.Placement),
 		hedges:   newHedgeBudget(),
 		backlogs: make([]backlog, len(cfg.Ledgers)),
 		creating: make(chan struct{}, maxCreatingCalls),

@@ -64,6 +64,7 @@ func (w *worker) admit(home uint32, boxes []*box, resp *nodev1.PlaceResponse) (i
 	}
 
 	for i, b := range boxes {
+		w.wanted.note(b.shape, w.cfg.Capacity, now)
 		refusal := cmp.Or(closed, w.noRoomBecause(b, len(admitted)))
 		if resp.Placements[i] = (&nodev1.Placement{Refusal: refusal}); refusal == "" {
 			w.reserve(inc, b, now)

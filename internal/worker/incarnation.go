@@ -133,6 +133,7 @@ func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
 	}
 	req := inc.lease.Next(time.Now())
 	req.Free, req.Draining, req.Killing = w.free(inc).Proto(), w.draining, inc.killing > 0
+	req.Wanted = w.wanted.recent(time.Now())
 	if inc.lease.Waiting() {
 		w.tell()
 	}

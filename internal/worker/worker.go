@@ -74,6 +74,7 @@ type worker struct {
 	used          sandbox.Resources
 	reservedBytes int64
 	starting      map[*box]struct{}
+	wanted        wanted
 	draining      bool
 	newsFrom      time.Time   // until when news of sandboxes lingers
 	newsTimer     *time.Timer // set while some does
@@ -82,7 +83,7 @@ type worker struct {
 // Run serves until ctx ends, or until the worker has drained.
 func Run(ctx context.Context, cfg Config) error {
 	cfg.SpoolBytes = cmp.Or(cfg.SpoolBytes, cfg.Capacity.Slots*sandbox.DefaultResultBytes+backlogBytes)
-	w := &worker{cfg: cfg, news: make(chan struct{}, 1), starting: map[*box]struct{}{}}
+	w := &worker{cfg: cfg, news: make(chan struct{}, 1), starting: map[*box]struct{}{}, wanted: wanted{}}
 	w.collectors.Store(new([]string))
 	var err error
 	if w.home, err = openHome(cfg); err != nil {

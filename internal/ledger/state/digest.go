@@ -1,6 +1,10 @@
 package state
 
 import (
+	"maps"
+	"slices"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -18,7 +22,25 @@ func (s *State) Digest() *nodev1.Digest {
 	d.Slots = column(free, (*apiv1.Resources).GetSlots)
 	d.CpuMillis = column(free, (*apiv1.Resources).GetCpuMillis)
 	d.MemoryMib = column(free, (*apiv1.Resources).GetMemoryMib)
+	d.Wanted, d.LingerMs = s.wanted(), s.lingerMs()
 	return d
+}
+
+// wanted sums by class the large shapes that workers have been offered.
+func (s *State) wanted() (wants []*nodev1.Digest_Want) {
+	shapes, workers := map[int]sandbox.Resources{}, map[int]uint32{}
+	for _, inc := range s.live {
+		for _, offered := range inc.Last.Wanted {
+			shape := sandbox.ResourcesOf(offered)
+			class := shape.Class()
+			shapes[class] = shapes[class].Max(shape)
+			workers[class]++
+		}
+	}
+	for _, class := range slices.Backward(slices.Sorted(maps.Keys(shapes))) {
+		wants = append(wants, &nodev1.Digest_Want{Shape: shapes[class].Proto(), Workers: workers[class]})
+	}
+	return wants
 }
 
 // column divides by the greatest common divisor, which usually leaves one byte for each worker.

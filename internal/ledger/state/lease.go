@@ -141,7 +141,7 @@ func (s *State) Published(req *nodev1.PublishRequest) *nodev1.PublishResponse {
 		resp.Ended = true
 		return resp
 	}
-	resp.LingerMs = uint32(min(time.Duration(len(s.live))*lingerPerWorker, maxLinger).Milliseconds())
+	resp.LingerMs = s.lingerMs()
 	resp.Renewed = inc.Renewed >= req.Number
 	for i, cancel := range s.head.Cancels {
 		if s.head.CancelsDropped+uint64(i) >= req.Cancels {
@@ -149,6 +149,10 @@ func (s *State) Published(req *nodev1.PublishRequest) *nodev1.PublishResponse {
 		}
 	}
 	return resp
+}
+
+func (s *State) lingerMs() uint32 {
+	return uint32(min(time.Duration(len(s.live))*lingerPerWorker, maxLinger).Milliseconds())
 }
 
 func (s *State) verdicts(now time.Time, leader bool) (commands []*ledgerv1.Command) {

@@ -17,15 +17,26 @@ const (
 	minPool        = 64
 	minPoolPerCell = 8
 	maxPoolPerCell = 32 // the least that the bound can be, however many cells there are
-	// dialsPerS bounds how fast the pool moves while it still has room in it.
+	// dialsPerS bounds how fast the pool moves while it still has room in it. It moves only to a
+	// worker with over dialGain times the room.
 	dialsPerS = 64
-	// replyTrust is how long the room given in a worker's reply outranks the digest.
-	replyTrust = 500 * time.Millisecond
+	dialGain  = 2
+	// When the pool has no room, a worker whose room is sure is always dialled. The rest are gambles,
+	// which on an overloaded fleet are mostly lost. These bound the lost ones.
+	gamblesPerS     = 64
+	maxSavedGambles = 256
 )
+
+// A Conn is a connection to a worker.
+type Conn interface {
+	grpc.ClientConnInterface
+	Connect()
+	Close() error
+}
 
 // A link is a connection to a worker, and what the scheduler has learnt over it.
 type link struct {
-	conn      *grpc.ClientConn
+	conn      Conn
 	offers    int // unanswered
 	offered   sandbox.Resources
 	free      sandbox.Resources
@@ -34,12 +45,12 @@ type link struct {
 	dropped   bool
 }
 
-// room is the best guess at what a worker would accept now.
-func (c *cell) room(w *worker, now time.Time) sandbox.Resources {
+// room is the best guess at what a worker would accept now: the later of its reply and its digest.
+func (c *cell) room(w *worker) sandbox.Resources {
 	switch l := w.link; {
 	case l == nil:
 		return c.published(w)
-	case now.Sub(l.repliedAt) < replyTrust:
+	case l.repliedAt.After(c.asOf):
 		return l.free.Minus(l.offered)
 	default:
 		return c.published(w).Minus(l.offered)
@@ -50,16 +61,16 @@ func (c *cell) room(w *worker, now time.Time) sandbox.Resources {
 func (c *cell) fillPool() {
 	want := min(max(minPool/len(c.view.cells), minPoolPerCell), len(c.workers))
 	for len(c.pool) < want {
-		c.connect(c.workers[rand.N(len(c.workers))], time.Now())
+		c.connect(c.workers[rand.N(len(c.workers))])
 	}
 }
 
-func (c *cell) connect(w *worker, now time.Time) {
+func (c *cell) connect(w *worker) {
 	if w.link != nil {
 		return
 	}
 	if len(c.pool) >= max(maxPool/len(c.view.cells), maxPoolPerCell) {
-		c.disconnect(slices.MinFunc(c.pool, func(a, b *worker) int { return int(c.room(a, now).Slots - c.room(b, now).Slots) }))
+		c.disconnect(slices.MinFunc(c.pool, func(a, b *worker) int { return int(c.room(a).Slots - c.room(b).Slots) }))
 	}
 	w.link = &link{conn: c.view.dial(w.info.Address)}
 	w.link.conn.Connect()

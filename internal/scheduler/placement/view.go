@@ -1,7 +1,8 @@
 // Package placement is a scheduler's cached view of the fleet, and its choice of workers.
 //
 // The view is always somewhat stale, and shared with no other scheduler. So choices are random,
-// leaning towards room, and a worker that turns out to be full simply refuses.
+// leaning towards room, and a worker that turns out to be full simply refuses. choose.go picks a
+// worker, doubt.go says how much to offer it, and keep.go leaves room for large sandboxes.
 package placement
 
 import (
@@ -11,7 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -21,12 +21,18 @@ import (
 // SilentAfter is how long a cell goes without a digest before its view counts as frozen.
 const SilentAfter = 2500 * time.Millisecond
 
+// digestLag is about how long a worker's publish takes to reach a scheduler.
+const digestLag = 200 * time.Millisecond
+
 // A View is safe for concurrent use.
 type View struct {
-	dial  func(address string) *grpc.ClientConn
-	cells []*cell
-	heard atomic.Int32 // cells that have a digest
-	share share
+	policy  Policy
+	dial    func(address string) Conn
+	cells   []*cell
+	heard   atomic.Int32 // cells that have a digest
+	doubt   doubt
+	hosts   hosts
+	gambles *rate.Limiter
 
 	mu    sync.RWMutex
 	kinds []*nodev1.WorkerInfo // one of each capacity and set of roots ever seen
@@ -40,20 +46,24 @@ type cell struct {
 	mu      sync.Mutex
 	digest  *nodev1.Digest
 	heardAt time.Time
+	asOf    time.Time // when the oldest news in the digest may have been true
 	workers []*worker // in the order of the digest's columns
 	most    sandbox.Resources
-	pool    []*worker // those that it is connected to
+	keptFor *nodev1.Digest // the digest by which room was last kept
+	pool    []*worker      // those that it is connected to
 }
 
 type worker struct {
 	info  *nodev1.WorkerInfo
+	host  *host
 	index int
-	link  *link // nil unless it is in the pool
+	link  *link             // nil unless it is in the pool
+	kept  sandbox.Resources // room that is left for a sandbox of this shape, or larger
 }
 
 // NewView returns a view that knows no workers.
-func NewView(cells int, dial func(address string) *grpc.ClientConn) *View {
-	v := &View{dial: dial}
+func NewView(cells int, dial func(address string) Conn, policy Policy) *View {
+	v := &View{dial: dial, policy: policy, gambles: rate.NewLimiter(gamblesPerS, maxSavedGambles)}
 	for range cells {
 		v.cells = append(v.cells, &cell{
 			view:   v,
@@ -78,6 +88,7 @@ func (v *View) Update(number uint32, digest *nodev1.Digest, first bool) {
 		v.heard.Add(1)
 	}
 	c.digest, c.heardAt = digest, time.Now()
+	c.asOf = c.heardAt.Add(-digestLag - time.Duration(digest.LingerMs)*time.Millisecond)
 	c.most = sandbox.Resources{Slots: most(digest.Slots), CPUMillis: most(digest.CpuMillis), MemoryMiB: most(digest.MemoryMib)}
 	c.fillPool()
 }
@@ -97,7 +108,7 @@ func (c *cell) updateWorkers(digest *nodev1.Digest, first bool) {
 	for _, info := range digest.Joined {
 		w := gone[info.Incarnation]
 		if w == nil {
-			w = &worker{info: info}
+			w = &worker{info: info, host: c.view.hosts.named(info.Host)}
 		}
 		delete(gone, info.Incarnation)
 		c.workers = append(c.workers, w)

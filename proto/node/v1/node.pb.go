@@ -1329,8 +1329,10 @@ type PublishRequest struct {
 	// Its witness has expired keys, which it can drop only under a new epoch.
 	WantsEpoch bool `protobuf:"varint,13,opt,name=wants_epoch,json=wantsEpoch,proto3" json:"wants_epoch,omitempty"`
 	// How many run cancellations it has heard of, and whether it is still killing for any of them.
-	Cancels       uint64 `protobuf:"varint,14,opt,name=cancels,proto3" json:"cancels,omitempty"`
-	Killing       bool   `protobuf:"varint,15,opt,name=killing,proto3" json:"killing,omitempty"`
+	Cancels uint64 `protobuf:"varint,14,opt,name=cancels,proto3" json:"cancels,omitempty"`
+	Killing bool   `protobuf:"varint,15,opt,name=killing,proto3" json:"killing,omitempty"`
+	// The large shapes that it has lately been offered, whether or not they fitted.
+	Wanted        []*v1.Resources `protobuf:"bytes,16,rep,name=wanted,proto3" json:"wanted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1468,6 +1470,13 @@ func (x *PublishRequest) GetKilling() bool {
 		return x.Killing
 	}
 	return false
+}
+
+func (x *PublishRequest) GetWanted() []*v1.Resources {
+	if x != nil {
+		return x.Wanted
+	}
+	return nil
 }
 
 type PublishResponse struct {
@@ -1626,11 +1635,15 @@ type Digest struct {
 	CpuMillis *Digest_Column         `protobuf:"bytes,4,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
 	MemoryMib *Digest_Column         `protobuf:"bytes,5,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
 	// Only when it has changed.
-	Panel         *Panel     `protobuf:"bytes,6,opt,name=panel,proto3" json:"panel,omitempty"`
-	Collectors    []string   `protobuf:"bytes,7,rep,name=collectors,proto3" json:"collectors,omitempty"`
-	Counts        *v1.Counts `protobuf:"bytes,8,opt,name=counts,proto3" json:"counts,omitempty"`
-	Backlog       uint64     `protobuf:"varint,9,opt,name=backlog,proto3" json:"backlog,omitempty"`
-	Leader        string     `protobuf:"bytes,10,opt,name=leader,proto3" json:"leader,omitempty"`
+	Panel      *Panel     `protobuf:"bytes,6,opt,name=panel,proto3" json:"panel,omitempty"`
+	Collectors []string   `protobuf:"bytes,7,rep,name=collectors,proto3" json:"collectors,omitempty"`
+	Counts     *v1.Counts `protobuf:"bytes,8,opt,name=counts,proto3" json:"counts,omitempty"`
+	Backlog    uint64     `protobuf:"varint,9,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Leader     string     `protobuf:"bytes,10,opt,name=leader,proto3" json:"leader,omitempty"`
+	// Largest first. Schedulers keep room for these.
+	Wanted []*Digest_Want `protobuf:"bytes,11,rep,name=wanted,proto3" json:"wanted,omitempty"`
+	// How long workers hold their news back; see PublishResponse.
+	LingerMs      uint32 `protobuf:"varint,12,opt,name=linger_ms,json=lingerMs,proto3" json:"linger_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1733,6 +1746,20 @@ func (x *Digest) GetLeader() string {
 		return x.Leader
 	}
 	return ""
+}
+
+func (x *Digest) GetWanted() []*Digest_Want {
+	if x != nil {
+		return x.Wanted
+	}
+	return nil
+}
+
+func (x *Digest) GetLingerMs() uint32 {
+	if x != nil {
+		return x.LingerMs
+	}
+	return 0
 }
 
 type StatusRequest struct {
@@ -3194,6 +3221,59 @@ func (x *Digest_Column) GetAmounts() []uint32 {
 	return nil
 }
 
+// A class of large shapes, by the largest of them, and how many workers have lately been offered one.
+type Digest_Want struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shape         *v1.Resources          `protobuf:"bytes,1,opt,name=shape,proto3" json:"shape,omitempty"`
+	Workers       uint32                 `protobuf:"varint,2,opt,name=workers,proto3" json:"workers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Digest_Want) Reset() {
+	*x = Digest_Want{}
+	mi := &file_node_v1_node_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Digest_Want) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Digest_Want) ProtoMessage() {}
+
+func (x *Digest_Want) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_node_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Digest_Want.ProtoReflect.Descriptor instead.
+func (*Digest_Want) Descriptor() ([]byte, []int) {
+	return file_node_v1_node_proto_rawDescGZIP(), []int{18, 1}
+}
+
+func (x *Digest_Want) GetShape() *v1.Resources {
+	if x != nil {
+		return x.Shape
+	}
+	return nil
+}
+
+func (x *Digest_Want) GetWorkers() uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return 0
+}
+
 type CommitRequest_Entry struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint32                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -3208,7 +3288,7 @@ type CommitRequest_Entry struct {
 
 func (x *CommitRequest_Entry) Reset() {
 	*x = CommitRequest_Entry{}
-	mi := &file_node_v1_node_proto_msgTypes[46]
+	mi := &file_node_v1_node_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3220,7 +3300,7 @@ func (x *CommitRequest_Entry) String() string {
 func (*CommitRequest_Entry) ProtoMessage() {}
 
 func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[46]
+	mi := &file_node_v1_node_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3377,7 +3457,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"resultLost\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe2\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x04\n" +
 	"\x0ePublishRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -3395,7 +3475,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\vwants_epoch\x18\r \x01(\bR\n" +
 	"wantsEpoch\x12\x18\n" +
 	"\acancels\x18\x0e \x01(\x04R\acancels\x12\x18\n" +
-	"\akilling\x18\x0f \x01(\bR\akilling\"\xee\x01\n" +
+	"\akilling\x18\x0f \x01(\bR\akilling\x12.\n" +
+	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wanted\"\xee\x01\n" +
 	"\x0fPublishResponse\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\bR\arenewed\x12-\n" +
@@ -3408,7 +3489,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\tlinger_ms\x18\a \x01(\rR\blingerMs\"8\n" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
-	"\x05cells\x18\x02 \x01(\rR\x05cells\"\xef\x03\n" +
+	"\x05cells\x18\x02 \x01(\rR\x05cells\"\x93\x05\n" +
 	"\x06Digest\x124\n" +
 	"\x06joined\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06joined\x12\x12\n" +
 	"\x04left\x18\x02 \x03(\rR\x04left\x125\n" +
@@ -3424,10 +3505,15 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x06counts\x18\b \x01(\v2\x13.swarmbox.v1.CountsR\x06counts\x12\x18\n" +
 	"\abacklog\x18\t \x01(\x04R\abacklog\x12\x16\n" +
 	"\x06leader\x18\n" +
-	" \x01(\tR\x06leader\x1a6\n" +
+	" \x01(\tR\x06leader\x125\n" +
+	"\x06wanted\x18\v \x03(\v2\x1d.swarmbox.node.v1.Digest.WantR\x06wanted\x12\x1b\n" +
+	"\tlinger_ms\x18\f \x01(\rR\blingerMs\x1a6\n" +
 	"\x06Column\x12\x12\n" +
 	"\x04unit\x18\x01 \x01(\x03R\x04unit\x12\x18\n" +
-	"\aamounts\x18\x02 \x03(\rR\aamounts\"7\n" +
+	"\aamounts\x18\x02 \x03(\rR\aamounts\x1aN\n" +
+	"\x04Want\x12,\n" +
+	"\x05shape\x18\x01 \x01(\v2\x16.swarmbox.v1.ResourcesR\x05shape\x12\x18\n" +
+	"\aworkers\x18\x02 \x01(\rR\aworkers\"7\n" +
 	"\rStatusRequest\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\"\xae\x01\n" +
 	"\x06Status\x12.\n" +
@@ -3571,7 +3657,7 @@ func file_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_node_v1_node_proto_goTypes = []any{
 	(PlaceResponse_Behind)(0),   // 0: swarmbox.node.v1.PlaceResponse.Behind
 	(ClaimResponse_Standing)(0), // 1: swarmbox.node.v1.ClaimResponse.Standing
@@ -3622,31 +3708,32 @@ var file_node_v1_node_proto_goTypes = []any{
 	(*FeedResponse)(nil),        // 46: swarmbox.node.v1.FeedResponse
 	nil,                         // 47: swarmbox.node.v1.Change.LabelsEntry
 	(*Digest_Column)(nil),       // 48: swarmbox.node.v1.Digest.Column
-	(*CommitRequest_Entry)(nil), // 49: swarmbox.node.v1.CommitRequest.Entry
-	(*v1.CreateRequest)(nil),    // 50: swarmbox.v1.CreateRequest
-	(*v1.Resources)(nil),        // 51: swarmbox.v1.Resources
-	(v1.State)(0),               // 52: swarmbox.v1.State
-	(v1.Reason)(0),              // 53: swarmbox.v1.Reason
-	(*v1.Counts)(nil),           // 54: swarmbox.v1.Counts
-	(*v1.Sandbox)(nil),          // 55: swarmbox.v1.Sandbox
-	(*v1.Error)(nil),            // 56: swarmbox.v1.Error
-	(*v1.SandboxRequest)(nil),   // 57: swarmbox.v1.SandboxRequest
-	(*v1.ExecRequest)(nil),      // 58: swarmbox.v1.ExecRequest
-	(*v1.ReadFileRequest)(nil),  // 59: swarmbox.v1.ReadFileRequest
-	(*v1.WriteFileRequest)(nil), // 60: swarmbox.v1.WriteFileRequest
-	(*v1.DrainRequest)(nil),     // 61: swarmbox.v1.DrainRequest
-	(*v1.ListRunsRequest)(nil),  // 62: swarmbox.v1.ListRunsRequest
-	(*v1.Empty)(nil),            // 63: swarmbox.v1.Empty
-	(*v1.ExecEvent)(nil),        // 64: swarmbox.v1.ExecEvent
-	(*v1.File)(nil),             // 65: swarmbox.v1.File
-	(*v1.ListRunsResponse)(nil), // 66: swarmbox.v1.ListRunsResponse
+	(*Digest_Want)(nil),         // 49: swarmbox.node.v1.Digest.Want
+	(*CommitRequest_Entry)(nil), // 50: swarmbox.node.v1.CommitRequest.Entry
+	(*v1.CreateRequest)(nil),    // 51: swarmbox.v1.CreateRequest
+	(*v1.Resources)(nil),        // 52: swarmbox.v1.Resources
+	(v1.State)(0),               // 53: swarmbox.v1.State
+	(v1.Reason)(0),              // 54: swarmbox.v1.Reason
+	(*v1.Counts)(nil),           // 55: swarmbox.v1.Counts
+	(*v1.Sandbox)(nil),          // 56: swarmbox.v1.Sandbox
+	(*v1.Error)(nil),            // 57: swarmbox.v1.Error
+	(*v1.SandboxRequest)(nil),   // 58: swarmbox.v1.SandboxRequest
+	(*v1.ExecRequest)(nil),      // 59: swarmbox.v1.ExecRequest
+	(*v1.ReadFileRequest)(nil),  // 60: swarmbox.v1.ReadFileRequest
+	(*v1.WriteFileRequest)(nil), // 61: swarmbox.v1.WriteFileRequest
+	(*v1.DrainRequest)(nil),     // 62: swarmbox.v1.DrainRequest
+	(*v1.ListRunsRequest)(nil),  // 63: swarmbox.v1.ListRunsRequest
+	(*v1.Empty)(nil),            // 64: swarmbox.v1.Empty
+	(*v1.ExecEvent)(nil),        // 65: swarmbox.v1.ExecEvent
+	(*v1.File)(nil),             // 66: swarmbox.v1.File
+	(*v1.ListRunsResponse)(nil), // 67: swarmbox.v1.ListRunsResponse
 }
 var file_node_v1_node_proto_depIdxs = []int32{
-	50, // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
+	51, // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
 	9,  // 1: swarmbox.node.v1.PlaceRequest.panel:type_name -> swarmbox.node.v1.Panel
 	7,  // 2: swarmbox.node.v1.Placement.winner:type_name -> swarmbox.node.v1.Binding
 	5,  // 3: swarmbox.node.v1.PlaceResponse.placements:type_name -> swarmbox.node.v1.Placement
-	51, // 4: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
+	52, // 4: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
 	0,  // 5: swarmbox.node.v1.PlaceResponse.behind:type_name -> swarmbox.node.v1.PlaceResponse.Behind
 	3,  // 6: swarmbox.node.v1.Binding.id:type_name -> swarmbox.node.v1.ID
 	8,  // 7: swarmbox.node.v1.Panel.seats:type_name -> swarmbox.node.v1.Seat
@@ -3656,102 +3743,105 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	7,  // 11: swarmbox.node.v1.ClaimResponse.held:type_name -> swarmbox.node.v1.Binding
 	9,  // 12: swarmbox.node.v1.ClaimResponse.panel:type_name -> swarmbox.node.v1.Panel
 	7,  // 13: swarmbox.node.v1.CopyChunk.bindings:type_name -> swarmbox.node.v1.Binding
-	51, // 14: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	52, // 14: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
 	14, // 15: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	52, // 16: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
-	53, // 17: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
+	53, // 16: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
+	54, // 17: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
 	47, // 18: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
 	17, // 19: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	51, // 20: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	9,  // 21: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
-	14, // 22: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	48, // 23: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	48, // 24: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	48, // 25: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
-	9,  // 26: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	54, // 27: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	3,  // 28: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	55, // 29: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	56, // 30: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	38, // 31: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
-	23, // 32: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	52, // 33: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	3,  // 34: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	55, // 35: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	7,  // 36: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	7,  // 37: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	9,  // 38: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	3,  // 39: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
-	2,  // 40: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	7,  // 41: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	17, // 42: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
-	34, // 43: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
-	36, // 44: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
-	36, // 45: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
-	36, // 46: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	49, // 47: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	38, // 48: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	3,  // 49: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	3,  // 50: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	45, // 51: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	17, // 52: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	4,  // 53: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
-	57, // 54: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	58, // 55: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	59, // 56: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	60, // 57: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	61, // 58: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	10, // 59: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
-	12, // 60: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
-	15, // 61: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	18, // 62: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	20, // 63: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	22, // 64: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	25, // 65: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	62, // 66: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	27, // 67: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	28, // 68: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	30, // 69: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	31, // 70: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	33, // 71: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	63, // 72: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	40, // 73: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	42, // 74: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	44, // 75: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	37, // 76: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	35, // 77: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	38, // 78: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	6,  // 79: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	63, // 80: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	64, // 81: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	65, // 82: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.v1.File
-	63, // 83: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	63, // 84: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	11, // 85: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	13, // 86: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	16, // 87: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	19, // 88: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	21, // 89: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	24, // 90: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	26, // 91: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	66, // 92: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	63, // 93: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	29, // 94: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	13, // 95: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	32, // 96: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	63, // 97: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	63, // 98: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	41, // 99: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	43, // 100: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	46, // 101: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	37, // 102: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	63, // 103: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.v1.Empty
-	39, // 104: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	79, // [79:105] is the sub-list for method output_type
-	53, // [53:79] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	52, // 20: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	52, // 21: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	9,  // 22: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
+	14, // 23: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
+	48, // 24: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	48, // 25: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	48, // 26: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	9,  // 27: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
+	55, // 28: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	49, // 29: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	3,  // 30: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	56, // 31: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	57, // 32: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	38, // 33: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	23, // 34: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
+	53, // 35: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	3,  // 36: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	56, // 37: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	7,  // 38: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	7,  // 39: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	9,  // 40: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	3,  // 41: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	2,  // 42: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
+	7,  // 43: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	17, // 44: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
+	34, // 45: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
+	36, // 46: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
+	36, // 47: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
+	36, // 48: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	50, // 49: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	38, // 50: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	3,  // 51: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	3,  // 52: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	45, // 53: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	52, // 54: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	17, // 55: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	4,  // 56: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
+	58, // 57: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
+	59, // 58: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	60, // 59: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	61, // 60: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	62, // 61: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	10, // 62: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
+	12, // 63: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
+	15, // 64: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	18, // 65: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	20, // 66: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	22, // 67: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	25, // 68: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	63, // 69: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	27, // 70: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	28, // 71: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	30, // 72: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	31, // 73: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	33, // 74: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	64, // 75: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	40, // 76: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	42, // 77: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	44, // 78: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	37, // 79: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	35, // 80: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	38, // 81: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	6,  // 82: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	64, // 83: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	65, // 84: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	66, // 85: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.v1.File
+	64, // 86: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	64, // 87: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	11, // 88: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	13, // 89: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	16, // 90: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	19, // 91: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	21, // 92: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	24, // 93: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	26, // 94: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	67, // 95: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	64, // 96: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	29, // 97: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	13, // 98: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	32, // 99: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	64, // 100: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	64, // 101: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	41, // 102: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	43, // 103: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	46, // 104: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	37, // 105: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	64, // 106: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.v1.Empty
+	39, // 107: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	82, // [82:108] is the sub-list for method output_type
+	56, // [56:82] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_node_proto_init() }
@@ -3765,7 +3855,7 @@ func file_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_node_proto_rawDesc), len(file_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -1,0 +1,74 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+)
+
+// Small sandboxes spread over a busy fleet until no worker has room for a large one, and nothing
+// waits in a queue that could claim it. So while large shapes are wanted, the workers that are
+// nearest to having room for one are left alone by smaller ones, and drain until they do. Every
+// scheduler works this out from the same digest, so they all leave the same workers alone.
+
+const (
+	// A class keeps room on at most one in so many of the workers that could run it.
+	keepOneWorkerIn = 8
+	// All classes together keep at most this much of a cell's free room, or one hole each, so that
+	// they cannot starve the small in turn.
+	keepFreePercent = 50
+)
+
+// spare is the part of a worker's room that a shape may use.
+func (w *worker) spare(room, shape sandbox.Resources) sandbox.Resources {
+	if w.kept.Slots == 0 || shape.Class() >= w.kept.Class() {
+		return room
+	}
+	return room.Minus(w.kept)
+}
+
+// keepRoom decides afresh, once for each digest, which workers are kept for which shapes.
+func (c *cell) keepRoom() {
+	wants := c.digest.GetWanted()
+	if c.keptFor == c.digest || len(wants)+len(c.keptFor.GetWanted()) == 0 || c.view.policy.NoKeep {
+		return
+	}
+	c.keptFor = c.digest
+	var free sandbox.Resources
+	for _, w := range c.workers {
+		free, w.kept = free.Plus(c.published(w)), sandbox.Resources{}
+	}
+	for _, want := range wants {
+		shape := sandbox.ResourcesOf(want.Shape)
+		holes := c.holesFor(shape)
+		budget := shapesIn(free, shape) * keepFreePercent / 100 / float64(len(wants))
+		for _, h := range holes[:min(int(want.Workers), (len(holes)+keepOneWorkerIn-2)/keepOneWorkerIn)] {
+			h.worker.kept = shape
+			if budget -= min(h.shapes, 1); budget <= 0 {
+				break
+			}
+		}
+	}
+}
+
+type hole struct {
+	worker *worker
+	shapes float64
+}
+
+// holesFor ranks the workers that could run a shape by how near they are to having room for it.
+func (c *cell) holesFor(shape sandbox.Resources) (holes []hole) {
+	for _, w := range c.workers {
+		if w.kept.Slots == 0 && sandbox.ResourcesOf(w.info.Capacity).Fits(shape) {
+			holes = append(holes, hole{w, shapesIn(c.published(w), shape)})
+		}
+	}
+	slices.SortFunc(holes, func(a, b hole) int { return cmp.Or(cmp.Compare(b.shapes, a.shapes), a.worker.index-b.worker.index) })
+	return holes
+}
+
+// shapesIn is like room.Holds, with the fraction.
+func shapesIn(room, shape sandbox.Resources) float64 {
+	return min(float64(room.Slots), float64(room.CPUMillis)/float64(shape.CPUMillis), float64(room.MemoryMiB)/float64(shape.MemoryMiB))
+}
