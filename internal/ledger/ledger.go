@@ -138,6 +138,7 @@ func (l *ledger) Restore(snapshot []byte) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	restored.KeepClock(l.state)
 	l.state = restored
 	return nil
 }

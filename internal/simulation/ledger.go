@@ -135,6 +135,7 @@ func (r *replica) restore(entries int) {
 	if at := entries / checkpointEvery * checkpointEvery; at > r.applied {
 		restored, err := state.Restore(r.cell.config(), r.cell.checkpoints[at], r.clock())
 		must(err)
+		restored.KeepClock(r.state)
 		r.state, r.applied = restored, at
 		r.note("restored", "%s at %d", r.name, at)
 	}

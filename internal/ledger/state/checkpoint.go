@@ -74,6 +74,14 @@ func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
 	return s, nil
 }
 
+// KeepClock carries a replica's clock over from the state that a restored one replaces. It has run
+// on through whatever put the replica behind, and without it old publishes would look recent.
+func (s *State) KeepClock(replaced *State) {
+	if !replaced.clockZero.IsZero() && replaced.clockZero.Before(s.clockZero) {
+		s.clockZero = replaced.clockZero
+	}
+}
+
 // check makes sure that whatever a restored state refers to is there.
 func (s *State) check(runs []*ledgerv1.Run) error {
 	records := map[uint32]uint64{}
