@@ -200,11 +200,12 @@ func (s *State) publishedAge(inc *incarnation, now time.Time) time.Duration {
 	if !s.heardSinceCatchUp(inc) {
 		return math.MaxInt64
 	}
+	age := time.Duration(s.ClockMs(now)-inc.CurrentMs) * time.Millisecond
 	if inc.currentAt.Before(s.caughtUpAt) {
 		// The one publish that it has heard may have been repeated all through the outage.
-		return now.Sub(inc.renewedAt) + longestRepeat
+		return max(age, now.Sub(inc.renewedAt)+longestRepeat)
 	}
-	return time.Duration(s.ClockMs(now)-inc.CurrentMs) * time.Millisecond
+	return age
 }
 
 func (s *State) heardSinceCatchUp(inc *incarnation) bool {
