@@ -17,6 +17,9 @@ var ErrFenced = errors.New("the enclosure is fenced")
 // ErrEnded is the conflict that a Process answers with once its sandbox has ended.
 var ErrEnded = sandbox.Conflict("the sandbox has ended")
 
+// MaxStartWait is how long a start may take before the worker stops accepting more.
+const MaxStartWait = 400 * time.Millisecond
+
 // A Runtime belongs to one worker. By the time it is open, whatever an earlier run of that worker
 // left behind is dead.
 type Runtime interface {
@@ -24,6 +27,10 @@ type Runtime interface {
 	Name() string
 	// Roots names the root filesystems that a spec may ask for, besides the default.
 	Roots() []string
+	// Congested reports whether starts on this host, by any of its workers, are taking over MaxStartWait.
+	Congested() bool
+	// KillTime estimates how long the host would take to kill all of its workers' sandboxes at once.
+	KillTime() time.Duration
 	// Enclose makes an empty enclosure. A worker has at most one open at a time.
 	Enclose(deadline time.Time) (Enclosure, error)
 	Close() error

@@ -6,14 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/runtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 const (
 	// The start budget: a worker accepts only what it can start within a fraction of a second.
-	maxStarting  = 512
-	maxStartWait = 400 * time.Millisecond
+	maxStarting = 512
 	// stragglerWait is how long the answers to a batch are held for one undecided key.
 	stragglerWait = 100 * time.Millisecond
 )
@@ -107,11 +107,11 @@ func (w *worker) noRoomBecause(b *box, admitted int) string {
 
 func (w *worker) startsAreLate(now time.Time) bool {
 	for b := range w.starting {
-		if now.Sub(b.acceptedAt) > maxStartWait {
+		if now.Sub(b.acceptedAt) > runtime.MaxStartWait {
 			return true
 		}
 	}
-	return false
+	return w.runtime.Congested()
 }
 
 // free is the room that the worker offers.

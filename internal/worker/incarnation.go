@@ -161,7 +161,9 @@ func (w *worker) publish(ctx context.Context, inc *incarnation) (*nodev1.Publish
 	}
 	inc.unacked = nil
 
+	killTime := w.runtime.KillTime()
 	w.mu.Lock()
+	inc.lease.Allow(killTime)
 	goesOn := inc.lease.Acknowledged(resp, time.Now())
 	w.mu.Unlock()
 	if !goesOn {

@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/runtime"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	// passTime is how long a pass is good for. One that is held by a worker that has been stopped
 	// or killed, or by a start that is slow, is free again after this.
 	passTime = 10 * time.Millisecond
+	// congestedFor is how long after a late start the host counts as congested.
+	congestedFor = 100 * time.Millisecond
 )
 
 // A gate limits the starts in flight of all the workers of a host, through a page that they share.
@@ -30,12 +34,14 @@ type sharedGate struct {
 	expiries [maxStartsInFlight]atomic.Int64 // of each pass, on CLOCK_MONOTONIC; 0 if it is free
 	waiting  atomic.Int64                    // until when somebody may be asleep
 	returns  atomic.Uint32                   // a futex that counts passes given back
+	lateAt   atomic.Int64                    // when a start last finished late
 }
 
 // A pass lets one start through.
 type pass struct {
 	number   int
 	expiryNs int64
+	askedNs  int64
 }
 
 func openGate(hostDir string) (*gate, error) {
@@ -59,6 +65,7 @@ func openGate(hostDir string) (*gate, error) {
 }
 
 func (g *gate) enter() pass {
+	asked := clockNs(unix.CLOCK_MONOTONIC)
 	g.queue.Lock()
 	defer g.queue.Unlock()
 	for {
@@ -68,7 +75,7 @@ func (g *gate) enter() pass {
 			expiry := &g.shared.expiries[number]
 			// One that is far in the future was taken under another time namespace.
 			if old := expiry.Load(); (old < now || old > now+int64(time.Second)) && expiry.CompareAndSwap(old, mine) {
-				return pass{number, mine}
+				return pass{number, mine, asked}
 			}
 		}
 		g.shared.waiting.Store(mine)
@@ -78,6 +85,9 @@ func (g *gate) enter() pass {
 }
 
 func (g *gate) leave(p pass) {
+	if now := clockNs(unix.CLOCK_MONOTONIC); now-p.askedNs > int64(runtime.MaxStartWait) {
+		g.shared.lateAt.Store(now)
+	}
 	if g.shared.expiries[p.number].CompareAndSwap(p.expiryNs, 0) {
 		g.shared.returns.Add(1)
 		if g.shared.waiting.Load() > clockNs(unix.CLOCK_MONOTONIC) {
@@ -85,6 +95,12 @@ func (g *gate) leave(p pass) {
 		}
 	}
 	goruntime.KeepAlive(g)
+}
+
+func (g *gate) congested() bool {
+	since := clockNs(unix.CLOCK_MONOTONIC) - g.shared.lateAt.Load()
+	goruntime.KeepAlive(g)
+	return since >= 0 && since < int64(congestedFor)
 }
 
 const futexWait, futexWake = 0, 1

@@ -13,7 +13,9 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	goruntime "runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -183,6 +185,21 @@ func sealedFile(name string, content []byte) (*os.File, error) {
 }
 
 func (r *linuxRuntime) Name() string { return "linux" }
+
+func (r *linuxRuntime) Congested() bool { return r.gate.congested() }
+
+// KillTime goes by the host's count of tasks, which costs next to nothing to read.
+func (r *linuxRuntime) KillTime() time.Duration {
+	const (
+		perTask  = 320 * time.Microsecond // of one core; see journal/fence-on-a-full-host.md
+		maxCores = 8                      // more only wait for the kernel's locks
+	)
+	var load float64
+	var running, tasks int
+	text, _ := os.ReadFile("/proc/loadavg") // without it the estimate is zero
+	_, _ = fmt.Sscanf(string(text), "%f %f %f %d/%d", &load, &load, &load, &running, &tasks)
+	return time.Duration(tasks) * perTask / time.Duration(min(goruntime.NumCPU(), maxCores))
+}
 
 func (r *linuxRuntime) Roots() []string {
 	return slices.Sorted(maps.Keys(r.roots))[1:] // the default's name is empty

@@ -21,7 +21,11 @@ func New(roots map[string]string) runtime.Runtime { return simulator{roots} }
 
 type simulator struct{ roots map[string]string }
 
-func (simulator) Name() string      { return "simulated" }
+func (simulator) Name() string    { return "simulated" }
+func (simulator) Congested() bool { return false }
+
+func (simulator) KillTime() time.Duration { return 0 }
+
 func (s simulator) Roots() []string { return slices.Sorted(maps.Keys(s.roots)) }
 func (simulator) Close() error      { return nil }
 

@@ -12,6 +12,10 @@ const (
 	// Duration is how long sandboxes live after an acknowledged publish was sent. It leaves the
 	// kernel time to finish killing them by the promised 10 s.
 	Duration = 9400 * time.Millisecond
+	// On a crowded host that takes seconds, and the lease is shorter. It is never so short that a cut
+	// of 5 s would outlast it.
+	deadBy      = 9800 * time.Millisecond
+	minDuration = 7800 * time.Millisecond
 	// PublishEvery is the longest that a worker with no news waits between publishes.
 	PublishEvery = time.Second
 	// acceptMargin is the least lease that is worth starting a sandbox under.
@@ -23,6 +27,7 @@ const (
 type Lease struct {
 	incarnation uint32
 	name        string
+	duration    time.Duration
 	deadline    time.Time
 
 	number, echo uint64
@@ -37,11 +42,17 @@ type Lease struct {
 
 // New returns the lease of an incarnation that has just joined. It has yet to be renewed.
 func New(name string, joined *nodev1.JoinResponse) *Lease {
-	return &Lease{incarnation: joined.Incarnation, name: name, cancels: joined.Cancels, changes: map[uint64]*nodev1.Change{}, settled: 1}
+	return &Lease{incarnation: joined.Incarnation, name: name, duration: Duration, cancels: joined.Cancels, changes: map[uint64]*nodev1.Change{}, settled: 1}
 }
 
 // Deadline is when the sandboxes must be killed. It is zero before the first renewal.
 func (l *Lease) Deadline() time.Time { return l.deadline }
+
+// Allow makes later renewals leave a host this long to kill all of its sandboxes. Its workers' leases
+// run out spread over the time between publishes, so that much of the killing is done already.
+func (l *Lease) Allow(killTime time.Duration) {
+	l.duration = min(max(deadBy+PublishEvery-killTime, minDuration), Duration)
+}
 
 // Accepting reports whether a new sandbox may be accepted.
 func (l *Lease) Accepting(now time.Time) bool { return l.deadline.Sub(now) > acceptMargin }
@@ -99,7 +110,7 @@ func (l *Lease) Acknowledged(resp *nodev1.PublishResponse, now time.Time) bool {
 	l.echo, l.cancels = l.number, resp.Cancels
 	if resp.Renewed {
 		// From the sending, since the ledger may have begun its own count at any time after that.
-		l.deadline = l.sentAt.Add(Duration)
+		l.deadline = l.sentAt.Add(l.duration)
 	}
 	return true
 }

@@ -30,6 +30,16 @@ func TestTheLeaseRunsFromTheSending(t *testing.T) {
 	require.False(t, l.Acknowledged(renewed, start.Add(Duration)), "a renewal that comes after the fence")
 }
 
+func TestACrowdedHostIsGivenLongerToKill(t *testing.T) {
+	for killTime, want := range map[time.Duration]time.Duration{0: Duration, 2800 * time.Millisecond: 8 * time.Second, time.Minute: minDuration} {
+		l := New("w", &nodev1.JoinResponse{})
+		l.Allow(killTime)
+		l.Next(start)
+		l.Acknowledged(renewed, start)
+		require.Equal(t, start.Add(want), l.Deadline())
+	}
+}
+
 func TestTheSettledMarkWaitsForEveryEarlierCandidate(t *testing.T) {
 	l := New("w", &nodev1.JoinResponse{})
 	undecided, loser, winner := l.Mint(), l.Mint(), l.Mint()
