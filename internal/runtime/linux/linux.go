@@ -32,7 +32,7 @@ type Config struct {
 	// Roots maps names to the directories that are root filesystems. They are never modified.
 	Roots map[string]string
 	// Lean sandboxes have no /proc, sockets or System V IPC. They are contained just as tightly, and
-	// take less than half the memory on a host that has thousands: see journal/sandbox-memory.md.
+	// take about half the memory on a host that has thousands: see journal/sandbox-memory.md.
 	Lean bool
 	// Spares is how many unused slots are kept ready; 0 means DefaultSpares. Open makes the first.
 	// A host makes only about 1,500 a second, and each takes up to 0.5 MB of the kernel's memory.
