@@ -22,13 +22,18 @@ func Observe(ctx context.Context, historyDir, rootsDir string, workers []string,
 	if err != nil {
 		return err
 	}
-	closeObserver := func() error { return nil }
-	if len(workers) > 0 {
+	finish := func() error { return nil }
+	if len(workers) == 0 {
+		// There is nothing to record, so a crash of this machine must not look like missing evidence.
+		if err := writer.Close(); err != nil {
+			return err
+		}
+	} else {
 		watcher, err := observer.Start(rootsDir, workers, writer, history.NewClock(0))
 		if err != nil {
 			return errors.Join(err, writer.Close())
 		}
-		closeObserver = watcher.Close
+		finish = func() error { return errors.Join(watcher.Close(), writer.Close()) }
 	}
 	meter, err := usage.Start(usage.FindNodes([]string{history.Worker, history.Scheduler, history.Ledger, history.Collector, usage.Bench}))
 	if err == nil {
@@ -36,7 +41,7 @@ func Observe(ctx context.Context, historyDir, rootsDir string, workers []string,
 		<-ctx.Done()
 		err = report.Notes{Machine: new(meter.Stop())}.Save(historyDir, writer.Name())
 	}
-	return errors.Join(err, closeObserver(), writer.Close())
+	return errors.Join(err, finish())
 }
 
 // A Shard is one process's share of the load on a cluster that is already running.
