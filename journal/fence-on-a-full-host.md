@@ -31,3 +31,8 @@ Schedulers lean towards room, so a machine that rejoins a nearly full fleet draw
 share. Each worker stopped accepting once a start of its own was 400 ms late, but 230 workers with one
 offer each are over a second of work for their one kernel. A late start is now noted in the page that a
 host's workers share, and they all refuse for the next 100 ms.
+
+That was not enough. After a power loss of everything (`7750674`), 50,000 retried creates arrived together, before
+any start could be late, and 1,131 then waited over 3 s. So the same page also counts the starts that the
+host has accepted and not made, and allows 160 for each core. The counts are kept by the second and
+forgotten after three, since a worker that is killed never gives its places back.

@@ -66,6 +66,11 @@ func (w *worker) admit(home uint32, boxes []*box, resp *nodev1.PlaceResponse) (i
 	for i, b := range boxes {
 		w.wanted.note(b.shape, w.cfg.Capacity, now)
 		refusal := cmp.Or(closed, w.noRoomBecause(b, len(admitted)))
+		if refusal == "" {
+			if b.releaseStart = w.runtime.ReserveStart(); b.releaseStart == nil {
+				refusal, resp.Behind = "its host has too many starts waiting", nodev1.PlaceResponse_STARTS
+			}
+		}
 		if resp.Placements[i] = (&nodev1.Placement{Refusal: refusal}); refusal == "" {
 			w.reserve(inc, b, now)
 			admitted = append(admitted, i)
@@ -111,7 +116,7 @@ func (w *worker) startsAreLate(now time.Time) bool {
 			return true
 		}
 	}
-	return w.runtime.Congested()
+	return false
 }
 
 // free is the room that the worker offers.

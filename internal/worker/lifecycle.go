@@ -30,12 +30,13 @@ type box struct {
 	spec        *sandbox.Spec // dropped at the start, since it can be large
 
 	// Guarded by the worker's mu.
-	process  runtime.Process
-	started  chan struct{} // made by a call that waits for the start
-	killed   bool
-	ended    bool
-	onEnd    func() // set by a cancellation that waits for the end
-	released bool
+	releaseStart func() // gives back its place among the host's starts; nil once it has
+	process      runtime.Process
+	started      chan struct{} // made by a call that waits for the start
+	killed       bool
+	ended        bool
+	onEnd        func() // set by a cancellation that waits for the end
+	released     bool
 }
 
 func newBox(spec *sandbox.Spec) *box {
@@ -49,7 +50,12 @@ func (b *box) change(state apiv1.State) *nodev1.Change {
 	return &nodev1.Change{Seq: b.id.Seq, Key: b.key[:], SpecHash: b.specHash, Run: b.run, State: state, Labels: b.labels}
 }
 
-func (b *box) wakeWaiters() {
+// startIsOver is called when the sandbox has started, or never will.
+func (b *box) startIsOver() {
+	if b.releaseStart != nil {
+		b.releaseStart()
+		b.releaseStart = nil
+	}
 	if b.started != nil {
 		close(b.started)
 		b.started = nil
@@ -70,7 +76,7 @@ func (w *worker) release(inc *incarnation, b *box, last *nodev1.Change) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	b.released = true
-	b.wakeWaiters()
+	b.startIsOver()
 	delete(inc.boxes, b.id.Seq)
 	w.used = w.used.Minus(b.shape)
 	w.reservedBytes -= b.resultBytes
@@ -121,7 +127,7 @@ func (w *worker) start(inc *incarnation, b *box) {
 	startSecondsMetric.Observe(time.Since(b.acceptedAt).Seconds())
 	if process != nil && !b.released {
 		b.process, killed = process, b.killed
-		b.wakeWaiters()
+		b.startIsOver()
 		inc.lease.Note(b.change(apiv1.State_running))
 		w.tellLater()
 	}

@@ -22,6 +22,11 @@ const (
 	passTime = 10 * time.Millisecond
 	// congestedFor is how long after a late start the host counts as congested.
 	congestedFor = 100 * time.Millisecond
+	// The host's workers may have about half a second of starts waiting, between them.
+	waitingPerCore, maxWaiting = 160, 4096
+	// A reservation counts for this many seconds at most, since its worker may have been killed.
+	reservedSeconds = 3
+	countBits       = 24
 )
 
 // A gate limits the starts in flight of all the workers of a host, through a page that they share.
@@ -35,6 +40,8 @@ type sharedGate struct {
 	waiting  atomic.Int64                    // until when somebody may be asleep
 	returns  atomic.Uint32                   // a futex that counts passes given back
 	lateAt   atomic.Int64                    // when a start last finished late
+	// The starts that were reserved in each recent second: that second, above countBits of count.
+	reserved [reservedSeconds]atomic.Int64
 }
 
 // A pass lets one start through.
@@ -97,10 +104,36 @@ func (g *gate) leave(p pass) {
 	goruntime.KeepAlive(g)
 }
 
-func (g *gate) congested() bool {
-	since := clockNs(unix.CLOCK_MONOTONIC) - g.shared.lateAt.Load()
-	goruntime.KeepAlive(g)
-	return since >= 0 && since < int64(congestedFor)
+func (g *gate) reserve() (release func()) {
+	now := clockNs(unix.CLOCK_MONOTONIC)
+	second, waiting := now/int64(time.Second), int64(0)
+	for i := range g.shared.reserved {
+		if n := g.shared.reserved[i].Load(); second-n>>countBits < reservedSeconds && n>>countBits <= second {
+			waiting += n & (1<<countBits - 1)
+		}
+	}
+	sinceLate := now - g.shared.lateAt.Load()
+	if sinceLate >= 0 && sinceLate < int64(congestedFor) || waiting >= int64(min(waitingPerCore*goruntime.NumCPU(), maxWaiting)) {
+		return nil
+	}
+	g.count(second, 1)
+	return func() { g.count(second, -1) }
+}
+
+func (g *gate) count(second, delta int64) {
+	defer goruntime.KeepAlive(g)
+	for bucket := &g.shared.reserved[second%reservedSeconds]; ; {
+		old := bucket.Load()
+		next := old + delta
+		if old>>countBits != second {
+			if next = second<<countBits + delta; delta < 0 {
+				return // it has stopped counting already
+			}
+		}
+		if bucket.CompareAndSwap(old, next) {
+			return
+		}
+	}
 }
 
 const futexWait, futexWake = 0, 1

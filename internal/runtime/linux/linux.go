@@ -186,7 +186,7 @@ func sealedFile(name string, content []byte) (*os.File, error) {
 
 func (r *linuxRuntime) Name() string { return "linux" }
 
-func (r *linuxRuntime) Congested() bool { return r.gate.congested() }
+func (r *linuxRuntime) ReserveStart() func() { return r.gate.reserve() }
 
 // KillTime goes by the host's count of tasks, which costs next to nothing to read.
 func (r *linuxRuntime) KillTime() time.Duration {

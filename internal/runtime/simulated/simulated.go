@@ -21,8 +21,8 @@ func New(roots map[string]string) runtime.Runtime { return simulator{roots} }
 
 type simulator struct{ roots map[string]string }
 
-func (simulator) Name() string    { return "simulated" }
-func (simulator) Congested() bool { return false }
+func (simulator) Name() string         { return "simulated" }
+func (simulator) ReserveStart() func() { return func() {} }
 
 func (simulator) KillTime() time.Duration { return 0 }
 

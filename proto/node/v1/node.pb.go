@@ -24,7 +24,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// What a worker is so far behind with that it refuses everything, though it may have room.
+// What a worker is so far behind with that it refuses, though it may have room.
 type PlaceResponse_Behind int32
 
 const (
