@@ -18,6 +18,8 @@ const (
 	// A replica sends digests less often as its cell and its watchers grow, to stay within these.
 	digestsPerS       = 250
 	digestWorkersPerS = 100_000
+	// Digests much more often than workers publish would cost schedulers CPU, and tell them little.
+	digestsPerLinger = 4
 )
 
 // digests hands the latest digest to every watcher. A slow watcher misses some, and queues none.
@@ -74,6 +76,7 @@ func (l *ledger) makeDigests(ctx context.Context) {
 		digest := l.digest()
 		sent := time.Duration(l.digests.send(digest)) * time.Second
 		every := max(sent/digestsPerS, sent*time.Duration(len(digest.GetJoined()))/digestWorkersPerS)
+		every = max(every, time.Duration(digest.GetLingerMs())*time.Millisecond/digestsPerLinger)
 		due = time.Now().Add(min(every, maxDigestEvery))
 	}
 }
