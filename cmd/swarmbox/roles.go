@@ -23,7 +23,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/runtime/simulated"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler"
-	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
 	"github.com/swarmbox/swarmbox/internal/sysmon"
 	"github.com/swarmbox/swarmbox/internal/topology"
 	"github.com/swarmbox/swarmbox/internal/worker"
@@ -105,9 +104,8 @@ const advertiseHelp = "HOST:PORT that other nodes dial (default: --listen, or th
 func schedulerCommand() *cobra.Command {
 	var n node
 	var viewDelay time.Duration
-	var policy placement.Policy
 	cmd := n.command("scheduler", "Serve the API, and place sandboxes on workers", func(ctx context.Context) error {
-		api := scheduler.New(scheduler.Config{Ledgers: n.ledgers, ViewDelay: viewDelay, Placement: policy, Network: n.network, Logger: n.logger})
+		api := scheduler.New(scheduler.Config{Ledgers: n.ledgers, ViewDelay: viewDelay, Network: n.network, Logger: n.logger})
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return api.Run(ctx) })
 		group.Go(func() error {
@@ -116,7 +114,6 @@ func schedulerCommand() *cobra.Command {
 		return group.Wait()
 	})
 	cmd.Flags().DurationVar(&viewDelay, "view-delay", 0, "hold capacity digests back, to test placement on a stale view")
-	cmd.Flags().Var(&policy, "placement", "an experiment: emptiest, random, best-of-K or weighted, then optionally +single and +nokeep")
 	return cmd
 }
 

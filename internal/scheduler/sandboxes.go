@@ -123,8 +123,8 @@ func (s *Scheduler) owner(ctx context.Context, text string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if worker := s.view.Owner(id); worker != nil {
-		return worker.Address, nil
+	if address := s.view.Owner(id); address != "" {
+		return address, nil
 	}
 	status := s.statuses(ctx, []string{text})[0]
 	if status.Error != nil {
@@ -143,7 +143,7 @@ func (s *Scheduler) untilLost(ctx context.Context, text string) (context.Context
 	id, _ := sandbox.ParseID(text) // it has an owner
 	go func() {
 		for sleep(ctx, lossPoll) {
-			if s.view.Owner(id) == nil && s.statuses(ctx, []string{text})[0].Sandbox.GetState() == apiv1.State_lost {
+			if s.view.Owner(id) == "" && s.statuses(ctx, []string{text})[0].Sandbox.GetState() == apiv1.State_lost {
 				cancel(sandbox.Unavailable("sandbox %s was lost with its worker", text))
 			}
 		}

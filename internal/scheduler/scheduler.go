@@ -39,7 +39,6 @@ type Config struct {
 	Ledgers topology.Ledgers
 	// ViewDelay holds every digest back, to show how placement does with a stale view.
 	ViewDelay time.Duration
-	Placement placement.Policy
 	Network   rpc.Network
 	Logger    *slog.Logger
 }
@@ -66,7 +65,7 @@ func New(cfg Config) *Scheduler {
 		cfg:      cfg,
 		ledgers:  ledgerclient.New(cfg.Network, cfg.Ledgers),
 		peers:    rpc.NewPeers(cfg.Network),
-		view:     placement.NewView(len(cfg.Ledgers), func(address string) placement.Conn { return cfg.Network.Dial(address) }, cfg.Placement),
+		view:     placement.NewView(len(cfg.Ledgers), func(address string) placement.Conn { return cfg.Network.Dial(address) }),
 		hedges:   newHedgeBudget(),
 		backlogs: make([]backlog, len(cfg.Ledgers)),
 		creating: make(chan struct{}, maxCreatingCalls),

@@ -79,7 +79,7 @@ func (c *cell) offer(s *Search, specs []*sandbox.Spec, now time.Time) *Offer {
 	spec, shape := specs[0], sandbox.Shape(specs[0])
 	holds := func(w *worker) int64 {
 		room := w.spare(c.room(w), shape)
-		if !room.Fits(shape) || !suits(w.info, spec) || slices.Contains(s.failed, w) {
+		if !room.Fits(shape) || !w.suits(spec) || slices.Contains(s.failed, w) {
 			return 0
 		}
 		return min(room.Holds(shape), math.MaxInt32) // so that sums cannot overflow
@@ -90,7 +90,7 @@ func (c *cell) offer(s *Search, specs []*sandbox.Spec, now time.Time) *Offer {
 	}
 	c.connect(w)
 	room := holds(w)
-	offer := c.take(w, specs, c.view.policy.limit(&c.view.doubt, c.room(w)))
+	offer := c.take(w, specs, c.view.doubt.sure(c.room(w)))
 
 	// Workers in few pools gather room, and are then drawn into more.
 	if other := c.workers[rand.N(len(c.workers))]; other.link == nil && holds(other) > dialGain*room && c.dials.AllowN(now, 1) {
@@ -112,10 +112,6 @@ func (c *cell) choose(shape sandbox.Resources, holds func(*worker) int64, now ti
 			return 0
 		}
 		return prompt(w)
-	}
-	draw := c.view.policy.draw
-	if c.view.policy.Choose == "emptiest" {
-		return draw(c.workers, prompt)
 	}
 	if w := draw(c.pool, calm); w != nil {
 		return w
@@ -139,7 +135,7 @@ func (c *cell) choose(shape sandbox.Resources, holds func(*worker) int64, now ti
 // would herd the schedulers, which all have the same old news.
 func draw(workers []*worker, holds func(*worker) int64) (drawn *worker) {
 	var total int64
-	for w, room := range sample(samples, workers, holds) {
+	for w, room := range sample(workers, holds) {
 		if total += room; rand.N(total) < room {
 			drawn = w
 		}
@@ -147,14 +143,14 @@ func draw(workers []*worker, holds func(*worker) int64) (drawn *worker) {
 	return drawn
 }
 
-// sample yields up to n random workers with room. It looks at all before it gives up.
-func sample(n int, workers []*worker, holds func(*worker) int64) iter.Seq2[*worker, int64] {
+// sample yields a few random workers with room. It looks at all before it gives up.
+func sample(workers []*worker, holds func(*worker) int64) iter.Seq2[*worker, int64] {
 	return func(yield func(*worker, int64) bool) {
 		if len(workers) == 0 {
 			return
 		}
 		found, first := 0, rand.N(len(workers))
-		for i := -4 * n; i < len(workers) && found < n && (i < 0 || found == 0); i++ {
+		for i := -4 * samples; i < len(workers) && found < samples && (i < 0 || found == 0); i++ {
 			w := workers[rand.N(len(workers))]
 			if i >= 0 {
 				w = workers[(first+i)%len(workers)]
@@ -178,7 +174,7 @@ func (c *cell) probe(s *Search, specs []*sandbox.Spec, now time.Time) *Offer {
 	}
 	s.probed = true
 	usable := func(w *worker) int64 {
-		if w.kept.Class() > sandbox.Shape(specs[0]).Class() || !suits(w.info, specs[0]) ||
+		if w.kept.Class() > sandbox.Shape(specs[0]).Class() || !w.suits(specs[0]) ||
 			slices.Contains(s.failed, w) || w.link != nil && now.Before(w.link.shunned) {
 			return 0
 		}
@@ -191,5 +187,5 @@ func (c *cell) probe(s *Search, specs []*sandbox.Spec, now time.Time) *Offer {
 		}
 		c.connect(w)
 	}
-	return c.take(w, specs, sandbox.ResourcesOf(w.info.Capacity))
+	return c.take(w, specs, w.capacity)
 }

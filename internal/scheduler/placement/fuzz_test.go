@@ -12,7 +12,7 @@ import (
 
 func FuzzDigestsAndReplies(f *testing.F) {
 	protofuzz.Fuzz(f, 100, func(t *testing.T, source *protofuzz.Source) {
-		v := NewView(2, dialNothing, Policy{})
+		v := NewView(2, dialNothing)
 		defer v.Close()
 		specs := []*sandbox.Spec{{CpuMillis: 1, MemoryMib: 1}, small}
 		for source.More() {

@@ -31,7 +31,7 @@ func (w *worker) spare(room, shape sandbox.Resources) sandbox.Resources {
 // keepRoom decides afresh, once for each digest, which workers are kept for which shapes.
 func (c *cell) keepRoom() {
 	wants := c.digest.GetWanted()
-	if c.keptFor == c.digest || len(wants)+len(c.keptFor.GetWanted()) == 0 || c.view.policy.NoKeep {
+	if c.keptFor == c.digest || len(wants)+len(c.keptFor.GetWanted()) == 0 {
 		return
 	}
 	c.keptFor = c.digest
@@ -60,7 +60,7 @@ type hole struct {
 // holesFor ranks the workers that could run a shape by how near they are to having room for it.
 func (c *cell) holesFor(shape sandbox.Resources) (holes []hole) {
 	for _, w := range c.workers {
-		if w.kept.Slots == 0 && sandbox.ResourcesOf(w.info.Capacity).Fits(shape) {
+		if w.kept.Slots == 0 && w.capacity.Fits(shape) {
 			holes = append(holes, hole{w, shapesIn(c.published(w), shape)})
 		}
 	}

@@ -78,11 +78,11 @@ func sized(n int64) sandbox.Resources {
 	return sandbox.Resources{Slots: n, CPUMillis: n * 1000, MemoryMiB: n * 512}
 }
 
-func (s scenario) run(t *testing.T, policy Policy) outcome {
+func (s scenario) run(t *testing.T) outcome {
 	m := &model{scenario: s, outcome: outcome{offered: map[int64]float64{}, accepted: map[int64]float64{}}}
 	synctest.Test(t, func(*testing.T) {
 		for range s.schedulers {
-			m.views = append(m.views, NewView(s.cells, func(string) Conn { m.dials++; return noConn{} }, policy))
+			m.views = append(m.views, NewView(s.cells, func(string) Conn { m.dials++; return noConn{} }))
 		}
 		m.fleet = make([][]*modelWorker, s.cells)
 		for cell := range m.fleet {

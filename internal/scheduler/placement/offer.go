@@ -29,7 +29,7 @@ func (c *cell) take(w *worker, specs []*sandbox.Spec, limit sandbox.Resources) *
 	offer := &Offer{Specs: specs[:1], cell: c, worker: w, link: w.link, shape: sandbox.Shape(specs[0]), expected: c.room(w)}
 	for _, spec := range specs[1:min(len(specs), maxOffer)] {
 		more := offer.shape.Plus(sandbox.Shape(spec))
-		if !w.spare(limit, sandbox.Shape(spec)).Fits(more) || !suits(w.info, spec) {
+		if !w.spare(limit, sandbox.Shape(spec)).Fits(more) || !w.suits(spec) {
 			break
 		}
 		offer.Specs, offer.shape = specs[:len(offer.Specs)+1], more

@@ -36,7 +36,7 @@ func digestOf(free ...uint32) *nodev1.Digest {
 }
 
 func viewOf(t *testing.T, digests ...*nodev1.Digest) *View {
-	v := NewView(len(digests), dialNothing, Policy{})
+	v := NewView(len(digests), dialNothing)
 	t.Cleanup(v.Close)
 	for cell, digest := range digests {
 		v.Update(uint32(cell), digest, true)
@@ -63,7 +63,7 @@ func TestAFullHomeCellSpillsIntoAnother(t *testing.T) {
 	v := viewOf(t, digestOf(0, 0), digestOf(0, 1))
 	offer := v.Search(0).next([]*sandbox.Spec{small, small})
 	require.Same(t, v.cells[1], offer.cell)
-	require.Equal(t, "w2", offer.worker.info.Name)
+	require.Equal(t, "w2", offer.worker.name)
 	require.Len(t, offer.Specs, 1)
 }
 
@@ -78,7 +78,7 @@ func TestWorkersLeaveAndJoin(t *testing.T) {
 	next := digestOf(1, 3, 4)
 	next.Left, next.Joined = []uint32{2}, digestOf(0, 0, 0, 0).Joined[3:]
 	v.Update(0, next, false)
-	require.Nil(t, v.Owner(sandbox.ID{Incarnation: 2}))
+	require.Empty(t, v.Owner(sandbox.ID{Incarnation: 2}))
 	_, workers := v.Describe(0, true, nil)
 	require.Len(t, workers, 3)
 	for _, w := range workers {
@@ -87,7 +87,7 @@ func TestWorkersLeaveAndJoin(t *testing.T) {
 }
 
 func TestNeverFitsNeedsTheWholeFleetInView(t *testing.T) {
-	v := NewView(2, dialNothing, Policy{})
+	v := NewView(2, dialNothing)
 	defer v.Close()
 	huge := &sandbox.Spec{CpuMillis: 71_000, MemoryMib: 512}
 	v.Update(0, digestOf(0), true)
@@ -104,8 +104,8 @@ func TestABusyHostIsPassedOverUnlessItHasTheOnlyRoom(t *testing.T) {
 		search := viewOf(t, digest).Search(0)
 		busy := search.view.cells[0].take(search.view.cells[0].workers[0], []*sandbox.Spec{small}, sandbox.Resources{})
 		busy.Answered(&nodev1.PlaceResponse{Behind: nodev1.PlaceResponse_STARTS})
-		require.Equal(t, "w4", search.next([]*sandbox.Spec{small}).worker.info.Name)
-		require.Contains(t, []string{"w2", "w3"}, search.next([]*sandbox.Spec{small}).worker.info.Name)
+		require.Equal(t, "w4", search.next([]*sandbox.Spec{small}).worker.name)
+		require.Contains(t, []string{"w2", "w3"}, search.next([]*sandbox.Spec{small}).worker.name)
 	})
 }
 
@@ -130,7 +130,7 @@ func TestRoomIsKeptOnTheWorkerNearestToHavingIt(t *testing.T) {
 	var offered int
 	for _, offer := range viewOf(t, digest).Search(0).Offers(slices.Repeat([]*sandbox.Spec{small}, 25)) {
 		if offer != nil {
-			require.NotEqual(t, "w2", offer.worker.info.Name)
+			require.NotEqual(t, "w2", offer.worker.name)
 			offered++
 		}
 	}

@@ -72,7 +72,7 @@ func (c *cell) connect(w *worker) {
 	if len(c.pool) >= max(maxPool/len(c.view.cells), maxPoolPerCell) {
 		c.disconnect(slices.MinFunc(c.pool, func(a, b *worker) int { return int(c.room(a).Slots - c.room(b).Slots) }))
 	}
-	w.link = &link{conn: c.view.dial(w.info.Address)}
+	w.link = &link{conn: c.view.dial(w.address)}
 	w.link.conn.Connect()
 	c.pool = append(c.pool, w)
 }

@@ -5,14 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-var policies = flag.String("policies", "", "print the model's figures for these policies, with commas between")
+var printModel = flag.Bool("model", false, "print the model's figures for every scenario")
 
 const second = time.Second
 
@@ -45,23 +44,56 @@ var scenarios = []scenario{
 }
 
 func TestPrintTheModel(t *testing.T) {
-	if *policies == "" {
-		t.Skip("give -policies to see the model's figures")
+	if !*printModel {
+		t.Skip("give -model to see the model's figures")
 	}
 	for _, s := range scenarios {
-		for name := range strings.SplitSeq(*policies, ",") {
-			t.Run(s.name+"/"+name, func(t *testing.T) {
-				t.Parallel()
-				var policy Policy
-				require.NoError(t, policy.Set(name))
-				o := s.run(t, policy)
-				line := fmt.Sprintf("%-12s %-22s attempts %.3f offers %.3f dials %.3f full %.3f accepted", s.name, name,
-					o.perCreate(o.attempts), o.perCreate(o.offers), o.perCreate(o.dials), o.full)
-				for _, size := range slices.Sorted(maps.Keys(s.shapes)) {
-					line += fmt.Sprintf(" %d:%.4f", size, o.acceptedOf(size))
-				}
-				fmt.Println(line)
-			})
-		}
+		t.Run(s.name, func(t *testing.T) {
+			t.Parallel()
+			o := s.run(t)
+			line := fmt.Sprintf("%-12s attempts %.3f offers %.3f dials %.3f full %.3f accepted", s.name,
+				o.perCreate(o.attempts), o.perCreate(o.offers), o.perCreate(o.dials), o.full)
+			for _, size := range slices.Sorted(maps.Keys(s.shapes)) {
+				line += fmt.Sprintf(" %d:%.4f", size, o.acceptedOf(size))
+			}
+			fmt.Println(line)
+		})
 	}
+}
+
+// busyCell is small enough to run in every test. Choices are random, so limits on it are loose.
+func busyCell() scenario {
+	return scenario{
+		schedulers: 10, cells: 1, workers: map[int64]int{70: 100}, shapes: uniform,
+		load: 0.88, lifetime: 15 * second, length: 90 * second, batch: 10,
+	}
+}
+
+func TestSchedulersWithAStaleViewDoNotHerd(t *testing.T) {
+	s := busyCell()
+	s.viewDelay, s.bursts = second, true
+	o := s.run(t)
+	require.Less(t, o.perCreate(o.attempts), 1.15)
+	require.Greater(t, o.acceptedOf(1), 0.995)
+}
+
+func TestAGoodViewMakesLargeOffers(t *testing.T) {
+	s := busyCell()
+	s.load = 0.5
+	o := s.run(t)
+	require.Less(t, o.perCreate(o.offers), 0.15)
+}
+
+func TestLargeSandboxesDoNotStarve(t *testing.T) {
+	s := busyCell()
+	s.shapes, s.length = map[int64]float64{1: 0.997, 48: 0.003}, 180*second
+	o := s.run(t)
+	require.Greater(t, o.acceptedOf(48), 0.75)
+	require.Greater(t, o.acceptedOf(1), 0.95)
+}
+
+func TestAFloodOfLargeSandboxesDoesNotStarveTheSmall(t *testing.T) {
+	s := busyCell()
+	s.workers, s.shapes, s.load = map[int64]int{64: 100}, map[int64]float64{1: 0.5, 32: 0.5}, 2
+	require.Greater(t, s.run(t).acceptedOf(1), 0.9)
 }

@@ -26,7 +26,6 @@ const digestLag = 200 * time.Millisecond
 
 // A View is safe for concurrent use.
 type View struct {
-	policy  Policy
 	dial    func(address string) Conn
 	cells   []*cell
 	heard   atomic.Int32 // cells that have a digest
@@ -34,8 +33,8 @@ type View struct {
 	hosts   hosts
 	gambles *rate.Limiter
 
-	mu    sync.RWMutex
-	kinds []*nodev1.WorkerInfo // one of each capacity and set of roots ever seen
+	mu    sync.RWMutex // taken after a cell's
+	kinds []*kind      // all that have ever been seen
 }
 
 type cell struct {
@@ -53,17 +52,9 @@ type cell struct {
 	pool    []*worker      // those that it is connected to
 }
 
-type worker struct {
-	info  *nodev1.WorkerInfo
-	host  *host
-	index int
-	link  *link             // nil unless it is in the pool
-	kept  sandbox.Resources // room that is left for a sandbox of this shape, or larger
-}
-
 // NewView returns a view that knows no workers.
-func NewView(cells int, dial func(address string) Conn, policy Policy) *View {
-	v := &View{dial: dial, policy: policy, gambles: rate.NewLimiter(gamblesPerS, maxSavedGambles)}
+func NewView(cells int, dial func(address string) Conn) *View {
+	v := &View{dial: dial, gambles: rate.NewLimiter(gamblesPerS, maxSavedGambles)}
 	for range cells {
 		v.cells = append(v.cells, &cell{
 			view:   v,
@@ -76,7 +67,6 @@ func NewView(cells int, dial func(address string) Conn, policy Policy) *View {
 
 // Update takes a cell's next digest. The first of a stream replaces the list of workers.
 func (v *View) Update(number uint32, digest *nodev1.Digest, first bool) {
-	v.learnKinds(digest.Joined)
 	c := v.cells[number]
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -96,19 +86,19 @@ func (v *View) Update(number uint32, digest *nodev1.Digest, first bool) {
 func (c *cell) updateWorkers(digest *nodev1.Digest, first bool) {
 	gone := map[uint32]*worker{}
 	c.workers = slices.DeleteFunc(c.workers, func(w *worker) bool {
-		_, left := slices.BinarySearch(digest.Left, w.info.Incarnation)
+		_, left := slices.BinarySearch(digest.Left, w.incarnation)
 		if left || first {
-			if twin := gone[w.info.Incarnation]; twin != nil { // only a faulty ledger lists one twice
+			if twin := gone[w.incarnation]; twin != nil { // only a faulty ledger lists one twice
 				c.disconnect(twin)
 			}
-			gone[w.info.Incarnation] = w
+			gone[w.incarnation] = w
 		}
 		return left || first
 	})
 	for _, info := range digest.Joined {
 		w := gone[info.Incarnation]
 		if w == nil {
-			w = &worker{info: info, host: c.view.hosts.named(info.Host)}
+			w = c.view.newWorker(info)
 		}
 		delete(gone, info.Incarnation)
 		c.workers = append(c.workers, w)
@@ -139,27 +129,11 @@ func (c *cell) published(w *worker) sandbox.Resources {
 	return sandbox.Resources{Slots: at(c.digest.Slots), CPUMillis: at(c.digest.CpuMillis), MemoryMiB: at(c.digest.MemoryMib)}
 }
 
-func (v *View) learnKinds(workers []*nodev1.WorkerInfo) {
-	for _, info := range workers {
-		v.mu.Lock()
-		if !slices.ContainsFunc(v.kinds, func(kind *nodev1.WorkerInfo) bool {
-			return sandbox.ResourcesOf(kind.Capacity) == sandbox.ResourcesOf(info.Capacity) && slices.Equal(kind.Roots, info.Roots)
-		}) {
-			v.kinds = append(v.kinds, info)
-		}
-		v.mu.Unlock()
-	}
-}
-
-func suits(info *nodev1.WorkerInfo, spec *sandbox.Spec) bool {
-	return sandbox.ResourcesOf(info.Capacity).Fits(sandbox.Shape(spec)) && (spec.Root == "" || slices.Contains(info.Roots, spec.Root))
-}
-
 // NeverFits reports whether no worker that this scheduler has ever seen could run the spec, even
 // when empty. It says false unless it has the whole fleet in view.
 func (v *View) NeverFits(spec *sandbox.Spec) bool {
 	v.mu.RLock()
-	never := len(v.kinds) > 0 && !slices.ContainsFunc(v.kinds, func(kind *nodev1.WorkerInfo) bool { return suits(kind, spec) })
+	never := len(v.kinds) > 0 && !slices.ContainsFunc(v.kinds, func(k *kind) bool { return k.suits(spec) })
 	v.mu.RUnlock()
 	return never && v.Complete()
 }
@@ -177,16 +151,16 @@ func (v *View) Collectors(cell uint32) []string {
 	return c.digest.GetCollectors()
 }
 
-// Owner returns the worker of a sandbox, if its incarnation is in view.
-func (v *View) Owner(id sandbox.ID) *nodev1.WorkerInfo {
+// Owner returns the address of a sandbox's worker, or "" if its incarnation is not in view.
+func (v *View) Owner(id sandbox.ID) string {
 	c := v.cells[id.Cell]
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	i, found := slices.BinarySearchFunc(c.workers, id.Incarnation, func(w *worker, n uint32) int { return int(w.info.Incarnation) - int(n) })
+	i, found := slices.BinarySearchFunc(c.workers, id.Incarnation, func(w *worker, n uint32) int { return int(w.incarnation) - int(n) })
 	if !found {
-		return nil
+		return ""
 	}
-	return c.workers[i].info
+	return c.workers[i].address
 }
 
 // Describe returns what the view has of one cell, and of its workers if they are wanted.
@@ -197,12 +171,12 @@ func (v *View) Describe(number uint32, withWorkers bool, seats []*nodev1.Seat) (
 	var workers []*apiv1.Fleet_Worker
 	var capacity, free sandbox.Resources
 	for _, w := range c.workers {
-		capacity, free = capacity.Plus(sandbox.ResourcesOf(w.info.Capacity)), free.Plus(c.published(w))
+		capacity, free = capacity.Plus(w.capacity), free.Plus(c.published(w))
 		if withWorkers {
 			workers = append(workers, &apiv1.Fleet_Worker{
-				Name: w.info.Name, Cell: number, Address: w.info.Address, Roots: w.info.Roots, Runtime: w.info.Runtime,
-				Capacity: w.info.Capacity, Free: c.published(w).Proto(), Pid: w.info.Pid,
-				Witness: slices.ContainsFunc(seats, func(seat *nodev1.Seat) bool { return seat.Boot == w.info.Boot }),
+				Name: w.name, Cell: number, Address: w.address, Roots: w.roots, Runtime: w.runtime,
+				Capacity: w.capacity.Proto(), Free: c.published(w).Proto(), Pid: w.pid,
+				Witness: slices.ContainsFunc(seats, func(seat *nodev1.Seat) bool { return seat.Boot == w.boot }),
 			})
 		}
 	}

@@ -1,0 +1,53 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// A worker is one incarnation in view. There are tens of thousands, so they share what they can.
+type worker struct {
+	*kind
+	host             *host
+	name, address    string
+	boot             uint64
+	incarnation, pid uint32
+
+	index int               // in its cell's digest
+	link  *link             // nil unless it is in the pool
+	kept  sandbox.Resources // room that is left for a sandbox of this shape, or larger
+}
+
+// A kind is what like workers have in common.
+type kind struct {
+	capacity sandbox.Resources
+	roots    []string
+	runtime  string
+}
+
+func (v *View) newWorker(info *nodev1.WorkerInfo) *worker {
+	return &worker{
+		kind: v.kindOf(info), host: v.hosts.named(info.Host),
+		name: info.Name, address: info.Address, boot: info.Boot, incarnation: info.Incarnation, pid: info.Pid,
+	}
+}
+
+func (v *View) kindOf(info *nodev1.WorkerInfo) *kind {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	capacity := sandbox.ResourcesOf(info.Capacity)
+	for _, k := range v.kinds {
+		if k.capacity == capacity && slices.Equal(k.roots, info.Roots) && k.runtime == info.Runtime {
+			return k
+		}
+	}
+	k := &kind{capacity, info.Roots, info.Runtime}
+	v.kinds = append(v.kinds, k)
+	return k
+}
+
+func (k *kind) suits(spec *sandbox.Spec) bool {
+	return k.capacity.Fits(sandbox.Shape(spec)) && (spec.Root == "" || slices.Contains(k.roots, spec.Root))
+}
