@@ -31,7 +31,8 @@ The locks, from sampling `/proc/PID/stack` of blocked starts, 300 in flight (a b
 
 There are three queues one behind another, so each of the first cures looks useless alone. What is
 left is `namespace_sem`, which every mount of the host takes and a sandbox takes seven times. Half of
-the 2.6 ms is the price of 32 cores contending: on 2 cores a profile adds up to 1.2 ms.
+the 2.6 ms is the price of 32 cores contending: on 2 cores of the busy machine, a profile of our own
+processes adds up to 1.2 ms.
 
 I expected more of the limit on starts in flight. Once things are pooled it trims the tail a little
 and does nothing for the rate, and 8 is too few. It is a page of passes that expire after 10 ms, shared
@@ -61,7 +62,8 @@ memory cgroup (see [sandbox-memory.md](sandbox-memory.md)). The second is my exp
 did not profile that run.
 
 A machine of 70 slots never notices. A host with many workers does, so `--spare-slots N` makes slots
-before a worker joins. `workloads/one-host.json` (4,000/s, `db72d6b`, one run each):
+before a worker joins, and `swarmbox bench` passes it for fast loads.
+`workloads/one-host.json` (4,000/s, `db72d6b`, one run each):
 
 | | started/s | worst second | p99 to running |
 |---|---|---|---|

@@ -65,6 +65,7 @@ The subcommands do the same in steps, on a cluster of many machines. See docs/be
 			return err
 		}
 		if config.Cluster.Binary == "" {
+			addSpareSlots(&config.Cluster, config.Workload)
 			if config.Cluster.Binary, err = os.Executable(); err != nil {
 				return err
 			}
@@ -80,6 +81,16 @@ The subcommands do the same in steps, on a cluster of many machines. See docs/be
 	cmd.MarkFlagsMutuallyExclusive("store", "seaweed")
 	cmd.AddCommand(benchObserveCommand(), benchLoadCommand(), benchFaultsCommand(), benchReportCommand())
 	return cmd
+}
+
+// addSpareSlots has workers make their slots before the load, if that would come faster than one
+// kernel can make them. A --node-flag comes later, and so overrides this.
+func addSpareSlots(config *cluster.Config, w *workload.Workload) {
+	const newSlotsPerS, maxSpares = 1500, 10_000
+	if peak, _ := w.PeakPhase(); config.Runtime != "simulated" && peak.CreatesPerS > newSlotsPerS {
+		flag := fmt.Sprint("--spare-slots=", maxSpares/w.Fleet.WorkerCount())
+		config.Flags[cluster.Worker] = append([]string{flag}, config.Flags[cluster.Worker]...)
+	}
 }
 
 func nodeFlags(extra []string, viewDelay time.Duration) (map[cluster.Role][]string, error) {

@@ -48,7 +48,7 @@ func TestLeaksNothing(t *testing.T) {
 	churn(t, h, *sandboxes)
 	requireCensus(t, warm, cgroups)
 	t.Logf("after %d sandboxes: %+v, and memory went from %d to %d KB", *sandboxes, warm, warmKB, memoryKB())
-	require.Less(t, memoryKB(), warmKB+1024, "of 100,000 sandboxes, each may leave 10 bytes")
+	require.Less(t, memoryKB(), warmKB+2048, "Go's threads and timers grow by 500 KB; 16 bytes for each of 100,000 would show")
 
 	require.NoError(t, h.Close())
 	require.NoError(t, r.Close())
