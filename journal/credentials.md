@@ -36,6 +36,33 @@ role on etcd's port, verifying a client's certificate, a browser's origin), and 
 
 Each run had a 32-core machine to itself. Runs alternated, and are listed in order.
 
+**Real sandboxes**, AMD EPYC, commit 6126ae0: `swarmbox bench workloads/one-host.json --scale-rate 0.5`,
+with and without `--tls`. That is 2,000 creates a second, with 20 KB results. The full rate did not
+hold at that commit even without TLS.
+
+| | plain | `--tls` |
+|---|---|---|
+| started a second | **1,071**, 1,960, 1,960 | 1,960, 1,960, 1,960 |
+| cores, everything | 11.73, 8.77, 8.98 | 9.49, 9.33, 9.14 |
+| cores of schedulers, ledgers and collectors | 1.41, 1.08, 1.09 | 1.28, 1.27, 1.27 |
+| p99 to accepted, ms | 1,959, 21.4, 19.9 | 28.5, 20.8, 22.2 |
+| p99 to running, ms | 11,743, 153, 226 | 235, 302, 156 |
+
+The first plain run failed: starts stalled, and it broke five of the checker's rules on time and
+availability. Its CPUs waited 120 s for their host, against 2 to 11 s in the other runs, which all
+passed. Leaving it out, **TLS costs about 5% of the job's CPU, and 17% of the control plane's.** The
+highest rate that holds with TLS was not measured.
+
+The parts, both ends together, in the same runs (`go test ./internal/rpc -bench TLS -cpu 1`):
+
+| | plain | TLS |
+|---|---|---|
+| a new connection and one call | 0.49 to 0.56 ms | 1.7 to 2.4 ms |
+| a small call | 58 to 66 µs | 63 to 88 µs |
+| a call of 1 MiB | 1.0 to 1.2 ms | 1.6 to 2.0 ms |
+
+So at full size, watch how often connections are made. No run with TLS has had more than 150 workers.
+
 **Simulated sandboxes**, AMD EPYC, commit f2deca3: `one-host-simulated.json` cut to 20 s, with
 `--scale 0.5`. That is 20,000 creates a second on 150 workers, with 2 KB results. All six passed the
 checker, and started 20,383 to 20,385 a second.
