@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -157,18 +158,24 @@ func TestMissingFileIsDamage(t *testing.T) {
 }
 
 // A sandbox chooses its own output, and could print a frame for exactly the position it will have.
+// This needs the real filesystem, since a simulated one's salts follow from its seed.
 func TestRecordCannotForgeAFrame(t *testing.T) {
-	forgery := waltest.NewDisk(1)
-	log, _ := open(t, forgery, dir)
-	write(t, log, "", "forged")
-	var frame []byte
-	forgery.Edit(paths(t, forgery, dir)[0], func(b []byte) []byte { frame = bytes.Clone(b[20:]); return b })
-
-	disk := waltest.NewDisk(1)
-	log, _ = open(t, disk, dir)
-	write(t, log, string(frame), "honest")
-	disk.Edit(paths(t, disk, dir)[0], func(b []byte) []byte { b[0]++; return b })
-	_, got := open(t, disk, dir)
+	logOf := func(records ...string) (path string, content []byte) {
+		dir := t.TempDir()
+		log, _ := open(t, wal.OS, dir)
+		write(t, log, records...)
+		require.NoError(t, log.Close())
+		path = paths(t, wal.OS, dir)[0]
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		return path, content
+	}
+	const headerBytes = 20
+	_, forgery := logOf("", "forged")
+	path, content := logOf(string(forgery[headerBytes:]), "honest")
+	content[0]++
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	_, got := open(t, wal.OS, filepath.Dir(path))
 	require.Equal(t, []string{"honest"}, got)
 }
 
