@@ -20,16 +20,20 @@ type shortfall float64
 
 const (
 	doubtReplies = 16 // about how many are remembered
-	// marginShortfalls is about 2.4 standard deviations, if the errors are normal.
-	marginShortfalls = 6
+	// Up to this many sandboxes short on average, a few refusals cost less than smaller offers would.
+	// Beyond it the margin grows steeply, to about 3 standard deviations of a badly stale view.
+	harmlessShortfall = 0.7
+	marginShortfalls  = 10
 	// However great the doubt, an offer may take one part in so many of a worker's room.
 	leastShare = 16
 )
 
 func (s *shortfall) add(missing int64) { *s += (shortfall(max(missing, 0)) - *s) / doubtReplies }
 
-func (s shortfall) sure(room int64) int64 {
-	return max(room-int64(marginShortfalls*s+0.5), room/leastShare)
+// sure takes a margin off some room. A default sandbox takes one unit.
+func (s shortfall) sure(room, unit int64) int64 {
+	margin := marginShortfalls * max(0, s-harmlessShortfall*shortfall(unit))
+	return max(room-int64(margin+0.5), room/leastShare)
 }
 
 // learn takes how much room a worker lacked, of what was expected of it.
@@ -45,5 +49,9 @@ func (d *doubt) learn(missing sandbox.Resources) {
 func (d *doubt) sure(room sandbox.Resources) sandbox.Resources {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return sandbox.Resources{Slots: d.slots.sure(room.Slots), CPUMillis: d.cpu.sure(room.CPUMillis), MemoryMiB: d.memory.sure(room.MemoryMiB)}
+	return sandbox.Resources{
+		Slots:     d.slots.sure(room.Slots, 1),
+		CPUMillis: d.cpu.sure(room.CPUMillis, sandbox.DefaultCPUMillis),
+		MemoryMiB: d.memory.sure(room.MemoryMiB, sandbox.DefaultMemoryMiB),
+	}
 }
