@@ -141,7 +141,7 @@ func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
 	w.mu.Unlock()
 
 	spoolBytesMetric.Set(float64(w.spool.Bytes()))
-	req.Stalled = w.spool.Stalled()
+	req.Stalled = w.pauses.justWoke(time.Now()) || w.spool.Stalled()
 	w.keeper.Report(req)
 	inc.unacked = req
 	return req

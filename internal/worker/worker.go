@@ -62,6 +62,7 @@ type worker struct {
 	ledger   *ledgerclient.Cell
 	claimant *claim.Claimant
 	keeper   *claim.Keeper
+	pauses   pauses
 
 	collectors atomic.Pointer[[]string]
 	news       chan struct{} // asks for a publish
@@ -129,6 +130,7 @@ func (w *worker) serve(ctx context.Context, peers *rpc.Peers) error {
 	group.Go(func() error { defer stop(); return w.live(ctx) })
 	group.Go(func() error { return rpc.Serve(rest, server, w.cfg.Listener) })
 	group.Go(func() error { w.keeper.Run(rest); return nil })
+	group.Go(func() error { w.pauses.watch(rest); return nil })
 	group.Go(func() error {
 		collectors := func() []string { return *w.collectors.Load() }
 		w.spool.Ship(rest, spool.Shipping{Worker: w.cfg.Name, Peers: peers, Collectors: collectors, Linger: w.linger, Unreadable: w.unreadable})

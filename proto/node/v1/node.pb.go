@@ -1317,7 +1317,7 @@ type PublishRequest struct {
 	// Every sequence number below this has been published, or lost its claim and was never told.
 	Settled uint64        `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
 	Free    *v1.Resources `protobuf:"bytes,7,opt,name=free,proto3" json:"free,omitempty"`
-	// Its disk has stalled, so its exits are late.
+	// Its disk has stalled or it has just woken from a pause, so its exits are late.
 	Stalled  bool `protobuf:"varint,8,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	Draining bool `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Its sandboxes are dead, and this ends the incarnation.
