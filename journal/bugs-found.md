@@ -31,6 +31,7 @@ found before the simulation was first published, and its seeds have since been d
 | S7 | bad input | `FuzzRestore` | A checkpoint that named a missing run was accepted, and crashed the replica later. Checkpoints have checksums, so this needs a bug. | `f8b066b` |
 | S8 | bad input | reading, to write `FuzzParseEnding` | A malformed frame from a sandbox's init would have crashed its worker. | `f8b066b` |
 | S9 | bad input | `FuzzDigestsAndReplies` | A digest that listed a worker twice could later crash a scheduler. | `edbc02d` |
+| S10 | P9 | seeds 6638 and 7106 at `4e8a7a4` | A replica woke from a pause, restored a checkpoint, and said `accepted` 36 s after the worker was last in touch. Restoring set its clock back, and S2's fix could itself understate an age. | `1539cc9`, `dea22f9` |
 
 ## Not bugs, but limits to know
 

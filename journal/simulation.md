@@ -1,0 +1,102 @@
+# The simulation, the model and the fuzzers
+
+Fault tests on real processes try a few dozen schedules an hour, and seldom reach a race that needs
+three faults and an expiry. These three instruments try the rest. All figures here are simulated, on
+one busy 32-core machine. The bugs are in [bugs-found.md](bugs-found.md).
+
+| command | what it does | in `make test` |
+|---|---|---|
+| `make simulate [SEEDS=10000]` | seeded clusters under faults; replays; planted bugs | 300 seeds |
+| `make models [MODEL_SIZES=models/large.txt]` | spin, on the key protocol | the small sizes, 45 s of CPU |
+| `make fuzz [FUZZ_FOR=30s]` | every fuzz test in turn | only their fixed inputs |
+
+To read one run: `go test ./internal/simulation -run Hold -first SEED -seeds 1 -story`.
+
+## The simulation
+
+A seed makes one or two cells, each of three replicas, a collector and one to five workers, with a
+retention of 5 to 30 s and clocks that are up to 2% off. For 150 s a client creates, races, retries,
+looks up and reads, under a few kinds of fault that the seed picks. Some faults follow a change of
+panel closely. Then all heals, and every cell must open its fast path, answer old and new keys,
+deliver every told ID, free its expired keys, and end with identical replicas.
+
+**Production code:** `state.State`, `lease.Lease`, `claim`'s `Witness`, `Ballot` and `Merge`, the
+`wal`, and `segment`. **Stand-ins:** Raft, and all that does I/O: the ledger's service, `Claimant`,
+`Keeper`, the worker, the spool, the collector, the scheduler and the feed's reader. A mistake made
+only in one of those is not found here. Nor are capacity, cancelling a run, damaged sectors, or
+anything that takes hours, such as the expiry of results.
+
+| option | why, or why not |
+|---|---|
+| The real drivers under `testing/synctest` | Not tried. Its time is fake, but `select` and the order of goroutines stay random, so a seed would not replay. |
+| Every driver as a state machine with no I/O | Not tried. It would have meant rewriting them while they were being tuned. |
+| **Stand-ins as coroutines, on one event loop** | Chosen. They read top to bottom as the drivers do, and a seed takes about 0.3 s. They can drift from the drivers. |
+
+### Runs
+
+Each is `GOGC=400 go test ./internal/simulation -run Hold -seeds N`.
+
+| commit | seeds | broken |
+|---|---|---|
+| before the first | 600 | 7: S1 and S2 |
+| `9013a83` | about 2,400, until the harness crashed | 3: S3 and S4 |
+| `53055c5` | stopped at its first finding | 1: S5 |
+| `4e8a7a4` | 10,000 | 4: two of S10, and two of a check that was too strict |
+| **`dea22f9`** | **10,000**, in 457 s on 8 cores | **none** |
+
+The last had 1.46 million starts, 6.1 million answers, 790,000 changes of panel, 269,000 kills,
+13,400 old and 11,600 empty disks, 10,200 hand-overs, and 141,500 keys used again after expiring.
+S10 came twice in 10,000 seeds, so rarer bugs may well remain.
+
+Twelve bugs can be planted, and each must break the promise that it should. The slowest to show took
+107 seeds. At first any broken promise counted, and one plant "passed" only by tripping over S1.
+
+### A check that was loosened
+
+It forbade any 503 from a sound ledger. In seeds 1823 and 8224 a worker's last publish was held up and
+the worker then died, so its state was over 14 s old shortly before its verdict was due. The ledger
+answers 503 then, rather than risk `running` after 15 s. P9 allows that, and closing the gap would
+take time from the fence's margin. Since `9948f55` the check allows a 503 while a worker is silent and
+under 15 s have passed since its last publish arrived.
+
+### What it excuses
+
+- **A key used again can be answered with a loser**, whose ID reads 410 and is in no feed. One witness
+  still holds that candidate after the ledger has forgotten the winner. This was 3,456 of the answers.
+- **Keys that were not published when a cell gave up on its maps**, and results on a replaced disk.
+
+One more is suspected from reading, and no seed reached it. A witness that cannot find its map answers
+from a copy of what was published. If that copy outlives one of its sandboxes, a key used again could
+get the expired ID while its successor lives. It cannot make two sandboxes.
+
+## The model
+
+[`claim.pml`](../models/claim.pml) has settling, the ledger opening the fast path, base and sources,
+any change of panel, restarts on own, empty and old disks, look-ups, expiry and hand-over. It has no
+time, so it leaves out giving up on a map and answering from what was published.
+
+Thirteen switches each drop one rule, and each fails ([small.txt](../models/small.txt)). The model was
+written after the simulation had found S5, and `NO_FAST_CHECK` reproduces that. All features at once
+do not fit in memory, so they are checked a few at a time. These searches were complete, and held:
+
+| nodes | later epochs | workers | with | states |
+|---|---|---|---|---|
+| 4 | 1 | 2 | | 1.6 million |
+| 3 | 2 | 2 | | 11 million |
+| 3 | 1 | 2 | 2 restarts | 60 million |
+| 2 | 2 | 3 | expiry | 63 million |
+| 2 | 2 | 2 | expiry, 1 restart | 55 million |
+| 2 | 3 | 2 | hand-over | 8.2 million |
+| 1 | 3 | 3 | expiry, hand-over | 4.6 million |
+
+That the later of two disks' entries wins a merge is in the model, but is not shown to be needed: the
+search with expiry and two restarts was cut off at 3 GB.
+
+## The fuzzers
+
+Raw bytes seldom make one message refer to what another made, so `internal/protofuzz` builds messages
+from a few numbers and names. `FuzzApply` also runs a twin that is restored from checkpoints, and the
+two must end the same. Each new fuzz test ran for only seconds, 40 at most. `Apply` never panicked.
+
+A `Place`, `Claim` or `Copy` that names a far later epoch can still stall a worker's claims or its votes.
+Nodes are trusted not to lie, and [credentials](../docs/credentials.md) keep others out.
