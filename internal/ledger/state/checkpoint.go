@@ -58,7 +58,7 @@ func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
 			s.incarnations[saved.Incarnation.Worker.Incarnation] != nil {
 			return nil, errors.New("reading a checkpoint: an incarnation is incomplete or repeated")
 		}
-		inc := &incarnation{Incarnation: saved.Incarnation, labels: saved.Labels, heardAt: now, renewedAt: now}
+		inc := &incarnation{Incarnation: saved.Incarnation, labels: saved.Labels, renewedAt: now}
 		inc.records = make([]record, 0, len(saved.Records)/recordBytes)
 		for b := range slices.Chunk(saved.Records, recordBytes) {
 			inc.records = append(inc.records, decodeRecord(b))

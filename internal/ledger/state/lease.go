@@ -13,14 +13,19 @@ import (
 const (
 	// lostAfter is the silence that ends an incarnation. Its sandboxes died before 10 s.
 	lostAfter = 12 * time.Second
+	// If a worker's last publish was held up, its state would be overdue before lostAfter. Its verdict
+	// then comes when that state is hurryAge old, but never after less silence than hurriedLostAfter.
+	hurryAge         = overdueAfter - 800*time.Millisecond
+	hurriedLostAfter = 10500 * time.Millisecond
 	// followerDelay lets the leader give a verdict first.
 	followerDelay = 400 * time.Millisecond
-	// echoAge is how old an acknowledgement may be for its echo to renew a lease.
+	// echoAge is how long ago a publish may have first arrived for its echo to renew a lease. With
+	// hurriedLostAfter it must add up to less than hurryAge.
 	echoAge = 2200 * time.Millisecond
 	// staleAfter is the age at which published state is flagged, with a margin under the promised 5 s.
 	staleAfter = 4500 * time.Millisecond
 	// overdueAfter is the age at which published state is not given out at all. The sandboxes may be
-	// dead by then, and the verdict is late: the ledger has been away, or the last publish was held up.
+	// dead by then, and the verdict is late because the ledger has been away.
 	overdueAfter = 14 * time.Second
 	// longestRepeat is how long a worker can go on repeating a publish, before it is fenced.
 	longestRepeat = 10 * time.Second
@@ -40,14 +45,19 @@ type incarnation struct {
 	records []record // in order of seq
 	labels  map[uint64]*ledgerv1.Labels
 
-	// When this replica applied its last publish, and its last renewal. Both are later than the
-	// worker sent them, so a count from here outlasts the worker's own.
-	heardAt, renewedAt time.Time
+	// When this replica applied its last renewal. That is later than the worker sent it, so a count
+	// from here outlasts the worker's own.
+	renewedAt time.Time
 	// When it applied the publishes that ArrivedMs and CurrentMs date.
 	arrivedAt, currentAt time.Time
 }
 
 func (inc *incarnation) number() uint32 { return inc.Worker.Incarnation }
+
+// sinceLastPublish leaves out repeats. After a checkpoint is restored, only renewedAt is set.
+func (inc *incarnation) sinceLastPublish(now time.Time) time.Duration {
+	return min(now.Sub(inc.arrivedAt), now.Sub(inc.renewedAt))
+}
 
 func (s *State) liveIncarnation(number uint32) *incarnation {
 	if inc := s.incarnations[number]; inc != nil && !inc.Ended {
@@ -74,7 +84,6 @@ func (s *State) join(req *nodev1.JoinRequest, now time.Time) {
 			ArrivedMs: s.head.ClockMs,
 			CurrentMs: s.head.ClockMs,
 		},
-		heardAt:   now,
 		renewedAt: now,
 		arrivedAt: now,
 		currentAt: now,
@@ -100,7 +109,7 @@ func (s *State) Joined(req *nodev1.JoinRequest) *nodev1.JoinResponse {
 func (s *State) Publish(req *nodev1.PublishRequest, now time.Time) *ledgerv1.Command {
 	inc := s.incarnations[req.Incarnation]
 	ahead := inc == nil || req.Echo > inc.Last.Number // acknowledged by a replica that is ahead of this one
-	fresh := ahead || req.Echo == inc.Last.Number && now.Sub(inc.heardAt) < echoAge
+	fresh := ahead || req.Echo == inc.Last.Number && inc.sinceLastPublish(now) < echoAge
 	return &ledgerv1.Command{Publish: &ledgerv1.Publish{Request: req, Fresh: fresh, ArrivedMs: s.ClockMs(now)}}
 }
 
@@ -110,7 +119,6 @@ func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
 	if inc == nil || inc.Worker.Name != req.Name || req.Number < inc.Last.Number {
 		return
 	}
-	inc.heardAt = now
 	if p.Fresh && req.Number > inc.Renewed {
 		inc.Renewed, inc.renewedAt = req.Number, now
 	}
@@ -156,12 +164,12 @@ func (s *State) lingerMs() uint32 {
 }
 
 func (s *State) verdicts(now time.Time, leader bool) (commands []*ledgerv1.Command) {
-	limit := lostAfter
 	if !leader {
-		limit += followerDelay
+		now = now.Add(-followerDelay)
 	}
 	for _, inc := range s.live {
-		if now.Sub(inc.renewedAt) >= limit {
+		silence := now.Sub(inc.renewedAt)
+		if silence >= lostAfter || silence >= hurriedLostAfter && s.ageByCellClock(inc, now) >= hurryAge {
 			verdict := &ledgerv1.Verdict{Incarnation: inc.number(), Renewed: inc.Renewed}
 			commands = append(commands, &ledgerv1.Command{Verdict: verdict})
 		}
@@ -200,12 +208,16 @@ func (s *State) publishedAge(inc *incarnation, now time.Time) time.Duration {
 	if !s.heardSinceCatchUp(inc) {
 		return math.MaxInt64
 	}
-	age := time.Duration(s.ClockMs(now)-inc.CurrentMs) * time.Millisecond
+	age := s.ageByCellClock(inc, now)
 	if inc.currentAt.Before(s.caughtUpAt) {
 		// The one publish that it has heard may have been repeated all through the outage.
 		return max(age, now.Sub(inc.renewedAt)+longestRepeat)
 	}
 	return age
+}
+
+func (s *State) ageByCellClock(inc *incarnation, now time.Time) time.Duration {
+	return time.Duration(s.ClockMs(now)-inc.CurrentMs) * time.Millisecond
 }
 
 func (s *State) heardSinceCatchUp(inc *incarnation) bool {

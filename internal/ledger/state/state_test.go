@@ -152,6 +152,31 @@ func TestAPublishThatWasHeldUpDoesNotLookRecent(t *testing.T) {
 	require.True(t, w.status(1).Sandbox.Stale)
 }
 
+func TestAVerdictComesAfterTheFenceAndBeforeStateIsOverdue(t *testing.T) {
+	const tick, commit, deadBy = 100 * time.Millisecond, 300 * time.Millisecond, 10 * time.Second
+	for late := tick; late < deadBy; late += tick {
+		for _, repeated := range []bool{false, true} {
+			// The worker's last publish is late: it was held up, or the answers to the one before were lost.
+			c := newCell()
+			w := c.join("a")
+			before, renewedAt := w.next.CloneVT(), c.now
+			if c.now = c.now.Add(late); repeated {
+				c.apply(c.Publish(before, c.now))
+			}
+			if w.publish(); c.Published(&w.next).Renewed {
+				renewedAt = c.now
+			}
+
+			for len(c.verdicts(c.now, true)) == 0 {
+				c.now = c.now.Add(tick)
+			}
+			require.Greater(t, c.now.Sub(renewedAt), deadBy)
+			c.now = c.now.Add(commit)
+			require.Nil(t, w.status(1).Error, "%v late, repeated %v", late, repeated)
+		}
+	}
+}
+
 func TestALedgerThatWasAwayDoesNotSayRunning(t *testing.T) {
 	c := newCell()
 	w := c.join("a")
