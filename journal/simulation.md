@@ -51,13 +51,12 @@ S10 came twice in 10,000 seeds, so rarer bugs may well remain.
 Twelve bugs can be planted, and each must break the promise that it should. The slowest to show took
 107 seeds. At first any broken promise counted, and one plant "passed" only by tripping over S1.
 
-### A check that was loosened
+### A check that was loosened, and put back
 
-It forbade any 503 from a sound ledger. In seeds 1823 and 8224 a worker's last publish was held up and
-the worker then died, so its state was over 14 s old shortly before its verdict was due. The ledger
-answers 503 then, rather than risk `running` after 15 s. P9 allows that, and closing the gap would
-take time from the fence's margin. Since `9948f55` the check allows a 503 while a worker is silent and
-under 15 s have passed since its last publish arrived.
+It forbids any 503 from a sound ledger. In seeds 1823 and 8224 a worker's last publish was held up and
+the worker then died, so its state was over 14 s old shortly before its verdict was due, and the ledger
+answered 503. `9948f55` allowed that. The review refused it, and the ledger was
+[fixed instead](replaced-tests.md#the-503-before-a-verdict).
 
 ### What it excuses
 

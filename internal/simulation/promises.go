@@ -143,15 +143,12 @@ func (c *cell) panelChanged(old, panel *nodev1.Panel) {
 type expectation struct {
 	atLeast, unlessStale apiv1.State
 	expired, overdue     bool
-	// Its worker has gone silent, and the time for a verdict has not run out.
-	verdictPending bool
-	silence        time.Duration
+	silence              time.Duration
 }
 
 func (w *world) expect(b *box) expectation {
 	e := expectation{atLeast: b.read, expired: b.readExpired, silence: w.now - b.inc.heardAt}
 	e.overdue = e.silence > lostWithin
-	e.verdictPending = e.silence > 3*time.Second && w.now-b.inc.publishedAt < lostWithin
 	if b.recordedAt != 0 && w.now-b.recordedAt > statusLag {
 		e.unlessStale = apiv1.State_exited
 	} else if b.startedAt != 0 && w.now-b.startedAt > statusLag {
@@ -168,7 +165,7 @@ func (w *world) wasRead(b *box, e expectation, status *nodev1.Status) {
 		return
 	case apiv1.Error_unavailable:
 		disturbedUntil := max(w.cells[b.id.Cell].disturbedUntil, w.network.noisyUntil)
-		w.require(w.now < disturbedUntil+calmAfter || e.verdictPending, "P9", "a sound ledger could not say what became of %s", b.id)
+		w.require(w.now < disturbedUntil+calmAfter, "P9", "a sound ledger could not say what became of %s", b.id)
 		return
 	}
 	state := status.Sandbox.GetState()

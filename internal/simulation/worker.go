@@ -65,9 +65,8 @@ type incarnation struct {
 	worker *worker
 	number uint32
 	lease  *lease.Lease
-	// In true time: when the kernel kills its sandboxes, when it last heard from its ledger, and
-	// when its latest publish first got there.
-	fenceAt, heardAt, publishedAt time.Duration
+	// In true time: when the kernel kills its sandboxes, and when it last heard from its ledger.
+	fenceAt, heardAt time.Duration
 }
 
 // enclosed reports whether its sandboxes can be alive.
@@ -158,11 +157,7 @@ func (w *worker) publish(inc *incarnation, req *nodev1.PublishRequest) *nodev1.P
 	if w.current == inc {
 		timeout = inc.fenceAt - w.now
 	}
-	arrived := false
 	return callLedger(w.process, w.host.cell.number, timeout, func(r *replica) *nodev1.PublishResponse {
-		if !arrived {
-			arrived, inc.publishedAt = true, r.now
-		}
 		if !r.write(r.state.Publish(req, r.clock())) {
 			return nil
 		}
