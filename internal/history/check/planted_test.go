@@ -102,6 +102,7 @@ func oneSandbox(s *story) bugs {
 		"P10.reaches-feed: unknown, and forgotten":          func() { a.create.Code = unavailable; s.drop(a.result) },
 		"P10.durable: acked before fsync":                   func() { second.Code = apiv1.Error_not_found },
 		"P10.durable: expired early":                        func() { second.Code = apiv1.Error_expired },
+		"P10.durable: expired as if it had never lived":     func() { second.Code, second.At = apiv1.Error_expired, at(615) },
 		"P10.durable: unreadable":                           func() { second.Code = unavailable },
 		"P10.durable: it rotted":                            func() { second.Intact = false },
 		"P12.isolated: the host's pid namespace":            func() { a.proc.PID = 4321 },

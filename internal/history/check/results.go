@@ -29,7 +29,7 @@ func (j *judge) results(s *sandbox) {
 			same.At, same.Again = r.At, false
 			j.require(resultStays, same == *r, "a result changed", r, again)
 		case again.At < r.At:
-		case again.Code == apiv1.Error_expired && again.At > s.sent.Add(minRetention):
+		case again.Code == apiv1.Error_expired && s.mayHaveExpired(again.At):
 			// A result is kept by ID only as long as its status is.
 		case again.Code == apiv1.Error_unavailable:
 			excused := !j.calm(again.At, again.At) || j.storeDown.touch(again.At.Add(-rejoinWithin), again.At)

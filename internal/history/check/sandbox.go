@@ -42,6 +42,15 @@ func (s *sandbox) addProc(p *history.Proc) {
 	}
 }
 
+// mayHaveExpired counts the retention from the last sign of life.
+func (s *sandbox) mayHaveExpired(at history.Time) bool {
+	last := s.sent
+	if p := s.proc; p != nil {
+		last = max(last, p.Started, p.Finished, p.Alive)
+	}
+	return at > last.Add(minRetention)
+}
+
 func (s *sandbox) addResult(r *history.Result) {
 	if r.Again {
 		s.again = append(s.again, r)

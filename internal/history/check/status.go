@@ -68,7 +68,7 @@ func (j *judge) order(s *sandbox) {
 	var exit *history.Read
 	for _, r := range s.reads {
 		if r.Code != history.OK {
-			expired := r.Code == apiv1.Error_expired && r.Sent > s.sent.Add(minRetention)
+			expired := r.Code == apiv1.Error_expired && s.mayHaveExpired(r.Sent)
 			j.require(forwardOnly, r.Code == apiv1.Error_unavailable || expired, "an accepted ID was not found", s.accepted, r)
 			continue
 		}
