@@ -230,8 +230,15 @@ func TestKeysAndStatusesExpireOnlyAfterTheSandboxAndTheRetention(t *testing.T) {
 	a.fails(410, "GET", "/v1/sandboxes/"+ended.ID, nil)
 	a.fails(410, "GET", "/v1/sandboxes/"+ended.ID+"/result", nil)
 	within(t, patience, "the key to be freed", func() bool {
-		r = a.persist(echo("r", 1)) // if the ledger is slow, this names the old sandbox once more
-		return r.status != 410 && decode[sandbox](t, r, 200).ID != ended.ID
+		if r = a.persist(echo("r", 1)); r.status == 410 {
+			return false
+		}
+		got := decode[sandbox](t, r, 200)
+		if got.ID == ended.ID { // the ledger was slow, and the answer must say so
+			require.Equal(t, "unknown", got.State)
+			require.True(t, got.Stale)
+		}
+		return got.ID != ended.ID
 	})
 
 	require.Equal(t, ended, a.feed("r", "", 2).Results[0], "a feed has a retention of its own")
