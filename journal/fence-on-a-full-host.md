@@ -36,3 +36,6 @@ That was not enough. After a power loss of everything (`7750674`), 50,000 retrie
 any start could be late, and 1,131 then waited over 3 s. So the same page also counts the starts that the
 host has accepted and not made, and allows 160 for each core. The counts are kept by the second and
 forgotten after three, since a worker that is killed never gives its places back.
+
+With that count, a late start only cuts the allowance to a quarter. Refusing everything came too late to
+help: the last starts of a burst are the late ones, so a host refused just as its queue had drained.

@@ -22,6 +22,8 @@ const (
 	passTime = 10 * time.Millisecond
 	// congestedFor is how long after a late start the host counts as congested.
 	congestedFor = 100 * time.Millisecond
+	// A congested host may have this many times fewer starts waiting.
+	congestedShare = 4
 	// The host's workers may have about half a second of starts waiting, between them.
 	waitingPerCore, maxWaiting = 160, 4096
 	// A reservation counts for this many seconds at most, since its worker may have been killed.
@@ -113,7 +115,11 @@ func (g *gate) reserve() (release func()) {
 		}
 	}
 	sinceLate := now - g.shared.lateAt.Load()
-	if sinceLate >= 0 && sinceLate < int64(congestedFor) || waiting >= int64(min(waitingPerCore*goruntime.NumCPU(), maxWaiting)) {
+	limit := int64(min(waitingPerCore*goruntime.NumCPU(), maxWaiting))
+	if sinceLate >= 0 && sinceLate < int64(congestedFor) {
+		limit /= congestedShare // and not nothing: the last starts of a burst are the late ones
+	}
+	if waiting >= limit {
 		return nil
 	}
 	g.count(second, 1)
