@@ -3,7 +3,7 @@
 //
 //	make fault-test
 //	make soak
-//	go test ./test/faults -run TestScenarios/store-dead
+//	go test ./test/faults -run TestScenarios//store-dead
 //
 // When one fails, fix the system. Do not change its limits, timing, load or seed, nor run it until
 // it passes. Its report, history and logs are kept in out/faults.
@@ -32,7 +32,15 @@ import (
 	"github.com/swarmbox/swarmbox/internal/results/store/seaweed"
 )
 
-const evidenceDir = "../../out/faults"
+const (
+	evidenceDir   = "../../out/faults"
+	outagesAtOnce = 2
+)
+
+type scenario struct {
+	path string
+	*workload.Workload
+}
 
 var (
 	suites = flag.String("suites", "scenarios", "the directories of scenarios to run, with commas between")
@@ -68,23 +76,46 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 func TestScenarios(t *testing.T) {
 	require.Zero(t, os.Geteuid(), "cuts and disk faults need root")
 	require.NoError(t, os.RemoveAll(evidenceDir))
-	turns := make(chan struct{}, *atOnce)
+	waves := map[string][]scenario{}
 	for suite := range strings.SplitSeq(*suites, ",") {
 		paths, _ := filepath.Glob(suite + "/*.json")
 		require.NotEmpty(t, paths)
 		for _, path := range paths {
 			w, err := workload.Read(path)
 			require.NoError(t, err)
-			t.Run(w.Name, func(t *testing.T) {
-				if w.BurnFraction == 0 { // one that burns CPUs would starve the others
-					t.Parallel()
-				}
-				turns <- struct{}{}
-				defer func() { <-turns }()
-				run(t, path, w)
-			})
+			waves[waveOf(w)] = append(waves[waveOf(w)], scenario{path, w})
 		}
 	}
+	runWave(t, "heavy", waves["heavy"], 1)
+	runWave(t, "steady", waves["steady"], *atOnce)
+	runWave(t, "outage", waves["outage"], min(*atOnce, outagesAtOnce))
+}
+
+// waveOf says which scenarios may share the machine. Clusters on one kernel hold up each other's
+// starts, and no fault log explains that: an outage ends with hundreds of starts at once.
+func waveOf(w *workload.Workload) string {
+	const heavyCreatesPerS = 100
+	switch peak, _ := w.PeakPhase(); {
+	case w.BurnFraction > 0 || peak.CreatesPerS > heavyCreatesPerS:
+		return "heavy"
+	case w.Expect.ServingWithinS != nil:
+		return "outage"
+	}
+	return "steady"
+}
+
+func runWave(t *testing.T, name string, wave []scenario, sideBySide int) {
+	turns := make(chan struct{}, sideBySide)
+	t.Run(name, func(t *testing.T) {
+		for _, s := range wave {
+			t.Run(s.Name, func(t *testing.T) {
+				t.Parallel()
+				turns <- struct{}{}
+				defer func() { <-turns }()
+				run(t, s.path, s.Workload)
+			})
+		}
+	})
 }
 
 func run(t *testing.T, path string, w *workload.Workload) {
