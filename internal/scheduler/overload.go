@@ -16,9 +16,9 @@ const (
 	maxSavedHedges  = 256
 	freeHedgesPerS  = 10
 
-	// A create is overdue after this long. A cell gets no more while it has more that are overdue
-	// than it has lately finished in that time.
-	overdueAfter = time.Second
+	// A create is overdue after this long, which is well before any client gives up on it. There are
+	// too many when they are over half of those that finished in such a time.
+	overdueAfter = 500 * time.Millisecond
 	minOverdue   = 8
 )
 
@@ -48,10 +48,33 @@ func (b *hedgeBudget) spend() bool {
 	return true
 }
 
-// A backlog follows the creates of one home cell. It clears as soon as they finish or time out, so
-// there is no state to recover from afterwards.
+// backlogs follow the creates of each home cell, and of all together, since with many cells each
+// sees too few creates to tell. They clear as soon as the creates finish or time out, so there is no
+// state to recover from afterwards.
+type backlogs struct {
+	mu    sync.Mutex
+	cells []backlog
+	all   backlog
+}
+
+// tooLong reports whether a cell should be given no more creates for now.
+func (b *backlogs) tooLong(cell uint32) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.cells[cell].tooLong() || b.cells[cell].overdue > 0 && b.all.tooLong()
+}
+
+// add counts creates that have finished in time, and those that have become or ceased to be overdue.
+func (b *backlogs) add(cell uint32, finished, overdue int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, one := range [...]*backlog{&b.cells[cell], &b.all} {
+		one.roll()
+		one.finished, one.overdue = one.finished+finished, one.overdue+overdue
+	}
+}
+
 type backlog struct {
-	mu               sync.Mutex
 	overdue          int
 	finished, before int // in this period, and in the last
 	periodBegan      time.Time
@@ -67,16 +90,6 @@ func (b *backlog) roll() {
 }
 
 func (b *backlog) tooLong() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
 	b.roll()
-	return b.overdue > max(minOverdue, b.finished, b.before)
-}
-
-// add counts creates that have finished in time, and those that have become or ceased to be overdue.
-func (b *backlog) add(finished, overdue int) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.roll()
-	b.finished, b.overdue = b.finished+finished, b.overdue+overdue
+	return b.overdue > max(minOverdue, b.finished/2, b.before/2)
 }

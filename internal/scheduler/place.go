@@ -74,12 +74,11 @@ func (s *Scheduler) place(ctx context.Context, home uint32, creates []*create) {
 		Scheduler: s, ctx: ctx, home: home, search: s.view.Search(home),
 		replies: make(chan *attempt, placement.MaxAttempts*len(creates)), lookups: make(chan lookup, len(creates)),
 	}
-	backlog := &s.backlogs[home]
-	if backlog.tooLong() {
+	if s.backlogs.tooLong(home) {
 		return
 	}
 	overdue, overdueAt := 0, time.After(overdueAfter)
-	defer func() { backlog.add(len(creates)-overdue, -overdue) }()
+	defer func() { s.backlogs.add(home, len(creates)-overdue, -overdue) }()
 
 	p.offer(creates)
 	hedge := time.NewTimer(time.Hour)
@@ -104,7 +103,7 @@ func (s *Scheduler) place(ctx context.Context, home uint32, creates []*create) {
 			}
 		case <-overdueAt:
 			overdue = len(slices.DeleteFunc(slices.Clone(creates), (*create).done))
-			backlog.add(0, overdue)
+			s.backlogs.add(home, 0, overdue)
 		case <-ctx.Done():
 			return
 		}

@@ -55,7 +55,7 @@ type Scheduler struct {
 	hedge    hedgeDelay
 	pings    singleflight.Group
 	hedges   *hedgeBudget
-	backlogs []backlog     // by home cell
+	backlogs backlogs
 	creating chan struct{} // a place for each call that is creating
 }
 
@@ -67,7 +67,7 @@ func New(cfg Config) *Scheduler {
 		peers:    rpc.NewPeers(cfg.Network),
 		view:     placement.NewView(len(cfg.Ledgers), func(address string) placement.Conn { return cfg.Network.Dial(address) }),
 		hedges:   newHedgeBudget(),
-		backlogs: make([]backlog, len(cfg.Ledgers)),
+		backlogs: backlogs{cells: make([]backlog, len(cfg.Ledgers))},
 		creating: make(chan struct{}, maxCreatingCalls),
 	}
 	s.claimant = claim.NewClaimant(s.ledgers, s.peers)
