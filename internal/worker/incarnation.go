@@ -43,13 +43,13 @@ type incarnation struct {
 
 // live runs one incarnation after another, until ctx ends or the worker has drained.
 func (w *worker) live(ctx context.Context) error {
-	for previous := w.home.lastIncarnation(); ; {
+	for previous := w.disk.lastIncarnation(); ; {
 		joined, err := w.join(ctx, previous)
 		if joined == nil {
 			return err
 		}
 		previous = joined.Incarnation
-		go w.home.saveIncarnation(previous) // a slow disk must not cost the lease
+		go w.disk.saveIncarnation(previous) // a slow disk must not cost the lease
 		w.cfg.Logger.Info("joined", "incarnation", previous)
 
 		incCtx, end := context.WithCancel(ctx)

@@ -10,11 +10,8 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// The exit codes of sandboxes whose program never ran, as a shell would give them.
-const (
-	exitFailedToStart = 127
-	exitKilled        = 128 + 9
-)
+// exitFailedToStart is the code that a shell would give for a program that never ran.
+const exitFailedToStart = 127
 
 // A box is one sandbox, from its reservation until its result is recorded. It holds its room for
 // all of that time, so sandboxes that are starting or dying count against capacity.
@@ -139,7 +136,7 @@ func (w *worker) start(inc *incarnation, b *box) {
 	case err != nil:
 		w.finish(inc, b, neverRan(apiv1.Reason_failed_to_start, exitFailedToStart, err.Error()+"\n"))
 	case process == nil:
-		w.finish(inc, b, neverRan(apiv1.Reason_killed, exitKilled, ""))
+		w.finish(inc, b, neverRan(apiv1.Reason_killed, runtime.KilledExitCode, ""))
 	case killed:
 		process.Kill()
 	}

@@ -56,7 +56,7 @@ type worker struct {
 	nodev1.UnimplementedWorkerServer
 	cfg      Config
 	info     *nodev1.WorkerInfo
-	home     *home
+	disk     *disk
 	runtime  runtime.Runtime
 	spool    *spool.Spool
 	ledger   *ledgerclient.Cell
@@ -87,10 +87,10 @@ func Run(ctx context.Context, cfg Config) error {
 	w := &worker{cfg: cfg, news: make(chan struct{}, 1), starting: map[*box]struct{}{}, wanted: wanted{}}
 	w.collectors.Store(new([]string))
 	var err error
-	if w.home, err = openHome(cfg); err != nil {
+	if w.disk, err = openDisk(cfg); err != nil {
 		return err
 	}
-	defer w.home.close()
+	defer w.disk.close()
 	if w.runtime, err = cfg.OpenRuntime(filepath.Join(cfg.Dir, "runtime")); err != nil {
 		return fmt.Errorf("opening the runtime: %w", err)
 	}
