@@ -16,18 +16,8 @@ const (
 	remindEvery      = 10 * time.Second
 )
 
-// WaitReady returns once every running scheduler can place on every running worker, and every cell
-// takes keys on the fast path and can store results. Nodes that are already down are left out.
-func (c *Cluster) WaitReady(ctx context.Context) error {
-	var running []*Node
-	for _, n := range c.Nodes {
-		if n.Running() {
-			running = append(running, n)
-		}
-	}
-	return c.waitFor(ctx, running)
-}
-
+// waitFor returns once each of the schedulers can place on each of the workers, and every cell takes
+// keys on the fast path and can store results.
 func (c *Cluster) waitFor(ctx context.Context, nodes []*Node) error {
 	workers := slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return n.Role != Worker })
 	remind := time.NewTicker(remindEvery)

@@ -43,9 +43,6 @@ func Enclose(t testing.TB, r runtime.Runtime, lease time.Duration) *Harness {
 	return &Harness{e, t}
 }
 
-// For returns the same enclosure for a subtest.
-func (h *Harness) For(t testing.TB) *Harness { return &Harness{h.Enclosure, t} }
-
 // Command returns a spec with the defaults.
 func Command(command ...string) *sandbox.Spec { return &sandbox.Spec{Command: command} }
 
