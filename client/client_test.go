@@ -31,6 +31,7 @@ type scripted struct {
 	arrivals map[string]int
 	largest  int
 	execs    int
+	files    sync.Map
 }
 
 func (s *scripted) CreateBatch(ctx context.Context, req *apiv1.CreateBatchRequest) (*apiv1.Answers, error) {
@@ -52,6 +53,34 @@ func (s *scripted) CreateBatch(ctx context.Context, req *apiv1.CreateBatchReques
 
 func (s *scripted) Get(_ context.Context, req *apiv1.SandboxRequest) (*apiv1.Sandbox, error) {
 	return &apiv1.Sandbox{Id: req.Id}, nil
+}
+
+// GetBatch knows every ID but "gone".
+func (s *scripted) GetBatch(_ context.Context, req *apiv1.GetBatchRequest) (*apiv1.Answers, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.largest = max(s.largest, len(req.Ids))
+	resp := &apiv1.Answers{}
+	for _, id := range req.Ids {
+		answer := &apiv1.Answer{Sandbox: &apiv1.Sandbox{Id: id}}
+		if id == "gone" {
+			answer = &apiv1.Answer{Error: sandbox.NotFound("no such sandbox")}
+		}
+		resp.Answers = append(resp.Answers, answer)
+	}
+	return resp, nil
+}
+
+func (s *scripted) WriteFile(_ context.Context, req *apiv1.WriteFileRequest) (*apiv1.Empty, error) {
+	s.files.Store(req.Id+req.File.Path, req.File)
+	return &apiv1.Empty{}, nil
+}
+
+func (s *scripted) ReadFile(_ context.Context, req *apiv1.ReadFileRequest) (*apiv1.File, error) {
+	if file, ok := s.files.Load(req.Id + req.Path); ok {
+		return file.(*apiv1.File), nil
+	}
+	return nil, sandbox.NotFound("no such file")
 }
 
 func (s *scripted) Exec(*apiv1.ExecRequest, grpc.ServerStreamingServer[apiv1.ExecEvent]) error {
@@ -177,6 +206,31 @@ func TestEndOfContextIsBothUnknownAndItsOwnError(t *testing.T) {
 	_, err := connect(t, s, client.Config{}).Create(ctx, &apiv1.CreateRequest{})
 	require.ErrorIs(t, err, client.ErrUnavailable)
 	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestGetBatchSplitsALongListAndKeepsItsOrder(t *testing.T) {
+	s, ids := &scripted{}, []string{"gone"}
+	for i := range 15_000 {
+		ids = append(ids, strconv.Itoa(i))
+	}
+	answers, err := connect(t, s, client.Config{}).GetBatch(t.Context(), ids)
+	require.NoError(t, err)
+	require.Len(t, answers, len(ids))
+	require.ErrorIs(t, answers[0].Err, client.ErrNotFound)
+	for i, answer := range answers[1:] {
+		require.Equal(t, ids[i+1], answer.Sandbox.Id)
+	}
+	require.Equal(t, 10_000, s.largest)
+}
+
+func TestFilesAreWrittenAndReadBack(t *testing.T) {
+	c := connect(t, &scripted{}, client.Config{})
+	require.NoError(t, c.WriteFile(t.Context(), "a", &apiv1.File{Path: "note", Content: []byte("hi")}))
+	file, err := c.ReadFile(t.Context(), "a", "note")
+	require.NoError(t, err)
+	require.Equal(t, "hi", string(file.Content))
+	_, err = c.ReadFile(t.Context(), "b", "note")
+	require.ErrorIs(t, err, client.ErrNotFound)
 }
 
 func TestExecIsSentOnce(t *testing.T) {
