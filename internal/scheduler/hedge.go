@@ -29,8 +29,8 @@ func (s *Scheduler) pingLedger(cell uint32) <-chan singleflight.Result {
 	})
 }
 
-// hedgeOverdue offers elsewhere what slow workers have not decided.
-func (p *placing) hedgeOverdue(ledgerAnswers bool) {
+// hedgeSlow offers elsewhere what slow workers have not decided.
+func (p *placing) hedgeSlow(ledgerAnswers bool) {
 	due := time.Now()
 	if !ledgerAnswers {
 		due = due.Add(-silentLedgerDelay)

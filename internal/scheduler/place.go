@@ -96,7 +96,7 @@ func (s *Scheduler) place(ctx context.Context, home uint32, creates []*create) {
 			ping = s.pingLedger(home)
 		case pong := <-ping:
 			ping = nil
-			p.hedgeOverdue(pong.Err == nil)
+			p.hedgeSlow(pong.Err == nil)
 		case l := <-p.lookups:
 			if l.create.unbound = l.winner.Id == nil; !l.create.unbound && l.create.winner == nil {
 				l.create.winner = l.winner
