@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/swarmbox/swarmbox/internal/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -146,7 +147,7 @@ func (k *Keeper) serve(ctx context.Context, panel *nodev1.Panel) {
 		k.handedOver.Store(panel.Epoch)
 		k.news()
 	}
-	for sleep(ctx, auditEvery) {
+	for ctxtime.Sleep(ctx, auditEvery) {
 		k.audit(ctx)
 	}
 }
@@ -159,7 +160,7 @@ func (k *Keeper) persist(ctx context.Context, what string, chore func() error) b
 		if err == nil {
 			return true
 		}
-		if !sleep(ctx, retryAfter) {
+		if !ctxtime.Sleep(ctx, retryAfter) {
 			return false
 		}
 		if time.Since(warnedAt) > 10*time.Second {
@@ -218,13 +219,4 @@ func (k *Keeper) adopt(ctx context.Context, auditor *ledgerclient.Auditor, bindi
 		}
 	})
 	auditor.Adopt(ctx, winners)
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

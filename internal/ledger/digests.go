@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/swarmbox/swarmbox/internal/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -69,7 +70,7 @@ func (l *ledger) digest() *nodev1.Digest {
 
 func (l *ledger) makeDigests(ctx context.Context) {
 	var due time.Time
-	for range ticks(ctx, minDigestEvery) {
+	for range ctxtime.Ticks(ctx, minDigestEvery) {
 		if time.Until(due) > minDigestEvery/2 {
 			continue
 		}

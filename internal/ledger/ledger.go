@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/swarmbox/swarmbox/internal/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/ledger/etcdlog"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
@@ -187,7 +188,7 @@ func (l *ledger) leads() bool {
 
 // doChores proposes verdicts, panels and expiry as they fall due.
 func (l *ledger) doChores(ctx context.Context) {
-	for range ticks(ctx, choresEvery) {
+	for range ctxtime.Ticks(ctx, choresEvery) {
 		if _, ok := l.log.Leader(); !ok {
 			continue
 		}
@@ -210,7 +211,7 @@ func (l *ledger) doChores(ctx context.Context) {
 func (l *ledger) auditLogged(ctx context.Context) {
 	cells := ledgerclient.New(l.cfg.Network, l.cfg.Ledgers)
 	defer cells.Close()
-	for range ticks(ctx, min(l.cfg.stateConfig().Retention/4, 10*time.Second)) {
+	for range ctxtime.Ticks(ctx, min(l.cfg.stateConfig().Retention/4, 10*time.Second)) {
 		if !l.leads() {
 			continue
 		}
@@ -224,24 +225,6 @@ func (l *ledger) auditLogged(ctx context.Context) {
 			auditor.Adopt(ctx, byFate[nodev1.AuditResponse_ORPHANED])
 			if expired := byFate[nodev1.AuditResponse_EXPIRED]; len(expired) > 0 {
 				_ = l.urgent.propose(ctx, &ledgerv1.Command{Forget: expired}) // the next pass tries again
-			}
-		}
-	}
-}
-
-// ticks yields at an interval until ctx ends.
-func ticks(ctx context.Context, every time.Duration) func(func() bool) {
-	return func(yield func() bool) {
-		ticker := time.NewTicker(every)
-		defer ticker.Stop()
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticker.C:
-				if !yield() {
-					return
-				}
 			}
 		}
 	}

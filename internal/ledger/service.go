@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/swarmbox/swarmbox/internal/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/ledger/etcdlog"
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -88,7 +89,7 @@ func (l *ledger) CancelRun(ctx context.Context, req *nodev1.CancelRunRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	for range ticks(ctx, 20*time.Millisecond) {
+	for range ctxtime.Ticks(ctx, 20*time.Millisecond) {
 		if peek(l, func(s *state.State) bool { return s.CarriedOut(cancels, time.Now()) }) {
 			return &apiv1.Empty{}, nil
 		}

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/swarmbox/swarmbox/internal/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -90,7 +91,7 @@ func (s *Scheduler) poll(ctx context.Context, id string, waitS float64, wanted f
 		status := s.statuses(ctx, []string{id})[0]
 		final := status.Error != nil && !status.Error.Retryable || status.Sandbox != nil && wanted(status.Sandbox)
 		left := sandbox.Seconds(waitS) - time.Since(began)
-		if final || left <= 0 || !sleep(ctx, min(max(time.Since(began)/8, minPoll), maxPoll, left)) {
+		if final || left <= 0 || !ctxtime.Sleep(ctx, min(max(time.Since(began)/8, minPoll), maxPoll, left)) {
 			return status
 		}
 	}
@@ -142,7 +143,7 @@ func (s *Scheduler) untilLost(ctx context.Context, text string) (context.Context
 	ctx, cancel := context.WithCancelCause(ctx)
 	id, _ := sandbox.ParseID(text) // it has an owner
 	go func() {
-		for sleep(ctx, lossPoll) {
+		for ctxtime.Sleep(ctx, lossPoll) {
 			if s.view.Owner(id) == "" && s.statuses(ctx, []string{text})[0].Sandbox.GetState() == apiv1.State_lost {
 				cancel(sandbox.Unavailable("sandbox %s was lost with its worker", text))
 			}

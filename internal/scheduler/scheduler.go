@@ -1,8 +1,9 @@
 // Package scheduler serves the public API. It holds nothing durable: a cached view of the fleet,
 // from which it offers sandboxes straight to workers.
 //
-// create.go is the creation path. sandboxes.go, runs.go and fleet.go route the other calls to the
-// ledger or the worker that can answer them.
+// A create reads from create.go to place.go; hedge.go and overload.go say what to do when workers
+// are slow. sandboxes.go, runs.go and fleet.go route the other calls to the ledger or the worker that
+// can answer them.
 package scheduler
 
 import (
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/swarmbox/swarmbox/internal/claim"
+	"github.com/swarmbox/swarmbox/internal/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/results/feed"
 	"github.com/swarmbox/swarmbox/internal/rpc"
@@ -86,7 +88,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 		group.Go(func() error { defer close(held); return s.watch(ctx, cell, held) })
 		group.Go(func() error {
 			for d := range held {
-				sleep(ctx, time.Until(d.due))
+				ctxtime.Sleep(ctx, time.Until(d.due))
 				s.view.Update(cell, d.digest, d.first)
 			}
 			return nil
@@ -116,7 +118,7 @@ func (s *Scheduler) watch(ctx context.Context, cell uint32, held chan<- heldDige
 				seldom.Do(func() { s.cfg.Logger.Warn("no digests from a replica", "cell", cell, "error", err) })
 			}
 		}
-		if !sleep(ctx, rewatchWait) {
+		if !ctxtime.Sleep(ctx, rewatchWait) {
 			return nil
 		}
 	}
@@ -157,16 +159,4 @@ func (s *Scheduler) byCell(cells []int, do func(cell uint32, indexes []int)) {
 		}
 	}
 	calls.Wait()
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d <= 0 {
-		return true
-	}
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/bench/workload"
+	"github.com/swarmbox/swarmbox/internal/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/history"
 	"github.com/swarmbox/swarmbox/internal/payload"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -131,7 +132,7 @@ func (g *Generator) settle(ctx context.Context, s *scheduler, silent <-chan stru
 		creates = slices.DeleteFunc(slices.Clone(creates), func(c *create) bool { return c.settled.Load() })
 	}
 	try(false)
-	for failures := 0; len(creates) > 0 && sleep(ctx, backoff(failures)); failures++ {
+	for failures := 0; len(creates) > 0 && ctxtime.Sleep(ctx, backoff(failures)); failures++ {
 		count := int64(len(creates))
 		if g.failovers.Acquire(ctx, count) != nil {
 			return

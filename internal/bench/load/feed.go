@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/bench/workload"
+	"github.com/swarmbox/swarmbox/internal/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/history"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -73,7 +74,7 @@ func (g *Generator) follow(ctx context.Context, r *reader) {
 			if codeOf(err) != apiv1.Error_unavailable {
 				g.meter.sawError(err)
 			}
-			sleep(ctx, backoff(failures))
+			ctxtime.Sleep(ctx, backoff(failures))
 			failures++
 			s, silent = g.schedulers.pick(s)
 			continue
@@ -94,7 +95,7 @@ func (s *scheduler) readFeed(ctx context.Context, silent <-chan struct{}, reques
 	go func() {
 		select {
 		case <-silent:
-			sleep(ctx, silentGrace)
+			ctxtime.Sleep(ctx, silentGrace)
 			cancel()
 		case <-ctx.Done():
 		}

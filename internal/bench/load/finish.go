@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/bench/workload"
+	"github.com/swarmbox/swarmbox/internal/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/history"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -36,7 +37,7 @@ const (
 // finish ends a run whose creates are all settled.
 func (g *Generator) finish(ctx context.Context) error {
 	if g.Workload.Then == workload.Cancel {
-		sleep(ctx, startGrace)
+		ctxtime.Sleep(ctx, startGrace)
 	}
 	if err := g.drain(ctx); err != nil {
 		return err
@@ -86,7 +87,7 @@ func (g *Generator) drain(ctx context.Context) error {
 			return nil
 		case now.Sub(progressAt) > patience:
 			return errors.New("results stopped coming before every sandbox was accounted for")
-		case !sleep(ctx, pollEvery):
+		case !ctxtime.Sleep(ctx, pollEvery):
 			return context.Cause(ctx)
 		}
 	}

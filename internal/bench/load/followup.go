@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/bench/workload"
+	"github.com/swarmbox/swarmbox/internal/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/history"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -71,7 +72,7 @@ func (a *agenda) takeDue(now history.Time) (due []task, left int) {
 // is waiting for sandboxes to end.
 func (g *Generator) followUp(ctx context.Context, stop <-chan struct{}) {
 	d, rng := newDice(), rand.New(rand.NewPCG(g.Workload.Seed, uint64(g.Shard)))
-	for sleep(ctx, tick*time.Duration(g.Shards)) {
+	for ctxtime.Sleep(ctx, tick*time.Duration(g.Shards)) {
 		now := g.Clock.Now()
 		due, left := g.later.takeDue(now)
 		var retries []*create
@@ -128,7 +129,7 @@ func (g *Generator) readStatuses(ctx context.Context) {
 	reads := g.Workload.StatusReads
 	rng := rand.New(rand.NewPCG(^g.Workload.Seed, uint64(g.Shard)))
 	var owed float64
-	for last := time.Now(); reads.PerS > 0 && sleep(ctx, tick*time.Duration(g.Shards)); {
+	for last := time.Now(); reads.PerS > 0 && ctxtime.Sleep(ctx, tick*time.Duration(g.Shards)); {
 		now := time.Now()
 		owed, last = owed+now.Sub(last).Seconds()*reads.PerS/float64(g.Shards), now
 		records := g.drawReads(rng, int(owed), reads.Zipf)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/swarmbox/swarmbox/internal/bench/workload"
+	"github.com/swarmbox/swarmbox/internal/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/history"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 )
@@ -133,12 +134,12 @@ func (g *Generator) offer(ctx context.Context, start time.Time) {
 			continue
 		}
 		intended := start.Add(call.At)
-		if !sleep(ctx, time.Until(intended)) {
+		if !ctxtime.Sleep(ctx, time.Until(intended)) {
 			return
 		}
 		g.spawn(func() { g.offerBatch(ctx, firstSeq, call.Creates, g.Clock.At(intended)) })
 	}
-	sleep(ctx, time.Until(start.Add(g.Workload.Length())))
+	ctxtime.Sleep(ctx, time.Until(start.Add(g.Workload.Length())))
 }
 
 // spawn makes a call in the background, once there is room for it.
@@ -148,15 +149,4 @@ func (g *Generator) spawn(call func()) {
 		defer func() { <-g.inFlight }()
 		call()
 	})
-}
-
-// sleep reports whether ctx outlasted d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(d):
-		}
-	}
-	return ctx.Err() == nil
 }

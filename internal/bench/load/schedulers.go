@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/swarmbox/swarmbox/internal/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -130,7 +131,7 @@ func (s *scheduler) probe() {
 		return
 	}
 	close(*s.silent.Load())
-	for s.ping(s.closed, reprobeEvery) != nil && sleep(s.closed, reprobeEvery) {
+	for s.ping(s.closed, reprobeEvery) != nil && ctxtime.Sleep(s.closed, reprobeEvery) {
 	}
 	s.silent.Store(new(make(chan struct{})))
 }
@@ -148,7 +149,7 @@ func (p *schedulers) insist(ctx context.Context, request func(context.Context, a
 	for try := 0; ; try++ {
 		s, _ = p.pick(s)
 		err := s.call(ctx, 0, func(ctx context.Context) error { return request(ctx, s.api) })
-		if codeOf(err) != apiv1.Error_unavailable || !sleep(ctx, backoff(try)) {
+		if codeOf(err) != apiv1.Error_unavailable || !ctxtime.Sleep(ctx, backoff(try)) {
 			return err
 		}
 	}

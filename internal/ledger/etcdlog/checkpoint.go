@@ -12,6 +12,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"github.com/swarmbox/swarmbox/internal/ctxtime"
 )
 
 const (
@@ -107,13 +109,13 @@ func writeCheckpoint(ctx context.Context, m *member, snapshot []byte, revision, 
 		if err != nil {
 			return err
 		}
-		sleep(ctx, time.Since(began)) // leaves appends half of the group's time
+		ctxtime.Sleep(ctx, time.Since(began)) // leaves appends half of the group's time
 	}
 	err := m.withLeader(ctx, func(ctx context.Context) error { return replaceManifest(ctx, m, next, previous) })
 	if err != nil {
 		return err
 	}
-	sleep(ctx, compactionGrace)
+	ctxtime.Sleep(ctx, compactionGrace)
 	return m.withLeader(ctx, func(ctx context.Context) error {
 		_, err := m.etcd.Compact(ctx, &pb.CompactionRequest{Revision: revision})
 		return err

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"github.com/swarmbox/swarmbox/internal/ctxtime"
 )
 
 // follower feeds the log to the Machine. It outlives runs of etcd, because a revision means the
@@ -89,7 +91,7 @@ func (f *follower) followWatch(ctx context.Context, m *member) error {
 				return nil
 			}
 			// etcd rings a moment before the revision can be read.
-			for store.Rev() < ring.Revision && sleep(ctx, 20*time.Microsecond) {
+			for store.Rev() < ring.Revision && ctxtime.Sleep(ctx, 20*time.Microsecond) {
 			}
 		case <-ctx.Done():
 			return nil

@@ -7,6 +7,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"github.com/swarmbox/swarmbox/internal/ctxtime"
 )
 
 // A replica cannot tell whether its disk is old: it may have acknowledged entries and cast votes
@@ -52,7 +54,7 @@ func (l *Log) join(ctx context.Context, damage error) (*member, error) {
 			return nil, err
 		}
 		from, err := l.findSource(ctx, own)
-		for ; err != nil && sleep(ctx, joinRetryGap); from, err = l.findSource(ctx, own) {
+		for ; err != nil && ctxtime.Sleep(ctx, joinRetryGap); from, err = l.findSource(ctx, own) {
 			if time.Now().After(complainAt) {
 				l.cfg.Logger.Warn("ledger replica cannot start yet", "reason", err)
 				complainAt = time.Now().Add(complainEvery)
@@ -68,7 +70,7 @@ func (l *Log) join(ctx context.Context, damage error) (*member, error) {
 				damage = err
 			}
 		}
-		if !sleep(ctx, installRetryGap) {
+		if !ctxtime.Sleep(ctx, installRetryGap) {
 			return nil, ctx.Err()
 		}
 	}

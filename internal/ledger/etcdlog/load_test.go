@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/ctxtime"
 )
 
 const (
@@ -45,7 +47,7 @@ func startLoad(t testing.TB, replicas []*replica, entryBytes int) *load {
 	for _, r := range replicas {
 		for _, request := range []func(context.Context, *replica){l.write, l.write, l.read} {
 			wg.Go(func() {
-				for sleep(ctx, requestGap) {
+				for ctxtime.Sleep(ctx, requestGap) {
 					request(ctx, r)
 				}
 			})

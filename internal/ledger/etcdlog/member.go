@@ -18,6 +18,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+
+	"github.com/swarmbox/swarmbox/internal/ctxtime"
 )
 
 const (
@@ -131,7 +133,7 @@ func (m *member) purgeWAL(ctx context.Context) error {
 
 func (m *member) catchUp(ctx context.Context, f *follower) {
 	for m.barrier(ctx, f) != nil {
-		if !sleep(ctx, tick/5) {
+		if !ctxtime.Sleep(ctx, tick/5) {
 			return
 		}
 	}
@@ -199,14 +201,4 @@ func (m *member) barrier(ctx context.Context, f *follower) error {
 func (m *member) put(ctx context.Context, key string, value []byte) (revision int64, err error) {
 	reply, err := m.etcd.Put(ctx, &pb.PutRequest{Key: []byte(key), Value: seal(key, value)})
 	return reply.GetHeader().GetRevision(), err
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"time"
+
+	"github.com/swarmbox/swarmbox/internal/ctxtime"
 )
 
 // Raft goes on without a follower whose disk crawls, but every write waits for such a leader, which
@@ -46,7 +48,7 @@ func (l *Log) serveProbe(_ context.Context, w io.Writer, _ question) error {
 
 // leaveSlowDisk hands the lead over whenever this replica's disk holds the group up.
 func (l *Log) leaveSlowDisk(ctx context.Context) {
-	for sleep(ctx, probeEvery) {
+	for ctxtime.Sleep(ctx, probeEvery) {
 		if !l.leads() {
 			continue
 		}
@@ -64,7 +66,7 @@ func (l *Log) leaveSlowDisk(ctx context.Context) {
 
 func (l *Log) muchFaster(ctx context.Context, replica int) bool {
 	for range probesToAgree {
-		sleep(ctx, tick) // the last probe ended just as the disk was letting writes through
+		ctxtime.Sleep(ctx, tick) // the last probe ended just as the disk was letting writes through
 		// Both at once, so that a disk which they share looks the same to both.
 		theirs := make(chan time.Duration, 1)
 		go func() { theirs <- l.probePeer(ctx, replica) }()

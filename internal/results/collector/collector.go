@@ -15,6 +15,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/swarmbox/swarmbox/internal/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/results/store"
 	"github.com/swarmbox/swarmbox/internal/rpc"
@@ -115,7 +116,7 @@ func (c *collector) announceLoop(replica int) error {
 		} else if e := apiv1.ErrorOf(err); e.GetCode() == apiv1.Error_bad_request {
 			return e
 		}
-		if !c.sleep(time.Until(next)) {
+		if !ctxtime.Sleep(c.ctx, time.Until(next)) {
 			return nil
 		}
 	}
@@ -133,8 +134,8 @@ func (c *collector) heard(resp *nodev1.AnnounceResponse) {
 	c.clockMs, c.inUse = max(c.clockMs, resp.ClockMs), c.inUse || resp.HasSegments
 }
 
-// place returns the cell's folder in the store, and the ledger's clock.
-func (c *collector) place() (folder string, clockMs int64, err error) {
+// folderAndClock returns the cell's folder in the store, and the ledger's clock.
+func (c *collector) folderAndClock() (folder string, clockMs int64, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.folder == "" {
@@ -145,14 +146,4 @@ func (c *collector) place() (folder string, clockMs int64, err error) {
 
 func (c *collector) unavailable(why any) error {
 	return sandbox.Unavailable("the collector at %s is unavailable: %v", c.Advertise, why)
-}
-
-// sleep returns false if the collector stops first.
-func (c *collector) sleep(d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return c.ctx.Err() == nil
-	case <-c.ctx.Done():
-		return false
-	}
 }

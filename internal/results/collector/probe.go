@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 	"time"
+
+	"github.com/swarmbox/swarmbox/internal/ctxtime"
 )
 
 const (
@@ -24,7 +26,7 @@ func (c *collector) storeDown(err error) {
 }
 
 func (c *collector) probeLoop(cause error) {
-	for reported := false; cause == errNotTried || c.sleep(probeEvery); {
+	for reported := false; cause == errNotTried || ctxtime.Sleep(c.ctx, probeEvery); {
 		if cause != errNotTried && !reported {
 			c.Logger.Error("the store is down; results wait on the workers' disks", "error", cause)
 			reported = true

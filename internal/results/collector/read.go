@@ -26,7 +26,7 @@ func (c *collector) Read(ctx context.Context, extent *nodev1.Extent) (*nodev1.Re
 	if data, ok := c.cache.get(extent); ok {
 		return &nodev1.ReadResponse{Data: data}, nil
 	}
-	folder, _, err := c.place()
+	folder, _, err := c.folderAndClock()
 	if err != nil {
 		return nil, err
 	}

@@ -70,7 +70,7 @@ func (c *collector) isOwnResult(sh *nodev1.Shipment) bool {
 }
 
 func (c *collector) enqueue(p parcel) error {
-	if _, _, err := c.place(); err != nil {
+	if _, _, err := c.folderAndClock(); err != nil {
 		return err
 	}
 	c.mu.Lock()
@@ -126,7 +126,7 @@ func (c *collector) deliver(parcels []parcel) {
 // write stores a segment and commits it. Whatever fails, workers ship the results again, the ledger
 // keeps only the first commit of each, and a segment that was never committed is swept away.
 func (c *collector) write(requests []*nodev1.ShipRequest) error {
-	folder, clockMs, err := c.place()
+	folder, clockMs, err := c.folderAndClock()
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/results/segment"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -18,7 +19,7 @@ const (
 )
 
 func (c *collector) sweepLoop() {
-	for pause := minSweepPause; c.sleep(pause); {
+	for pause := minSweepPause; ctxtime.Sleep(c.ctx, pause); {
 		kept, err := c.sweep()
 		if err != nil {
 			c.Logger.Debug("cannot sweep the store", "error", err)
@@ -29,7 +30,7 @@ func (c *collector) sweepLoop() {
 
 // sweep deletes the segments that the ledger calls garbage, and counts the others.
 func (c *collector) sweep() (kept int, err error) {
-	folder, _, err := c.place()
+	folder, _, err := c.folderAndClock()
 	if err != nil {
 		return 0, err
 	}
