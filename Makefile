@@ -94,3 +94,11 @@ test: models
 models:
 	@scripts/need spin:spin gcc:gcc
 	models/check $(MODEL_SIZES)
+
+# Ray, for comparison; see docs/benchmarks.md.
+.PHONY: bench-ray
+bench-ray: $(TOOLS)/ray/installed
+	@scripts/need bwrap:bubblewrap
+	@$(TOOLS)/ray/bin/python scripts/ray_tasks.py
+$(TOOLS)/ray/installed:
+	$(call make_venv,ray==2.61.0)
