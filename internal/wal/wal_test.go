@@ -180,7 +180,7 @@ func TestRecordCannotForgeAFrame(t *testing.T) {
 }
 
 func TestSyncedRecordsSurviveAnySequenceOfFaults(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range uint64(300) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runFaults(t, seed) })
 	}
 }
