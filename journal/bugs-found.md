@@ -32,6 +32,7 @@ found before the simulation was first published, and its seeds have since been d
 | S8 | bad input | reading, to write `FuzzParseEnding` | A malformed frame from a sandbox's init would have crashed its worker. | `f8b066b` |
 | S9 | bad input | `FuzzDigestsAndReplies` | A digest that listed a worker twice could later crash a scheduler. | `edbc02d` |
 | S10 | P9 | seeds 6638 and 7106 at `4e8a7a4` | A replica woke from a pause, restored a checkpoint, and said `accepted` 36 s after the worker was last in touch. Restoring set its clock back, and S2's fix could itself understate an age. | `1539cc9`, `dea22f9` |
+| S11 | P7 | seeds 1823 and 8224, before `9948f55` | A sound ledger answered 503 just before a verdict, if the worker's last publish had come late. See [replaced-tests.md](replaced-tests.md#the-503-before-a-verdict). | `2d322a7` |
 
 ## Not bugs, but limits to know
 

@@ -17,7 +17,8 @@ result are the exception to the retention: they stay for 7 days, so a late resul
 A verdict must never come before the fence, so it is counted from when this replica *applied* the
 renewal, which is later than the worker sent it. Any replica may propose it, since a leader that has
 just restarted would otherwise begin the count again. It names the renewal that it saw, and loses to
-a later one in the log.
+a later one in the log. It comes after 12 s, or [a little sooner](replaced-tests.md#the-503-before-a-verdict)
+if the last publish came late.
 
 Retention uses a clock carried in the log and made only of monotonic clocks, so a step of a wall
 clock expires nothing. The first plan for it added the time since the last entry was applied. That

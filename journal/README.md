@@ -1,0 +1,42 @@
+# The journal
+
+One file for each design decision: the problem, the options with their numbers, and the wrong guesses.
+Each describes the code as it was then; [the docs](../docs/architecture.md) describe it as it is.
+
+## The control plane
+
+| | |
+|---|---|
+| [key-protocol.md](key-protocol.md) | One sandbox for a key: how panels of witnesses change, and how keys expire |
+| [hedging-and-the-ledger.md](hedging-and-the-ledger.md) | A second offer waits until the ledger could settle a split vote |
+| [messages-per-sandbox.md](messages-per-sandbox.md) | The first large run collapsed; fewer messages, and a bound on every retry, cured it |
+| [ledger-state.md](ledger-state.md) | What a ledger keeps, which clocks it trusts, and how often it writes |
+| [ledger-log.md](ledger-log.md) | Raft believes its disk, so a replica compares disks before etcd starts |
+| [result-segments.md](result-segments.md) | Results travel in segments that many workers share, not in an object each |
+| [credentials.md](credentials.md) | A certificate's role says what it may call; what TLS costs |
+
+## One host
+
+| | |
+|---|---|
+| [sandbox-starts.md](sandbox-starts.md) | Why starts pile up in the kernel, and what each cure gains |
+| [sandbox-memory.md](sandbox-memory.md) | What an idle sandbox costs, and why there are lean ones |
+| [fence-on-a-full-host.md](fence-on-a-full-host.md) | Killing takes time, so a crowded host has a shorter lease |
+
+## Clients and tools
+
+| | |
+|---|---|
+| [python-sdk.md](python-sdk.md) | gRPC in batches, and a loss that cannot be scored as a failure |
+| [local-clusters.md](local-clusters.md) | Addresses, lifetimes and readiness for many clusters on one machine |
+
+## Testing and measuring
+
+| | |
+|---|---|
+| [bench.md](bench.md) | The load generator's failover, and faults on one machine |
+| [checker.md](checker.md) | Judging ten million sandboxes without believing the system |
+| [simulation.md](simulation.md) | The seeded simulation, the model of the key protocol, and the fuzzers |
+| [bugs-found.md](bugs-found.md) | Every bug that those found, and the limits that they showed |
+| [replaced-tests.md](replaced-tests.md) | Each test that was replaced, and whether its replacement is as strict |
+| [baseline.md](baseline.md) | The commit that later versions are measured against |

@@ -1,0 +1,56 @@
+# Tests that were replaced
+
+When a fault test fails, we fix the system. A test that is itself wrong may be replaced only by one as
+strict, and someone who did not write the change checks that. These verdicts come from reading each
+change beside the rules that judge it; the fault suite was not run for them.
+
+| change | what was wrong with the test | verdict |
+|---|---|---|
+| `d96b060` checker: a create may say `unknown`, if `stale` | It demanded a state that only the ledger has. | As strict; see [checker.md](checker.md). |
+| `d7cc859` *ledger-leader-stopped* gains a short pause | It demanded cases that its long pauses cannot give. | As strict: only more was added. |
+| `6ce0a4a` *everything-at-once* and *worker-restarted* gain a long pause | They demanded cases of `P8.fence`, which a kill gives only by luck. | As strict. Seeds, faults and limits stay. At most two workers are down at once in the second, so `P5.room` is excused in no more seconds. |
+| `8dceb74` a node that restarts during a pause stays paused | The log said paused while the node ran. | As strict: the fault is now what the log says. |
+| `314712a` recovery is judged until 1 s before the next fault | An offer has 1 s to start, so the next fault's victims were blamed on the last. | As strict. It gives up the one second that had two explanations. The deadline stays, and a window with no second in it fails. |
+| `27033cd` fewer scenarios share the machine | One cluster's burst of starts held up another's, which no fault log explains. | As strict: no scenario changed. That one kernel's clusters stall each other is still true, and no longer shows here. |
+| `120fc63` a machine with no workers closes its history at once | Its crash read as missing evidence, though it had nothing to record. | As strict: a worker that nobody watched still fails. |
+| `01b5a15` a forged frame, on the real filesystem | The simulated disk's salts had become predictable. | As strict: same attack, same assertion. |
+| `fe234ef` monitoring offers a spec with a command | Workers had begun to reject one without. | As strict: same refusal, same assertions. |
+| `682e5cb`, `fff3b95` HumanEval has 64 slots, not 32, and holds jobs 8 s, not 2 | The kill could miss every job, which the test counts as a failure. | As strict: same assertions, and more jobs are lost. The first half no longer overflows the fleet. |
+| `31ed98e` the test of `up` no longer demands every slot at once | Nothing. | Stricter: that moved to a test of its own, with five crashes. |
+| `878f140` key expiry: a key may say 410 before it is free, and a result by ID expires with its status | It demanded more than the design gives: the ledger finds a result by the sandbox's record. | As strict. It now demands those 410s, and the same bytes from the feed. |
+| `f33ba1a` key expiry: after a 410 the key may name its old sandbox again | A retry does that if the ledger takes over 100 ms. | **Not as strict**: any state passed. Since `d8adaa0` that answer must say `unknown` and `stale`. |
+| `fadf962` checker: a result by ID may expire | It demanded that for ever, beyond the retention. | **Not as strict as it could be**: it counted 10 minutes from the create. Since `91e46dd` it counts from the sandbox's end, for statuses too. |
+| `ab81586` the log's disk faults run 100 seeds, not 300 | No reason was given. | **Not as strict.** Restored, and all 300 pass. |
+| `9948f55` simulation: a sound ledger may say 503 before a verdict | Nothing: the system was wrong. | **Not as strict.** Reverted in `0fa428e`; see below. |
+| `dc48270` the runtime may grow by 2 MB over 100,000 sandboxes, not 1 MB | Go's own threads and timers grow by 500 KB. | **Looser**, and left so, as it injects no fault. A leak of 16 bytes a sandbox still shows; one of 10 no longer does. |
+
+## The 503 before a verdict
+
+A ledger gives no state that is over 14 s old, lest it say `running` 15 s after a cut. It dates state
+from the arrival of the publish *before* the last, since it cannot know how long the last was on its
+way. But it counted the 12 s to a verdict from the last. If the two arrived far apart and the worker
+then went silent, reads got 503 in between.
+
+There were two ways for them to arrive far apart. The simulation found the first: a publish held up for
+up to 2.2 s, for a gap of about 0.3 s. Reading found the second: a worker that cannot hear repeats a
+publish, and each repeat made the next one count as prompt, so the gap could be seconds.
+
+| option | verdict |
+|---|---|
+| Allow the 503 | It counts P9's 15 s from an arrival, where the promise counts from the cut. |
+| Give state for up to 15 s | Leaves no margin for clocks, and closes only the first gap. |
+| Give every verdict at 11 s | Halves the margin after the fence for every worker, and closes only the first gap. |
+| Renew only within 1.5 s | A worker on a slow link, or in an overloaded cell, would lose its lease sooner. |
+| **Repeats do not count, and a verdict comes early when it must** | Chosen, in `2d322a7`. Only this one was built. |
+
+A publish now renews the lease only within 2.2 s of the *first* arrival of the one before. The verdict
+comes after 12 s of silence, or when the state is 13.2 s old if that is sooner, but never after less
+than 10.5 s. That is after the fence whatever happened, since the count begins later than the worker
+sent the publish, and its sandboxes are dead 10 s after that.
+
+It costs one more publish to renew after a one-way cut, as after a two-way cut, and in these rare cases
+the verdict comes about 11 s after the renewal. A ledger that takes over 0.8 s to commit a verdict
+can still say 503 meanwhile.
+
+`TestAVerdictComesAfterTheFenceAndBeforeStateIsOverdue` tries every delay both ways. It and seed 1823
+fail without the fix.
