@@ -12,7 +12,7 @@ import (
 
 const (
 	// MaxAttempts bounds the workers that one create is offered to, hedges included.
-	MaxAttempts = 6
+	MaxAttempts = 8
 	// samples is how many workers with room a choice is made among.
 	samples = 8
 	// probesPerS bounds offers to workers that look full, in a cell whose digests are arriving.
