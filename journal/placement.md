@@ -1,0 +1,100 @@
+# Placement
+
+A scheduler has a view up to 2 s old, shared with no other scheduler, and must decide three things:
+which worker, how much of a call to send it, and what room to leave alone. A wrong guess costs a
+round trip. A timid one costs more: an offer is eight messages whether it holds one sandbox or 64.
+
+Figures marked *model* come from `placement/model_test.go`: the real views in simulated time, with
+arithmetic for workers and ledgers, one unseeded run each. Its "95% full" varies by a point, which
+moves attempts by about 0.02 (by 0.1 at 99%). The rest are real processes with simulated sandboxes;
+[the tables](../docs/benchmarks/placement.md) have their commands and machines. The rivals are in
+6126ae0, behind `scheduler --placement`, and were removed in 8c1fd94.
+
+## Which worker
+
+Attempts per create, and the share accepted where that is under 99%:
+
+| | herd (model) | 95% hold (model) | `uneven.json` (real) | the same, one to an offer |
+|---|---|---|---|---|
+| the emptiest sixtieth, all their room | 3.25, 27% | 2.60, 84% | 4.02, 60% | |
+| the emptiest sixtieth | 3.04, 50% | not run | 2.88, 89% | 2.55, 89% |
+| best of 8 | 1.70, 98% | 1.03 | 1.86, 98.7% | 1.76, 98.6% |
+| best of 2 | 1.10 | 1.04 | 1.29 | 1.09 |
+| random, of those with room | 1.09 | 1.05 | 1.35 | 1.50 (a stall) |
+| **weighted by room**, among 8 | 1.10 | 1.04 | 1.21 | 1.11 |
+
+The first row is the herd: the fleet stayed 25% full in the model while it refused 73% of creates.
+Best of 8 is already half way there. The last three are close. Weighted won the one real comparison
+with batching, and needs 25-40% fewer dials than random in the model. That is a narrow win.
+
+## How much to send it
+
+Offers and attempts per create (model), choosing by weight except in the first row:
+
+| | herd | 95% hold | one scheduler, 97% |
+|---|---|---|---|
+| a share of the room that falls on refusals (796d162) | 0.70, **1.30** | 0.32, 1.04 | 0.80, **1.36** |
+| one sandbox | 1.07, 1.07 | **1.01**, 1.01 | |
+| all the room in view | 0.24, **1.45** | 0.17, 1.09 | |
+| room less the error's mean and 3 deviations (not landed) | 0.80, **1.16** | 0.36, 1.03 | 0.62, 1.04 |
+| room less 6 mean shortfalls (6126ae0) | 0.88, 1.10 | 0.37, 1.04 | 0.47, 1.01 |
+| **room less 10 times the shortfall above 0.7** (6a7bc7b) | 0.88, 1.10 | 0.25, 1.08 | 0.19, 1.00 |
+
+No fixed size suits both columns: the herd needs offers of about one, and the hold can take nearly all
+the room. Both fleets are equally full. What differs is how wrong the view is, so that is what to measure.
+
+Learning from refusals failed because one of 300 schedulers makes three offers a second, and hears
+of trouble only once it is in it. But every reply carries the worker's room, and so the view's error,
+long before anything is refused. We expected TCP's estimator (mean and deviation) to suit that. It did
+worse than the plain mean of the shortfall, in which room to spare counts as no error.
+
+## A digest that was older than the reply
+
+A reply used to outrank the digest for 500 ms. In a cell of 1,000, workers hold their news back for 1 s,
+so a scheduler that had just filled a worker believed again that it was empty. Digests now say how long
+that linger is, and a reply stands until a digest must be newer.
+
+## Large sandboxes
+
+Spreading leaves a few free slots on every worker and 32 on none, and no queue can hold a place for a
+large one. Packing tightly instead is the herd in reverse, and would cost the uniform case its attempts;
+we did not build it. Nor can a scheduler keep room by itself: the others would take it.
+
+So the demand travels with the capacity. A worker publishes the large shapes that it was offered in the
+last 30 s, fitted or not, and the digest counts them by power of two. From that each scheduler works out
+the same thing: the workers nearest to having room for each class, which smaller shapes then leave alone.
+They drain, a large one moves in, and when it exits that worker is again the nearest. How many are kept
+follows how many were asked, up to an eighth of the workers and half of the free room. With no large
+shapes nothing is published, computed or kept.
+
+| the share of the largest shape accepted | nothing kept | kept |
+|---|---|---|
+| `mixed.json` at half size (real) | 83% | 98.8% |
+| four shapes on three sizes of worker, at 92% (model) | 52% | 98% |
+| 64 of 70 slots, one create in 2,000, at 90% (model) | 13% | 100% |
+| 85%, 300 schedulers, views 1 s late (model) | 78% | 91% |
+| 150% load (model); the smallest shape got 96% and 94% | 11% | 22% |
+
+The fleet is also fuller for it (91% against 85% in the second row). It costs 30-100% more offers, since
+the other workers have less room each.
+
+## Dials, and hosts
+
+The pool used to move to any roomier worker. Asking for twice the room halved the dials and cost
+nothing (model: 0.10 to 0.05 a create). On an overloaded fleet every crumb in the digest was worth a dial;
+now dials that win nothing are limited to 64 a second. Limiting all of them was wrong: a lone scheduler
+then refused 2% of creates with room to spare.
+
+A machine of 230 workers that rejoined empty drew so many offers that its starts ran 1 s late, and
+then drew the second tries too. A slow or late answer now makes that whole host second choice for 500 ms.
+
+Also tried: sending a refused create to a worker that had just answered with room. It gained 0.01.
+
+## Still weak
+
+- A new scheduler has no doubt, so a sudden launch on stale views costs it some refusals first.
+- One margin serves all of a scheduler's workers, however unlike they are.
+- Draining takes a fraction of a lifetime. A first large sandbox on a busy fleet of long-lived ones is
+  refused for that long, and must be retried at least every 30 s. Nothing is evicted.
+- Shapes up to the default size are one class, so they do not protect each other.
+- In overload, each stale crumb is tried by every scheduler: about two offers for each accepted create.
