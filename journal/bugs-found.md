@@ -14,6 +14,11 @@ the load began. "Real" and "simulated" are the runtime; all ran on one 32-core m
 | 7 | `test/e2e` | every ledger node frozen, and one witness paused for 250 ms; real | A create got 503. | The scheduler's hedge split the witnesses' votes, which only the ledger can settle. See [hedging-and-the-ledger.md](hedging-and-the-ledger.md). | `e34e77c` |
 | 8 | a restart loop, now in `test/e2e` | everything stopped or killed, then `up`; real | Creates were refused just after `ready`, in 4 restarts of 11. | The ledger still listed the workers' earlier processes. | `31ed98e` |
 | 9 | `P12.no-stall`, `P5.room` | `kestrel-faults.json` at scale 0.002: a scheduler restarts at 50 while one ledger node is paused; real | At 50.8 and 51.0 it refused 199 creates without trying a worker, with 676 slots free. | It had no view yet, and took that for a full fleet. | `d419a5f`: it is a 503. At `61479cf` that workload passes. |
+| 10 | `P9.explained`, and others | none; 40 sandboxes spin on two CPUs (`worker-cpus-saturated`); real | Calls took up to 13 s, a worker was fenced, and 6 sandboxes read `lost`. | The sandboxes' cgroup had a thread's weight for each CPU, but the kernel weighs a worker's whole session, or its v2 cgroup, as one thread. Here it was worse, since workers that had 32 CPUs set the same cgroup's weight. | `b7bf92f`: the two weigh the same. Accept p99 was then 18 ms. |
+| 11 | seen by the Python SDK's tests | a worker paused during an exec; real | The call hung for 63 s. | Only the connection's keepalive ended it. | `405c4bb`: it ends when the sandbox reads `lost`. |
+| 12 | seen in the figures | the ledger leader's disk stalls 200 ms at a time; simulated | Accept p99 was 650-980 ms for as long as that lasted. | Raced keys need the ledger, and such a leader still sends enough heartbeats to stay one. | `a223677`: it hands over to a peer with a faster disk. The p99 was 7-35 ms from 2 s on. |
+| 13 | `P7.stale` | a worker paused, 12 to 19 (`witnesses-one`); real | A process ended at 12.1. At 19.3 it read `running`, and not stale. | The worker woke and published before it had heard of the exits that it had missed. | `3229d89`: it flags its state for a second after a pause. |
+| 14 | `P5.room`, `P12.no-stall` | none, but another cluster on the host had a burst of starts; real | 16 clusters refused up to a fifth of a second's creates, with room, in the same seconds. | One late start closed the whole host for 100 ms, even when its queue had drained. | `106f1d0` |
 
 ## Found by the simulation and the fuzzers
 

@@ -1,0 +1,51 @@
+# The fault suite
+
+`test/faults`, written from the promises by someone who had not written the system. All runs are real
+sandboxes on one 32-core machine that other work was also using. [bugs-found.md](bugs-found.md) has
+what it found (9 to 14), and [guarantees.md](../docs/guarantees.md) the list of promises.
+
+## Choices
+
+- **A scenario is a plain workload file**, run by the `swarmbox bench` command, so anyone can repeat one
+  by hand. Its `exercises` names rules that must have had cases.
+- **No hooks in the system.** To kill a collector between write and commit, the ledgers are cut off
+  first, and the test then finds the segment that was written in between.
+- **No race detector on the nodes**, since the deadlines are promises. Ten scenarios ran once with it
+  (`61479cf`), and it reported nothing.
+- **Modest loads**, 20 to 40 creates a second and about 0.7 of a core, fixed before the first run. The
+  soak has two at 600 a second.
+- **No clock jumps.** No namespace covers the wall clock. They need machines of their own.
+
+## Every run
+
+| commit | what | outcome |
+|---|---|---|
+| `012d17e` | the suite, 14 at once | 25 of 27. Bug 10, and a wrong test. |
+| `fff3b95` | the soak's five light scenarios | 2 passed. The three `mixed` refused creates in the same second, as the load average jumped past 130. One also showed a bug in the injector. |
+| `61479cf` | ten scenarios, with the race detector | 9 passed, and a wrong test. |
+| `ea8397d` | the soak's two busy scenarios | Both passed. Single faults: worst second 1.000, accept p99 34 ms. Outages: serving again within 4 s. |
+| `8dceb74` | the suite, 16 at once | 17 of 29. Eleven had late starts in the same seconds. One was a wrong test. |
+| `8dceb74` | the three `mixed`, beside that run | All refused creates: in those seconds, and one once more, in a start stall of 0.7 s. |
+| `f606fac` | the suite, 16 at once | 15 of 29, again in the same four seconds. One also showed bug 13. |
+| `f606fac` | those 14 and two more | All passed, with no change. That shows only that the stall comes and goes. |
+| `3229d89` | the suite, 16 at once | 13 of 29. Bug 14. |
+| `61479cf` | the suite on two cores, beside the runs above | 25 of 28, in 31 minutes. Two failed in those runs' stalls. One had starts over 3 s late in the burst after an outage. |
+| `27033cd` | the suite, in waves | **29 of 29**, in 350 s. Serving again within SERVING s of every outage. |
+
+No run had a duplicate, a wrong or missing result, a worker over its capacity, or a late fence.
+
+**Clusters on one kernel are not independent.** We first blamed the stalls on the runtime's tests, but they
+came back without those. We then suspected the fix of bug 10, but 96 spinning processes did not delay starts
+under it. Stacks taken during a burst showed starts waiting for the kernel's cgroup lock, and a scenario with
+an outage ends in about 500 starts at once. So those now run apart from the steady ones. That these bursts
+caused the stalls is likely, and not proven. On a busy machine the suite can still fail, by late starts.
+
+## Tests that were wrong
+
+| commit | what was wrong | what replaced it |
+|---|---|---|
+| `d7cc859` | A scenario asked for cases of a rule that its long pauses could never give. | The same, with a short pause added. |
+| `6ce0a4a` | Two asked for cases of the fence, which a kill gives only by luck. | The same, with a long pause added. |
+| `8dceb74` | A node that restarted during a pause ran, while the log said that it was paused. | It is paused too. |
+| `314712a` | A recovery was blamed for offers that the next fault caught in flight. | The last second before a fault is left out. |
+| `27033cd` | One scenario's burst was an unlogged fault in the others. | The same files, in three waves. |
