@@ -30,7 +30,7 @@ what it found (9 to 14), and [guarantees.md](../docs/guarantees.md) the list of 
 | `f606fac` | those 14 and two more | All passed, with no change. That shows only that the stall comes and goes. |
 | `3229d89` | the suite, 16 at once | 13 of 29. Bug 14. |
 | `61479cf` | the suite on two cores, beside the runs above | 25 of 28, in 31 minutes. Two failed in those runs' stalls. One had starts over 3 s late in the burst after an outage. |
-| `27033cd` | the suite, in waves | **29 of 29**, in 350 s. Serving again within SERVING s of every outage. |
+| `27033cd` | the suite, in waves | **29 of 29**, in 350 s. Serving again within 1 s of every outage. |
 
 No run had a duplicate, a wrong or missing result, a worker over its capacity, or a late fence.
 
@@ -40,12 +40,4 @@ under it. Stacks taken during a burst showed starts waiting for the kernel's cgr
 an outage ends in about 500 starts at once. So those now run apart from the steady ones. That these bursts
 caused the stalls is likely, and not proven. On a busy machine the suite can still fail, by late starts.
 
-## Tests that were wrong
-
-| commit | what was wrong | what replaced it |
-|---|---|---|
-| `d7cc859` | A scenario asked for cases of a rule that its long pauses could never give. | The same, with a short pause added. |
-| `6ce0a4a` | Two asked for cases of the fence, which a kill gives only by luck. | The same, with a long pause added. |
-| `8dceb74` | A node that restarted during a pause ran, while the log said that it was paused. | It is paused too. |
-| `314712a` | A recovery was blamed for offers that the next fault caught in flight. | The last second before a fault is left out. |
-| `27033cd` | One scenario's burst was an unlogged fault in the others. | The same files, in three waves. |
+The tests that were wrong, and who checked their replacements, are in [replaced-tests.md](replaced-tests.md).
