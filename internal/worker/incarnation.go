@@ -122,6 +122,7 @@ func (w *worker) keepLease(inc *incarnation) error {
 }
 
 func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
+	stalled := w.spool.Stalled() // first, or it could end after the news was taken without the late exits
 	w.mu.Lock()
 	if w.newsTimer != nil {
 		w.newsTimer.Stop()
@@ -141,7 +142,7 @@ func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
 	w.mu.Unlock()
 
 	spoolBytesMetric.Set(float64(w.spool.Bytes()))
-	req.Stalled = w.pauses.justWoke(time.Now()) || w.spool.Stalled()
+	req.Stalled = w.pauses.justWoke(time.Now()) || stalled
 	w.keeper.Report(req)
 	inc.unacked = req
 	return req

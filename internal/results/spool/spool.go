@@ -172,12 +172,12 @@ func (s *Spool) write() (ok bool) {
 		}
 		return false
 	}
-	s.mu.Lock()
-	s.waiting = s.waiting[len(batch):]
-	s.mu.Unlock()
 	for _, w := range batch {
 		w.recorded()
 	}
+	s.mu.Lock()
+	s.waiting = s.waiting[len(batch):] // only now, so that it is Stalled until all have been told
+	s.mu.Unlock()
 	clear(batch)
 	wake(s.recorded)
 	return true
