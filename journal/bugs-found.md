@@ -19,6 +19,7 @@ the load began. "Real" and "simulated" are the runtime; all ran on one 32-core m
 | 12 | seen in the figures | the ledger leader's disk stalls 200 ms at a time; simulated | Accept p99 was 650-980 ms for as long as that lasted. | Raced keys need the ledger, and such a leader still sends enough heartbeats to stay one. | `a223677`: it hands over to a peer with a faster disk. The p99 was 7-35 ms from 2 s on. |
 | 13 | `P7.stale` | a worker paused, 12 to 19 (`witnesses-one`); real | A process ended at 12.1. At 19.3 it read `running`, and not stale. | The worker woke and published before it had heard of the exits that it had missed. | `3229d89`: it flags its state for a second after a pause. |
 | 14 | `P5.room`, `P12.no-stall` | none, but another cluster on the host had a burst of starts; real | 16 clusters refused up to a fifth of a second's creates, with room, in the same seconds. | One late start closed the whole host for 100 ms, even when its queue had drained. | `106f1d0` |
+| 15 | `P7.stale` | a worker's disk full, 473 to 491 (`mixed-1` of the soak); real | A process ended at 479.5. At 491.2 it read `running`, and not stale. | By reading the code: the spool stopped saying that it had stalled before it had told the worker of every exit. | `a55c13f`; that scenario has not been run since. |
 
 ## Found by the simulation and the fuzzers
 

@@ -2,7 +2,7 @@
 
 `test/faults`, written from the promises by someone who had not written the system. All runs are real
 sandboxes on one 32-core machine that other work was also using. [bugs-found.md](bugs-found.md) has
-what it found (9 to 14), and [guarantees.md](../docs/guarantees.md) the list of promises.
+what it found (9 to 15), and [guarantees.md](../docs/guarantees.md) the list of promises.
 
 ## Choices
 
@@ -31,6 +31,8 @@ what it found (9 to 14), and [guarantees.md](../docs/guarantees.md) the list of 
 | `3229d89` | the suite, 16 at once | 13 of 29. Bug 14. |
 | `61479cf` | the suite on two cores, beside the runs above | 25 of 28, in 31 minutes. Two failed in those runs' stalls. One had starts over 3 s late in the burst after an outage. |
 | `27033cd` | the suite, in waves | **29 of 29**, in 350 s. Serving again within 1 s of every outage. |
+| `27033cd` | seven scenarios on two cores: the outages, those that had failed there, and the newest | All passed. |
+| `27033cd` | the three `mixed` | Two passed. `mixed-1` showed bug 15. |
 
 No run had a duplicate, a wrong or missing result, a worker over its capacity, or a late fence.
 
