@@ -92,6 +92,8 @@ Also tried: sending a refused create to a worker that had just answered with roo
 
 ## Still weak
 
+- The full herd refused one create in 189,000 with six tries, so there are now eight. Its accept p99 of
+  238 ms is close to the limit, since a burst there is sent almost one sandbox to an offer.
 - A new scheduler has no doubt, so a sudden launch on stale views costs it some refusals first.
 - One margin serves all of a scheduler's workers, however unlike they are.
 - Draining takes a fraction of a lifetime. A first large sandbox on a busy fleet of long-lived ones is
