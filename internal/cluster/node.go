@@ -98,8 +98,9 @@ func (n *Node) spawn() (*exec.Cmd, error) {
 	cmd := exec.Command(n.Command[0], n.Command[1:]...)
 	cmd.Env = append(os.Environ(), n.env...)
 	cmd.Stdout, cmd.Stderr = log, log
-	// In a group of its own, it does not hear the terminal's Ctrl-C, and is stopped in order.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	// In a session of its own, it does not hear the terminal's Ctrl-C, and is stopped in order. The
+	// kernel also shares the CPU by session: in ours, all the nodes would weigh as much as one spawner.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	if n.prepare != nil {
 		if err := n.prepare(n, cmd); err != nil {
 			return nil, err
