@@ -45,6 +45,9 @@ func (e *enclosure) noteDrawn() {
 
 // stockUp makes the first spares, in an enclosure of their own, since that may outlast a lease.
 func (r *linuxRuntime) stockUp() error {
+	if r.spares > DefaultSpares { // it costs memory, so it is only for a worker that expects a burst
+		defer r.holdSuperblocks()()
+	}
 	e, err := r.enclose(time.Now().Add(time.Hour))
 	if err != nil {
 		return err

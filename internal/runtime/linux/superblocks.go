@@ -1,0 +1,35 @@
+package linux
+
+import "golang.org/x/sys/unix"
+
+// Every memory cgroup has a table with a place for each superblock that the host has ever had at
+// once. Each 64 more make the kernel enlarge all of those tables, under a lock that every mount
+// needs. So the first burst after a boot would be slow, and all the slower for its spare cgroups.
+
+// holdSuperblocks makes as many superblocks as the spare slots will have when they are all in use,
+// so that the tables grow now. Workers that start together add up. It is only a saving, so it stops
+// at the first failure.
+func (r *linuxRuntime) holdSuperblocks() (release func()) {
+	perSandbox := 3 // its scratch space, its /proc, and the message queues of its ipc namespace
+	if r.lean {
+		perSandbox = 1
+	}
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
+	slots := cap(r.slots.free)
+	var held []int
+	for range min(perSandbox*min(r.spares, slots), int(limit.Cur)-slots-reservedFiles) {
+		fd, err := unix.Fsopen("ramfs", unix.FSOPEN_CLOEXEC)
+		if err != nil {
+			break
+		}
+		if held = append(held, fd); unix.FsconfigCreate(fd) != nil {
+			break
+		}
+	}
+	return func() {
+		for _, fd := range held {
+			unix.Close(fd)
+		}
+	}
+}
