@@ -4,7 +4,7 @@
 #include "helper.h"
 #include <linux/openat2.h>
 
-enum { WRITABLE_ROOT = -1, SLOW_DEATH_MS = 200 };
+enum { WRITABLE_ROOT = -1, LOW_PIDS = 64, KILL_ALL_MS = 25, SLOW_DEATH_MS = 200 };
 
 struct sandbox sandbox;
 
@@ -49,15 +49,24 @@ static void enter_root(struct request *request) {
     mount_private_directories();
 }
 
-// kill(-1) walks every process of the host, so it is kept for when the program leaves others.
+// kill(-1) walks every process of the host, and holds up every fork and exit meanwhile. What a
+// program leaves behind nearly always has a low pid, so those are tried first, one by one.
 static void end_every_process(struct program *program) {
     kill_program(program);
-    for (bool killed_all = false, slow = false; reap_children(program);) {
-        if (!killed_all && (program->reaped || slow)) killed_all = kill(-1, SIGKILL) == 0;
-        if (!await_child(SLOW_DEATH_MS) && !slow) {
+    int64_t began_us = now_us(CLOCK_MONOTONIC);
+    for (bool killed_low = false, killed_all = false, slow = false; reap_children(program);) {
+        int64_t waited_ms = (now_us(CLOCK_MONOTONIC) - began_us) / 1000;
+        if (!killed_low && program->reaped) {
+            killed_low = true;
+            for (pid_t pid = 2; pid < LOW_PIDS; pid++) kill(pid, SIGKILL);
+        }
+        if (!killed_all && waited_ms >= (program->reaped ? KILL_ALL_MS : SLOW_DEATH_MS))
+            killed_all = kill(-1, SIGKILL) == 0;
+        if (!slow && waited_ms >= SLOW_DEATH_MS) {
             slow = true;
             send_frame(FRAME_SLOW_TO_DIE, 0, NULL, 0);
         }
+        await_child(KILL_ALL_MS);
     }
 }
 
