@@ -19,6 +19,9 @@ const (
 	// Each round of a claim waits twice as long as the last, so that a cell which is merely slow is
 	// not sent everything again and again.
 	minRoundTimeout, maxRoundTimeout = time.Second, 4 * time.Second
+	// A ledger replica gets this part of a round before the next is asked too. One that is taking a
+	// checkpoint stalls for longer than a create should take, and the other two do not.
+	patienceParts = 16
 	// stuckAfter is how long claims go without any vote before their cell counts as stuck.
 	stuckAfter = time.Second
 
@@ -208,7 +211,7 @@ func (r *round) askLedger(ctx context.Context, proposals []*nodev1.Binding) <-ch
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, r.timeout)
 		defer cancel()
-		resp, _ := ledgerclient.Hedge(ctx, r.claimant.ledgers[r.home], r.timeout/8, nodev1.LedgerClient.Decide, req) // the next round tries again
+		resp, _ := ledgerclient.Hedge(ctx, r.claimant.ledgers[r.home], r.timeout/patienceParts, nodev1.LedgerClient.Decide, req) // the next round tries again
 		r.claimant.Learn(resp.GetPanel())
 		reply <- resp
 	}()

@@ -96,7 +96,7 @@ func (s *Scheduler) answer(ctx context.Context, creates []*create) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, retryStatusTimeout)
 	defer cancel()
-	for i, status := range s.statuses(ctx, ids) {
+	for i, status := range s.statuses(ctx, ids, retryStatusTimeout/4) {
 		retries[i].takeStatus(status)
 	}
 }

@@ -38,7 +38,7 @@ func (s *Scheduler) parseID(text string) (sandbox.ID, error) {
 
 // statuses reads from the ledgers, and never from the view: only they keep reads from going
 // backwards between one scheduler and another.
-func (s *Scheduler) statuses(ctx context.Context, texts []string) []*nodev1.Status {
+func (s *Scheduler) statuses(ctx context.Context, texts []string, patience time.Duration) []*nodev1.Status {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	statuses, ids, cells := make([]*nodev1.Status, len(texts)), make([]*nodev1.ID, len(texts)), make([]int, len(texts))
@@ -53,7 +53,7 @@ func (s *Scheduler) statuses(ctx context.Context, texts []string) []*nodev1.Stat
 		for _, i := range indexes {
 			req.Ids = append(req.Ids, ids[i])
 		}
-		resp, err := ledgerclient.Hedge(ctx, s.ledgers[cell], readPatience, nodev1.LedgerClient.Status, req)
+		resp, err := ledgerclient.Hedge(ctx, s.ledgers[cell], patience, nodev1.LedgerClient.Status, req)
 		for j, i := range indexes {
 			if j < len(resp.GetStatuses()) {
 				statuses[i] = resp.Statuses[j]
@@ -66,7 +66,7 @@ func (s *Scheduler) statuses(ctx context.Context, texts []string) []*nodev1.Stat
 }
 
 func (s *Scheduler) Get(ctx context.Context, req *apiv1.SandboxRequest) (*apiv1.Sandbox, error) {
-	status := s.statuses(ctx, []string{req.Id})[0]
+	status := s.statuses(ctx, []string{req.Id}, readPatience)[0]
 	return unwrap(status.Sandbox, status.Error)
 }
 
@@ -75,7 +75,7 @@ func (s *Scheduler) GetBatch(ctx context.Context, req *apiv1.GetBatchRequest) (*
 		return nil, sandbox.BadRequest("a batch may have %d IDs, and this has %d", maxGetBatch, len(req.Ids))
 	}
 	answers := &apiv1.Answers{}
-	for _, status := range s.statuses(ctx, req.Ids) {
+	for _, status := range s.statuses(ctx, req.Ids, readPatience) {
 		answers.Answers = append(answers.Answers, &apiv1.Answer{Sandbox: status.Sandbox, Error: status.Error})
 	}
 	return answers, nil
@@ -88,7 +88,7 @@ func (s *Scheduler) poll(ctx context.Context, id string, waitS float64, wanted f
 	}
 	began := time.Now()
 	for {
-		status := s.statuses(ctx, []string{id})[0]
+		status := s.statuses(ctx, []string{id}, readPatience)[0]
 		final := status.Error != nil && !status.Error.Retryable || status.Sandbox != nil && wanted(status.Sandbox)
 		left := sandbox.Seconds(waitS) - time.Since(began)
 		if final || left <= 0 || !ctxtime.Sleep(ctx, min(max(time.Since(began)/8, minPoll), maxPoll, left)) {
@@ -127,7 +127,7 @@ func (s *Scheduler) owner(ctx context.Context, text string) (string, error) {
 	if address := s.view.Owner(id); address != "" {
 		return address, nil
 	}
-	status := s.statuses(ctx, []string{text})[0]
+	status := s.statuses(ctx, []string{text}, readPatience)[0]
 	if status.Error != nil {
 		return "", status.Error
 	}
@@ -144,7 +144,7 @@ func (s *Scheduler) untilLost(ctx context.Context, text string) (context.Context
 	id, _ := sandbox.ParseID(text) // it has an owner
 	go func() {
 		for ctxtime.Sleep(ctx, lossPoll) {
-			if s.view.Owner(id) == "" && s.statuses(ctx, []string{text})[0].Sandbox.GetState() == apiv1.State_lost {
+			if s.view.Owner(id) == "" && s.statuses(ctx, []string{text}, readPatience)[0].Sandbox.GetState() == apiv1.State_lost {
 				cancel(sandbox.Unavailable("sandbox %s was lost with its worker", text))
 			}
 		}
