@@ -53,4 +53,5 @@ the verdict comes about 11 s after the renewal. A ledger that takes over 0.8 s t
 can still say 503 meanwhile.
 
 `TestAVerdictComesAfterTheFenceAndBeforeStateIsOverdue` tries every delay both ways. It and seed 1823
-fail without the fix.
+fail without the fix. With it, and the strict check, seeds 0 to 9,999 pass (simulated; up to 6,299 at
+`d8adaa0`, the rest at `b4d0a60`), and so did the [fault suite](fault-suite.md) at `27033cd`.
