@@ -22,8 +22,11 @@ core, can still be late. Its sandboxes are long dead by the verdict at 12 s.
 
 In the same run, cancelling the runs killed 15,000 sandboxes a machine at once. They were dead within a
 second, but reaping and recording them took over 5 s, and 24 reads said `running` for longer than
-promised. Flagging those reads stale would not have kept the promise. A worker now kills a cancelled
-run 8 at a time, so the wait is spent alive, when `running` is true, and the call returns when all are dead.
+promised. Flagging those reads stale would not have kept the promise. So a worker kills a cancelled
+run a few at a time: the wait is spent alive, when `running` is true, and the call returns when all are dead.
+
+The first guess was 8 at a time, and it failed again (`0d758a4`, 24 reads): 232 workers times 8 is still
+over 5 s of reaping. The number now starts at 1, and grows only while kills take under 200 ms.
 
 ## And starts, on a machine that came back empty
 

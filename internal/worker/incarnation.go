@@ -31,14 +31,15 @@ var (
 
 // An incarnation is one unbroken lease, and the sandboxes that live under it.
 type incarnation struct {
-	number    uint32
-	ctx       context.Context // ends with it
-	lease     *lease.Lease
-	enclosure runtime.Enclosure // nil until the first renewal
-	boxes     map[uint64]*box
-	toKill    []*box // of cancelled runs
-	killing   int
-	unacked   *nodev1.PublishRequest
+	number     uint32
+	ctx        context.Context // ends with it
+	lease      *lease.Lease
+	enclosure  runtime.Enclosure // nil until the first renewal
+	boxes      map[uint64]*box
+	toKill     []*box // of cancelled runs
+	killing    int
+	extraKills int // how many more than one may be in progress
+	unacked    *nodev1.PublishRequest
 }
 
 // live runs one incarnation after another, until ctx ends or the worker has drained.

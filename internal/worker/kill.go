@@ -3,13 +3,17 @@ package worker
 import (
 	"context"
 	"slices"
+	"time"
 
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// killsAtOnce bounds the sandboxes of a cancelled run that are dead or dying and not yet seen to be.
-// A machine takes seconds to reap all of its sandboxes, and until then they would read running.
-const killsAtOnce = 8
+// A cancelled run is killed a few sandboxes at a time. A machine takes seconds to reap all of its
+// sandboxes, and until then the dead would read running. The few become more while kills are quick.
+const (
+	maxKillsAtOnce = 32
+	quickKill      = 200 * time.Millisecond
+)
 
 // Kill does not wait. A sandbox that has yet to start is killed as it does.
 func (w *worker) Kill(_ context.Context, req *apiv1.SandboxRequest) (*apiv1.Empty, error) {
@@ -44,27 +48,34 @@ func (w *worker) cancelRuns(inc *incarnation, runs []string) {
 		}
 	}
 	inc.toKill = append(inc.toKill, started...)
-	for inc.killing < killsAtOnce && w.killNext(inc) {
-	}
+	w.killMore(inc)
 	w.tell() // the caller is waiting to hear
 }
 
-// killNext reports whether there was a sandbox left to kill. It is called with mu held.
-func (w *worker) killNext(inc *incarnation) bool {
-	for len(inc.toKill) > 0 {
+// killMore is called with mu held.
+func (w *worker) killMore(inc *incarnation) {
+	for len(inc.toKill) > 0 && inc.killing <= inc.extraKills {
 		b := inc.toKill[0]
 		inc.toKill[0], inc.toKill = nil, inc.toKill[1:]
 		if b.ended || b.onEnd != nil {
 			continue
 		}
 		inc.killing++
-		b.onEnd = func() {
-			if inc.killing--; !w.killNext(inc) && inc.killing == 0 {
-				w.tell()
-			}
-		}
+		began := time.Now()
+		b.onEnd = func() { w.killed(inc, time.Since(began)) }
 		go b.process.Kill()
-		return true
 	}
-	return false
+}
+
+func (w *worker) killed(inc *incarnation, took time.Duration) {
+	inc.killing--
+	if took < quickKill {
+		inc.extraKills = min(inc.extraKills+1, maxKillsAtOnce-1)
+	} else {
+		inc.extraKills /= 2
+	}
+	if w.killMore(inc); inc.killing == 0 {
+		inc.extraKills = 0
+		w.tell()
+	}
 }
