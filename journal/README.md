@@ -8,9 +8,11 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | | |
 |---|---|
 | [key-protocol.md](key-protocol.md) | One sandbox for a key: how panels of witnesses change, and how keys expire |
+| [keys.md](keys.md) | Witnesses against a ledger and against no key, healthy and under faults |
 | [hedging-and-the-ledger.md](hedging-and-the-ledger.md) | A second offer waits until the ledger could settle a split vote |
 | [messages-per-sandbox.md](messages-per-sandbox.md) | The first large run collapsed; fewer messages, and a bound on every retry, cured it |
 | [placement.md](placement.md) | Workers are drawn by their room, offers sized by the view's error, and room kept for large shapes |
+| [state-streams.md](state-streams.md) | Digests against every update, and why cells should be few and large |
 | [ledger-state.md](ledger-state.md) | What a ledger keeps, which clocks it trusts, and how often it writes |
 | [ledger-log.md](ledger-log.md) | Raft believes its disk, so a replica compares disks before etcd starts |
 | [result-segments.md](result-segments.md) | Results travel in segments that many workers share, not in an object each |
