@@ -28,6 +28,12 @@ run a few at a time: the wait is spent alive, when `running` is true, and the ca
 The first guess was 8 at a time, and it failed again (`0d758a4`, 24 reads): 232 workers times 8 is still
 over 5 s of reaping. The number now starts at 1, and grows only while kills take under 200 ms.
 
+That left 3 late reads in 39,798 (`c10c466`), the one shown being 6.4 s behind, on a machine that was still
+reaping after the others had finished. The cause is not known; one sandbox's exit starving on a kernel
+lock is the guess. A worker with a kill over 2 s old now says that its state is stale. So the answer is
+flagged, but **the 5 s bound is still missed** when a whole full host is cancelled. The flag has not been
+seen at work on such a host.
+
 ## And starts, on a machine that came back empty
 
 Schedulers lean towards room, so a machine that rejoins a nearly full fleet draws several times its

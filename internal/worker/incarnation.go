@@ -36,9 +36,9 @@ type incarnation struct {
 	lease      *lease.Lease
 	enclosure  runtime.Enclosure // nil until the first renewal
 	boxes      map[uint64]*box
-	toKill     []*box // of cancelled runs
-	killing    int
-	extraKills int // how many more than one may be in progress
+	toKill     []*box             // of cancelled runs
+	dying      map[*box]time.Time // those that have been killed, and when
+	extraKills int                // how many more than one may be in progress
 	unacked    *nodev1.PublishRequest
 }
 
@@ -54,7 +54,7 @@ func (w *worker) live(ctx context.Context) error {
 		w.cfg.Logger.Info("joined", "incarnation", previous)
 
 		incCtx, end := context.WithCancel(ctx)
-		inc := &incarnation{number: previous, ctx: incCtx, lease: lease.New(w.cfg.Name, joined), boxes: map[uint64]*box{}}
+		inc := &incarnation{number: previous, ctx: incCtx, lease: lease.New(w.cfg.Name, joined), boxes: map[uint64]*box{}, dying: map[*box]time.Time{}}
 		err = w.keepLease(inc)
 		end()
 		if closeErr := w.fence(inc); closeErr != nil {
@@ -134,7 +134,8 @@ func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
 	default:
 	}
 	req := inc.lease.Next(time.Now())
-	req.Free, req.Draining, req.Killing = w.free(inc).Proto(), w.draining, inc.killing > 0
+	req.Free, req.Draining, req.Killing = w.free(inc).Proto(), w.draining, len(inc.dying) > 0
+	stalled = stalled || inc.killIsStuck()
 	req.Wanted = w.wanted.recent(time.Now())
 	if inc.lease.Waiting() {
 		w.tell()

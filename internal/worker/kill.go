@@ -13,6 +13,8 @@ import (
 const (
 	maxKillsAtOnce = 32
 	quickKill      = 200 * time.Millisecond
+	// A sandbox that was killed this long ago may be dead, with the kernel yet to say so.
+	stuckKill = 2 * time.Second
 )
 
 // Kill does not wait. A sandbox that has yet to start is killed as it does.
@@ -54,28 +56,38 @@ func (w *worker) cancelRuns(inc *incarnation, runs []string) {
 
 // killMore is called with mu held.
 func (w *worker) killMore(inc *incarnation) {
-	for len(inc.toKill) > 0 && inc.killing <= inc.extraKills {
+	for len(inc.toKill) > 0 && len(inc.dying) <= inc.extraKills {
 		b := inc.toKill[0]
 		inc.toKill[0], inc.toKill = nil, inc.toKill[1:]
 		if b.ended || b.onEnd != nil {
 			continue
 		}
-		inc.killing++
-		began := time.Now()
-		b.onEnd = func() { w.killed(inc, time.Since(began)) }
+		inc.dying[b] = time.Now()
+		b.onEnd = func() { w.killed(inc, b) }
 		go b.process.Kill()
 	}
 }
 
-func (w *worker) killed(inc *incarnation, took time.Duration) {
-	inc.killing--
+func (w *worker) killed(inc *incarnation, b *box) {
+	took := time.Since(inc.dying[b])
+	delete(inc.dying, b)
 	if took < quickKill {
 		inc.extraKills = min(inc.extraKills+1, maxKillsAtOnce-1)
 	} else {
 		inc.extraKills /= 2
 	}
-	if w.killMore(inc); inc.killing == 0 {
+	if w.killMore(inc); len(inc.dying) == 0 {
 		inc.extraKills = 0
 		w.tell()
 	}
+}
+
+// killIsStuck is called with mu held.
+func (inc *incarnation) killIsStuck() bool {
+	for _, killedAt := range inc.dying {
+		if time.Since(killedAt) > stuckKill {
+			return true
+		}
+	}
+	return false
 }
