@@ -106,7 +106,15 @@ func (n *Node) spawn() (*exec.Cmd, error) {
 			return nil, err
 		}
 	}
-	return cmd, cmd.Start()
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	if n.Role == Ledger {
+		// One session among a thousand workers' is too small a share for what keeps all their leases.
+		// This needs root, and a kernel that groups sessions; without them there is nothing to do.
+		_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", cmd.Process.Pid), []byte("-15"), 0)
+	}
+	return cmd, nil
 }
 
 // Kill ends the process with SIGKILL, and returns when it is gone.
