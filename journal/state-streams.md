@@ -19,7 +19,9 @@ workers still pace their publishes, and a scheduler needs no connection to them.
 
 The two have been compared only once, small, and on a busy machine: 100 workers of 8 slots, 10
 schedulers, 400 creates a second. The ledger sent 1.7 messages for each create with digests, and 11.8
-with every update. Digests had 44 of 5,900 creates refused, and every update none. This runs it at size:
+with every update. Digests had 44 of 5,900 creates refused, and every update none, so the fresher view may be
+worth something. Two larger runs, on four cores of an overloaded machine, collapsed either way and show
+nothing. We keep digests for the arithmetic above, not for a measurement. This would run it at size:
 
     git checkout 275cd05 && make && export TMPDIR=/dev/shm
     SWARMBOX_TRIAL_STATE=updates scripts/cost 1000 4000 \
@@ -43,7 +45,7 @@ The row for 2 cells was run while the machine's host was busier, and its CPU is 
 
     for c in 1 2 4 16; do scripts/cost 1000 13333 . --cells $c; done
 
-**Fewer cells are cheaper in every column but the last.** There are two reasons.
+**Fewer cells cost less CPU, and fewer messages and writes.** There are two reasons.
 
 - A client's batch is split by home cell, and an offer costs eight messages however many keys it has.
   The runs on many machines found the same: [cost is per message](messages-per-sandbox.md).
