@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// Starts in flight are for the whole host. Past three a core they only queue on the kernel's locks.
-	minStartsInFlight, startsInFlightPerCore, maxStartsInFlight = 32, 3, 96
+	// maxStartsInFlight is for the whole host: past it, starts only queue on the kernel's locks.
+	maxStartsInFlight = 32
 	// passTime is how long a pass is good for. One that is held by a worker that has been stopped
 	// or killed, or by a start that is slow, is free again after this.
 	passTime = 10 * time.Millisecond
@@ -54,7 +54,7 @@ type pass struct {
 }
 
 func openGate(hostDir string) (*gate, error) {
-	file, err := os.OpenFile(filepath.Join(hostDir, "starts"), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(hostDir, "gate"), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -75,13 +75,12 @@ func openGate(hostDir string) (*gate, error) {
 
 func (g *gate) enter() pass {
 	asked := clockNs(unix.CLOCK_MONOTONIC)
-	passes := min(max(startsInFlightPerCore*goruntime.NumCPU(), minStartsInFlight), maxStartsInFlight)
 	g.queue.Lock()
 	defer g.queue.Unlock()
 	for {
 		returns, now := g.shared.returns.Load(), clockNs(unix.CLOCK_MONOTONIC)
 		mine := now + int64(passTime)
-		for number := range passes {
+		for number := range g.shared.expiries {
 			expiry := &g.shared.expiries[number]
 			// One that is far in the future was taken under another time namespace.
 			if old := expiry.Load(); (old < now || old > now+int64(time.Second)) && expiry.CompareAndSwap(old, mine) {
