@@ -92,7 +92,7 @@ trace would have to be found by us instead of being destroyed by the kernel.
 
 - Files that a `vfork` child writes are charged to its parent's cgroup, so input files escaped the
   memory limit. A child that writes files now gets memory of its own.
-- `kill(-1)` walks every process of the host. An init now uses it only if the program left others.
+- `kill(-1)` walks every process of the host. An init now uses it [only as a last resort](one-host-speed.md).
 - A new user namespace refills the capability bounding set; the tests as nobody caught that.
 - Ten safeguards were removed one at a time (the network check, the ipc namespace, closing descriptors,
   the filter, `RESOLVE_BENEATH` and others). A test failed for each.
