@@ -139,3 +139,15 @@ func BenchmarkCheck(b *testing.B) {
 		require.Empty(b, verdict.Violations)
 	}
 }
+
+func TestAMachineHasRoomUntilItTakesItsObserverAway(t *testing.T) {
+	whole, torn := newStory(), newStory()
+	for _, s := range []*story{whole, torn} {
+		steadyLoad(s)
+		s.fault("power_loss", 190, 0, s.watch.Workers...)
+		s.meta.End = at(300)
+	}
+	torn.tornObserver = true
+	require.Positive(t, whole.judge(t).Cases["P5.room"])
+	require.Equal(t, whole.judge(t).Cases["P5.room"], torn.judge(t).Cases["P5.room"])
+}

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -64,7 +65,8 @@ type change struct {
 
 // capacity applies P4 to one worker, and adds its free capacity to each second's.
 func (j *judge) capacity(w *worker, holds []*history.Hold, spans []*history.Span) {
-	changes := j.changes(holds, spans)
+	earliest := earliestHolds(holds)
+	changes, unseen := j.changes(earliest, spans), unseenHolds(w, earliest, spans)
 	declared := Resources{w.Slots, w.CPUMillis, w.MemoryMiB}
 	var used Resources
 	next := 0
@@ -80,25 +82,57 @@ func (j *judge) capacity(w *worker, holds []*history.Hold, spans []*history.Span
 	for i := range j.found.Seconds {
 		start := j.meta.Start.Add(time.Duration(i) * time.Second)
 		advance(start)
-		if w.Joined <= start && len(w.blind) == 0 && !w.unfit.touch(start.Add(-rejoinWithin), start.Add(time.Second)) {
+		end := start.Add(time.Second)
+		if w.Joined <= start && !w.blind.touch(start, end) && !w.unfit.touch(start.Add(-rejoinWithin), end) {
 			second := &j.found.Seconds[i]
 			second.HealthyWorkers++
 			second.Capacity = second.Capacity.plus(1, declared)
 			second.Free = second.Free.plus(1, declared).plus(-1, used)
+			for _, h := range unseen {
+				if h.from < end && start < h.until {
+					second.Free = second.Free.plus(-1, h.share)
+				}
+			}
 		}
 	}
 	advance(forever)
 }
 
-// changes lists when each sandbox began and ceased to count: from its acceptance or its start,
-// whichever is known to be earlier, until it was last seen alive.
-func (j *judge) changes(holds []*history.Hold, spans []*history.Span) []change {
+func earliestHolds(holds []*history.Hold) map[string]*history.Hold {
 	earliest := make(map[string]*history.Hold, len(holds))
 	for _, h := range holds {
 		if other := earliest[h.ID]; other == nil || h.At < other.At {
 			earliest[h.ID] = h
 		}
 	}
+	return earliest
+}
+
+// An unseenHold is room that a sandbox may have taken, though its span was lost with its observer.
+type unseenHold struct {
+	from, until history.Time
+	share       Resources
+}
+
+func unseenHolds(w *worker, earliest map[string]*history.Hold, spans []*history.Span) (unseen []unseenHold) {
+	if len(w.blind) == 0 {
+		return nil
+	}
+	spanless := maps.Clone(earliest)
+	for _, span := range spans {
+		delete(spanless, span.ID)
+	}
+	for _, h := range spanless {
+		if spot, ok := w.blind.find(h.At, forever); ok {
+			unseen = append(unseen, unseenHold{h.At, spot.until, Resources{1, int64(h.CPUMillis), int64(h.MemoryMiB)}})
+		}
+	}
+	return unseen
+}
+
+// changes lists when each sandbox began and ceased to count: from its acceptance or its start,
+// whichever is known to be earlier, until it was last seen alive.
+func (j *judge) changes(earliest map[string]*history.Hold, spans []*history.Span) []change {
 	changes := make([]change, 0, 2*len(spans))
 	for _, span := range spans {
 		t := &tenancy{from: span.From, share: Resources{Slots: 1}, span: span}
