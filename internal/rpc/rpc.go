@@ -33,6 +33,10 @@ const (
 	// rather than left to TCP's backoff, which can outlast a cut by as long again.
 	deadAfter = 3 * time.Second
 	pingEvery = time.Minute
+	// A server drops such a connection without a word, so a caller that only listens must ask. It
+	// asks as often as gRPC allows, and is patient, since its call cannot be made again.
+	listenerPingEvery = 10 * time.Second
+	listenerDeadAfter = 15 * time.Second
 )
 
 // A Network makes one node's servers and connections. The zero value is plain TCP.
@@ -47,6 +51,15 @@ type Network struct {
 
 // Dial returns a connection that is made on first use, and made again soon after it breaks.
 func (n Network) Dial(address string) *grpc.ClientConn {
+	return n.dial(address, keepalive.ClientParameters{Time: pingEvery, Timeout: deadAfter})
+}
+
+// DialToListen is Dial for one long call, in which the caller sends nothing after its request.
+func (n Network) DialToListen(address string) *grpc.ClientConn {
+	return n.dial(address, keepalive.ClientParameters{Time: listenerPingEvery, Timeout: listenerDeadAfter})
+}
+
+func (n Network) dial(address string, pings keepalive.ClientParameters) *grpc.ClientConn {
 	conn, err := grpc.NewClient("passthrough:///"+address, append(n.dialSecurity(),
 		grpc.WithNoProxy(),
 		experimental.WithBufferPool(buffers.Pool),
@@ -54,7 +67,7 @@ func (n Network) Dial(address string) *grpc.ClientConn {
 		grpc.WithDisableServiceConfig(),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
 		grpc.WithStaticConnWindowSize(connWindowBytes),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingEvery, Timeout: deadAfter}),
+		grpc.WithKeepaliveParams(pings),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
 			MinConnectTimeout: 2 * time.Second,

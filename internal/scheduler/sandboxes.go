@@ -138,7 +138,7 @@ func (s *Scheduler) owner(ctx context.Context, text string) (string, error) {
 }
 
 // untilLost returns a context that also ends when a sandbox reads lost. Nothing else would end a call
-// on a worker that is paused or cut off, until its connection gave up a minute later.
+// on a worker that is paused or cut off, until its connection gave up, as much as a minute later.
 func (s *Scheduler) untilLost(ctx context.Context, text string) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	id, _ := sandbox.ParseID(text) // it has an owner
@@ -212,7 +212,7 @@ func (s *Scheduler) Exec(req *apiv1.ExecRequest, out grpc.ServerStreamingServer[
 	if err != nil {
 		return err
 	}
-	conn := s.cfg.Network.Dial(address) // its own, since a command can outlast a shared one
+	conn := s.cfg.Network.DialToListen(address) // its own, since a command can outlast a shared one
 	defer conn.Close()
 	ctx, stop := s.untilLost(out.Context(), req.Id)
 	defer stop()

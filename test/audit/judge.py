@@ -46,6 +46,7 @@ def errors():
         allowed = {"create": [429], "result": [404], "differ": [409], "exec": [409], "read": [409], "write": [409]}
         hold("no error is false", e["status"] in [503, *allowed.get(e["op"], [])], brief(e))
     for e in entries:
+        hold("no call hangs for 30 s", "TimeoutError" not in e.get("failed", ""), brief(e))
         if e["op"] == "differ":
             hold("another request with a used key fails", e["status"] != 200, brief(e))
 
@@ -143,8 +144,11 @@ def calls(results, ended):
     for e in answered("read"):
         hold("a file reads as written", e["body"]["content"] == e["want"], brief(e))
     for e in answered("kill"):
-        if (r := results.get(e["id"])) and r["reason"] == "completed":
-            hold("a kill kills", int(r["ended_us"]) / 1e6 < e["wall"] + e["back"] - e["sent"] + 1, brief(e), r)
+        if r := results.get(e["id"]):
+            tries = [c for c in entries if c["op"] == "create" and c["spec"]["key"] == r["key"]]
+            life_s = float(tries[0]["spec"]["command"][2].split("sleep ")[1].split(";")[0])
+            began = min(c["sent"] for c in tries)
+            hold("a kill kills", r["reason"] == "killed" or e["back"] + 1 > began + life_s, brief(e), r)
 
 
 def readback(results, lost, created, ended):
