@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	goruntime "runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -31,6 +33,7 @@ type census struct {
 
 // This test has the process to itself, since it does not run in parallel.
 func TestLeaksNothing(t *testing.T) {
+	earlierGoroutines = goroutines()
 	pristine := takeCensus("")
 	r := open(t, linux.Config{Slots: leakSlots})
 	h, mark := runtimetest.Enclose(t, r, time.Hour), marker()
@@ -97,6 +100,18 @@ func requireCensus(t *testing.T, want census, cgroups string) {
 	require.Equal(t, want, takeCensus(cgroups))
 }
 
+// earlierGoroutines are not counted: one of another test's that ended would hide one of ours.
+var earlierGoroutines []string
+
+func goroutines() []string {
+	stacks := make([]byte, 1<<20)
+	var ids []string
+	for _, id := range regexp.MustCompile(`(?m)^goroutine \d+`).FindAll(stacks[:goruntime.Stack(stacks, true)], -1) {
+		ids = append(ids, string(id))
+	}
+	return ids
+}
+
 func takeCensus(cgroups string) census {
 	count := func(pattern string) int {
 		matches, _ := filepath.Glob(pattern)
@@ -104,9 +119,14 @@ func takeCensus(cgroups string) census {
 	}
 	pids := family(os.Getpid())
 	c := census{
-		Processes: len(pids), Descriptors: count("/proc/self/fd/*"), Goroutines: goruntime.NumGoroutine(),
+		Processes: len(pids), Descriptors: count("/proc/self/fd/*"),
 		// Other tests mount things on this host too.
 		Mounts: strings.Count(procFile(os.Getpid(), "mountinfo"), "TestLeaksNothing"),
+	}
+	for _, id := range goroutines() {
+		if !slices.Contains(earlierGoroutines, id) {
+			c.Goroutines++
+		}
 	}
 	for _, pid := range pids[1:] {
 		c.HelperDescriptors += count(fmt.Sprint("/proc/", pid, "/fd/*"))
