@@ -31,6 +31,7 @@ differences of a tenth mean little, and a p99 can double by chance.
 | creates/s | way | to accepted, p50 / p99 ms | ledger CPU, µs per create | all roles' CPU | ledger writes/s |
 |---|---|---|---|---|---|
 | 2,000 | witnesses | 7.8 / 15 | 308 | 1,343 | 35 |
+| | each | 15 / 29 | 765 | 1,677 | 2,010 |
 | | batched | 8.0 / 13 | 381 | 1,193 | 92 |
 | | unpaced | 7.5 / 12 | 377 | 1,191 | 92 |
 | | none | 3.6 / 5.9 | 250 | 1,059 | 29 |
@@ -46,7 +47,8 @@ differences of a tenth mean little, and a p99 can double by chance.
 `none` broke the rule of one sandbox for a key 2,734, 6,104 and 18,439 times, as it should.
 `unpaced` missed the workload's p99 of 100 ms at 40,000.
 
-`each` is missing from both tables; see the end.
+`each` was run later, on another machine of the same kind. At 10,000 and at 40,000 a second it had not finished when it
+was stopped after 35 and 40 s, where a run that keeps up takes 19 s, and it had kept 17 to 20 cores busy. It has not been run under faults.
 
 ## Under faults
 
@@ -104,4 +106,4 @@ In the first runs `each` accepted nothing at any rate, which looked like a fine 
 central store. But its ledger was writing 2,000 times a second with ease. A field that had just been
 added to the request was not copied, so every write was ignored. The `sed` above is the fix. With it,
 `each` passed the checker at 1,000 creates a second on a busy machine, with 886 ledger writes a second
-where `none` made 25. It has not been run at higher rates.
+where `none` made 25.

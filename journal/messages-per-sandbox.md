@@ -76,3 +76,17 @@ it would at full size:
 | p99 from exit to read, once steady | 0.8 s | 1.8 s |
 
 The last row is what the gain cost. Placement also sees freed slots up to a second later.
+
+## It was not the end of it
+
+The same fleet on slower machines (`f606fac`) was overloaded from 70 s on. It lost few leases, but stayed at 5-12 s to
+accept for minutes, with each key being sent about six times: a backlog of 1 s was allowed, the client failed over, and every
+repeat is a full offer and often a split vote. The backlog is now judged at 0.5 s, and over all cells together.
+
+The first guess was that the new sizing of offers had made them small again as the fleet filled. The model of placement said
+no: 0.29 offers for a create, where 0.25 is the least possible. The offer's share described above has since been
+replaced; see [placement.md](placement.md).
+
+On one machine, overload still cost leases, since a ledger's session weighed as much as one of a thousand workers'. With a
+larger weight (`164a5a1`) three runs of three lost nothing; see [flat-cost.md](../docs/benchmarks/flat-cost.md). That commit
+came with other changes, and was not measured alone.

@@ -17,15 +17,21 @@ machine, with their files in memory. Each row is one run of `workloads/cost.json
 Both are in `275cd05`, and `e914cf4` removed the second. It is the kind version of that design:
 workers still pace their publishes, and a scheduler needs no connection to them.
 
-The two have been compared only once, small, and on a busy machine: 100 workers of 8 slots, 10
-schedulers, 400 creates a second. The ledger sent 1.7 messages for each create with digests, and 11.8
-with every update. Digests had 44 of 5,900 creates refused, and every update none, so the fresher view may be
-worth something. Two larger runs, on four cores of an overloaded machine, collapsed either way and show
-nothing. We keep digests for the arithmetic above, not for a measurement. This would run it at size:
+With 1,000 workers of 8 slots, 100 schedulers and 4,000 creates a second, for each create:
+
+| way | ledger's messages | scheduler µs | ledger µs | attempts | p99 to accepted, ms | checker |
+|---|---|---|---|---|---|---|
+| digests | 0.44 | 356 | 233 | 1.17 | 139 | passed |
+| every update | 27.5 | 505 | 284 | 1.38 | 103 | refused with room, in 2 seconds |
+
+Both missed the workload's limits once. Every update is 60 times the messages, but only 40% more scheduler CPU, which
+we had not expected: on one machine they share packets. Its view is fresher, and yet it placed worse; the guess is
+that all schedulers then go for the same newly freed slots. An earlier run with 100 workers on a busy machine went the
+other way, with 44 refusals against none. We keep digests, since the messages grow with schedulers times workers.
 
     git checkout 275cd05 && make && export TMPDIR=/dev/shm
     SWARMBOX_TRIAL_STATE=updates scripts/cost 1000 4000 \
-        '.phases += [.phases[0]] | .fleet.workers[0].slots = 8 | .fleet.schedulers = 300'
+        '.fleet.workers[0].slots = 8 | .fleet.schedulers = 100'
 
 ## The size of a cell
 
