@@ -34,7 +34,7 @@ type census struct {
 // This test has the process to itself, since it does not run in parallel.
 func TestLeaksNothing(t *testing.T) {
 	earlierGoroutines = goroutines()
-	pristine := takeCensus("")
+	pristine := steadyCensus("")
 	r := open(t, linux.Config{Slots: leakSlots})
 	h, mark := runtimetest.Enclose(t, r, time.Hour), marker()
 	s := h.Begin(runtimetest.Command("sleep", mark))
@@ -47,7 +47,7 @@ func TestLeaksNothing(t *testing.T) {
 
 	churn(t, h, 1000)
 	time.Sleep(2 * time.Second) // for the pools to be restocked
-	warm, warmKB := takeCensus(cgroups), memoryKB()
+	warm, warmKB := steadyCensus(cgroups), memoryKB()
 	churn(t, h, *sandboxes)
 	requireCensus(t, warm, cgroups)
 	t.Logf("after %d sandboxes: %+v, and memory went from %d to %d KB", *sandboxes, warm, warmKB, memoryKB())
@@ -98,6 +98,18 @@ func requireCensus(t *testing.T, want census, cgroups string) {
 		time.Sleep(pollInterval)
 	}
 	require.Equal(t, want, takeCensus(cgroups))
+}
+
+// steadyCensus is for what later ones must equal, and so leaves out whatever is only passing.
+func steadyCensus(cgroups string) census {
+	last := takeCensus(cgroups)
+	for same := 0; same < 10; same++ {
+		time.Sleep(pollInterval)
+		if now := takeCensus(cgroups); now != last {
+			last, same = now, -1
+		}
+	}
+	return last
 }
 
 // earlierGoroutines are not counted: one of another test's that ended would hide one of ours.
