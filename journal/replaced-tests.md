@@ -23,6 +23,7 @@ change beside the rules that judge it; the fault suite was not run for them.
 | `ab81586` the log's disk faults run 100 seeds, not 300 | No reason was given. | **Not as strict.** Restored, and all 300 pass. |
 | `9948f55` simulation: a sound ledger may say 503 before a verdict | Nothing: the system was wrong. | **Not as strict.** Reverted in `0fa428e`; see below. |
 | `dc48270` the runtime may grow by 2 MB over 100,000 sandboxes, not 1 MB | Go's own threads and timers grow by 500 KB. | **Looser**, and left so, as it injects no fault. A leak of 16 bytes a sandbox still shows; one of 10 no longer does. |
+| `8e247d8`, `3e8207f` the leak test counts only new goroutines, and takes its baselines once they are steady | Another test's goroutine, or a passing one, got into a baseline. | Stricter: the same equality, and one that ends can no longer hide one that leaks. |
 
 ## The 503 before a verdict
 
