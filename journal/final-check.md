@@ -61,6 +61,7 @@ draws 11 faults for 12 workers in 2 cells, ending with a power loss of everythin
 | `ca1f176` | `local.py`, seeds 9101 to 9103, each on a machine of 4 cores (40, 100 and 100 s) | Passed: 1,575 sandboxes, 27,580 calls, 10 drains. |
 | `ca1f176` | `schedule.py`, 7301 to 7303, **simulated** | No rule broken. 7303 counts as failed, for the same pause that cannot be injected. Under overlapping faults, the worst second of 7302 started 90%. |
 | `ca1f176` | `schedule.py`, 7301 to 7306, on machines of 4 cores | **Never started**: on those machines the nodes' network namespaces could not be reached. No verdict. |
+| `ca1f176` | `schedule.py`, 7301 to 7303 again, with the benchmark gone | No rule broken, in 11,336 sandboxes. 7303 again counts as failed, for that pause. The worst second of 7302 started 85%, which these workloads set no limit on, and which was not looked into. |
 
 ## Runs on ten machines
 
