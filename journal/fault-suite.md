@@ -33,6 +33,8 @@ what it found (9 to 15), and [guarantees.md](../docs/guarantees.md) the list of 
 | `27033cd` | the suite, in waves | **29 of 29**, in 350 s. Serving again within 1 s of every outage. |
 | `27033cd` | seven scenarios on two cores: the outages, those that had failed there, and the newest | All passed. |
 | `27033cd` | the three `mixed` | Two passed. `mixed-1` showed bug 15. |
+| `dd703df` | `mixed-1`, with bug 15 fixed | Passed. |
+| `ca490f2` | the whole short suite, on the final code | 29 of 29 passed. |
 
 No run had a duplicate, a wrong or missing result, a worker over its capacity, or a late fence.
 
