@@ -36,6 +36,28 @@ func (m measuredAPI) CreateBatch(ctx context.Context, request *apiv1.CreateBatch
 	return answers, err
 }
 
+func (m measuredAPI) CreateStream(request *apiv1.CreateBatchRequest, stream apiv1.Swarmbox_CreateStreamServer) error {
+	began := time.Now()
+	err := m.SwarmboxServer.CreateStream(request, measuredStream{stream, began})
+	if err != nil {
+		metrics.ObserveCreate(time.Since(began), apiv1.ErrorOf(err))
+	}
+	return err
+}
+
+type measuredStream struct {
+	apiv1.Swarmbox_CreateStreamServer
+	began time.Time
+}
+
+func (s measuredStream) Send(some *apiv1.SomeAnswers) error {
+	took := time.Since(s.began)
+	for _, answer := range some.Answers {
+		metrics.ObserveCreate(took, answer.Error)
+	}
+	return s.Swarmbox_CreateStreamServer.Send(some)
+}
+
 // readyHandler tells a load balancer whether this scheduler has anywhere to place a sandbox. A full
 // fleet is ready: its refusals are the right answer.
 func readyHandler(api apiv1.SwarmboxServer) http.HandlerFunc {

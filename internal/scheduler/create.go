@@ -15,6 +15,8 @@ const (
 	// retryStatusTimeout is how long a retry waits to hear its sandbox's state. It must not depend
 	// on the ledger, so after that it answers with the state unknown.
 	retryStatusTimeout = 100 * time.Millisecond
+	// answerLinger is how long a streamed answer waits for others to share its message.
+	answerLinger = 10 * time.Millisecond
 )
 
 func (s *Scheduler) Create(ctx context.Context, req *apiv1.CreateRequest) (*apiv1.Sandbox, error) {
@@ -33,43 +35,103 @@ func unwrap(answer *apiv1.Sandbox, err *apiv1.Error) (*apiv1.Sandbox, error) {
 }
 
 func (s *Scheduler) CreateBatch(ctx context.Context, req *apiv1.CreateBatchRequest) (*apiv1.Answers, error) {
-	if len(req.Requests) > maxCreateBatch {
-		return nil, sandbox.BadRequest("a batch may have %d requests, and this has %d", maxCreateBatch, len(req.Requests))
+	answers := &apiv1.Answers{Answers: make([]*apiv1.Answer, len(req.Requests))}
+	if err := s.createAll(ctx, req.Requests, func(c *create) { answers.Answers[c.index] = c.answer }); err != nil {
+		return nil, err
+	}
+	return answers, nil
+}
+
+func (s *Scheduler) CreateStream(req *apiv1.CreateBatchRequest, stream apiv1.Swarmbox_CreateStreamServer) error {
+	answered := make(chan *create, min(len(req.Requests), maxCreateBatch))
+	var failure error
+	go func() {
+		defer close(answered)
+		failure = s.createAll(stream.Context(), req.Requests, func(c *create) { answered <- c })
+	}()
+	for some := gather(answered); len(some.Answers) > 0; some = gather(answered) {
+		if err := stream.Send(some); err != nil {
+			return err
+		}
+	}
+	return failure
+}
+
+// gather waits for an answer, and then briefly for more. It returns none when there will be no more.
+func gather(answered <-chan *create) *apiv1.SomeAnswers {
+	some := &apiv1.SomeAnswers{}
+	var due <-chan time.Time
+	for {
+		select {
+		case c, ok := <-answered:
+			if !ok {
+				return some
+			}
+			some.Indexes, some.Answers = append(some.Indexes, uint32(c.index)), append(some.Answers, c.answer)
+			if due == nil {
+				due = time.After(answerLinger)
+			}
+		case <-due:
+			return some
+		}
+	}
+}
+
+// createAll calls answered once for each request, from any goroutine, unless it fails as a whole.
+func (s *Scheduler) createAll(ctx context.Context, specs []*sandbox.Spec, answered func(*create)) error {
+	if len(specs) > maxCreateBatch {
+		return sandbox.BadRequest("a batch may have %d requests, and this has %d", maxCreateBatch, len(specs))
 	}
 	select {
 	case s.creating <- struct{}{}:
 		defer func() { <-s.creating }()
 	default:
 		// Not a refusal, which would say that the keys are not bound.
-		return nil, sandbox.Unavailable("this scheduler is overloaded; try another")
+		return sandbox.Unavailable("this scheduler is overloaded; try another")
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 
 	blind := !s.view.Complete() // before placing, since a view that arrives later was not searched
-	creates, homes := make([]*create, len(req.Requests)), make([]int, len(req.Requests))
-	answers := &apiv1.Answers{Answers: make([]*apiv1.Answer, len(req.Requests))}
-	for i, spec := range req.Requests {
-		answers.Answers[i], homes[i] = &apiv1.Answer{}, -1
+	creates, homes := make([]*create, len(specs)), make([]int, len(specs))
+	for i, spec := range specs {
+		c := &create{index: i, spec: spec, answer: &apiv1.Answer{}, blind: blind}
+		creates[i], homes[i] = c, -1
 		if err := sandbox.Normalize(spec); err != nil {
-			answers.Answers[i].Error = apiv1.ErrorOf(err)
+			c.answer.Error = apiv1.ErrorOf(err)
+			answered(c)
 			continue
 		}
-		creates[i] = &create{spec: spec, key: sandbox.KeyOf(spec), answer: answers.Answers[i], blind: blind}
-		homes[i] = int(creates[i].key.Home(len(s.ledgers)))
+		c.key = sandbox.KeyOf(spec)
+		homes[i] = int(c.key.Home(len(s.ledgers)))
 	}
 	s.byCell(homes, func(home uint32, indexes []int) {
 		group := make([]*create, len(indexes))
 		for j, i := range indexes {
 			group[j] = creates[i]
 		}
-		s.place(ctx, home, group)
-		s.answer(ctx, group)
+		rest := s.place(ctx, home, group, func(c *create) {
+			c.answerWithWinner()
+			answered(c)
+		})
+		s.answer(ctx, rest)
+		for _, c := range rest {
+			answered(c)
+		}
 	})
-	return answers, nil
+	return nil
 }
 
-// answer says what became of each create.
+func (c *create) answerWithWinner() {
+	c.answer.Sandbox = &apiv1.Sandbox{
+		Id: sandbox.IDOf(c.winner.Id).String(), Worker: c.winner.Worker, Stale: !c.fresh, Run: c.spec.Run, Labels: c.spec.Labels,
+	}
+	if c.fresh {
+		c.answer.Sandbox.State = apiv1.State_accepted
+	}
+}
+
+// answer says what became of creates that made no new sandbox.
 func (s *Scheduler) answer(ctx context.Context, creates []*create) {
 	var retries []*create
 	var ids []string
@@ -77,18 +139,12 @@ func (s *Scheduler) answer(ctx context.Context, creates []*create) {
 		switch {
 		case c.winner == nil:
 			c.answer.Error = s.whyNot(c)
-		case !c.fresh && c.winner.SpecHash != sandbox.SpecHash(c.spec):
+		case c.winner.SpecHash != sandbox.SpecHash(c.spec):
 			c.answer.Error = sandbox.Conflict("key %.64q of run %s was used for a different request, which made sandbox %s",
 				c.spec.Key, c.spec.Run, sandbox.IDOf(c.winner.Id))
 		default:
-			c.answer.Sandbox = &apiv1.Sandbox{
-				Id: sandbox.IDOf(c.winner.Id).String(), Worker: c.winner.Worker, Stale: !c.fresh, Run: c.spec.Run, Labels: c.spec.Labels,
-			}
-			if c.fresh {
-				c.answer.Sandbox.State = apiv1.State_accepted
-			} else {
-				retries, ids = append(retries, c), append(ids, c.answer.Sandbox.Id)
-			}
+			c.answerWithWinner()
+			retries, ids = append(retries, c), append(ids, c.answer.Sandbox.Id)
 		}
 	}
 	if len(retries) == 0 {

@@ -21,6 +21,7 @@ const maxBusy = 3
 
 // A create is one request on its way to a worker.
 type create struct {
+	index  int // in its batch
 	spec   *sandbox.Spec
 	key    sandbox.Key
 	answer *apiv1.Answer
@@ -55,6 +56,7 @@ type placing struct {
 	*Scheduler
 	ctx     context.Context
 	home    uint32
+	made    func(*create)
 	search  *placement.Search
 	awaited []*attempt // not yet answered or hedged, oldest first
 	// Both have room for all that can ever be sent, so that no sender outlives the call.
@@ -69,16 +71,21 @@ type lookup struct {
 
 // place offers each create to workers until one decides its key, or there is nobody left to ask.
 // A slow worker is hedged around, which is safe since only one candidate can win a key.
-func (s *Scheduler) place(ctx context.Context, home uint32, creates []*create) {
+// It calls made as soon as a create has a new sandbox, and returns the rest.
+func (s *Scheduler) place(ctx context.Context, home uint32, creates []*create, made func(*create)) (rest []*create) {
 	p := &placing{
-		Scheduler: s, ctx: ctx, home: home, search: s.view.Search(home),
+		Scheduler: s, ctx: ctx, home: home, made: made, search: s.view.Search(home),
 		replies: make(chan *attempt, placement.MaxAttempts*len(creates)), lookups: make(chan lookup, len(creates)),
 	}
-	if s.backlogs.tooLong(home) {
-		return
+	if !s.backlogs.tooLong(home) {
+		p.run(creates)
 	}
+	return slices.DeleteFunc(slices.Clone(creates), func(c *create) bool { return c.fresh })
+}
+
+func (p *placing) run(creates []*create) {
 	overdue, overdueAt := 0, time.After(overdueAfter)
-	defer func() { s.backlogs.add(home, len(creates)-overdue, -overdue) }()
+	defer func() { p.backlogs.add(p.home, len(creates)-overdue, -overdue) }()
 
 	p.offer(creates)
 	hedge := time.NewTimer(time.Hour)
@@ -93,7 +100,7 @@ func (s *Scheduler) place(ctx context.Context, home uint32, creates []*create) {
 			p.takeReply(a)
 		case <-hedge.C:
 			p.awaited[0].offer.Slow()
-			ping = s.pingLedger(home)
+			ping = p.pingLedger(p.home)
 		case pong := <-ping:
 			ping = nil
 			p.hedgeSlow(pong.Err == nil)
@@ -103,8 +110,8 @@ func (s *Scheduler) place(ctx context.Context, home uint32, creates []*create) {
 			}
 		case <-overdueAt:
 			overdue = len(slices.DeleteFunc(slices.Clone(creates), (*create).done))
-			s.backlogs.add(home, 0, overdue)
-		case <-ctx.Done():
+			p.backlogs.add(p.home, 0, overdue)
+		case <-p.ctx.Done():
 			return
 		}
 	}
@@ -168,8 +175,11 @@ func (p *placing) takeReply(a *attempt) {
 			continue
 		}
 		switch placed := a.resp.Placements[i]; {
+		case c.fresh: // it has been answered
 		case placed.Winner != nil:
-			c.winner, c.fresh = placed.Winner, c.fresh || placed.Fresh
+			if c.winner, c.fresh = placed.Winner, placed.Fresh; c.fresh {
+				p.made(c)
+			}
 		case placed.Refusal != "":
 			c.refusal, c.witnessesStuck = placed.Refusal, c.witnessesStuck || a.resp.Behind == nodev1.PlaceResponse_CLAIMS
 			if a.resp.Behind != nodev1.PlaceResponse_NOTHING {

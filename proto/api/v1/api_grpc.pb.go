@@ -23,6 +23,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Swarmbox_Create_FullMethodName        = "/swarmbox.v1.Swarmbox/Create"
 	Swarmbox_CreateBatch_FullMethodName   = "/swarmbox.v1.Swarmbox/CreateBatch"
+	Swarmbox_CreateStream_FullMethodName  = "/swarmbox.v1.Swarmbox/CreateStream"
 	Swarmbox_Get_FullMethodName           = "/swarmbox.v1.Swarmbox/Get"
 	Swarmbox_GetBatch_FullMethodName      = "/swarmbox.v1.Swarmbox/GetBatch"
 	Swarmbox_Wait_FullMethodName          = "/swarmbox.v1.Swarmbox/Wait"
@@ -49,6 +50,9 @@ type SwarmboxClient interface {
 	Create(ctx context.Context, in *CreateRequest, opts ...grpc.CallOption) (*Sandbox, error)
 	// CreateBatch creates up to 1,000 sandboxes, and answers each on its own.
 	CreateBatch(ctx context.Context, in *CreateBatchRequest, opts ...grpc.CallOption) (*Answers, error)
+	// CreateStream is CreateBatch, but a slow create does not hold back the others' answers. It is
+	// only served over gRPC. If it fails, the outcome of each request without an answer is unknown.
+	CreateStream(ctx context.Context, in *CreateBatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SomeAnswers], error)
 	// Get reads a sandbox's state, which only ever moves forward.
 	Get(ctx context.Context, in *SandboxRequest, opts ...grpc.CallOption) (*Sandbox, error)
 	// GetBatch reads up to 10,000 states, and answers each on its own.
@@ -110,6 +114,25 @@ func (c *swarmboxClient) CreateBatch(ctx context.Context, in *CreateBatchRequest
 	return out, nil
 }
 
+func (c *swarmboxClient) CreateStream(ctx context.Context, in *CreateBatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SomeAnswers], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Swarmbox_ServiceDesc.Streams[0], Swarmbox_CreateStream_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[CreateBatchRequest, SomeAnswers]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Swarmbox_CreateStreamClient = grpc.ServerStreamingClient[SomeAnswers]
+
 func (c *swarmboxClient) Get(ctx context.Context, in *SandboxRequest, opts ...grpc.CallOption) (*Sandbox, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Sandbox)
@@ -162,7 +185,7 @@ func (c *swarmboxClient) GetResult(ctx context.Context, in *WaitRequest, opts ..
 
 func (c *swarmboxClient) Exec(ctx context.Context, in *ExecRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExecEvent], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Swarmbox_ServiceDesc.Streams[0], Swarmbox_Exec_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Swarmbox_ServiceDesc.Streams[1], Swarmbox_Exec_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -278,6 +301,9 @@ type SwarmboxServer interface {
 	Create(context.Context, *CreateRequest) (*Sandbox, error)
 	// CreateBatch creates up to 1,000 sandboxes, and answers each on its own.
 	CreateBatch(context.Context, *CreateBatchRequest) (*Answers, error)
+	// CreateStream is CreateBatch, but a slow create does not hold back the others' answers. It is
+	// only served over gRPC. If it fails, the outcome of each request without an answer is unknown.
+	CreateStream(*CreateBatchRequest, grpc.ServerStreamingServer[SomeAnswers]) error
 	// Get reads a sandbox's state, which only ever moves forward.
 	Get(context.Context, *SandboxRequest) (*Sandbox, error)
 	// GetBatch reads up to 10,000 states, and answers each on its own.
@@ -324,6 +350,9 @@ func (UnimplementedSwarmboxServer) Create(context.Context, *CreateRequest) (*San
 }
 func (UnimplementedSwarmboxServer) CreateBatch(context.Context, *CreateBatchRequest) (*Answers, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateBatch not implemented")
+}
+func (UnimplementedSwarmboxServer) CreateStream(*CreateBatchRequest, grpc.ServerStreamingServer[SomeAnswers]) error {
+	return status.Error(codes.Unimplemented, "method CreateStream not implemented")
 }
 func (UnimplementedSwarmboxServer) Get(context.Context, *SandboxRequest) (*Sandbox, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
@@ -426,6 +455,17 @@ func _Swarmbox_CreateBatch_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Swarmbox_CreateStream_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(CreateBatchRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(SwarmboxServer).CreateStream(m, &grpc.GenericServerStream[CreateBatchRequest, SomeAnswers]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Swarmbox_CreateStreamServer = grpc.ServerStreamingServer[SomeAnswers]
 
 func _Swarmbox_Get_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SandboxRequest)
@@ -763,6 +803,11 @@ var Swarmbox_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "CreateStream",
+			Handler:       _Swarmbox_CreateStream_Handler,
+			ServerStreams: true,
+		},
 		{
 			StreamName:    "Exec",
 			Handler:       _Swarmbox_Exec_Handler,
