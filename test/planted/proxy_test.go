@@ -41,6 +41,7 @@ const (
 
 // A proxy stands in front of a real scheduler. If it is a liar, it lies about half of the keys.
 type proxy struct {
+	apiv1.UnimplementedSwarmboxServer
 	liar      bool
 	scheduler *grpc.ClientConn
 	keyOf     sync.Map // by ID
@@ -52,7 +53,7 @@ func startProxy(t *testing.T, scheduler string, liar bool) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer(grpc.UnaryInterceptor(p.serve))
-	apiv1.RegisterSwarmboxServer(server, apiv1.UnimplementedSwarmboxServer{})
+	apiv1.RegisterSwarmboxServer(server, p)
 	go server.Serve(listener)
 	t.Cleanup(func() { server.Stop(); p.scheduler.Close() })
 	return listener.Addr().String()
@@ -78,12 +79,6 @@ func (p *proxy) serve(ctx context.Context, request any, info *grpc.UnaryServerIn
 		return nil, err
 	}
 	switch r := request.(type) {
-	case *apiv1.CreateBatchRequest:
-		answers := new(apiv1.Answers)
-		for _, one := range r.Requests {
-			answers.Answers = append(answers.Answers, p.create(ctx, one))
-		}
-		return answers, nil
 	case *apiv1.SandboxRequest:
 		if p.aboutID(r.Id) == ignoresKills {
 			return &apiv1.Sandbox{Id: r.Id}, nil
@@ -99,6 +94,14 @@ func (p *proxy) serve(ctx context.Context, request any, info *grpc.UnaryServerIn
 	}
 	p.doctor(reply)
 	return reply, nil
+}
+
+func (p *proxy) CreateStream(r *apiv1.CreateBatchRequest, stream apiv1.Swarmbox_CreateStreamServer) error {
+	all := new(apiv1.SomeAnswers)
+	for i, one := range r.Requests {
+		all.Indexes, all.Answers = append(all.Indexes, uint32(i)), append(all.Answers, p.create(stream.Context(), one))
+	}
+	return stream.Send(all)
 }
 
 func (p *proxy) create(ctx context.Context, r *apiv1.CreateRequest) *apiv1.Answer {

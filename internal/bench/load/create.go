@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -143,43 +144,91 @@ func (g *Generator) settle(ctx context.Context, s *scheduler, silent <-chan stru
 	}
 }
 
-// send makes one call and records it.
+// send makes one call, and records each answer as it comes.
 func (g *Generator) send(ctx context.Context, s *scheduler, creates []*create, intended history.Time, again bool) {
 	request := &apiv1.CreateBatchRequest{Requests: make([]*apiv1.CreateRequest, len(creates))}
 	for i, c := range creates {
 		request.Requests[i] = &c.request
 	}
-	sent := g.Clock.Now()
-	answers := s.ask(ctx, len(creates), func(ctx context.Context) (*apiv1.Answers, error) { return s.api.CreateBatch(ctx, request) })
-	returned := g.Clock.Now()
+	call := createCall{Generator: g, again: again, waiting: slices.Clone(creates)}
+	call.common = history.Create{Scheduler: s.name, Intended: intended, Sent: g.Clock.Now()}
+	err := s.call(ctx, 0, func(ctx context.Context) error {
+		stream, err := s.api.CreateStream(ctx, request)
+		for err == nil {
+			var some *apiv1.SomeAnswers
+			if some, err = stream.Recv(); err == nil {
+				s.answers.Add(1)
+				err = call.take(some)
+			}
+		}
+		if err == io.EOF {
+			return nil
+		}
+		return err
+	})
+	call.failRest(err)
+}
 
-	var record history.Create
+// A createCall is one batch whose answers are arriving.
+type createCall struct {
+	*Generator
+	common  history.Create
+	again   bool
+	waiting []*create // nil once answered
+}
+
+func (call *createCall) take(some *apiv1.SomeAnswers) error {
+	returned := call.Clock.Now()
 	var accepted, refused, failed int
-	for i, c := range creates {
-		record = history.Create{
-			Run: c.run, Key: c.spec.Key, Scheduler: s.name, Purpose: c.purpose, Intended: intended, Sent: sent, Returned: returned,
-			CPUMillis: c.shape.CPUMillis, MemoryMiB: c.shape.MemoryMiB,
-			Lifetime: c.spec.Lifetime, ResultBytes: uint32(c.spec.ResultBytes), ExitCode: int32(c.spec.ExitCode),
+	defer func() { call.meter.answered(accepted, refused, failed, returned.Sub(call.common.Intended)) }()
+	for n, i := range some.Indexes {
+		if n >= len(some.Answers) || int(i) >= len(call.waiting) || call.waiting[i] == nil {
+			return apiv1.Errorf(apiv1.Error_unavailable, "an answer to no open request")
 		}
-		if again && c.purpose == history.Offer {
-			record.Purpose = history.Failover
-		}
-		g.History.Add(record.Answered(answers[i]))
+		c := call.waiting[i]
+		call.waiting[i] = nil
+		record := call.record(c, some.Answers[n], returned)
 		if record.Code == apiv1.Error_unavailable || c.settled.Swap(true) || c.purpose != history.Offer {
 			continue
 		}
 		switch record.Code {
 		case history.OK:
 			accepted++
-			g.noteAccepted(c.job, record.ID, returned)
+			call.noteAccepted(c.job, record.ID, returned)
 		case apiv1.Error_refused:
 			refused++
 		default:
 			failed++
-			g.meter.sawError(answers[i].Error)
+			call.meter.sawError(some.Answers[n].Error)
 		}
 	}
-	g.meter.answered(accepted, refused, failed, returned.Sub(intended))
+	return nil
+}
+
+// failRest answers every request that the scheduler did not, with the error that ended the call.
+func (call *createCall) failRest(err error) {
+	if err == nil {
+		err = apiv1.Errorf(apiv1.Error_unavailable, "the call ended without an answer")
+	}
+	rest := &apiv1.SomeAnswers{}
+	for i, c := range call.waiting {
+		if c != nil {
+			rest.Indexes, rest.Answers = append(rest.Indexes, uint32(i)), append(rest.Answers, &apiv1.Answer{Error: apiv1.ErrorOf(err)})
+		}
+	}
+	_ = call.take(rest) // they are all open
+}
+
+func (call *createCall) record(c *create, answer *apiv1.Answer, returned history.Time) *history.Create {
+	record := call.common
+	record.Run, record.Key, record.Purpose, record.Returned = c.run, c.spec.Key, c.purpose, returned
+	record.CPUMillis, record.MemoryMiB = c.shape.CPUMillis, c.shape.MemoryMiB
+	record.Lifetime, record.ResultBytes, record.ExitCode = c.spec.Lifetime, uint32(c.spec.ResultBytes), int32(c.spec.ExitCode)
+	if call.again && c.purpose == history.Offer {
+		record.Purpose = history.Failover
+	}
+	call.History.Add(record.Answered(answer))
+	return &record
 }
 
 // ask returns an answer for each item of a batch, also when the whole call fails.
