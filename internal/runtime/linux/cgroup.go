@@ -211,6 +211,10 @@ func (c *cgroups) liftCPULimit() error {
 	return apply(c.cpuDir(), setting{file: "cpu.cfs_quota_us", value: -1})
 }
 
+func (c *cgroups) timesThrottled() (int64, error) {
+	return readNumber(c.cpuDir()+"/cpu.stat", "\nnr_throttled ")
+}
+
 // entrances are the paths by which a process joins.
 func (c *cgroups) entrances() []string {
 	if c.v2 {

@@ -78,6 +78,8 @@ func (p *process) start(spec *sandbox.Spec) (err error) {
 	default:
 		p.init.hangUp()
 		_, _ = p.collect() // the error that matters is the first
+		p.slot.spoil()
+		e.slots.give(p.slot)
 	}
 	if _, failed := errors.AsType[*failure](err); failed {
 		return err
@@ -172,21 +174,25 @@ func (q *request) fileToWrite(file *apiv1.File) {
 
 func (p *process) Kill() { p.init.hangUp() }
 
-// finish waits for the sandbox's end. It returns nil if that was the fence.
+// finish waits for the sandbox's end, and gives back its slot. It returns nil if the end was the fence.
 func (p *process) finish() *apiv1.Result {
+	defer p.enclosure.slots.give(p.slot)
 	result, err := p.collect()
-	if err == nil {
+	switch {
+	case err == nil:
+		if p.slot.outOfMemoryKills() > 0 {
+			p.slot.spoil()
+			result.Reason = blameMemory(result.Reason, result.ExitCode)
+		}
 		return result
-	}
-	if p.enclosure.fenceExplains() {
-		select {
-		case <-p.enclosure.empty:
-		case <-time.After(slowDeath):
-			p.slot.unthrottle()
-			<-p.enclosure.empty
+	case p.enclosure.fenceExplains():
+		p.awaitFence()
+		if p.slot.outOfMemoryKills() > 0 {
+			p.slot.spoil()
 		}
 		return nil
 	}
+	p.slot.spoil() // replacing its cgroups waits until they are empty
 	return &apiv1.Result{
 		ExitCode: runtime.KilledExitCode, Reason: apiv1.Reason_killed, Truncated: true,
 		Stderr:    fmt.Appendf(nil, "swarmbox: the sandbox's init died, and its output with it (%v)\n", err),
@@ -194,19 +200,23 @@ func (p *process) finish() *apiv1.Result {
 	}
 }
 
-// collect waits for the init's report, and gives back what the sandbox had.
+// collect waits for the init's report.
 func (p *process) collect() (*apiv1.Result, error) {
-	result, err := p.readResult()
-	p.ended.Store(true)
-	p.init.Close()
-	if err != nil {
-		p.slot.limits = limits{} // replacing its cgroups waits until they are empty
-	} else if p.slot.outOfMemoryKills() > 0 {
-		p.slot.limits = limits{}
-		result.Reason = blameMemory(result.Reason, result.ExitCode)
+	defer p.init.Close()
+	defer p.ended.Store(true)
+	return p.readResult()
+}
+
+// awaitFence returns when the whole enclosure is gone.
+func (p *process) awaitFence() {
+	for {
+		select {
+		case <-p.enclosure.empty:
+			return
+		case <-time.After(slowDeath):
+			p.slot.unthrottle()
+		}
 	}
-	p.enclosure.slots.give(p.slot)
-	return result, err
 }
 
 // blameMemory is for a program under which the kernel has killed something for want of memory.
@@ -233,7 +243,6 @@ func (p *process) readResult() (*apiv1.Result, error) {
 			files = append(files, &apiv1.File{Path: p.outputFiles[f.value>>1], Executable: f.value&1 == 1, Content: f.body})
 		case frameSlowToDie:
 			p.slot.unthrottle()
-			p.slot.limits = limits{}
 		case frameEnded:
 			p.enclosure.giveNetwork(f.file)
 			result, err := parseEnding(f.body)

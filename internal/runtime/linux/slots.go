@@ -94,7 +94,7 @@ func (s *slot) prepare(l limits) error {
 	}
 	if s.limits != (limits{}) {
 		if used, err := s.cgroups.memoryUsedBytes(); err != nil || used > l.memoryBytes/maxLeftoverFraction {
-			s.limits = limits{}
+			s.spoil()
 		}
 	}
 	if s.limits == (limits{}) {
@@ -113,10 +113,18 @@ func (s *slot) prepare(l limits) error {
 	return nil
 }
 
+// spoil has the cgroups made anew before they are used again.
+func (s *slot) spoil() { s.limits = limits{} }
+
 // unthrottle is for processes that have been killed: before Linux 6.18 they must wait for their
-// quota even to die. It is not done to all, because it walks every cgroup of the host.
+// quota even to die. Changing a quota walks every cgroup of the host under one lock, so it is not
+// done for those that are slow only because the host is busy.
 func (s *slot) unthrottle() {
-	if s.cgroups != nil {
+	if s.cgroups == nil || s.limits == (limits{}) {
+		return
+	}
+	if times, err := s.cgroups.timesThrottled(); times > 0 || err != nil {
+		s.spoil()
 		_ = s.cgroups.liftCPULimit() // they die in the end either way
 	}
 }

@@ -54,7 +54,8 @@ static void enter_root(struct request *request) {
 static void end_every_process(struct program *program) {
     kill_program(program);
     int64_t began_us = now_us(CLOCK_MONOTONIC);
-    for (bool killed_low = false, killed_all = false, slow = false; reap_children(program);) {
+    int64_t complain_at_ms = SLOW_DEATH_MS;
+    for (bool killed_low = false, killed_all = false; reap_children(program);) {
         int64_t waited_ms = (now_us(CLOCK_MONOTONIC) - began_us) / 1000;
         if (!killed_low && program->reaped) {
             killed_low = true;
@@ -62,8 +63,8 @@ static void end_every_process(struct program *program) {
         }
         if (!killed_all && waited_ms >= (program->reaped ? KILL_ALL_MS : SLOW_DEATH_MS))
             killed_all = kill(-1, SIGKILL) == 0;
-        if (!slow && waited_ms >= SLOW_DEATH_MS) {
-            slow = true;
+        if (waited_ms >= complain_at_ms) {
+            complain_at_ms = waited_ms + SLOW_DEATH_MS;
             send_frame(FRAME_SLOW_TO_DIE, 0, NULL, 0);
         }
         await_child(KILL_ALL_MS);
