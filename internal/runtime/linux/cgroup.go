@@ -1,7 +1,6 @@
 package linux
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -33,13 +32,6 @@ type cgroups struct {
 }
 
 type limits struct{ cpuMillis, memoryBytes int64 }
-
-// A setting is a value for a cgroup's file. An optional one is skipped if the kernel lacks the file.
-type setting struct {
-	file     string
-	value    any
-	optional bool
-}
 
 // findCgroups returns the cgroups that this process has inherited, if it may make others there.
 func findCgroups() (*cgroups, error) {
@@ -183,16 +175,53 @@ func (c *cgroups) renew() error {
 	return nil
 }
 
+// reusable reports whether a slot's cgroups are there already, and as an ordinary sandbox leaves them.
+func (c *cgroups) reusable() bool {
+	kills, err := c.outOfMemoryKills()
+	return err == nil && kills == 0 && !slices.ContainsFunc(c.dirs, func(dir string) bool { return checkVacant(dir) != nil })
+}
+
+// checkVacant fails with EBUSY if a cgroup has a process.
+func checkVacant(dir string) error {
+	pids, err := readStart(dir + "/cgroup.procs")
+	if pids != "" {
+		return fmt.Errorf("cgroup %s: %w", dir, unix.EBUSY)
+	}
+	return err
+}
+
+// awaitVacant waits until no slot of a seat's cgroup has a process.
+func awaitVacant(dir string) error {
+	return eachSlot(dir, func(slot string) error {
+		return retryWhile(unix.EBUSY, func() error { return checkVacant(slot) })
+	})
+}
+
+func eachSlot(dir string, do func(slot string) error) error {
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	for _, entry := range entries {
+		if entry.IsDir() {
+			if err := do(filepath.Join(dir, entry.Name())); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func (c *cgroups) limit(l limits) error {
 	quotaUs := l.cpuMillis * cpuPeriodUs / 1000
 	if c.v2 {
 		return apply(c.dirs[0],
 			setting{file: "memory.max", value: l.memoryBytes},
 			setting{file: "memory.swap.max", value: 0, optional: true},
-			setting{file: "cpu.max", value: fmt.Sprint(quotaUs, cpuPeriodUs)},
+			setting{file: "cpu.max", value: fmt.Sprint(quotaUs, cpuPeriodUs), costly: true},
 			setting{file: "cpu.weight", value: min(l.cpuMillis/10, 10_000)})
 	}
-	err := apply(c.cpuDir(), setting{file: "cpu.cfs_quota_us", value: quotaUs})
+	err := apply(c.cpuDir(), setting{file: "cpu.cfs_quota_us", value: quotaUs, costly: true})
 	if errors.Is(err, unix.EINVAL) { // v1 refuses a quota above an ancestor's, which then is the limit
 		err = c.liftCPULimit()
 	}
@@ -243,18 +272,10 @@ func (c *cgroups) outOfMemoryKills() (int64, error) {
 
 // removeCgroups removes a seat's cgroup with its slots, and its parent if no other seat is there.
 func removeCgroups(dir string) error {
-	entries, err := os.ReadDir(dir)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := eachSlot(dir, removeCgroup); err != nil {
 		return err
 	}
-	for _, entry := range entries {
-		if entry.IsDir() {
-			if err := removeCgroup(filepath.Join(dir, entry.Name())); err != nil {
-				return err
-			}
-		}
-	}
-	err = removeCgroup(dir)
+	err := removeCgroup(dir)
 	_ = unix.Rmdir(filepath.Dir(dir))
 	return err
 }
@@ -264,55 +285,4 @@ func removeCgroup(dir string) error {
 		return fmt.Errorf("remove cgroup %s: %w", dir, err)
 	}
 	return nil
-}
-
-func apply(dir string, settings ...setting) error {
-	for _, s := range settings {
-		if err := writeValue(dir+"/"+s.file, s.value); err != nil && !(s.optional && errors.Is(err, unix.ENOENT)) {
-			return err
-		}
-	}
-	return nil
-}
-
-// writeValue and readNumber avoid package os, which would try to poll each file: they are on the
-// path of every sandbox.
-func writeValue(path string, value any) error {
-	fd, err := unix.Open(path, unix.O_WRONLY|unix.O_CLOEXEC, 0)
-	if err == nil {
-		defer unix.Close(fd)
-		err = ignoreInterrupts(func() error {
-			_, err := unix.Write(fd, fmt.Append(nil, value))
-			return err
-		})
-	}
-	if err != nil {
-		return fmt.Errorf("write %v to %s: %w", value, path, err)
-	}
-	return nil
-}
-
-// readNumber returns the number that follows label in a small file.
-func readNumber(path, label string) (int64, error) {
-	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return 0, &os.PathError{Op: "open", Path: path, Err: err}
-	}
-	defer unix.Close(fd)
-	var buffer [256]byte
-	size, err := unix.Read(fd, buffer[:])
-	if err != nil {
-		return 0, &os.PathError{Op: "read", Path: path, Err: err}
-	}
-	_, rest, _ := bytes.Cut(buffer[:size], []byte(label))
-	number, _, _ := bytes.Cut(rest, []byte("\n"))
-	return strconv.ParseInt(string(number), 10, 64)
-}
-
-func ignoreInterrupts(f func() error) error {
-	for {
-		if err := f(); err != unix.EINTR {
-			return err
-		}
-	}
 }

@@ -205,16 +205,28 @@ func TestClearsUpAfterItsOwnKill(t *testing.T) {
 	signalAll(family(w.Process.Pid)[1:], syscall.SIGSTOP) // no helper has to act
 	require.NoError(t, w.Process.Kill())
 
-	open(t, linux.Config{Dir: w.dir})
-	awaitSleepers(t, mark, 0) // long before the lease of an hour
-	if os.Geteuid() == 0 {
-		require.NoError(t, statErr)
-		// Another worker of this host may have been first to the seat, and may use the name again.
-		require.Eventually(t, func() bool {
-			after, err := os.Stat(cgroup)
-			return err != nil || !os.SameFile(before, after)
-		}, runtimetest.Patience, pollInterval)
+	r := open(t, linux.Config{Dir: w.dir})
+	if os.Geteuid() != 0 {
+		awaitSleepers(t, mark, 0) // long before the lease of an hour
+		return
 	}
+	require.Empty(t, sleepers(mark))
+	require.NoError(t, statErr)
+	require.NoError(t, r.Close())
+	// Another worker of this host may have been first to the seat, and then the cgroup is its own.
+	require.Eventually(t, func() bool {
+		after, err := os.Stat(cgroup)
+		return err != nil || !os.SameFile(before, after) || seatIsHeld(filepath.Base(filepath.Dir(cgroup)))
+	}, runtimetest.Patience, pollInterval)
+}
+
+func seatIsHeld(number string) bool {
+	seat, err := os.Open("/dev/shm/swarmbox-0/seat-" + number)
+	if err != nil {
+		return false
+	}
+	defer seat.Close()
+	return syscall.Flock(int(seat.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == syscall.EWOULDBLOCK
 }
 
 func memoryCgroup(pid int) string {

@@ -3,11 +3,8 @@ package linux
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
@@ -18,12 +15,6 @@ import (
 // keeps for a worker that is stopped and drops for one that is killed.
 
 const (
-	firstUID    = 1 << 30
-	uidsPerSeat = 1 << 16
-	maxSeats    = 1 << 14
-	// rootlessUID is what sandboxes see when they all have one uid on the host.
-	rootlessUID = 1000
-
 	// wantedPidMax is the kernel's largest, and what systemd sets. A sandbox takes two pids.
 	wantedPidMax = 1 << 22
 	// dyingTime is how long processes that have been killed may take to go.
@@ -85,71 +76,3 @@ func retryWhile(busy unix.Errno, f func() error) error {
 		}
 	}
 }
-
-// A seat is a number that one worker of the host has, and with it a range of uids. Its file lists
-// the cgroups that were made under that number, for whoever finds it abandoned.
-type seat struct {
-	number int
-	file   *os.File
-}
-
-// takeSeat takes the first free seat, and clears up after every worker that was killed.
-func takeSeat(hostDir string) (taken *seat, err error) {
-	for number := range maxSeats {
-		path := filepath.Join(hostDir, "seat-"+strconv.Itoa(number))
-		if taken != nil {
-			if info, err := os.Stat(path); err != nil {
-				break // that was the last
-			} else if info.Size() == 0 {
-				continue
-			}
-		}
-		file, err := tryLock(path)
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			continue
-		} else if err != nil && taken == nil {
-			return nil, err
-		} else if err != nil {
-			break
-		}
-		if s := (&seat{number, file}); s.clear() == nil && taken == nil {
-			taken = s
-		} else {
-			file.Close()
-		}
-	}
-	if taken == nil {
-		return nil, fmt.Errorf("this host has %d workers already", maxSeats)
-	}
-	return taken, nil
-}
-
-func (s *seat) uid(slot int) int {
-	if os.Geteuid() != 0 {
-		return rootlessUID
-	}
-	return firstUID + s.number*uidsPerSeat + slot
-}
-
-func (s *seat) makeCgroups(c *cgroups) error {
-	c.name(s.number)
-	if _, err := s.file.WriteAt([]byte(strings.Join(c.dirs, "\n")+"\n"), 0); err != nil {
-		return err
-	}
-	return c.make()
-}
-
-func (s *seat) clear() error {
-	list, err := io.ReadAll(io.NewSectionReader(s.file, 0, 1<<20))
-	if err != nil {
-		return err
-	}
-	for dir := range strings.Lines(string(list)) {
-		if err := removeCgroups(strings.TrimSuffix(dir, "\n")); err != nil {
-			return err
-		}
-	}
-	return s.file.Truncate(0)
-}
-
-func (s *seat) leave() error { return errors.Join(s.clear(), s.file.Close()) }

@@ -79,39 +79,50 @@ func (r *linuxRuntime) open(config Config) (err error) {
 	if config.Dir, err = filepath.Abs(config.Dir); err != nil {
 		return err
 	}
-	if err := r.joinHost(config.Dir); err != nil {
+	hostDir, err := openHost()
+	if err != nil {
+		return err
+	}
+	if err := r.joinHost(hostDir, config.Dir); err != nil {
 		return err
 	}
 	if r.roots, err = describeRoots(config, r.seat); err != nil {
 		return err
 	}
 	cgroups, err := findCgroups()
-	if err == nil {
-		err = r.seat.makeCgroups(cgroups)
-	} else if r.rootless {
-		err = nil // as Unenforced says
+	if err != nil && !r.rootless { // others do without, as Unenforced says
+		return err
 	}
-	if err != nil {
+	if err := r.seat.settle(cgroups); err != nil {
 		return err
 	}
 	r.slots, r.networks = newSlotPool(config.Slots, cgroups, r.seat), make(chan *os.File, config.Slots)
 	r.undo = append(r.undo, r.closeNetworks)
-	return r.stockUp()
+	if err := r.stockUp(); err != nil {
+		return err
+	}
+	sweep := time.AfterFunc(sweepAfter, func() { sweepSeats(hostDir) })
+	r.undo = append(r.undo, func() error {
+		sweep.Stop()
+		sweepSeats(hostDir)
+		return nil
+	})
+	return nil
 }
 
-func (r *linuxRuntime) joinHost(dir string) (err error) {
+func (r *linuxRuntime) joinHost(hostDir, dir string) (err error) {
 	if r.dirLock, err = lockDir(dir); err != nil {
 		return err
 	}
 	r.undo = append(r.undo, r.dirLock.Close)
-	hostDir, err := openHost()
+	owner, err := ownerOf(r.dirLock)
 	if err != nil {
 		return err
 	}
 	if r.gate, err = openGate(hostDir); err != nil {
 		return err
 	}
-	if r.seat, err = takeSeat(hostDir); err != nil {
+	if r.seat, err = takeSeat(hostDir, owner); err != nil {
 		return err
 	}
 	r.undo = append(r.undo, r.seat.leave)

@@ -19,6 +19,9 @@ type slot struct {
 	limits  limits // that the cgroups have; zero if they must be made anew
 }
 
+// inheritedLimits stands for the limits of cgroups that a killed worker left, which could be any.
+var inheritedLimits = limits{-1, -1}
+
 // A slotPool makes slots as they are first needed, and then goes round them in turn, which gives
 // the kernel time to free what the last sandbox left.
 type slotPool struct {
@@ -60,11 +63,14 @@ func (p *slotPool) addSpare() bool {
 	p.adding.Lock()
 	defer p.adding.Unlock()
 	s := p.newSlot()
-	if s != nil {
-		_ = s.prepare(limits{sandbox.DefaultCPUMillis, sandbox.DefaultMemoryMiB << 20}) // take tries again
-		p.give(s)
+	if s == nil {
+		return false
 	}
-	return s != nil
+	if s.limits != inheritedLimits { // those more likely suit the next sandbox than the default does
+		_ = s.prepare(limits{sandbox.DefaultCPUMillis, sandbox.DefaultMemoryMiB << 20}) // take tries again
+	}
+	p.give(s)
+	return true
 }
 
 func (p *slotPool) takeFree() *slot {
@@ -83,7 +89,9 @@ func (p *slotPool) newSlot() *slot {
 	}
 	s := &slot{uid: p.seat.uid(number)}
 	if p.cgroups != nil {
-		s.cgroups = p.cgroups.child(number)
+		if s.cgroups = p.cgroups.child(number); s.cgroups.reusable() {
+			s.limits = inheritedLimits
+		}
 	}
 	return s
 }

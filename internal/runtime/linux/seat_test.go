@@ -1,0 +1,131 @@
+package linux
+
+import (
+	"crypto/rand"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A testHost has seats and cgroups that no other worker of the machine sees.
+type testHost struct {
+	*testing.T
+	dir     string
+	cgroups *cgroups
+}
+
+var someLimits = limits{500, 64 << 20}
+
+func newTestHost(t *testing.T) *testHost {
+	if os.Geteuid() != 0 {
+		t.Skip("this needs root")
+	}
+	t.Parallel()
+	r, err := Open(Config{Dir: t.TempDir(), Slots: 1}) // on v2 it hands the controllers down
+	require.NoError(t, err)
+	c, err := findCgroups()
+	require.NoError(t, err)
+	name := "test-" + rand.Text()
+	for i := range c.dirs {
+		c.dirs[i] = filepath.Join(c.dirs[i], sandboxesCgroup, name)
+	}
+	h := &testHost{t, t.TempDir(), c}
+	t.Cleanup(func() {
+		sweepSeats(h.dir)
+		for _, dir := range c.dirs {
+			require.NoError(t, removeCgroups(dir))
+		}
+		require.NoError(t, r.Close())
+	})
+	return h
+}
+
+// join starts a worker, and returns its first slot.
+func (h *testHost) join(owner string) (*seat, *slot) {
+	s, err := takeSeat(h.dir, owner)
+	require.NoError(h, err)
+	h.Cleanup(func() { s.file.Close() })
+	c := &cgroups{v2: h.cgroups.v2, dirs: slices.Clone(h.cgroups.dirs)}
+	require.NoError(h, s.settle(c))
+	first, err := newSlotPool(1, c, s).take(someLimits)
+	require.NoError(h, err)
+	return s, first
+}
+
+func (h *testHost) stat(s *slot) os.FileInfo {
+	info, err := os.Stat(s.cgroups.memoryDir())
+	require.NoError(h, err)
+	return info
+}
+
+func TestAKilledWorkersCgroupsAreUsedAgainWithTheirLimits(t *testing.T) {
+	h := newTestHost(t)
+	one, _ := h.join("a")
+	other, used := h.join("b")
+	before, quota := h.stat(used), func() string {
+		v1, _ := readStart(used.cgroups.cpuDir() + "/cpu.cfs_quota_us")
+		v2, _ := readStart(used.cgroups.cpuDir() + "/cpu.max")
+		return v1 + v2
+	}
+	limited := quota()
+	used.unthrottle()
+	require.NotEqual(t, limited, quota())
+	one.file.Close() // as a kill does
+	other.file.Close()
+
+	back, again := h.join("b")
+	require.Equal(t, other.number, back.number)
+	require.True(t, os.SameFile(before, h.stat(again)))
+	require.Equal(t, limited, quota())
+
+	stranger, _ := h.join("c")
+	require.Equal(t, one.number, stranger.number)
+}
+
+func TestASweepClearsOnlyAbandonedSeats(t *testing.T) {
+	h := newTestHost(t)
+	_, kept := h.join("a")
+	killed, left := h.join("b")
+	killed.file.Close()
+
+	sweepSeats(h.dir)
+	for i := range kept.cgroups.dirs {
+		require.DirExists(t, kept.cgroups.dirs[i])
+		require.NoDirExists(t, filepath.Dir(left.cgroups.dirs[i]))
+	}
+}
+
+func TestAWorkerWaitsForItsLastSandboxesToDie(t *testing.T) {
+	for _, seatIs := range []string{"free", "being swept"} {
+		t.Run("the seat is "+seatIs, func(t *testing.T) {
+			h := newTestHost(t)
+			killed, used := h.join("a")
+			survivor := exec.Command("sleep", "1000")
+			require.NoError(t, survivor.Start())
+			t.Cleanup(func() { _, _ = survivor.Process.Kill(), survivor.Wait() })
+			require.NoError(t, writeValue(used.cgroups.memoryDir()+"/cgroup.procs", survivor.Process.Pid))
+			if seatIs == "free" {
+				killed.file.Close()
+			} else {
+				go killed.leave()
+			}
+
+			// However late this is, a worker that waits is right.
+			ended := make(chan struct{})
+			time.AfterFunc(200*time.Millisecond, func() { close(ended); _ = survivor.Process.Kill() })
+			s, err := takeSeat(h.dir, "a")
+			require.NoError(t, err)
+			defer s.file.Close()
+			select {
+			case <-ended:
+			default:
+				require.Fail(t, "it took a seat while a sandbox of its last life was alive")
+			}
+		})
+	}
+}

@@ -1,0 +1,85 @@
+package linux
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// A setting is a value for a cgroup's file. An optional one is skipped if the kernel lacks the file.
+// A costly one is skipped if the file has that value, since writing it walks every cgroup of the host.
+type setting struct {
+	file     string
+	value    any
+	optional bool
+	costly   bool
+}
+
+func apply(dir string, settings ...setting) error {
+	for _, s := range settings {
+		if s.costly {
+			if now, _ := readStart(dir + "/" + s.file); now == fmt.Sprintln(s.value) {
+				continue
+			}
+		}
+		if err := writeValue(dir+"/"+s.file, s.value); err != nil && !(s.optional && errors.Is(err, unix.ENOENT)) {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeValue and readStart avoid package os, which would try to poll each file: they are on the
+// path of every sandbox.
+func writeValue(path string, value any) error {
+	fd, err := unix.Open(path, unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	if err == nil {
+		defer unix.Close(fd)
+		err = ignoreInterrupts(func() error {
+			_, err := unix.Write(fd, fmt.Append(nil, value))
+			return err
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("write %v to %s: %w", value, path, err)
+	}
+	return nil
+}
+
+// readStart returns the start of a file, which is all of a small one.
+func readStart(path string) (string, error) {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return "", &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	defer unix.Close(fd)
+	var buffer [256]byte
+	size, err := unix.Read(fd, buffer[:])
+	if err != nil {
+		return "", &os.PathError{Op: "read", Path: path, Err: err}
+	}
+	return string(buffer[:size]), nil
+}
+
+// readNumber returns the number that follows label in a small file.
+func readNumber(path, label string) (int64, error) {
+	text, err := readStart(path)
+	if err != nil {
+		return 0, err
+	}
+	_, rest, _ := strings.Cut(text, label)
+	number, _, _ := strings.Cut(rest, "\n")
+	return strconv.ParseInt(number, 10, 64)
+}
+
+func ignoreInterrupts(f func() error) error {
+	for {
+		if err := f(); err != unix.EINTR {
+			return err
+		}
+	}
+}
