@@ -40,7 +40,7 @@ containment, TLS, the SDK under faults, and the 24-hour and 7-day retentions.
 
 | | what was seen | cause | outcome |
 |---|---|---|---|
-| 1 | The only large worker is stopped. A new key for a large shape gets 429 from an old scheduler, and **400, not retryable**, from one started since. | A scheduler knows only the kinds of worker that it has seen. | **Not fixed.** It is now in [guarantees.md](../docs/guarantees.md). Keys that exist are still found. |
+| 1 | The only large worker is stopped. A new key for a large shape gets 429 from an old scheduler, and **400, not retryable**, from one started since. | A scheduler knows only the kinds of worker that it has seen. | Fixed after this check: the first digest of a stream lists the kinds of worker that the ledger remembers. `TestANewSchedulerKnowsOfAShapeWhoseWorkersAreAllDown` holds it. |
 | 2 | Run M1 passed with a worst second of 1.000, and no case of `P5.room` or `P11.store-down`. | The checker left a worker's room out of the whole run if its observer ever died. Every machine had lost power, so no second counted. | Fixed in `2a315c2`. Judged again, M1 has 78 and 83 cases, a worst second of 0.997, and passes. Reports made earlier leave out the room of a machine that lost power. |
 | 3 | In M1, three execs that were running when a 4 s cut began had no answer after 30 s, though the sandboxes had exited. | By reading the code: the worker's kernel drops the connection after 6 s, silently, and the scheduler asked only once a minute. | Fixed in `ca1f176`: such an exec now gets 503 after 10 s. It still does not survive the cut, which guarantees.md now says. |
 | 4 | `pip install ./sdk/python` is refused by Debian's own Python. | It needs a virtual environment. | The READMEs say so. |

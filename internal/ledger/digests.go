@@ -90,7 +90,11 @@ func (l *ledger) Watch(req *nodev1.WatchRequest, stream grpc.ServerStreamingServ
 	defer stop()
 	var known []*nodev1.WorkerInfo
 	var panel *nodev1.Panel
-	for digest := l.digest(); digest != nil; {
+	digest := l.digest()
+	if digest != nil {
+		digest.Absent = peek(l, (*state.State).Absent) // after the digest, so that no worker is in neither
+	}
+	for digest != nil {
 		if err := stream.Send(delta(digest, known, panel)); err != nil {
 			return err
 		}
@@ -109,6 +113,7 @@ func delta(d *nodev1.Digest, known []*nodev1.WorkerInfo, panel *nodev1.Panel) *n
 	out := &nodev1.Digest{
 		Joined: d.Joined, Slots: d.Slots, CpuMillis: d.CpuMillis, MemoryMib: d.MemoryMib,
 		Collectors: d.Collectors, Counts: d.Counts, Backlog: d.Backlog, Leader: d.Leader, Wanted: d.Wanted, LingerMs: d.LingerMs,
+		Absent: d.Absent,
 	}
 	if d.Panel != panel {
 		out.Panel = d.Panel

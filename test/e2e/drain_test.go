@@ -78,3 +78,26 @@ func TestLosingEveryWitnessDiskStopsNewKeysUntilAnOperatorAccepts(t *testing.T) 
 	require.NotContains(t, old, a.create(echo("r", 10)).ID)
 	require.Equal(t, old, a.createAll(echo, "r", 0, len(old)))
 }
+
+func TestANewSchedulerKnowsOfAShapeWhoseWorkersAreAllDown(t *testing.T) {
+	c, a := start(t, cluster.Plan{Workers: []cluster.Workers{{Count: 3, Slots: 2}, {Count: 1, Slots: 8}}})
+	a.retire(c.Node("worker-3"))
+	within(t, patience, "the large worker to be out of view", func() bool {
+		return len(ok[struct{ Workers []object }](a, "GET", "/v1/fleet", nil).Workers) == 3
+	})
+	for _, scheduler := range c.Role(cluster.Scheduler) {
+		scheduler.Kill()
+		require.NoError(t, scheduler.Start())
+	}
+	answer := func(cpuMillis int) (status int) {
+		request := echo("r", cpuMillis)
+		request["cpu_millis"] = cpuMillis
+		within(t, patience, "a definite answer", func() bool {
+			status = a.send("POST", "/v1/sandboxes", request).status
+			return status != 0 && status != 503
+		})
+		return status
+	}
+	require.Equal(t, 429, answer(8000))
+	require.Equal(t, 400, answer(8001))
+}

@@ -26,6 +26,22 @@ func (s *State) Digest() *nodev1.Digest {
 	return d
 }
 
+// Absent returns the kinds of worker whose incarnations have ended and are still remembered. Without
+// them a new scheduler would take a shape whose workers are all down for one that never fits.
+func (s *State) Absent() (kinds []*nodev1.WorkerInfo) {
+	seen := map[string]bool{}
+	for _, number := range s.Incarnations() {
+		if inc := s.incarnations[number]; inc.Ended {
+			kind := &nodev1.WorkerInfo{Capacity: inc.Worker.Capacity, Roots: inc.Worker.Roots, Runtime: inc.Worker.Runtime}
+			encoded, _ := kind.MarshalVT() // it cannot fail
+			if !seen[string(encoded)] {
+				seen[string(encoded)], kinds = true, append(kinds, kind)
+			}
+		}
+	}
+	return kinds
+}
+
 // wanted sums by class the large shapes that workers have been offered.
 func (s *State) wanted() (wants []*nodev1.Digest_Want) {
 	shapes, workers := map[int]sandbox.Resources{}, map[int]uint32{}

@@ -34,7 +34,7 @@ type View struct {
 	gambles *rate.Limiter
 
 	mu    sync.RWMutex // taken after a cell's
-	kinds []*kind      // all that have ever been seen
+	kinds []*kind      // all that it has seen, or that a ledger remembered
 }
 
 type cell struct {
@@ -73,7 +73,10 @@ func (v *View) Update(number uint32, digest *nodev1.Digest, first bool) {
 	if first || len(digest.Joined)+len(digest.Left) > 0 {
 		c.updateWorkers(digest, first)
 	}
-	digest.Joined, digest.Left = nil, nil
+	for _, info := range digest.Absent {
+		v.kindOf(info)
+	}
+	digest.Joined, digest.Left, digest.Absent = nil, nil, nil
 	if c.digest == nil {
 		v.heard.Add(1)
 	}
@@ -129,8 +132,8 @@ func (c *cell) published(w *worker) sandbox.Resources {
 	return sandbox.Resources{Slots: at(c.digest.Slots), CPUMillis: at(c.digest.CpuMillis), MemoryMiB: at(c.digest.MemoryMib)}
 }
 
-// NeverFits reports whether no worker that this scheduler has ever seen could run the spec, even
-// when empty. It says false unless it has the whole fleet in view.
+// NeverFits reports whether no worker that this scheduler has heard of, up or down, could run the spec,
+// even when empty. It says false unless it has the whole fleet in view.
 func (v *View) NeverFits(spec *sandbox.Spec) bool {
 	v.mu.RLock()
 	never := len(v.kinds) > 0 && !slices.ContainsFunc(v.kinds, func(k *kind) bool { return k.suits(spec) })

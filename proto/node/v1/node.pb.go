@@ -1643,7 +1643,10 @@ type Digest struct {
 	// Largest first. Schedulers keep room for these.
 	Wanted []*Digest_Want `protobuf:"bytes,11,rep,name=wanted,proto3" json:"wanted,omitempty"`
 	// How long workers hold their news back; see PublishResponse.
-	LingerMs      uint32 `protobuf:"varint,12,opt,name=linger_ms,json=lingerMs,proto3" json:"linger_ms,omitempty"`
+	LingerMs uint32 `protobuf:"varint,12,opt,name=linger_ms,json=lingerMs,proto3" json:"linger_ms,omitempty"`
+	// Only in a stream's first: one of each kind of worker that has left the cell and may come back,
+	// with nothing but its capacity, roots and runtime.
+	Absent        []*WorkerInfo `protobuf:"bytes,13,rep,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1760,6 +1763,13 @@ func (x *Digest) GetLingerMs() uint32 {
 		return x.LingerMs
 	}
 	return 0
+}
+
+func (x *Digest) GetAbsent() []*WorkerInfo {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
 }
 
 type StatusRequest struct {
@@ -3489,7 +3499,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\tlinger_ms\x18\a \x01(\rR\blingerMs\"8\n" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
-	"\x05cells\x18\x02 \x01(\rR\x05cells\"\x93\x05\n" +
+	"\x05cells\x18\x02 \x01(\rR\x05cells\"\xc9\x05\n" +
 	"\x06Digest\x124\n" +
 	"\x06joined\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06joined\x12\x12\n" +
 	"\x04left\x18\x02 \x03(\rR\x04left\x125\n" +
@@ -3507,7 +3517,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x06leader\x18\n" +
 	" \x01(\tR\x06leader\x125\n" +
 	"\x06wanted\x18\v \x03(\v2\x1d.swarmbox.node.v1.Digest.WantR\x06wanted\x12\x1b\n" +
-	"\tlinger_ms\x18\f \x01(\rR\blingerMs\x1a6\n" +
+	"\tlinger_ms\x18\f \x01(\rR\blingerMs\x124\n" +
+	"\x06absent\x18\r \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06absent\x1a6\n" +
 	"\x06Column\x12\x12\n" +
 	"\x04unit\x18\x01 \x01(\x03R\x04unit\x12\x18\n" +
 	"\aamounts\x18\x02 \x03(\rR\aamounts\x1aN\n" +
@@ -3759,89 +3770,90 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	9,  // 27: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
 	55, // 28: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
 	49, // 29: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
-	3,  // 30: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	56, // 31: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	57, // 32: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	38, // 33: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
-	23, // 34: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	53, // 35: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	3,  // 36: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	56, // 37: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	7,  // 38: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	7,  // 39: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	9,  // 40: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	3,  // 41: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
-	2,  // 42: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	7,  // 43: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	17, // 44: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
-	34, // 45: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
-	36, // 46: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
-	36, // 47: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
-	36, // 48: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	50, // 49: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	38, // 50: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	3,  // 51: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	3,  // 52: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	45, // 53: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	52, // 54: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	17, // 55: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	4,  // 56: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
-	58, // 57: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	59, // 58: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	60, // 59: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	61, // 60: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	62, // 61: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	10, // 62: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
-	12, // 63: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
-	15, // 64: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	18, // 65: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	20, // 66: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	22, // 67: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	25, // 68: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	63, // 69: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	27, // 70: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	28, // 71: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	30, // 72: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	31, // 73: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	33, // 74: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	64, // 75: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	40, // 76: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	42, // 77: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	44, // 78: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	37, // 79: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	35, // 80: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	38, // 81: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	6,  // 82: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	64, // 83: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	65, // 84: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	66, // 85: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.v1.File
-	64, // 86: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	64, // 87: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	11, // 88: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	13, // 89: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	16, // 90: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	19, // 91: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	21, // 92: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	24, // 93: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	26, // 94: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	67, // 95: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	64, // 96: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	29, // 97: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	13, // 98: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	32, // 99: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	64, // 100: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	64, // 101: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	41, // 102: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	43, // 103: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	46, // 104: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	37, // 105: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	64, // 106: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.v1.Empty
-	39, // 107: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	82, // [82:108] is the sub-list for method output_type
-	56, // [56:82] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	14, // 30: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
+	3,  // 31: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	56, // 32: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	57, // 33: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	38, // 34: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	23, // 35: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
+	53, // 36: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	3,  // 37: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	56, // 38: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	7,  // 39: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	7,  // 40: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	9,  // 41: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	3,  // 42: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	2,  // 43: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
+	7,  // 44: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	17, // 45: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
+	34, // 46: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
+	36, // 47: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
+	36, // 48: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
+	36, // 49: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	50, // 50: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	38, // 51: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	3,  // 52: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	3,  // 53: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	45, // 54: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	52, // 55: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	17, // 56: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	4,  // 57: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
+	58, // 58: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
+	59, // 59: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	60, // 60: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	61, // 61: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	62, // 62: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	10, // 63: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
+	12, // 64: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
+	15, // 65: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	18, // 66: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	20, // 67: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	22, // 68: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	25, // 69: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	63, // 70: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	27, // 71: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	28, // 72: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	30, // 73: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	31, // 74: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	33, // 75: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	64, // 76: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	40, // 77: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	42, // 78: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	44, // 79: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	37, // 80: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	35, // 81: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	38, // 82: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	6,  // 83: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	64, // 84: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	65, // 85: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	66, // 86: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.v1.File
+	64, // 87: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	64, // 88: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	11, // 89: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	13, // 90: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	16, // 91: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	19, // 92: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	21, // 93: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	24, // 94: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	26, // 95: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	67, // 96: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	64, // 97: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	29, // 98: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	13, // 99: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	32, // 100: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	64, // 101: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	64, // 102: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	41, // 103: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	43, // 104: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	46, // 105: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	37, // 106: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	64, // 107: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.v1.Empty
+	39, // 108: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	83, // [83:109] is the sub-list for method output_type
+	57, // [57:83] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_node_proto_init() }
