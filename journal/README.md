@@ -26,6 +26,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [sandbox-memory.md](sandbox-memory.md) | What an idle sandbox costs, and why there are lean ones |
 | [one-host-speed.md](one-host-speed.md) | The nodes shared one session, and so one share of the CPU; the mount lock is what is left |
 | [fence-on-a-full-host.md](fence-on-a-full-host.md) | Killing takes time, so a crowded host has a shorter lease |
+| [restarting-a-full-host.md](restarting-a-full-host.md) | A restarted worker keeps its cgroups, once they are empty |
 
 ## Clients and tools
 

@@ -68,10 +68,12 @@ func tryLock(path string) (*os.File, error) {
 	return file, nil
 }
 
-// retryWhile tries again, for up to dyingTime, while f fails with busy.
+// retryWhile tries again, for up to dyingTime, while f fails with busy. It slows down, since hundreds
+// of workers that poll would take the CPUs from the processes whose deaths they are waiting for.
 func retryWhile(busy unix.Errno, f func() error) error {
-	for deadline := time.Now().Add(dyingTime); ; time.Sleep(2 * time.Millisecond) {
-		if err := f(); !errors.Is(err, busy) || time.Now().After(deadline) {
+	const shortestPause, longestPause = 2 * time.Millisecond, 250 * time.Millisecond
+	for began := time.Now(); ; time.Sleep(min(shortestPause+time.Since(began)/2, longestPause)) {
+		if err := f(); !errors.Is(err, busy) || time.Since(began) > dyingTime {
 			return err
 		}
 	}
