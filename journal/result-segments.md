@@ -132,6 +132,18 @@ collector takes 440-680 instead, so the next saving is in calls and not in bytes
   hole then read as damage at the next start, and a witness would have replayed a later record
   without an earlier one. Now replay stops at the hole, and only the spool takes back what follows.
 
+## A feed that stalled under overload
+
+One overloaded run on many machines saw a feed stop altogether. Reading the code found two ways for that to
+happen, and a test with stand-ins for the cells shows each. Nothing shows which of them, if either, that run met.
+
+| how | cure |
+|---|---|
+| A lane fetched 16 entries at once, and had 8 s. A store too slow for all 16 finished none, and the next page asked for the same 16. | It starts with one, and adds another for each that arrives. A second after the first, it gives what it has. |
+| A page waits 2 s for its slower cells. A cell that always needed more was left out of every page, for as long as another had news. | A page waits twice as long as that cell last took, up to 8 s. A cell that fails is still not waited for. |
+
+So one slow cell now slows every page that includes it. A reader that minds can give it a partition of its own.
+
 ## Still weak
 
 - A segment that the store has corrupted stops that cell's part of a feed, with an error that names

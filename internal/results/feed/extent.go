@@ -32,23 +32,38 @@ func (r *Reader) Result(ctx context.Context, cell uint32, extent *nodev1.Extent)
 	return results[0], nil
 }
 
+type fetched struct {
+	results []*apiv1.Result
+	err     error
+}
+
+// startFetch is fetch in the background. An entry of nothing but losses has no extent.
+func (r *Reader) startFetch(ctx context.Context, cell uint32, extent *nodev1.Extent) <-chan fetched {
+	done := make(chan fetched, 1)
+	if extent == nil {
+		close(done)
+		return done
+	}
+	go func() {
+		results, err := r.fetch(ctx, cell, extent)
+		done <- fetched{results, err}
+	}()
+	return done
+}
+
 // fetch reads an extent through whichever of the cell's collectors first returns it intact.
 func (r *Reader) fetch(ctx context.Context, cell uint32, extent *nodev1.Extent) ([]*apiv1.Result, error) {
-	type reply struct {
-		results []*apiv1.Result
-		err     error
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	addresses := inOrder(extent.GetCollector(), r.collectors(cell))
-	replies := make(chan reply, len(addresses))
+	replies := make(chan fetched, len(addresses))
 	var err error
 	for asked, failed := 0, 0; failed < len(addresses); {
 		var impatient <-chan time.Time
 		if asked < len(addresses) {
 			go func(address string) {
 				results, err := r.fetchFrom(ctx, address, extent)
-				replies <- reply{results, err}
+				replies <- fetched{results, err}
 			}(addresses[asked])
 			asked, impatient = asked+1, time.After(collectorPatience)
 		}

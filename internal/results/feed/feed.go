@@ -21,7 +21,8 @@ const (
 	// pageBytes bounds a page, but for two entries, which are never split.
 	pageBytes = 8 << 20
 	maxWait   = time.Minute
-	// cellPatience is how long a page that has something waits for the other cells.
+	// cellPatience is how long a page that has something waits for the other cells, or longer
+	// for one that is known to be slow.
 	cellPatience = 2 * time.Second
 )
 
@@ -35,8 +36,9 @@ type Reader struct {
 
 // health keeps a cell that is down from slowing every page.
 type health struct {
-	suspect atomic.Bool // pages do not wait for it
-	probing atomic.Bool // a read of it is to outlive its page, to learn whether it is back
+	suspect atomic.Bool  // pages do not wait for it
+	probing atomic.Bool  // a read of it is to outlive its page, to learn whether it is back
+	took    atomic.Int64 // how long the last read took that found something
 }
 
 // New returns a Reader. The function gives the addresses of a cell's live collectors.
@@ -94,7 +96,7 @@ func (p *page) gather(at cursor, awaited map[int]bool) (*apiv1.ReadFeedResponse,
 			running, failure = running-1, cmp.Or(failure, got.err)
 			at.lanes[got.lane].position = got.position
 			if add(resp, got.found); impatient == nil && !isEmpty(resp) {
-				impatient = time.After(cellPatience)
+				impatient = time.After(p.reader.patience(at, awaited))
 			}
 		case <-impatient:
 			for i := range awaited {
@@ -108,6 +110,16 @@ func (p *page) gather(at cursor, awaited map[int]bool) (*apiv1.ReadFeedResponse,
 	}
 	resp.Cursor = at.String()
 	return resp, nil
+}
+
+// patience allows for the slowest of the awaited cells. One that always needed longer than it was
+// given would be left out of every page, for as long as another had news.
+func (r *Reader) patience(at cursor, awaited map[int]bool) time.Duration {
+	patience := cellPatience
+	for i := range awaited {
+		patience = max(patience, 2*time.Duration(r.health[at.lanes[i].cell].took.Load()))
+	}
+	return min(patience, fetchTimeout)
 }
 
 func add(to, from *apiv1.ReadFeedResponse) {

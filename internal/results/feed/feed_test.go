@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -30,6 +31,7 @@ type cell struct {
 	collector       string
 	hung, expired   atomic.Bool
 	damagedPosition atomic.Uint64
+	beforeRead      atomic.Pointer[func(context.Context)]
 
 	mu       sync.Mutex
 	entries  []*nodev1.FeedEntry
@@ -90,7 +92,12 @@ func (c *cell) Feed(ctx context.Context, req *nodev1.FeedRequest) (*nodev1.FeedR
 	return resp, nil
 }
 
-func (c *cell) Read(_ context.Context, extent *nodev1.Extent) (*nodev1.ReadResponse, error) {
+func (c *cell) Read(ctx context.Context, extent *nodev1.Extent) (*nodev1.ReadResponse, error) {
+	if delay := c.beforeRead.Load(); delay != nil {
+		if (*delay)(ctx); ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	data := bytes.Clone(c.segments[extent.Segment.Nonce][extent.Offset:])
@@ -163,6 +170,43 @@ func TestHungCellNeitherBlocksOthersNorLooksEmpty(t *testing.T) {
 	ids, code = drain(t, r, req)
 	require.Equal(t, []string{hidden}, ids)
 	require.Zero(t, code)
+}
+
+func TestASlowCellIsNotStarvedByOneThatAlwaysHasNews(t *testing.T) {
+	r, cells := newCells(t, 2)
+	slow := cells[0].add(1)
+	cells[0].beforeRead.Store(new(func(context.Context) { time.Sleep(cellPatience + time.Second/2) }))
+	req := &apiv1.ReadFeedRequest{Run: "run"}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		cells[1].add(1)
+		resp, err := r.Read(t.Context(), req)
+		require.NoError(t, err)
+		if slices.ContainsFunc(resp.Results, func(result *apiv1.Result) bool { return result.Id == slow }) {
+			return
+		}
+		require.True(t, time.Now().Before(deadline), "the slow cell's result never came")
+		req.Cursor = resp.Cursor
+	}
+}
+
+func TestAStoreWithTimeForOneReadStillGivesAPage(t *testing.T) {
+	r, cells := newCells(t, 1)
+	first := cells[0].add(1)
+	for range 100 {
+		cells[0].add(1)
+	}
+	var reads atomic.Int32
+	cells[0].beforeRead.Store(new(func(ctx context.Context) {
+		reads.Add(1)
+		if time.Sleep(100 * time.Millisecond); reads.Load() > 1 {
+			<-ctx.Done() // those that share it all take too long
+		}
+	}))
+	resp, err := r.Read(t.Context(), &apiv1.ReadFeedRequest{Run: "run"})
+	require.NoError(t, err)
+	require.Len(t, resp.Results, 1)
+	require.Equal(t, first, resp.Results[0].Id)
+	require.LessOrEqual(t, reads.Load(), int32(3), "reads that no page will have")
 }
 
 func TestDamagedBytesAreNeverReturnedNorSkipped(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
@@ -20,6 +19,8 @@ const (
 	ledgerTimeout = 3 * time.Second
 	retryAfter    = 200 * time.Millisecond
 	maxFetches    = 16 // for one lane, at once
+	// loadPatience is how long a lane that has its first entry goes on fetching the rest.
+	loadPatience = time.Second
 )
 
 // A page is one call of Read. Each of its lanes is followed by a goroutine.
@@ -68,7 +69,9 @@ func (p *page) attempt(pageCtx context.Context, index int, l lane, wait time.Dur
 		ctx = context.WithoutCancel(pageCtx)
 	}
 	got := report{lane: index, final: true, position: l.position}
+	began := time.Now()
 	listing, err := p.list(ctx, l, wait)
+	listingTook := max(0, time.Since(began)-wait)
 	if got.err = err; err == nil {
 		bytes := min(sizeOf(listing), pageBytes)
 		if index == p.favoured {
@@ -83,8 +86,11 @@ func (p *page) attempt(pageCtx context.Context, index int, l lane, wait time.Dur
 				return got
 			}
 		}
+		loading := time.Now()
 		if p.load(ctx, l.cell, listing, &got); isEmpty(got.found) {
 			p.room.Release(bytes)
+		} else {
+			h.took.Store(int64(listingTook + time.Since(loading)))
 		}
 	}
 	if ctx.Err() == nil {
@@ -119,30 +125,32 @@ func sizeOf(listing *nodev1.FeedResponse) int64 {
 	return bytes
 }
 
-// load fetches a listing's results. It reports the entries before the first that cannot be read.
+// load fetches a listing's results. It reports the entries before the first that cannot be read, or
+// is slow to come. It starts with one fetch and adds another for each that it has used, so a store
+// that is overloaded still gets the first done, and is given few whose bytes would be thrown away.
 func (p *page) load(ctx context.Context, cell uint32, listing *nodev1.FeedResponse, got *report) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	results, errs := make([][]*apiv1.Result, len(listing.Entries)), make([]error, len(listing.Entries))
-	var fetches errgroup.Group
-	fetches.SetLimit(maxFetches)
-	for i, entry := range listing.Entries {
-		if entry.Results != nil {
-			fetches.Go(func() error {
-				results[i], errs[i] = p.reader.fetch(ctx, cell, entry.Results)
-				return nil
-			})
-		}
-	}
-	_ = fetches.Wait() // each error is kept with its entry
-
 	got.found = &apiv1.ReadFeedResponse{}
+	var fetches []<-chan fetched
+	var enough <-chan time.Time
 	for i, entry := range listing.Entries {
-		if got.err = errs[i]; got.err != nil {
+		for len(fetches) < min(i+min(i+1, maxFetches), len(listing.Entries)) {
+			fetches = append(fetches, p.reader.startFetch(ctx, cell, listing.Entries[len(fetches)].Results))
+		}
+		select {
+		case f := <-fetches[i]:
+			if got.err = f.err; f.err != nil {
+				return
+			}
+			add(got.found, &apiv1.ReadFeedResponse{Results: f.results, Lost: names(entry.Lost), ResultLost: names(entry.ResultLost)})
+			got.position = entry.Position
+		case <-enough:
 			return
 		}
-		add(got.found, &apiv1.ReadFeedResponse{Results: results[i], Lost: names(entry.Lost), ResultLost: names(entry.ResultLost)})
-		got.position = entry.Position
+		if enough == nil && !isEmpty(got.found) {
+			enough = time.After(loadPatience)
+		}
 	}
 	got.position = max(got.position, listing.Position)
 }
