@@ -90,6 +90,24 @@ then drew the second tries too. A slow or late answer now makes that whole host 
 
 Also tried: sending a refused create to a worker that had just answered with room. It gained 0.01.
 
+## The last slot, held by a loser
+
+On a slower machine, the sixth create on a fleet of six slots got 429. We first blamed the disk, whose
+fsyncs took 250 ms there, but 26 runs of that test on a stalling disk passed. Pausing workers at random
+for 40-120 ms failed 2 of 16 (real, 32 cores, with the race detector). The fifth create had been hedged,
+and was answered as soon as one candidate won. The other still held the last slot when the sixth came.
+
+| option | verdict |
+|---|---|
+| Answer a create only once its losers have let go | That is waiting for the slow worker, which the hedge is there to avoid. |
+| A full worker always waits for its undecided candidates | On an overloaded fleet that slows the refusals, and starts more hedges. |
+| Probe more of the workers that look full | The loser may still be there. |
+| **A worker says how much room is undecided. With no other room, the scheduler asks it again, and it waits** | Chosen, and the only one built. It counts as a probe, so at most ten a second wait in each cell, for each scheduler. |
+
+Digests count undecided room as free, or one could hide a slot for as long as it is believed. With those
+two changes 2 runs of 32 still failed: a worker that had been hedged around and then refused was never
+asked again. With that too, 48 of 48 passed.
+
 ## Still weak
 
 - The full herd refused one create in 189,000 with six tries, so there are now eight. Its accept p99 of

@@ -124,7 +124,7 @@ func (p *placing) offer(creates []*create) {
 	var wanting, unplaced []*create
 	for _, c := range creates {
 		switch {
-		case c.winner != nil || c.lookingUp:
+		case c.winner != nil:
 		case c.answer.Attempts < placement.MaxAttempts && c.busy < maxBusy:
 			wanting, specs = append(wanting, c), append(specs, c.spec)
 		default:
@@ -138,7 +138,7 @@ func (p *placing) offer(creates []*create) {
 		}
 		p.send(&attempt{offer: offer, creates: wanting[i : i+len(offer.Specs)], hedgeAt: time.Now().Add(p.hedge.get())})
 	}
-	if len(unplaced) > 0 {
+	if unplaced = slices.DeleteFunc(unplaced, func(c *create) bool { return c.lookingUp }); len(unplaced) > 0 {
 		p.lookUp(unplaced)
 	}
 }
@@ -150,7 +150,7 @@ func (p *placing) send(a *attempt) {
 		metrics.Attempts.Inc()
 	}
 	p.awaited = append(p.awaited, a)
-	req := &nodev1.PlaceRequest{Specs: a.offer.Specs, Panel: p.claimant.Panel(p.home)}
+	req := &nodev1.PlaceRequest{Specs: a.offer.Specs, Panel: p.claimant.Panel(p.home), LastResort: a.offer.LastResort}
 	go func() {
 		began := time.Now()
 		var reached peer.Peer
@@ -189,16 +189,17 @@ func (p *placing) takeReply(a *attempt) {
 			c.unknown = true
 		}
 	}
-	p.moveOn(a)
+	if slices.Contains(p.awaited, a) {
+		p.moveOn(a)
+	} else if a.resp != nil {
+		// It was hedged around, perhaps in vain. Its refusal may say that it will soon have room.
+		p.offer(slices.DeleteFunc(slices.Clone(a.creates), func(c *create) bool { return c.outstanding > 0 }))
+	}
 }
 
 // moveOn stops waiting for an attempt, and offers elsewhere what it has not decided.
 func (p *placing) moveOn(a *attempt) {
-	i := slices.Index(p.awaited, a)
-	if i < 0 {
-		return
-	}
-	p.awaited = slices.Delete(p.awaited, i, i+1)
+	p.awaited = slices.DeleteFunc(p.awaited, func(other *attempt) bool { return other == a })
 	if slices.ContainsFunc(a.creates, func(c *create) bool { return c.winner == nil }) {
 		p.search.Avoid(a.offer)
 		p.offer(a.creates)

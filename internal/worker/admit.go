@@ -33,6 +33,9 @@ func (w *worker) Place(ctx context.Context, req *nodev1.PlaceRequest) (*nodev1.P
 		}
 		home = cell
 	}
+	if req.LastResort && len(boxes) > 0 {
+		w.awaitUndecided(ctx, boxes[0].shape)
+	}
 	if err := ctx.Err(); err != nil {
 		return nil, err // it waited too long, perhaps while this process was paused
 	}
@@ -45,7 +48,8 @@ func (w *worker) Place(ctx context.Context, req *nodev1.PlaceRequest) (*nodev1.P
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	resp.Free = w.free(w.current).Proto()
+	free := w.free(w.current)
+	resp.Free, resp.Undecided = free.Proto(), w.freeSoon(w.current).Minus(free).Proto()
 	return resp, nil
 }
 

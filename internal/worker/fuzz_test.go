@@ -2,18 +2,12 @@ package worker
 
 import (
 	"context"
-	"log/slog"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/protofuzz"
-	"github.com/swarmbox/swarmbox/internal/rpc/rpctest"
-	"github.com/swarmbox/swarmbox/internal/runtime"
-	"github.com/swarmbox/swarmbox/internal/runtime/simulated"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
-	"github.com/swarmbox/swarmbox/internal/topology"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -39,19 +33,7 @@ func (yesLedger) Decide(_ context.Context, req *nodev1.DecideRequest) (*nodev1.D
 
 func FuzzCalls(f *testing.F) {
 	capacity := sandbox.Resources{Slots: 10_000, CPUMillis: 1 << 30, MemoryMiB: 1 << 30}
-	cfg := Config{
-		Name: "a", Listener: rpctest.Listen(f), Dir: f.TempDir(), Capacity: capacity, Logger: slog.New(slog.DiscardHandler),
-		Ledgers:     topology.Ledgers{{rpctest.Serve(f, &nodev1.Ledger_ServiceDesc, yesLedger{})}},
-		OpenRuntime: func(string) (runtime.Runtime, error) { return simulated.New(nil), nil },
-	}
-	stopped := make(chan error)
-	go func() { stopped <- Run(f.Context(), cfg) }()
-	f.Cleanup(func() { require.NoError(f, <-stopped) })
-	worker := nodev1.NewWorkerClient(rpctest.Peers(f).Conn(cfg.Listener.Addr().String()))
-	require.Eventually(f, func() bool {
-		resp, _ := worker.Place(f.Context(), &nodev1.PlaceRequest{})
-		return resp.GetFree().GetSlots() > 0
-	}, time.Minute, 10*time.Millisecond)
+	worker := startWorker(f, yesLedger{}, capacity)
 
 	protofuzz.Fuzz(f, 50, func(t *testing.T, source *protofuzz.Source) {
 		req := protofuzz.Fill(source, &nodev1.PlaceRequest{})

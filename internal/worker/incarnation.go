@@ -134,7 +134,7 @@ func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
 	default:
 	}
 	req := inc.lease.Next(time.Now())
-	req.Free, req.Draining, req.Killing = w.free(inc).Proto(), w.draining, len(inc.dying) > 0
+	req.Free, req.Draining, req.Killing = w.freeSoon(inc).Proto(), w.draining, len(inc.dying) > 0
 	stalled = stalled || inc.killIsStuck()
 	req.Wanted = w.wanted.recent(time.Now())
 	if inc.lease.Waiting() {

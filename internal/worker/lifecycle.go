@@ -30,6 +30,7 @@ type box struct {
 	releaseStart func() // gives back its place among the host's starts; nil once it has
 	process      runtime.Process
 	started      chan struct{} // made by a call that waits for the start
+	undecided    bool          // its key may yet go to another candidate
 	killed       bool
 	ended        bool
 	onEnd        func() // set by a cancellation that waits for the end
@@ -65,6 +66,7 @@ func (w *worker) reserve(inc *incarnation, b *box, now time.Time) {
 	b.acceptedAt = now
 	inc.boxes[b.id.Seq] = b
 	w.used = w.used.Plus(b.shape)
+	w.undecided.add(b)
 	w.reservedBytes += b.resultBytes
 }
 
@@ -76,6 +78,7 @@ func (w *worker) release(inc *incarnation, b *box, last *nodev1.Change) {
 	b.startIsOver()
 	delete(inc.boxes, b.id.Seq)
 	w.used = w.used.Minus(b.shape)
+	w.undecided.remove(b)
 	w.reservedBytes -= b.resultBytes
 	if last != nil {
 		inc.lease.Note(last)
@@ -93,6 +96,7 @@ func (w *worker) decide(inc *incarnation, b *box, winner *nodev1.Binding) *nodev
 	} else if !fenced {
 		b.acceptedAt = time.Now()
 		w.starting[b] = struct{}{}
+		w.undecided.remove(b)
 	}
 	w.mu.Unlock()
 

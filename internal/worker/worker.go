@@ -73,6 +73,7 @@ type worker struct {
 	mu            sync.Mutex
 	current       *incarnation // nil between incarnations
 	used          sandbox.Resources
+	undecided     undecided // a part of used
 	reservedBytes int64
 	starting      map[*box]struct{}
 	wanted        wanted

@@ -21,10 +21,11 @@ const (
 
 // A Search finds workers for the specs of one call, and tries each worker only until it fails.
 type Search struct {
-	view   *View
-	home   uint32
-	failed []*worker
-	probed bool
+	view     *View
+	home     uint32
+	failed   []*worker
+	resorted []*worker // those that have had an offer of last resort
+	probed   bool
 }
 
 // Search begins with the keys' home cell, whose workers are already connected to its witnesses.
@@ -58,18 +59,30 @@ func (s *Search) Avoid(o *Offer) { s.failed = append(s.failed, o.worker) }
 
 // next returns an offer of the first spec and perhaps more, or nil if no worker seems to have room.
 func (s *Search) next(specs []*sandbox.Spec) *Offer {
-	cells, now := s.view.cells, time.Now()
-	if offer := cells[s.home].offer(s, specs, now); offer != nil {
+	now := time.Now()
+	if offer := s.inAnyCell((*cell).offer, specs, now); offer != nil {
+		return offer
+	}
+	if offer := s.inAnyCell((*cell).lastResort, specs, now); offer != nil {
+		return offer
+	}
+	return s.view.cells[s.home].probe(s, specs, now)
+}
+
+// inAnyCell tries the home cell, and then the others from a random one on.
+func (s *Search) inAnyCell(try func(*cell, *Search, []*sandbox.Spec, time.Time) *Offer, specs []*sandbox.Spec, now time.Time) *Offer {
+	cells := s.view.cells
+	if offer := try(cells[s.home], s, specs, now); offer != nil {
 		return offer
 	}
 	for i, first := 0, rand.N(len(cells)); i < len(cells); i++ {
 		if c := cells[(first+i)%len(cells)]; c != cells[s.home] {
-			if offer := c.offer(s, specs, now); offer != nil {
+			if offer := try(c, s, specs, now); offer != nil {
 				return offer
 			}
 		}
 	}
-	return cells[s.home].probe(s, specs, now)
+	return nil
 }
 
 func (c *cell) offer(s *Search, specs []*sandbox.Spec, now time.Time) *Offer {
@@ -162,6 +175,31 @@ func sample(workers []*worker, holds func(*worker) int64) iter.Seq2[*worker, int
 			}
 		}
 	}
+}
+
+// lastResort offers to a worker that said it would have room if its undecided candidates lost, even
+// one that has just refused. It counts as a probe, so an overloaded fleet still refuses at once.
+func (c *cell) lastResort(s *Search, specs []*sandbox.Spec, now time.Time) *Offer {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.probes.TokensAt(now) < 1 {
+		return nil
+	}
+	shape := sandbox.Shape(specs[0])
+	w := draw(c.pool, func(w *worker) int64 {
+		if l := w.link; l.offers > 0 || !l.repliedAt.After(c.asOf) || !w.spare(l.freeSoon, shape).Fits(shape) ||
+			!w.suits(specs[0]) || slices.Contains(s.resorted, w) {
+			return 0
+		}
+		return 1
+	})
+	if w == nil || !c.probes.AllowN(now, 1) {
+		return nil
+	}
+	s.resorted = append(s.resorted, w)
+	offer := c.take(w, specs, w.link.freeSoon)
+	offer.LastResort = true
+	return offer
 }
 
 // probe offers to a worker that looks full. Room may have come free since the view was made, and

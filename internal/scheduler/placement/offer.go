@@ -16,6 +16,8 @@ const (
 // An Offer is some specs for one worker. It counts against the worker's room until it is answered.
 type Offer struct {
 	Specs []*sandbox.Spec
+	// LastResort asks the worker to wait for its undecided candidates, which hold the room.
+	LastResort bool
 
 	cell     *cell
 	worker   *worker
@@ -60,7 +62,10 @@ func (o *Offer) Answered(resp *nodev1.PlaceResponse) {
 		o.cell.view.gambles.AllowN(now, 1) // it was dialled for nothing
 	}
 	if resp != nil {
-		l.free, l.repliedAt = sandbox.ResourcesOf(resp.Free), now
+		l.free, l.freeSoon, l.repliedAt = sandbox.ResourcesOf(resp.Free), sandbox.Resources{}, now
+		if resp.Behind == nodev1.PlaceResponse_NOTHING {
+			l.freeSoon = l.free.Plus(sandbox.ResourcesOf(resp.Undecided))
+		}
 	}
 	if resp == nil || resp.Behind != nodev1.PlaceResponse_NOTHING {
 		l.shunned = now.Add(shunFor)

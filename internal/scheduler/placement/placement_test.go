@@ -73,6 +73,33 @@ func TestASearchDoesNotGoBackToAWorkerThatFailedIt(t *testing.T) {
 	require.Nil(t, search.next([]*sandbox.Spec{small}))
 }
 
+func TestRoomThatAnUndecidedCandidateHoldsIsAskedForLastAndOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := viewOf(t, digestOf(1, 1))
+		search, specs := v.Search(0), []*sandbox.Spec{small}
+		refuse := func(offer *Offer, undecided sandbox.Resources) {
+			offer.Answered(&nodev1.PlaceResponse{Undecided: undecided.Proto()})
+			search.Avoid(offer)
+		}
+		held := search.next(specs)
+		refuse(held, sandbox.Shape(small))
+		full := search.next(specs)
+		require.False(t, held.LastResort || full.LastResort)
+		refuse(full, sandbox.Resources{})
+
+		again := search.next(specs)
+		require.True(t, again.LastResort)
+		require.Same(t, held.worker, again.worker)
+		refuse(again, sandbox.Shape(small))
+		require.Nil(t, search.next(specs))
+
+		for range probesPerS - 2 { // that search spent two
+			v.Search(0).next(specs).Answered(&nodev1.PlaceResponse{Undecided: sandbox.Shape(small).Proto()})
+		}
+		require.Nil(t, v.Search(0).next(specs), "they are as few as probes")
+	})
+}
+
 func TestWorkersLeaveAndJoin(t *testing.T) {
 	v := viewOf(t, digestOf(1, 2, 3))
 	next := digestOf(1, 3, 4)

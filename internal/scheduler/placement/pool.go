@@ -40,6 +40,7 @@ type link struct {
 	offers    int // unanswered
 	offered   sandbox.Resources
 	free      sandbox.Resources
+	freeSoon  sandbox.Resources // if its undecided candidates all lose
 	repliedAt time.Time
 	shunned   time.Time // until when, for being slow or unreachable
 	dropped   bool

@@ -246,7 +246,9 @@ type PlaceRequest struct {
 	// Validated, with defaults filled in. Their keys share a home cell.
 	Specs []*v1.CreateRequest `protobuf:"bytes,1,rep,name=specs,proto3" json:"specs,omitempty"`
 	// The home cell's panel, as the scheduler knows it.
-	Panel         *Panel `protobuf:"bytes,2,opt,name=panel,proto3" json:"panel,omitempty"`
+	Panel *Panel `protobuf:"bytes,2,opt,name=panel,proto3" json:"panel,omitempty"`
+	// No other worker has room. If undecided candidates hold this one's, it waits a moment for them.
+	LastResort    bool `protobuf:"varint,3,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,6 +295,13 @@ func (x *PlaceRequest) GetPanel() *Panel {
 		return x.Panel
 	}
 	return nil
+}
+
+func (x *PlaceRequest) GetLastResort() bool {
+	if x != nil {
+		return x.LastResort
+	}
+	return false
 }
 
 // Placement is the answer for one spec. With no winner and no refusal, the outcome is unknown.
@@ -360,10 +369,12 @@ func (x *Placement) GetRefusal() string {
 }
 
 type PlaceResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Placements    []*Placement           `protobuf:"bytes,1,rep,name=placements,proto3" json:"placements,omitempty"`
-	Free          *v1.Resources          `protobuf:"bytes,2,opt,name=free,proto3" json:"free,omitempty"`
-	Behind        PlaceResponse_Behind   `protobuf:"varint,3,opt,name=behind,proto3,enum=swarmbox.node.v1.PlaceResponse_Behind" json:"behind,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Placements []*Placement           `protobuf:"bytes,1,rep,name=placements,proto3" json:"placements,omitempty"`
+	Free       *v1.Resources          `protobuf:"bytes,2,opt,name=free,proto3" json:"free,omitempty"`
+	Behind     PlaceResponse_Behind   `protobuf:"varint,3,opt,name=behind,proto3,enum=swarmbox.node.v1.PlaceResponse_Behind" json:"behind,omitempty"`
+	// Room that is held by candidates which may yet lose their keys.
+	Undecided     *v1.Resources `protobuf:"bytes,4,opt,name=undecided,proto3" json:"undecided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +428,13 @@ func (x *PlaceResponse) GetBehind() PlaceResponse_Behind {
 		return x.Behind
 	}
 	return PlaceResponse_NOTHING
+}
+
+func (x *PlaceResponse) GetUndecided() *v1.Resources {
+	if x != nil {
+		return x.Undecided
+	}
+	return nil
 }
 
 // Binding ties a key to a sandbox. With no ID it only names the key.
@@ -3369,20 +3387,23 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x02ID\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"o\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\x90\x01\n" +
 	"\fPlaceRequest\x120\n" +
 	"\x05specs\x18\x01 \x03(\v2\x1a.swarmbox.v1.CreateRequestR\x05specs\x12-\n" +
-	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\"n\n" +
+	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x1f\n" +
+	"\vlast_resort\x18\x03 \x01(\bR\n" +
+	"lastResort\"n\n" +
 	"\tPlacement\x121\n" +
 	"\x06winner\x18\x01 \x01(\v2\x19.swarmbox.node.v1.BindingR\x06winner\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\"\xe7\x01\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"\x9d\x02\n" +
 	"\rPlaceResponse\x12;\n" +
 	"\n" +
 	"placements\x18\x01 \x03(\v2\x1b.swarmbox.node.v1.PlacementR\n" +
 	"placements\x12*\n" +
 	"\x04free\x18\x02 \x01(\v2\x16.swarmbox.v1.ResourcesR\x04free\x12>\n" +
-	"\x06behind\x18\x03 \x01(\x0e2&.swarmbox.node.v1.PlaceResponse.BehindR\x06behind\"-\n" +
+	"\x06behind\x18\x03 \x01(\x0e2&.swarmbox.node.v1.PlaceResponse.BehindR\x06behind\x124\n" +
+	"\tundecided\x18\x04 \x01(\v2\x16.swarmbox.v1.ResourcesR\tundecided\"-\n" +
 	"\x06Behind\x12\v\n" +
 	"\aNOTHING\x10\x00\x12\n" +
 	"\n" +
@@ -3746,114 +3767,115 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	5,  // 3: swarmbox.node.v1.PlaceResponse.placements:type_name -> swarmbox.node.v1.Placement
 	52, // 4: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
 	0,  // 5: swarmbox.node.v1.PlaceResponse.behind:type_name -> swarmbox.node.v1.PlaceResponse.Behind
-	3,  // 6: swarmbox.node.v1.Binding.id:type_name -> swarmbox.node.v1.ID
-	8,  // 7: swarmbox.node.v1.Panel.seats:type_name -> swarmbox.node.v1.Seat
-	8,  // 8: swarmbox.node.v1.Panel.sources:type_name -> swarmbox.node.v1.Seat
-	7,  // 9: swarmbox.node.v1.ClaimRequest.claims:type_name -> swarmbox.node.v1.Binding
-	1,  // 10: swarmbox.node.v1.ClaimResponse.standing:type_name -> swarmbox.node.v1.ClaimResponse.Standing
-	7,  // 11: swarmbox.node.v1.ClaimResponse.held:type_name -> swarmbox.node.v1.Binding
-	9,  // 12: swarmbox.node.v1.ClaimResponse.panel:type_name -> swarmbox.node.v1.Panel
-	7,  // 13: swarmbox.node.v1.CopyChunk.bindings:type_name -> swarmbox.node.v1.Binding
-	52, // 14: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
-	14, // 15: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	53, // 16: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
-	54, // 17: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
-	47, // 18: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
-	17, // 19: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	52, // 20: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	52, // 21: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
-	9,  // 22: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
-	14, // 23: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	48, // 24: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	48, // 25: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	48, // 26: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
-	9,  // 27: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	55, // 28: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	49, // 29: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
-	14, // 30: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
-	3,  // 31: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	56, // 32: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	57, // 33: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	38, // 34: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
-	23, // 35: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	53, // 36: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	3,  // 37: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	56, // 38: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	7,  // 39: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	7,  // 40: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	9,  // 41: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	3,  // 42: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
-	2,  // 43: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	7,  // 44: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	17, // 45: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
-	34, // 46: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
-	36, // 47: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
-	36, // 48: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
-	36, // 49: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	50, // 50: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	38, // 51: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	3,  // 52: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	3,  // 53: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	45, // 54: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	52, // 55: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	17, // 56: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	4,  // 57: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
-	58, // 58: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	59, // 59: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	60, // 60: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	61, // 61: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	62, // 62: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	10, // 63: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
-	12, // 64: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
-	15, // 65: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	18, // 66: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	20, // 67: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	22, // 68: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	25, // 69: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	63, // 70: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	27, // 71: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	28, // 72: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	30, // 73: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	31, // 74: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	33, // 75: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	64, // 76: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	40, // 77: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	42, // 78: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	44, // 79: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	37, // 80: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	35, // 81: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	38, // 82: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	6,  // 83: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	64, // 84: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	65, // 85: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	66, // 86: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.v1.File
-	64, // 87: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	64, // 88: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	11, // 89: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	13, // 90: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	16, // 91: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	19, // 92: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	21, // 93: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	24, // 94: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	26, // 95: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	67, // 96: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	64, // 97: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	29, // 98: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	13, // 99: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	32, // 100: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	64, // 101: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	64, // 102: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	41, // 103: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	43, // 104: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	46, // 105: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	37, // 106: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	64, // 107: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.v1.Empty
-	39, // 108: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	83, // [83:109] is the sub-list for method output_type
-	57, // [57:83] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	52, // 6: swarmbox.node.v1.PlaceResponse.undecided:type_name -> swarmbox.v1.Resources
+	3,  // 7: swarmbox.node.v1.Binding.id:type_name -> swarmbox.node.v1.ID
+	8,  // 8: swarmbox.node.v1.Panel.seats:type_name -> swarmbox.node.v1.Seat
+	8,  // 9: swarmbox.node.v1.Panel.sources:type_name -> swarmbox.node.v1.Seat
+	7,  // 10: swarmbox.node.v1.ClaimRequest.claims:type_name -> swarmbox.node.v1.Binding
+	1,  // 11: swarmbox.node.v1.ClaimResponse.standing:type_name -> swarmbox.node.v1.ClaimResponse.Standing
+	7,  // 12: swarmbox.node.v1.ClaimResponse.held:type_name -> swarmbox.node.v1.Binding
+	9,  // 13: swarmbox.node.v1.ClaimResponse.panel:type_name -> swarmbox.node.v1.Panel
+	7,  // 14: swarmbox.node.v1.CopyChunk.bindings:type_name -> swarmbox.node.v1.Binding
+	52, // 15: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	14, // 16: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	53, // 17: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
+	54, // 18: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
+	47, // 19: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
+	17, // 20: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
+	52, // 21: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	52, // 22: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	9,  // 23: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
+	14, // 24: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
+	48, // 25: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	48, // 26: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	48, // 27: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	9,  // 28: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
+	55, // 29: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	49, // 30: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	14, // 31: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
+	3,  // 32: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	56, // 33: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	57, // 34: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	38, // 35: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	23, // 36: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
+	53, // 37: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	3,  // 38: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	56, // 39: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	7,  // 40: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	7,  // 41: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	9,  // 42: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	3,  // 43: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	2,  // 44: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
+	7,  // 45: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	17, // 46: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
+	34, // 47: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
+	36, // 48: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
+	36, // 49: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
+	36, // 50: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	50, // 51: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	38, // 52: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	3,  // 53: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	3,  // 54: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	45, // 55: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	52, // 56: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	17, // 57: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	4,  // 58: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
+	58, // 59: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
+	59, // 60: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	60, // 61: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	61, // 62: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	62, // 63: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	10, // 64: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
+	12, // 65: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
+	15, // 66: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	18, // 67: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	20, // 68: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	22, // 69: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	25, // 70: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	63, // 71: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	27, // 72: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	28, // 73: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	30, // 74: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	31, // 75: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	33, // 76: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	64, // 77: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	40, // 78: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	42, // 79: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	44, // 80: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	37, // 81: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	35, // 82: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	38, // 83: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	6,  // 84: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	64, // 85: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	65, // 86: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	66, // 87: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.v1.File
+	64, // 88: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	64, // 89: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	11, // 90: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	13, // 91: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	16, // 92: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	19, // 93: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	21, // 94: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	24, // 95: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	26, // 96: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	67, // 97: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	64, // 98: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	29, // 99: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	13, // 100: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	32, // 101: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	64, // 102: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	64, // 103: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	41, // 104: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	43, // 105: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	46, // 106: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	37, // 107: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	64, // 108: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.v1.Empty
+	39, // 109: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	84, // [84:110] is the sub-list for method output_type
+	58, // [58:84] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_node_proto_init() }

@@ -1,0 +1,79 @@
+package worker
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/rpc/rpctest"
+	"github.com/swarmbox/swarmbox/internal/runtime"
+	"github.com/swarmbox/swarmbox/internal/runtime/simulated"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/topology"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// A slowLedger lets every candidate win but those of the run "raced", which lose when it is told.
+type slowLedger struct {
+	yesLedger
+	lose chan struct{}
+}
+
+func (l slowLedger) Decide(ctx context.Context, req *nodev1.DecideRequest) (*nodev1.DecideResponse, error) {
+	for _, candidate := range req.Candidates {
+		if candidate.Run == "raced" {
+			<-l.lose
+			candidate.Id = sandbox.ID{Incarnation: 2, Seq: 1}.Proto()
+		}
+	}
+	return l.yesLedger.Decide(ctx, req)
+}
+
+func TestALastResortGetsTheRoomThatALoserHeld(t *testing.T) {
+	ledger := slowLedger{lose: make(chan struct{})}
+	worker := startWorker(t, ledger, sandbox.Resources{Slots: 1, CPUMillis: 1000, MemoryMiB: 512})
+	request := func(run string, lastResort bool) *nodev1.PlaceRequest {
+		spec := &sandbox.Spec{Run: run, Key: "k", Command: []string{"sleep", "600"}}
+		require.NoError(t, sandbox.Normalize(spec))
+		return &nodev1.PlaceRequest{Specs: []*sandbox.Spec{spec}, LastResort: lastResort}
+	}
+	place := func(run string, lastResort bool) *nodev1.PlaceResponse {
+		resp, err := worker.Place(t.Context(), request(run, lastResort))
+		require.NoError(t, err)
+		return resp
+	}
+	go worker.Place(t.Context(), request("raced", false))
+	require.Eventually(t, func() bool {
+		resp, _ := worker.Place(t.Context(), &nodev1.PlaceRequest{})
+		return resp.GetUndecided().GetSlots() == 1
+	}, time.Minute, time.Millisecond)
+	require.NotEmpty(t, place("next", false).Placements[0].Refusal)
+
+	time.AfterFunc(maxUndecidedWait/25, func() { close(ledger.lose) })
+	require.True(t, place("next", true).Placements[0].Fresh)
+
+	full := place("excess", true)
+	require.Equal(t, "it is full", full.Placements[0].Refusal)
+	require.Zero(t, full.Undecided.Slots)
+}
+
+// startWorker returns once a worker with simulated sandboxes has its lease.
+func startWorker(t testing.TB, ledger nodev1.LedgerServer, capacity sandbox.Resources) nodev1.WorkerClient {
+	cfg := Config{
+		Name: "a", Listener: rpctest.Listen(t), Dir: t.TempDir(), Capacity: capacity, Logger: slog.New(slog.DiscardHandler),
+		Ledgers:     topology.Ledgers{{rpctest.Serve(t, &nodev1.Ledger_ServiceDesc, ledger)}},
+		OpenRuntime: func(string) (runtime.Runtime, error) { return simulated.New(nil), nil },
+	}
+	stopped := make(chan error)
+	go func() { stopped <- Run(t.Context(), cfg) }()
+	t.Cleanup(func() { require.NoError(t, <-stopped) })
+	worker := nodev1.NewWorkerClient(rpctest.Peers(t).Conn(cfg.Listener.Addr().String()))
+	require.Eventually(t, func() bool {
+		resp, _ := worker.Place(t.Context(), &nodev1.PlaceRequest{})
+		return resp.GetFree().GetSlots() > 0
+	}, time.Minute, 10*time.Millisecond)
+	return worker
+}
