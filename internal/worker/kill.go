@@ -59,19 +59,25 @@ func (w *worker) killMore(inc *incarnation) {
 	for len(inc.toKill) > 0 && len(inc.dying) <= inc.extraKills {
 		b := inc.toKill[0]
 		inc.toKill[0], inc.toKill = nil, inc.toKill[1:]
-		if b.ended || b.onEnd != nil {
+		if _, dying := inc.dying[b]; dying || b.ended {
 			continue
 		}
 		inc.dying[b] = time.Now()
-		b.onEnd = func() { w.killed(inc, b) }
 		go b.process.Kill()
 	}
 }
 
-func (w *worker) killed(inc *incarnation, b *box) {
-	took := time.Since(inc.dying[b])
+// noteEnd lets a cancellation go on, if it was waiting for this sandbox.
+func (w *worker) noteEnd(inc *incarnation, b *box) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	b.ended = true
+	killedAt, dying := inc.dying[b]
+	if !dying {
+		return
+	}
 	delete(inc.dying, b)
-	if took < quickKill {
+	if time.Since(killedAt) < quickKill {
 		inc.extraKills = min(inc.extraKills+1, maxKillsAtOnce-1)
 	} else {
 		inc.extraKills /= 2

@@ -33,7 +33,6 @@ type box struct {
 	undecided    bool          // its key may yet go to another candidate
 	killed       bool
 	ended        bool
-	onEnd        func() // set by a cancellation that waits for the end
 	released     bool
 }
 
@@ -153,11 +152,7 @@ func neverRan(reason apiv1.Reason, code int32, stderr string) *apiv1.Result {
 // finish records a result, and only then publishes the exit and frees the room. A sandbox that the
 // fence killed has no result, and reads as lost.
 func (w *worker) finish(inc *incarnation, b *box, result *apiv1.Result) {
-	w.mu.Lock()
-	if b.ended = true; b.onEnd != nil {
-		b.onEnd()
-	}
-	w.mu.Unlock()
+	w.noteEnd(inc, b)
 	if result == nil {
 		w.release(inc, b, nil)
 		return
