@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/swarmbox/swarmbox/internal/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
@@ -44,7 +45,13 @@ func (d *digests) watch() (<-chan *nodev1.Digest, func()) {
 	}
 }
 
-func (d *digests) send(digest *nodev1.Digest) (watchers int) {
+func (d *digests) count() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.watchers)
+}
+
+func (d *digests) send(digest *nodev1.Digest) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for latest := range d.watchers {
@@ -54,7 +61,6 @@ func (d *digests) send(digest *nodev1.Digest) (watchers int) {
 		}
 		latest <- digest
 	}
-	return len(d.watchers)
 }
 
 // digest returns nil if this replica is out of touch, and its view may be frozen.
@@ -71,11 +77,13 @@ func (l *ledger) digest() *nodev1.Digest {
 func (l *ledger) makeDigests(ctx context.Context) {
 	var due time.Time
 	for range ctxtime.Ticks(ctx, minDigestEvery) {
-		if time.Until(due) > minDigestEvery/2 {
+		watchers := l.digests.count()
+		if watchers == 0 || time.Until(due) > minDigestEvery/2 {
 			continue
 		}
 		digest := l.digest()
-		sent := time.Duration(l.digests.send(digest)) * time.Second
+		l.digests.send(digest)
+		sent := time.Duration(watchers) * time.Second
 		every := max(sent/digestsPerS, sent*time.Duration(len(digest.GetJoined()))/digestWorkersPerS)
 		every = max(every, time.Duration(digest.GetLingerMs())*time.Millisecond/digestsPerLinger)
 		due = time.Now().Add(min(every, maxDigestEvery))
@@ -110,16 +118,16 @@ func (l *ledger) Watch(req *nodev1.WatchRequest, stream grpc.ServerStreamingServ
 
 // delta leaves out of a digest the workers and the panel that a watcher knows.
 func delta(d *nodev1.Digest, known []*nodev1.WorkerInfo, panel *nodev1.Panel) *nodev1.Digest {
-	out := &nodev1.Digest{
-		Joined: d.Joined, Slots: d.Slots, CpuMillis: d.CpuMillis, MemoryMib: d.MemoryMib,
-		Collectors: d.Collectors, Counts: d.Counts, Backlog: d.Backlog, Leader: d.Leader, Wanted: d.Wanted, LingerMs: d.LingerMs,
-		Absent: d.Absent,
-	}
-	if d.Panel != panel {
-		out.Panel = d.Panel
+	out := &nodev1.Digest{} // a shallow copy: all the watchers share d
+	d.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		out.ProtoReflect().Set(field, value)
+		return true
+	})
+	if d.Panel == panel { // the state replaces a panel to change it
+		out.Panel = nil
 	}
 	for _, worker := range known { // both are in order of incarnation, and newcomers come last
-		if len(out.Joined) > 0 && (out.Joined[0] == worker || out.Joined[0].Incarnation == worker.Incarnation) {
+		if len(out.Joined) > 0 && out.Joined[0].Incarnation == worker.Incarnation {
 			out.Joined = out.Joined[1:]
 		} else {
 			out.Left = append(out.Left, worker.Incarnation)
