@@ -6,17 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/swarmbox/swarmbox/internal/runtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-const (
-	// The start budget: a worker accepts only what it can start within a fraction of a second.
-	maxStarting = 512
-	// stragglerWait is how long the answers to a batch are held for one undecided key.
-	stragglerWait = 100 * time.Millisecond
-)
+// stragglerWait is how long the answers to a batch are held for one undecided key.
+const stragglerWait = 100 * time.Millisecond
 
 // Place reserves room for each spec, claims its key, and starts it if the claim wins.
 func (w *worker) Place(ctx context.Context, req *nodev1.PlaceRequest) (*nodev1.PlaceResponse, error) {
@@ -69,11 +64,9 @@ func (w *worker) admit(home uint32, boxes []*box, resp *nodev1.PlaceResponse) (i
 
 	for i, b := range boxes {
 		w.wanted.note(b.shape, w.cfg.Capacity, now)
-		refusal := cmp.Or(closed, w.noRoomBecause(b, len(admitted)))
+		refusal := cmp.Or(closed, w.noRoomBecause(b))
 		if refusal == "" {
-			if b.releaseStart = w.runtime.ReserveStart(); b.releaseStart == nil {
-				refusal, resp.Behind = "its host has too many starts waiting", nodev1.PlaceResponse_STARTS
-			}
+			refusal = w.reserveStart(b, len(admitted), resp)
 		}
 		if resp.Placements[i] = (&nodev1.Placement{Refusal: refusal}); refusal == "" {
 			w.reserve(inc, b, now)
@@ -100,27 +93,16 @@ func (w *worker) closedBecause(inc *incarnation, now time.Time) string {
 	return ""
 }
 
-func (w *worker) noRoomBecause(b *box, admitted int) string {
+func (w *worker) noRoomBecause(b *box) string {
 	switch {
 	case !w.cfg.Capacity.Minus(w.used).Fits(b.shape):
 		return "it is full"
 	case w.spool.Bytes()+w.reservedBytes+b.resultBytes > w.cfg.SpoolBytes:
 		return "its spool is full"
-	case len(w.starting)+admitted >= maxStarting:
-		return "it has too many starts waiting"
 	case b.spec.Root != "" && !slices.Contains(w.info.Roots, b.spec.Root):
 		return "it does not have that root"
 	}
 	return ""
-}
-
-func (w *worker) startsAreLate(now time.Time) bool {
-	for b := range w.starting {
-		if now.Sub(b.acceptedAt) > runtime.MaxStartWait {
-			return true
-		}
-	}
-	return false
 }
 
 // free is the room that the worker offers.

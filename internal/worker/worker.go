@@ -1,7 +1,7 @@
 // Package worker runs sandboxes, and is the only source of truth about them and its capacity.
 //
-// A create reads from admit.go to lifecycle.go. incarnation.go keeps the lease, and calls.go serves
-// calls on live sandboxes.
+// A create reads from admit.go to lifecycle.go, and starts.go bounds how fast they come.
+// incarnation.go keeps the lease, and calls.go and kill.go serve calls on live sandboxes.
 package worker
 
 import (
