@@ -86,8 +86,8 @@ witness is only a worker, so the last four rows show what any three workers cost
 - **A few split keys show in many answers.** With the ledger frozen only 7 creates started late, yet
   the p99 to accepted was 3 s. A key that the client races through two schedulers can split the
   votes and must wait for the ledger, and `CreateBatch` answers once, so the rest of its batch wait
-  to hear of sandboxes that are already running. We infer this from the code and the counts. It is
-  not fixed.
+  to hear of sandboxes that are already running. We infer this from the code and the counts. Since
+  `b5a7852`, `CreateStream` answers the others without waiting. `CreateBatch` still waits.
 
 We keep witnesses: they are the only way that meets the brief, and rides out a stalled ledger. A
 system without that demand should batch keys into its ledger, and delete `internal/claim`.
