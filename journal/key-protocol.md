@@ -40,6 +40,13 @@ is settling, and then has c0 laid over it. The fast path opens, the ledger forge
 `Decide(c1)` is logged, while the panel is unanimous for c0. So once the fast path is open, the ledger
 refuses votes from before it was. That costs one more round for the claims in flight at that moment.
 
+A key that is asked for all the time could stay expired for good: the end-to-end test of expiry waited its
+60 s in vain once in 36 runs (real). Witnesses whose audits are out of step drop a key in different epochs.
+While a panel settled, a claimant proposed on the first vote, so the ledger logged the expired sandbox
+again, and it was laid over the witness that had just dropped it, to be kept for another retention. Now a
+claimant whose own candidate has no vote yet gives the other witnesses their usual 25 ms. With one witness
+paused across an audit, 16 runs took 23 to 60 s before, and 25 to 30 s after.
+
 ## Orphans are pushed by witnesses
 
 A worker can tell a client an ID and die before publishing it. That ID must reach the feed.

@@ -60,6 +60,21 @@ func (b *Ballot) Winner(i int) *nodev1.Binding {
 // CanPropose reports whether the slow path is open: a witness has voted, or the cell has none.
 func (b *Ballot) CanPropose() bool { return len(b.votes) > 0 || len(b.panel.Seats) == 0 }
 
+// NeedsNoMoreVotes reports whether further votes could change nothing: there is no fast path, and
+// some witness holds each claim's own candidate. Proposing another sooner would be safe, but if that
+// has expired and a witness has just dropped it, the ledger would hand it back, epoch after epoch.
+func (b *Ballot) NeedsNoMoreVotes() bool {
+	if b.panel.Fast || len(b.votes) == 0 {
+		return false
+	}
+	for i, claim := range b.claims {
+		if claim.Id != nil && b.Proposal(i) != claim {
+			return false
+		}
+	}
+	return true
+}
+
 // Proposal returns what to ask the ledger to log for a claim. It is a candidate that some witness
 // holds, and the claimant's own by preference, since that one's worker is known to be alive.
 func (b *Ballot) Proposal(i int) *nodev1.Binding {

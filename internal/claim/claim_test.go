@@ -140,6 +140,17 @@ func TestAfterAPowerLossItTakesTwoDisks(t *testing.T) {
 	require.EqualValues(t, 1, vote(t, fast(next), 2, ws...).Winner(0).Id.Seq)
 }
 
+func TestAKeyThatOneWitnessHasDroppedIsNotHandedBackByTheFirstVote(t *testing.T) {
+	ws, _, old := seatThree(t)
+	vote(t, old, 1, ws[:2]...)
+	next := panelOf(3, old, ws...)
+	require.False(t, vote(t, next, 2, ws[0]).NeedsNoMoreVotes())
+	require.True(t, vote(t, next, 0, ws[0]).NeedsNoMoreVotes(), "a look-up has no candidate to wait for")
+	ballot := vote(t, next, 2, ws[0], ws[2])
+	require.True(t, ballot.NeedsNoMoreVotes())
+	require.EqualValues(t, 2, ballot.Proposal(0).Id.Seq)
+}
+
 func TestAnExpiredKeyIsFreedOnlyInTheNextEpoch(t *testing.T) {
 	ws, _, old := seatThree(t)
 	vote(t, old, 1, ws...)

@@ -142,14 +142,14 @@ func (r *round) run(ctx context.Context) (voted bool) {
 
 	ballot := NewBallot(r.panel, r.claims)
 	replies := r.askWitnesses(ballot)
-	silent, patient := len(r.panel.Seats), r.panel.Fast
+	silent, patient := len(r.panel.Seats), true
 	began := time.Now()
 	var patience <-chan time.Time
 	var logged <-chan *nodev1.DecideResponse
 	var proposed []int
 
 	for r.left > 0 {
-		if logged == nil && (silent == 0 || !patient && ballot.CanPropose()) {
+		if logged == nil && (silent == 0 || !patient || ballot.NeedsNoMoreVotes()) {
 			if !ballot.CanPropose() && r.claimant.Panel(r.home) != r.panel {
 				return false
 			}
