@@ -202,6 +202,8 @@ func TestClearsUpAfterItsOwnKill(t *testing.T) {
 	mark, pids := w.startSleepers()
 	cgroup := memoryCgroup(pids[0])
 	before, statErr := os.Stat(cgroup)
+	seat := "/dev/shm/swarmbox-0/seat-" + filepath.Base(filepath.Dir(cgroup))
+	owner := seatOwner(seat)
 	signalAll(family(w.Process.Pid)[1:], syscall.SIGSTOP) // no helper has to act
 	require.NoError(t, w.Process.Kill())
 
@@ -212,21 +214,20 @@ func TestClearsUpAfterItsOwnKill(t *testing.T) {
 	}
 	require.Empty(t, sleepers(mark))
 	require.NoError(t, statErr)
+	require.NotEmpty(t, owner)
 	require.NoError(t, r.Close())
 	// Another worker of this host may have been first to the seat, and then the cgroup is its own.
 	require.Eventually(t, func() bool {
 		after, err := os.Stat(cgroup)
-		return err != nil || !os.SameFile(before, after) || seatIsHeld(filepath.Base(filepath.Dir(cgroup)))
+		next := seatOwner(seat)
+		return err != nil || !os.SameFile(before, after) || next != "" && next != owner
 	}, runtimetest.Patience, pollInterval)
 }
 
-func seatIsHeld(number string) bool {
-	seat, err := os.Open("/dev/shm/swarmbox-0/seat-" + number)
-	if err != nil {
-		return false
-	}
-	defer seat.Close()
-	return syscall.Flock(int(seat.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == syscall.EWOULDBLOCK
+func seatOwner(path string) string {
+	content, _ := os.ReadFile(path)
+	owner, _, _ := strings.Cut(string(content), "\n")
+	return owner
 }
 
 func memoryCgroup(pid int) string {

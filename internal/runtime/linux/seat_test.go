@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // A testHost has seats and cgroups that no other worker of the machine sees.
@@ -57,6 +58,12 @@ func (h *testHost) join(owner string) (*seat, *slot) {
 	return s, first
 }
 
+// abandon frees a seat as a kill does. Closing is not enough: a process that another test is just
+// starting holds a copy of every descriptor, and so the lock.
+func (h *testHost) abandon(s *seat) {
+	require.NoError(h, unix.Flock(int(s.file.Fd()), unix.LOCK_UN))
+}
+
 func (h *testHost) stat(s *slot) os.FileInfo {
 	info, err := os.Stat(s.cgroups.memoryDir())
 	require.NoError(h, err)
@@ -73,10 +80,10 @@ func TestAKilledWorkersCgroupsAreUsedAgainWithTheirLimits(t *testing.T) {
 		return v1 + v2
 	}
 	limited := quota()
-	used.unthrottle()
+	require.NoError(t, used.cgroups.liftCPULimit())
 	require.NotEqual(t, limited, quota())
-	one.file.Close() // as a kill does
-	other.file.Close()
+	h.abandon(one)
+	h.abandon(other)
 
 	back, again := h.join("b")
 	require.Equal(t, other.number, back.number)
@@ -91,7 +98,7 @@ func TestASweepClearsOnlyAbandonedSeats(t *testing.T) {
 	h := newTestHost(t)
 	_, kept := h.join("a")
 	killed, left := h.join("b")
-	killed.file.Close()
+	h.abandon(killed)
 
 	sweepSeats(h.dir)
 	for i := range kept.cgroups.dirs {
@@ -110,7 +117,7 @@ func TestAWorkerWaitsForItsLastSandboxesToDie(t *testing.T) {
 			t.Cleanup(func() { _, _ = survivor.Process.Kill(), survivor.Wait() })
 			require.NoError(t, writeValue(used.cgroups.memoryDir()+"/cgroup.procs", survivor.Process.Pid))
 			if seatIs == "free" {
-				killed.file.Close()
+				h.abandon(killed)
 			} else {
 				go killed.leave()
 			}
