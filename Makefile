@@ -35,7 +35,7 @@ soak: fault-deps weed
 fault-deps:
 	@scripts/need gcc:gcc nft:nftables mkfs.ext4:e2fsprogs
 
-test-deps:
+test-deps: fault-deps
 	@scripts/need gcc:gcc python3:python3 chromium:chromium ip:iproute2 nsenter:util-linux
 	@scripts/need /usr/bin/python3:python3 busybox:busybox-static
 
