@@ -16,7 +16,8 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// maxBusy bounds a create's attempts at workers that were too busy. If several are, so are the rest.
+// maxBusy bounds a create's attempts at workers that were too busy. If several are, so may the rest
+// be, and any more attempts are paid for like hedges.
 const maxBusy = 3
 
 // A create is one request on its way to a worker.
@@ -125,7 +126,7 @@ func (p *placing) offer(creates []*create) {
 	for _, c := range creates {
 		switch {
 		case c.winner != nil:
-		case c.answer.Attempts < placement.MaxAttempts && c.busy < maxBusy:
+		case c.answer.Attempts < placement.MaxAttempts && (c.busy < maxBusy || p.hedges.spend()):
 			wanting, specs = append(wanting, c), append(specs, c.spec)
 		default:
 			unplaced = append(unplaced, c)
