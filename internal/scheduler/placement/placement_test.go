@@ -163,3 +163,23 @@ func TestRoomIsKeptOnTheWorkerNearestToHavingIt(t *testing.T) {
 	}
 	require.Positive(t, offered)
 }
+
+func TestSchedulersThatStartBeforeTheFleetDoNotAllHoldItsFirstWorkers(t *testing.T) {
+	const schedulers, first, all = 50, minPool, 20 * minPool
+	held := 0
+	for range schedulers {
+		v := viewOf(t, digestOf(make([]uint32, first)...))
+		for joined := first; joined < all; joined += first {
+			next := digestOf(make([]uint32, joined+first)...)
+			next.Joined = next.Joined[joined:]
+			v.Update(0, next, false)
+		}
+		require.Len(t, v.cells[0].pool, minPool)
+		for _, w := range v.cells[0].pool {
+			if w.index < first {
+				held++
+			}
+		}
+	}
+	require.Less(t, held, 2*schedulers*minPool*first/all, "twice their fair share")
+}

@@ -66,6 +66,17 @@ func (c *cell) fillPool() {
 	}
 }
 
+// resample keeps the unused part of the pool a fair sample as workers join. Otherwise schedulers that
+// started before the fleet would all hold its first few workers, and send them the first creates.
+func (c *cell) resample(newcomers []*worker) {
+	for _, w := range slices.Clone(c.pool) {
+		if i := rand.N(len(c.workers)); i < len(newcomers) && w.link.repliedAt.IsZero() && w.link.offers == 0 {
+			c.disconnect(w)
+			c.connect(newcomers[i])
+		}
+	}
+}
+
 func (c *cell) connect(w *worker) {
 	if w.link != nil {
 		return

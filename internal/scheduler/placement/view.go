@@ -98,10 +98,12 @@ func (c *cell) updateWorkers(digest *nodev1.Digest, first bool) {
 		}
 		return left || first
 	})
+	var newcomers []*worker
 	for _, info := range digest.Joined {
 		w := gone[info.Incarnation]
 		if w == nil {
 			w = c.view.newWorker(info)
+			newcomers = append(newcomers, w)
 		}
 		delete(gone, info.Incarnation)
 		c.workers = append(c.workers, w)
@@ -112,6 +114,7 @@ func (c *cell) updateWorkers(digest *nodev1.Digest, first bool) {
 	for i, w := range c.workers {
 		w.index = i
 	}
+	c.resample(newcomers)
 }
 
 func most(column *nodev1.Digest_Column) int64 {
