@@ -202,7 +202,7 @@ func (r *linuxRuntime) ReserveStart() func() { return r.gate.reserve() }
 // KillTime goes by the host's count of tasks, which costs next to nothing to read.
 func (r *linuxRuntime) KillTime() time.Duration {
 	const (
-		perTask  = 320 * time.Microsecond // of one core; see journal/fence-on-a-full-host.md
+		perTask  = 480 * time.Microsecond // of one core; see journal/fence-on-a-full-host.md
 		maxCores = 8                      // more only wait for the kernel's locks
 	)
 	var load float64

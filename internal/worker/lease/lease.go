@@ -15,7 +15,7 @@ const (
 	// On a crowded host that takes seconds, and the lease is shorter. It is never so short that a cut
 	// of 5 s would outlast it.
 	deadBy      = 9800 * time.Millisecond
-	minDuration = 7800 * time.Millisecond
+	minDuration = 7400 * time.Millisecond
 	// PublishEvery is the longest that a worker with no news waits between publishes.
 	PublishEvery = time.Second
 	// acceptMargin is the least lease that is worth starting a sandbox under.
