@@ -1,6 +1,7 @@
 package linux
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -25,10 +26,10 @@ type enclosure struct {
 	holder  *exec.Cmd
 	lease   channel // to the holder
 	spawner channel
-	pidfd   *os.File      // the spawner's
-	reaped  chan struct{} // closed once the holder has been waited for
-	broken  chan struct{} // closed once the spawner has begun to die
-	empty   chan struct{} // closed once it, and so every sandbox, is gone
+	pidfd   *os.File        // the spawner's
+	reaped  chan struct{}   // closed once the holder has been waited for
+	broken  context.Context // ends once the spawner has begun to die
+	empty   chan struct{}   // closed once it, and so every sandbox, is gone
 
 	drawn chan struct{}  // a start has taken from the pools
 	users sync.WaitGroup // starts in flight, and calls of done that are still owed
@@ -51,7 +52,7 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 func (r *linuxRuntime) enclose(deadline time.Time) (*enclosure, error) {
 	e := &enclosure{
 		linuxRuntime: r, deadline: deadline,
-		reaped: make(chan struct{}), broken: make(chan struct{}), empty: make(chan struct{}),
+		reaped: make(chan struct{}), empty: make(chan struct{}),
 		drawn: make(chan struct{}, 1),
 	}
 	if err := e.startHolder(); err != nil {
@@ -64,7 +65,9 @@ func (r *linuxRuntime) enclose(deadline time.Time) (*enclosure, error) {
 		e.endHolder()
 		return nil, fmt.Errorf("set up the sandboxes' spawner: %w", err)
 	}
-	go e.watchSpawner()
+	var noteBroken func()
+	e.broken, noteBroken = context.WithCancel(context.Background())
+	go e.watchSpawner(noteBroken)
 	return e, nil
 }
 
@@ -144,9 +147,9 @@ func (e *enclosure) setTimer(deadline time.Time) (pid int, err error) {
 	return int(answer.value), err
 }
 
-func (e *enclosure) watchSpawner() {
+func (e *enclosure) watchSpawner(noteBroken func()) {
 	_, _ = e.spawner.receive() // it has nothing more to say, so this returns when it dies
-	close(e.broken)
+	noteBroken()
 	// A pid 1 has not ended until the rest of its namespace has.
 	raw, _ := e.pidfd.SyscallConn()
 	_ = raw.Read(func(fd uintptr) bool {
@@ -168,12 +171,7 @@ func (e *enclosure) fenced() bool {
 }
 
 func (e *enclosure) fencedLocked() bool {
-	select {
-	case <-e.broken:
-		return true
-	default:
-		return e.closed || !time.Now().Before(e.deadline)
-	}
+	return e.broken.Err() != nil || e.closed || !time.Now().Before(e.deadline)
 }
 
 // fenceExplains says whether it was the fence that made an init vanish.
@@ -181,7 +179,7 @@ func (e *enclosure) fenceExplains() bool {
 	// The spawner's socket closes before any init is killed, but we may hear of them in either order.
 	const hearingTime = time.Second
 	select {
-	case <-e.broken:
+	case <-e.broken.Done():
 		return true
 	case <-time.After(hearingTime):
 		return e.fenced()

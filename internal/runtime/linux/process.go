@@ -1,6 +1,7 @@
 package linux
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -187,9 +188,7 @@ func (p *process) finish() *apiv1.Result {
 		return result
 	case p.enclosure.fenceExplains():
 		p.awaitFence()
-		if p.slot.outOfMemoryKills() > 0 {
-			p.slot.spoil()
-		}
+		p.slot.unchecked = true
 		return nil
 	}
 	p.slot.spoil() // replacing its cgroups waits until they are empty
@@ -204,6 +203,8 @@ func (p *process) finish() *apiv1.Result {
 func (p *process) collect() (*apiv1.Result, error) {
 	defer p.init.Close()
 	defer p.ended.Store(true)
+	// Hearing of a fence's deaths one by one would take half as much CPU again as the killing does.
+	defer context.AfterFunc(p.enclosure.broken, p.init.stopListening)()
 	return p.readResult()
 }
 

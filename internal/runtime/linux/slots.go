@@ -17,6 +17,8 @@ type slot struct {
 	uid     int
 	cgroups *cgroups
 	limits  limits // that the cgroups have; zero if they must be made anew
+	// Its last sandbox may have run out of memory. A fence has no time to look.
+	unchecked bool
 }
 
 // inheritedLimits stands for the limits of cgroups that a killed worker left, which could be any.
@@ -100,6 +102,10 @@ func (s *slot) prepare(l limits) error {
 	if s.cgroups == nil {
 		return nil
 	}
+	if s.unchecked && s.outOfMemoryKills() > 0 {
+		s.spoil()
+	}
+	s.unchecked = false
 	if s.limits != (limits{}) {
 		if used, err := s.cgroups.memoryUsedBytes(); err != nil || used > l.memoryBytes/maxLeftoverFraction {
 			s.spoil()

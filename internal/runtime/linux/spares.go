@@ -62,12 +62,12 @@ func (e *enclosure) keepSpares() {
 		e.restock()
 		select {
 		case <-e.drawn:
-		case <-e.broken:
+		case <-e.broken.Done():
 			return
 		}
 		select {
 		case <-time.After(restockDelay):
-		case <-e.broken:
+		case <-e.broken.Done():
 			return
 		}
 	}

@@ -153,6 +153,11 @@ func (c channel) hangUp() {
 	_ = c.raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_WR) })
 }
 
+// stopListening makes receive fail, once it has returned what has been sent so far.
+func (c channel) stopListening() {
+	_ = c.raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RD) })
+}
+
 // receive returns the next frame. A helper's own failure comes back as a *failure.
 func (c channel) receive() (f frame, err error) {
 	var header [16]byte
