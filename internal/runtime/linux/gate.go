@@ -20,12 +20,13 @@ const (
 	// passTime is how long a pass is good for. One that is held by a worker that has been stopped
 	// or killed, or by a start that is slow, is free again after this.
 	passTime = 10 * time.Millisecond
-	// congestedFor is how long after a late start the host counts as congested.
-	congestedFor = 100 * time.Millisecond
-	// A congested host may have this many times fewer starts waiting.
-	congestedShare = 4
 	// The host's workers may have about half a second of starts waiting, between them.
 	waitingPerCore, maxWaiting = 160, 4096
+	// A host whose starts are late is allowed a share of that, but never less than this.
+	leastShare, minWaiting = 1.0 / 16, 32
+	// The share grows back from nothing in this long. Any faster, and the host would be flooded
+	// again before the lateness could show.
+	recovery = 20 * time.Second
 	// A reservation counts for this many seconds at most, since its worker may have been killed.
 	reservedSeconds = 3
 	countBits       = 24
@@ -41,7 +42,7 @@ type sharedGate struct {
 	expiries [maxStartsInFlight]atomic.Int64 // of each pass, on CLOCK_MONOTONIC; 0 if it is free
 	waiting  atomic.Int64                    // until when somebody may be asleep
 	returns  atomic.Uint32                   // a futex that counts passes given back
-	lateAt   atomic.Int64                    // when a start last finished late
+	wholeAt  atomic.Int64                    // when the share will be whole again
 	// The starts that were reserved in each recent second: that second, above countBits of count.
 	reserved [reservedSeconds]atomic.Int64
 }
@@ -51,6 +52,7 @@ type pass struct {
 	number   int
 	expiryNs int64
 	askedNs  int64
+	share    float64 // as it was when asked
 }
 
 func openGate(hostDir string) (*gate, error) {
@@ -75,6 +77,7 @@ func openGate(hostDir string) (*gate, error) {
 
 func (g *gate) enter() pass {
 	asked := clockNs(unix.CLOCK_MONOTONIC)
+	share := g.shared.share(asked)
 	g.queue.Lock()
 	defer g.queue.Unlock()
 	for {
@@ -84,7 +87,7 @@ func (g *gate) enter() pass {
 			expiry := &g.shared.expiries[number]
 			// One that is far in the future was taken under another time namespace.
 			if old := expiry.Load(); (old < now || old > now+int64(time.Second)) && expiry.CompareAndSwap(old, mine) {
-				return pass{number, mine, asked}
+				return pass{number, mine, asked, share}
 			}
 		}
 		g.shared.waiting.Store(mine)
@@ -94,9 +97,7 @@ func (g *gate) enter() pass {
 }
 
 func (g *gate) leave(p pass) {
-	if now := clockNs(unix.CLOCK_MONOTONIC); now-p.askedNs > int64(runtime.MaxStartWait) {
-		g.shared.lateAt.Store(now)
-	}
+	g.shared.noteStart(p, clockNs(unix.CLOCK_MONOTONIC))
 	if g.shared.expiries[p.number].CompareAndSwap(p.expiryNs, 0) {
 		g.shared.returns.Add(1)
 		if g.shared.waiting.Load() > clockNs(unix.CLOCK_MONOTONIC) {
@@ -114,16 +115,32 @@ func (g *gate) reserve() (release func()) {
 			waiting += n & (1<<countBits - 1)
 		}
 	}
-	sinceLate := now - g.shared.lateAt.Load()
-	limit := int64(min(waitingPerCore*goruntime.NumCPU(), maxWaiting))
-	if sinceLate >= 0 && sinceLate < int64(congestedFor) {
-		limit /= congestedShare // and not nothing: the last starts of a burst are the late ones
-	}
-	if waiting >= limit {
+	whole := min(waitingPerCore*goruntime.NumCPU(), maxWaiting)
+	if waiting >= max(int64(float64(whole)*g.shared.share(now)), minWaiting) {
 		return nil
 	}
 	g.count(second, 1)
 	return func() { g.count(second, -1) }
+}
+
+// share is how much of its allowance of waiting starts the host has now.
+func (s *sharedGate) share(now int64) float64 {
+	left := s.wholeAt.Load() - now
+	if left <= 0 || left > int64(recovery) { // the latter was set under another time namespace
+		return 1
+	}
+	return 1 - float64(left)/float64(recovery)
+}
+
+// noteStart cuts the share to one at which a late start would have been on time.
+func (s *sharedGate) noteStart(p pass, now int64) {
+	waited := now - p.askedNs
+	if waited <= int64(runtime.MaxStartWait) {
+		return
+	}
+	if share := max(p.share*float64(runtime.MaxStartWait)/float64(waited), leastShare); share < s.share(now) {
+		s.wholeAt.Store(now + int64((1-share)*float64(recovery))) // a lost update is only a lost sample
+	}
 }
 
 func (g *gate) count(second, delta int64) {
