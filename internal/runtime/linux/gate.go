@@ -51,8 +51,13 @@ type sharedGate struct {
 type pass struct {
 	number   int
 	expiryNs int64
-	askedNs  int64
-	share    float64 // as it was when asked
+	attempt
+}
+
+// An attempt is some work for the kernel that should be quick.
+type attempt struct {
+	beganNs int64
+	share   float64 // the host's, as it began
 }
 
 func openGate(hostDir string) (*gate, error) {
@@ -75,9 +80,19 @@ func openGate(hostDir string) (*gate, error) {
 	return g, nil
 }
 
+func (g *gate) begin() attempt {
+	defer goruntime.KeepAlive(g)
+	now := clockNs(unix.CLOCK_MONOTONIC)
+	return attempt{now, g.shared.share(now)}
+}
+
+func (g *gate) finish(a attempt) {
+	defer goruntime.KeepAlive(g)
+	g.shared.noteStart(a, clockNs(unix.CLOCK_MONOTONIC))
+}
+
 func (g *gate) enter() pass {
-	asked := clockNs(unix.CLOCK_MONOTONIC)
-	share := g.shared.share(asked)
+	began := g.begin()
 	g.queue.Lock()
 	defer g.queue.Unlock()
 	for {
@@ -87,7 +102,7 @@ func (g *gate) enter() pass {
 			expiry := &g.shared.expiries[number]
 			// One that is far in the future was taken under another time namespace.
 			if old := expiry.Load(); (old < now || old > now+int64(time.Second)) && expiry.CompareAndSwap(old, mine) {
-				return pass{number, mine, asked, share}
+				return pass{number, mine, began}
 			}
 		}
 		g.shared.waiting.Store(mine)
@@ -97,7 +112,7 @@ func (g *gate) enter() pass {
 }
 
 func (g *gate) leave(p pass) {
-	g.shared.noteStart(p, clockNs(unix.CLOCK_MONOTONIC))
+	g.finish(p.attempt)
 	if g.shared.expiries[p.number].CompareAndSwap(p.expiryNs, 0) {
 		g.shared.returns.Add(1)
 		if g.shared.waiting.Load() > clockNs(unix.CLOCK_MONOTONIC) {
@@ -133,12 +148,12 @@ func (s *sharedGate) share(now int64) float64 {
 }
 
 // noteStart cuts the share to one at which a late start would have been on time.
-func (s *sharedGate) noteStart(p pass, now int64) {
-	waited := now - p.askedNs
+func (s *sharedGate) noteStart(a attempt, now int64) {
+	waited := now - a.beganNs
 	if waited <= int64(runtime.MaxStartWait) {
 		return
 	}
-	if share := max(p.share*float64(runtime.MaxStartWait)/float64(waited), leastShare); share < s.share(now) {
+	if share := max(a.share*float64(runtime.MaxStartWait)/float64(waited), leastShare); share < s.share(now) {
 		s.wholeAt.Store(now + int64((1-share)*float64(recovery))) // a lost update is only a lost sample
 	}
 }

@@ -12,7 +12,7 @@ import (
 func TestLateStartsCutAHostsShareAndItGrowsBackSlowly(t *testing.T) {
 	var s sharedGate
 	const now, onTime = int64(time.Hour), int64(runtime.MaxStartWait)
-	finish := func(waited int64, share float64) { s.noteStart(pass{askedNs: now - waited, share: share}, now) }
+	finish := func(waited int64, share float64) { s.noteStart(attempt{beganNs: now - waited, share: share}, now) }
 
 	finish(onTime, 1)
 	require.Equal(t, 1.0, s.share(now))
