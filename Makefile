@@ -21,6 +21,7 @@ TEST_PACKAGES ?= $(filter-out %/test/faults,$(shell go list ./...))
 
 go-test: test-deps
 	go build -race ./...
+	@sync # or the tests' fsyncs wait for what the builds wrote
 	go test -race -count=1 -timeout 60m -p $(TEST_PACKAGES_AT_ONCE) $(TEST_PACKAGES)
 
 # The fault suites hold the system to deadlines, so they run alone and without the race detector.

@@ -24,6 +24,8 @@ change beside the rules that judge it; the fault suite was not run for them.
 | `9948f55` simulation: a sound ledger may say 503 before a verdict | Nothing: the system was wrong. | **Not as strict.** Reverted in `0fa428e`; see below. |
 | `dc48270` the runtime may grow by 2 MB over 100,000 sandboxes, not 1 MB | Go's own threads and timers grow by 500 KB. | **Looser**, and left so, as it injects no fault. A leak of 16 bytes a sandbox still shows; one of 10 no longer does. |
 | `8e247d8`, `3e8207f` the leak test counts only new goroutines, and takes its baselines once they are steady | Another test's goroutine, or a passing one, got into a baseline. | Stricter: the same equality, and one that ends can no longer hide one that leaks. |
+| `cc582af` a killed worker's cgroups must be gone after its successor closes, not when it opens | They are now used again. | Stricter about the sandboxes, which must be dead on opening. **Not as strict** about cgroups: a close that kept both them and its seat passed. Since `9e239df` the seat must name another owner. |
+| `9e239df` the seat tests lift a quota directly, and unlock a seat rather than close it | `unthrottle` had stopped lifting the quota of an idle cgroup. And a process that another test is starting can hold a closed file's lock. | As strict: the same assertions. |
 
 ## The 503 before a verdict
 
