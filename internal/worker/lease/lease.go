@@ -14,7 +14,6 @@ const (
 	Duration = 9400 * time.Millisecond
 	// On a crowded host that takes seconds, and the lease is shorter. It is never so short that a cut
 	// of 5 s would outlast it.
-	deadBy      = 9800 * time.Millisecond
 	minDuration = 7400 * time.Millisecond
 	// PublishEvery is the longest that a worker with no news waits between publishes.
 	PublishEvery = time.Second
@@ -48,10 +47,9 @@ func New(name string, joined *nodev1.JoinResponse) *Lease {
 // Deadline is when the sandboxes must be killed. It is zero before the first renewal.
 func (l *Lease) Deadline() time.Time { return l.deadline }
 
-// Allow makes later renewals leave a host this long to kill all of its sandboxes. Its workers' leases
-// run out spread over the time between publishes, so that much of the killing is done already.
+// Allow makes later renewals leave a host this long to kill all of its sandboxes.
 func (l *Lease) Allow(killTime time.Duration) {
-	l.duration = min(max(deadBy+PublishEvery-killTime, minDuration), Duration)
+	l.duration = max(Duration-killTime, minDuration)
 }
 
 // Accepting reports whether a new sandbox may be accepted.

@@ -31,7 +31,7 @@ func TestTheLeaseRunsFromTheSending(t *testing.T) {
 }
 
 func TestACrowdedHostIsGivenLongerToKill(t *testing.T) {
-	for killTime, want := range map[time.Duration]time.Duration{0: Duration, 2800 * time.Millisecond: 8 * time.Second, time.Minute: minDuration} {
+	for killTime, want := range map[time.Duration]time.Duration{0: Duration, 1400 * time.Millisecond: 8 * time.Second, time.Minute: minDuration} {
 		l := New("w", &nodev1.JoinResponse{})
 		l.Allow(killTime)
 		l.Next(start)
