@@ -169,7 +169,7 @@ func (s *State) verdicts(now time.Time, leader bool) (commands []*ledgerv1.Comma
 	}
 	for _, inc := range s.live {
 		silence := now.Sub(inc.renewedAt)
-		if silence >= lostAfter || silence >= hurriedLostAfter && s.ageByCellClock(inc, now) >= hurryAge {
+		if silence >= lostAfter || silence >= hurriedLostAfter && s.publishedAge(inc, now) >= hurryAge {
 			verdict := &ledgerv1.Verdict{Incarnation: inc.number(), Renewed: inc.Renewed}
 			commands = append(commands, &ledgerv1.Command{Verdict: verdict})
 		}
