@@ -66,7 +66,7 @@ func (r *root) open(dir, program string) error {
 		}
 	}
 	return errors.Join(err, unix.SetNonblock(r.reportsFD, true),
-		os.Chmod(dir, 0o755), os.Chmod(program, 0o755), os.Chmod(alive, 0o644), os.Chmod(fifo, 0o622))
+		os.Chmod(dir, 0o755), os.Chmod(program, 0o755), os.Chmod(alive, 0o644), os.Chmod(fifo, 0o666))
 }
 
 // collect empties the pipe in one read, so a read that is well short of its capacity proves that

@@ -26,7 +26,7 @@ static long sys(long n, long a, long b, long c) {
 #error "the payload is written for x86-64 and arm64"
 #endif
 
-enum { AT_FDCWD = -100, AT_RANDOM = 25, O_WRONLY = 1, O_NONBLOCK = 04000, F_OFD_SETLK = 37,
+enum { AT_FDCWD = -100, AT_RANDOM = 25, O_RDWR = 2, O_NONBLOCK = 04000, F_OFD_SETLK = 37,
        CLOCK_MONOTONIC = 1, SIGCHLD = 17, EINTR = 4 };
 enum { STARTED = 1, FINISHED = 2 };
 enum { OPTION_DESCENDANT = 1, OPTION_SPIN = 2 };
@@ -128,7 +128,8 @@ void run(long *stack) {
 	// Without the lock the observer would take this process for dead, so do not go on.
 	struct flock lock = {.start = r.lock, .len = 1};
 	if (sys(FCNTL, sys(OPENAT, AT_FDCWD, (long)"/alive", 0), F_OFD_SETLK, (long)&lock)) quit(BROKEN);
-	long pipe = sys(OPENAT, AT_FDCWD, (long)"/reports", O_WRONLY | O_NONBLOCK);
+	// Being a reader too keeps this from dying of SIGPIPE if a fault takes the observer first.
+	long pipe = sys(OPENAT, AT_FDCWD, (long)"/reports", O_RDWR | O_NONBLOCK);
 	send(pipe, &r, STARTED);
 
 	u64 lifetime_us = number(argv[2]), options = number(argv[6]);
