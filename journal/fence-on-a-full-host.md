@@ -15,8 +15,26 @@ down a sandbox costs about 0.65 ms of CPU, and a cut makes the whole host do it 
 | A lease of 8 s for everyone | A 5 s cut can need 6.4 s of it: up to 1 s since the last publish, the cut, a second to dial again and two commits. That leaves little for a slow moment, on every host, for the sake of a few. |
 | **A lease that depends on the host** | Chosen. The runtime estimates the time to kill everything from the host's count of tasks, and the lease is 9.4 s until that passes 1.4 s, and 7.8 s at least. 16,000 sandboxes on 4 cores get about 8 s. |
 
-The estimate is from these machines. A host that is slower, or has more than about 4,400 sandboxes a
-core, can still be late. Its sandboxes are long dead by the verdict at 12 s.
+### And late twice more
+
+The estimate was from those machines, and others were slower. In run 12 a machine that was losing a seventh of its
+time to its host took 2.7 s to kill 11,000 sandboxes, and 629 were alive at 10 s, the last gone by 10.6 s.
+
+A profile of a fence showed a third of the CPU in the workers, which woke once for each death, and outweigh all the
+sandboxes in the kernel's scheduler. So the programs, which are what the promise is about, died last.
+
+| option | verdict |
+|---|---|
+| Give sandboxes more weight during a fence | The most that cgroup v1 allows is 40% of the CPU against 400 sessions, and a paused worker cannot do it. Not built. |
+| **Stop listening to all of a worker's sandboxes at once** | `38fecc5`. On one machine with 13,500 sandboxes, in turn: all gone 8.4 s after the cut, 8.9 s without it, 8.3 s with it. |
+| **Allow 480 µs a task, not 320, and a lease down to 7.4 s** | `5916741`. A cut of 5 s on such a host still lost nothing. |
+
+Then in run 15 every ledger lost power, all 19 machines fenced together, and those only half full were late, by
+up to 0.6 s. The lease had counted on a host's timers being spread over the second between publishes, and so gave nothing
+to a host whose estimate was under 1.4 s. Now the whole estimate comes off the lease.
+
+It is still an estimate. A host that is much slower, or has more than about 4,000 sandboxes a
+core, can be late. Its sandboxes are dead by the verdict at 12 s.
 
 ## So was status, after a cancellation
 
@@ -28,11 +46,11 @@ run a few at a time: the wait is spent alive, when `running` is true, and the ca
 The first guess was 8 at a time, and it failed again (`0d758a4`, 24 reads): 232 workers times 8 is still
 over 5 s of reaping. The number now starts at 1, and grows only while kills take under 200 ms.
 
-That left 3 late reads in 39,798 (`c10c466`), the one shown being 6.4 s behind, on a machine that was still
-reaping after the others had finished. The cause is not known; one sandbox's exit starving on a kernel
-lock is the guess. A worker with a kill over 2 s old now says that its state is stale. So the answer is
-flagged, but **the 5 s bound is still missed** when a whole full host is cancelled. The flag has not been
-seen at work on such a host.
+That left 3 late reads in 39,798 (`c10c466`), the one shown being 6.4 s behind. The guess was an exit starving on a kernel
+lock, and a worker with a kill over 2 s old was made to say that its state is stale. But the lock was one that we took ourselves.
+A sandbox that was 200 ms in dying had its CPU quota lifted, in case that was why. On a busy host that was most of them, each
+write walks all 16,000 cgroups under one mutex, and the result waited behind it. It was the largest item in the profile. Now the quota is lifted only if
+the cgroup has ever been throttled (`c1e3d61`). With forty times the reads, run 10 had none late, and no run has since.
 
 ## And starts, on a machine that came back empty
 
@@ -48,3 +66,10 @@ forgotten after three, since a worker that is killed never gives its places back
 
 With that count, a late start only cuts the allowance to a quarter. Refusing everything came too late to
 help: the last starts of a burst are the late ones, so a host refused just as its queue had drained.
+
+A quarter for 100 ms was not enough either. In run 14 a slow machine came back empty, and for half a minute the fleet's p99 to running was about 1 s;
+12 starts took over 3 s. As soon as no start was late the whole allowance was back, and the host was flooded again before it could tell. Now a late start
+cuts the allowance in proportion to its lateness, and it grows back over 20 s (`5ed633e`). The same faults then had no start over 3 s, and a p99 of 300 to 400 ms in that time (run 16).
+The first flood after a power loss comes before any start can be late, so a worker whose own set-up is slow counts as one (`8fabe22`).
+
+The cost: for some seconds after a stall or an oversized burst, a host refuses bursts that it could have taken.

@@ -118,3 +118,17 @@ asked again. With that too, 48 of 48 passed.
   refused for that long, and must be retried at least every 30 s. Nothing is evicted.
 - Shapes up to the default size are one class, so they do not protect each other.
 - In overload, each stale crumb is tried by every scheduler: about two offers for each accepted create.
+
+## Every scheduler began with the same few workers
+
+Real, on 28 machines: 3,750 workers and 38 schedulers. In two runs out of two, an empty fleet refused some creates (5 and 43), all
+about one second into the launch, and the first second's p99 to running was as high as 458 ms.
+
+The first guess was cold hosts that were late with their starts, and `0c56369` lets a create go on past three busy workers. That was
+not it. A scheduler fills its pool of connections from its first digest, and the schedulers were up before the fleet. So all 38 held
+the 21 workers of each cell that had joined first. Those have 1,470 slots, which at 1,667 creates a second are gone in 0.9 s. The pool moves
+on only towards workers with twice the room, and nobody had that yet. With 300 schedulers it would have been eight workers a cell.
+
+Waiting for the fleet before dialling would need a scheduler to know how large it will be. So as workers join, each unused connection
+is moved to a newcomer with the odds that keep the pool a fair sample (`ca2883e`). The next two launches refused nothing, and
+their first second's p99 to running was 46 and 34 ms. The model of placement missed it, because its fleet was there from the start.
