@@ -26,6 +26,7 @@ change beside the rules that judge it; the fault suite was not run for them.
 | `8e247d8`, `3e8207f` the leak test counts only new goroutines, and takes its baselines once they are steady | Another test's goroutine, or a passing one, got into a baseline. | Stricter: the same equality, and one that ends can no longer hide one that leaks. |
 | `cc582af` a killed worker's cgroups must be gone after its successor closes, not when it opens | They are now used again. | Stricter about the sandboxes, which must be dead on opening. **Not as strict** about cgroups: a close that kept both them and its seat passed. Since `9e239df` the seat must name another owner. |
 | `9e239df` the seat tests lift a quota directly, and unlock a seat rather than close it | `unthrottle` had stopped lifting the quota of an idle cgroup. And a process that another test is starting can hold a closed file's lock. | As strict: the same assertions. |
+| `24feca5` *collector-dies-before-commit* also counts a segment written within 50 ms of the ledgers' going, if its results were written again after the kill | Such a segment can hold up every worker, so that no later one is written. That was so in 6 runs of 40, each with a segment 13 to 36 ms into the pause. | **Yet to be checked by someone else.** The scenario is unchanged. A commit that landed just before the fault, and whose answer was lost, would now count; a half-written segment no longer does. |
 
 ## The 503 before a verdict
 
