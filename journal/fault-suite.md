@@ -36,7 +36,7 @@ what it found (9 to 15), and [guarantees.md](../docs/guarantees.md) the list of 
 | `dd703df` | `mixed-1`, with bug 15 fixed | Passed. |
 | `ca490f2` | the whole short suite, on the final code | 29 of 29 passed. |
 | `ca2883e` | the suite, with a third of every core taken by a real-time thread | 29 of 29. |
-| `ca2883e` | all but the outages, with 60% of every core taken | 25 of 26. *witness-disk-old-or-empty* refused 12 creates with room, probably for late starts: they took about 500 ms at the p99 in every cluster. |
+| `ca2883e` | all but the outages, with 60% of every core taken | 24 of 25. *witness-disk-old-or-empty* refused 12 creates with room, probably for late starts: they took about 500 ms at the p99 in every cluster. |
 | `5ed633e` | the suite, within all of `make test` from empty caches | 29 of 29. |
 | `a8503a2` | the suite, with a third of every core taken | 28 of 29, and a wrong test: the proof of *collector-dies-before-commit*. |
 
