@@ -47,7 +47,7 @@ Once it has printed "ready", start each worker with --root payload=ROOTS/ITS-NAM
 		for i := range *count {
 			workers = append(workers, fmt.Sprintf("%s-%d", *machine, i))
 		}
-		return bench.Observe(cmd.Context(), *historyDir, *roots, workers, func() { fmt.Fprintln(cmd.OutOrStdout(), "ready") })
+		return bench.Observe(cmd.Context(), *machine, *historyDir, *roots, workers, func() { fmt.Fprintln(cmd.OutOrStdout(), "ready") })
 	}
 	return requireFlags(cmd, "history")
 }

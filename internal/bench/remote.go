@@ -17,7 +17,7 @@ import (
 
 // Observe records the payloads of this machine's workers, if it has any, and what each role takes,
 // until ctx ends. It calls ready once the workers may be started.
-func Observe(ctx context.Context, historyDir, rootsDir string, workers []string, ready func()) error {
+func Observe(ctx context.Context, machine, historyDir, rootsDir string, workers []string, ready func()) error {
 	writer, err := history.NewWriter(historyDir, "observer")
 	if err != nil {
 		return err
@@ -39,7 +39,9 @@ func Observe(ctx context.Context, historyDir, rootsDir string, workers []string,
 	if err == nil {
 		ready()
 		<-ctx.Done()
-		err = report.Notes{Machine: new(meter.Stop())}.Save(historyDir, writer.Name())
+		used := meter.Stop()
+		used.Host = machine
+		err = report.Notes{Machine: &used}.Save(historyDir, writer.Name())
 	}
 	return errors.Join(err, finish())
 }
