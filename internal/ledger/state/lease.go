@@ -177,6 +177,13 @@ func (s *State) verdicts(now time.Time, leader bool) (commands []*ledgerv1.Comma
 	return commands
 }
 
+// VerdictIsNear reports whether an incarnation whose state is overdue will soon be given up.
+func (s *State) VerdictIsNear(incarnation uint32, now time.Time) bool {
+	const soon = 2 * time.Second
+	inc := s.liveIncarnation(incarnation)
+	return inc != nil && now.Sub(inc.renewedAt) > hurriedLostAfter-soon
+}
+
 func (s *State) verdict(v *ledgerv1.Verdict) {
 	if inc := s.liveIncarnation(v.Incarnation); inc != nil && inc.Renewed == v.Renewed {
 		s.end(inc)
