@@ -29,7 +29,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/bench/report"
 	"github.com/swarmbox/swarmbox/internal/bench/workload"
 	"github.com/swarmbox/swarmbox/internal/cluster/clustertest"
-	"github.com/swarmbox/swarmbox/internal/results/segment"
 	"github.com/swarmbox/swarmbox/internal/results/store/seaweed"
 )
 
@@ -148,51 +147,21 @@ func run(t *testing.T, path string, w *workload.Workload) {
 }
 
 // collectorsHadWritten looks for a segment that was written after the ledgers were out of reach, so
-// that it could not be committed, and before the collectors were killed. One that was written just
-// as the ledgers went can hold up every worker, and so be the last. It counts if the collectors never
-// heard of its commit, which shows in its results being written again after their deaths.
+// that it could not be committed, and before the collectors were killed.
 func collectorsHadWritten(t *testing.T, r *report.Report, dir string) {
-	const slack = 50 * time.Millisecond // for the fault to take hold, and a file's coarse clock
+	const slack = 50 * time.Millisecond // for a file's coarse clock
 	at := func(f report.Fault) time.Time {
 		return time.Unix(0, int64(r.Start)).Add(workload.Seconds(f.FromS).Duration())
 	}
-	segments := readSegments(t, dir)
-	for faults := range slices.Chunk(r.Faults, 2) {
-		gone, killed := at(faults[0]), at(faults[1])
-		require.True(t, slices.ContainsFunc(segments, func(s storedSegment) bool {
-			writtenAgain := slices.ContainsFunc(segments, func(later storedSegment) bool {
-				return later.written.After(killed) && slices.Contains(later.ids, s.ids[0])
-			})
-			return s.written.Before(killed) && (s.written.After(gone.Add(slack)) || s.written.After(gone.Add(-slack)) && writtenAgain)
+	segments, err := filepath.Glob(dir + "/cluster/store/*/*")
+	require.NoError(t, err)
+	for round := range slices.Chunk(r.Faults, 3) {
+		faults := round[1:] // after the collectors' pause
+		require.True(t, slices.ContainsFunc(segments, func(path string) bool {
+			info, err := os.Stat(path)
+			return err == nil && info.ModTime().After(at(faults[0]).Add(slack)) && info.ModTime().Before(at(faults[1]))
 		}), "no segment was written between %v and %v", faults[0], faults[1])
 	}
-}
-
-type storedSegment struct {
-	written time.Time
-	ids     []string
-}
-
-func readSegments(t *testing.T, dir string) (segments []storedSegment) {
-	paths, err := filepath.Glob(dir + "/cluster/store/*/*")
-	require.NoError(t, err)
-	for _, path := range paths {
-		info, err := os.Stat(path)
-		require.NoError(t, err)
-		data, err := os.ReadFile(path)
-		require.NoError(t, err)
-		_, records, _ := bytes.Cut(data, []byte("\n"))
-		results, err := segment.Results(records)
-		if err != nil || len(results) == 0 {
-			continue // its collector was killed while writing it
-		}
-		s := storedSegment{written: info.ModTime()}
-		for _, result := range results {
-			s.ids = append(s.ids, result.Id)
-		}
-		segments = append(segments, s)
-	}
-	return segments
 }
 
 func recoveries(r *report.Report) string {
