@@ -41,14 +41,19 @@ def errors():
         body = body[0] if isinstance(body, list) else body
         shaped = body.get("code") == CODES.get(e["status"], "?") and body.get("message")
         hold("an error has the contract's shape", shaped and body["retryable"] == (e["status"] in (429, 503)), brief(e))
-        if e["status"] == 429:
+        if e["status"] == 429 and not e.get("streamed"):
             hold("429 has Retry-After", e["retry_after"], brief(e))
-        allowed = {"create": [429], "result": [404], "differ": [409], "exec": [409], "read": [409], "write": [409]}
+        allowed = {"create": [429], "result": [404], "differ": [409], "invalid": [400], "exec": [409], "read": [409], "write": [409]}
         hold("no error is false", e["status"] in [503, *allowed.get(e["op"], [])], brief(e))
     for e in entries:
         hold("no call hangs for 30 s", "TimeoutError" not in e.get("failed", ""), brief(e))
         if e["op"] == "differ":
             hold("another request with a used key fails", e["status"] != 200, brief(e))
+        if e["op"] == "invalid":
+            hold("a bad request in a stream gets 400", e["status"] == 400, brief(e))
+        if e["op"] == "stream":
+            once = len(set(e["indexes"])) == len(e["indexes"])
+            hold("a stream answers each request once", once and (e["status"] == 0 or len(e["indexes"]) == e["requests"]), e)
 
 
 def keys():

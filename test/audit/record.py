@@ -1,5 +1,7 @@
 #!/usr/bin/env python3
-"""Records every call and answer of a trainer that uses the whole HTTP API. judge.py reads the record.
+"""Records every call and answer of a trainer that uses the whole HTTP API, and CreateStream.
+
+judge.py reads the record. This needs the Python SDK installed, for its gRPC messages.
 
 record.py load     URLS RECORD SECONDS THREADS SEED   sandboxes' whole lives, while you inject faults
 record.py readback URLS RECORD                        asks for everything in RECORD again
@@ -15,9 +17,19 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import grpc
+from google.protobuf.json_format import MessageToDict
+from swarmbox._proto import api_pb2 as pb
+
 mode, urls, path = sys.argv[1], sys.argv[2].split(","), sys.argv[3]
 record, lock = open(path, "a", buffering=1), threading.Lock()
 FEED_DRY_S = 20
+STATUS = {"bad_request": 400, "conflict": 409, "expired": 410, "refused": 429, "unavailable": 503}
+
+
+def write(entry):
+    with lock:
+        record.write(json.dumps(dict(entry, back=time.monotonic())) + "\n")
 
 
 def call(op, method, url, body=None, timeout_s=30, **about):
@@ -35,10 +47,34 @@ def call(op, method, url, body=None, timeout_s=30, **about):
     except (OSError, http.client.HTTPException, ValueError) as err:
         entry["failed"] = repr(err)
     conn.close()
-    entry["back"] = time.monotonic()
-    with lock:
-        record.write(json.dumps(entry) + "\n")
+    write(entry)
     return entry
+
+
+def stream(specs, timeout_s):
+    """Makes one CreateStream, and records each answer as a call of its own. Returns the specs still in doubt."""
+    host, indexes, known = random.choice(urls), [], set()
+    entry = dict(mode=mode, via=host, sent=time.monotonic(), wall=time.time(), streamed=True)
+    request, end = pb.CreateBatchRequest(requests=[pb.CreateRequest(**spec) for spec in specs]), dict(status=200)
+    with grpc.insecure_channel(host, [("grpc.use_local_subchannel_pool", 1)]) as channel:
+        method = channel.unary_stream("/swarmbox.v1.Swarmbox/CreateStream", pb.CreateBatchRequest.SerializeToString, pb.SomeAnswers.FromString)
+        try:
+            for some in method(request, timeout=timeout_s):
+                for i, answer in zip(some.indexes, some.answers, strict=True):
+                    part = answer.error if answer.HasField("error") else answer.sandbox
+                    body = MessageToDict(part, always_print_fields_with_no_presence=True, preserving_proto_field_name=True)
+                    status = STATUS.get(body["code"], 500) if "code" in body else 200
+                    write(dict(entry, op="create" if specs[i]["command"] else "invalid", spec=specs[i], status=status, body=body))
+                    indexes.append(i)
+                    known |= {i} if status != 503 else set()
+        except grpc.RpcError as err:
+            hung = err.code() == grpc.StatusCode.DEADLINE_EXCEEDED and timeout_s >= 30
+            end = dict(status=0, failed="TimeoutError" if hung else str(err.code()))
+    write(dict(entry, op="stream", requests=len(specs), indexes=indexes, **end))
+    for i, spec in enumerate(specs):
+        if i not in indexes and spec["command"]:
+            write(dict(entry, op="create", spec=spec, status=0))
+    return [spec for i, spec in enumerate(specs) if i not in known and spec["command"]]
 
 
 def settle(*args, **about):
@@ -80,13 +116,28 @@ def poke(rng, spec, id):
         call(op, "GET", f"/v1/runs/{spec['run']}/sandboxes?state=running&limit=200")
 
 
+def new_spec(rng, runs, key, life_s):
+    script = f"od -An -N8 -tx8 /dev/urandom > nonce; echo {key}; cat nonce; sleep {life_s}; exit {rng.choice([0, 0, 3])}"
+    return {"run": rng.choice(runs), "key": key, "command": ["sh", "-c", script], "output_files": ["execs"]}
+
+
+def burst(rng, runs, name):
+    """Streams a batch with repeated keys and a bad request, twice at once. One of the two often hangs up early."""
+    specs = [new_spec(rng, runs, f"{name}-{i}", rng.choice([0, 0.3])) for i in range(rng.choice([1, 4, 20]))]
+    specs += [*rng.choices(specs, k=2), {"run": runs[0], "key": name, "command": []}]
+    calls = [(rng.sample(specs, len(specs)), timeout_s) for timeout_s in (30, rng.choice([30, rng.uniform(0.002, 0.02)]))]
+    with ThreadPoolExecutor(8) as pool:
+        in_doubt = sum(pool.map(lambda c: stream(*c), calls), [])
+        list(pool.map(create, in_doubt))
+
+
 def live(seed, runs, until):
     rng, n = random.Random(seed), 0
     while time.monotonic() < until:
         n += 1
-        key, code, life_s = f"{seed}-{n}", rng.choice([0, 0, 3]), rng.choice([0, 0.3, 1, 3, 8, 20])
-        script = f"od -An -N8 -tx8 /dev/urandom > nonce; echo {key}; cat nonce; sleep {life_s}; exit {code}"
-        spec = {"run": rng.choice(runs), "key": key, "command": ["sh", "-c", script], "output_files": ["execs"]}
+        if rng.random() < 0.3:
+            burst(rng, runs, f"{seed}-{n}")
+        spec = new_spec(rng, runs, f"{seed}-{n}", rng.choice([0, 0.3, 1, 3, 8, 20]))
         if rng.random() < 0.3:
             threading.Thread(target=create, args=(spec,)).start()
         if (e := create(spec))["status"] != 200:
