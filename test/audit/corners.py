@@ -74,7 +74,7 @@ def restarts():
     for at_s in range(20, 100, 20):
         names = [f"worker-{n}" for n in rng.sample(range(30), rng.choice([3, 15, 30]))]
         faults += [fault(at_s, 0.05, "kill", "worker", names=names), fault(at_s + 2, 0.05, "kill", "worker", names=names[::2])]
-    return load(110, 400, 20, 30, 300, 2) | {"lifetime_s": {"exponential": 25}, "faults": faults, "expect": {"serving_within_s": 10}}
+    return load(110, 400, 20, 30, 300, 2) | {"lifetime_s": {"exponential": 25}, "faults": faults, "expect": {"worst_second_fraction": 0.95}}
 
 
 def verdicts():
