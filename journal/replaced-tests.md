@@ -26,7 +26,11 @@ change beside the rules that judge it; the fault suite was not run for them.
 | `8e247d8`, `3e8207f` the leak test counts only new goroutines, and takes its baselines once they are steady | Another test's goroutine, or a passing one, got into a baseline. | Stricter: the same equality, and one that ends can no longer hide one that leaks. |
 | `cc582af` a killed worker's cgroups must be gone after its successor closes, not when it opens | They are now used again. | Stricter about the sandboxes, which must be dead on opening. **Not as strict** about cgroups: a close that kept both them and its seat passed. Since `9e239df` the seat must name another owner. |
 | `9e239df` the seat tests lift a quota directly, and unlock a seat rather than close it | `unthrottle` had stopped lifting the quota of an idle cgroup. And a process that another test is starting can hold a closed file's lock. | As strict: the same assertions. |
-| `24feca5` *collector-dies-before-commit* also counts a segment written within 50 ms of the ledgers' going, if its results were written again after the kill | Such a segment can hold up every worker, so that no later one is written. That was so in 6 runs of 40, each with a segment 13 to 36 ms into the pause. | **Yet to be checked by someone else.** The scenario is unchanged. A commit that landed just before the fault, and whose answer was lost, would now count; a half-written segment no longer does. |
+| `24feca5` *collector-dies-before-commit* also counts a segment written within 50 ms of the ledgers' going, if its results were written again after the kill | Such a segment can hold up every worker, so that no later one is written. That was so in 6 runs of 40, each with a segment 13 to 36 ms into the pause. | **Not as strict**: a commit that landed just before the fault, and whose answer was lost, would count. Replaced by `adbe8af`. |
+| `adbe8af` *collector-dies-before-commit* has its first assertion again, and pauses the collectors for 0.6 s as the ledgers go | The same chance. Now no write is under way at that moment, and the waiting results are written 0.3 s later. | As strict. The seed, load, limits and four faults stay. The pauses excuse nothing but the 0.3 s before each outage of the ledgers. It passed 36 runs of 36. |
+| `c25384a` the payload opens its pipe of reports for reading too | It died of SIGPIPE if a power loss took its observer a moment before it, and that exit looked like a wrong result. | As strict: no rule changed, and a full pipe or a missing report still fails. A payload could now read its neighbours' reports, but the one program in that root never reads. |
+| `b5b5681` the lease is 8 s when killing takes 1.4 s, not 2.8 s | Nothing: the formula was changed on purpose. | As strict: the same equality at none, some and too much, and no lease is longer than before. Neither version shows that the shortest lease outlasts a 5 s cut; [the final check](final-check.md) tries that. |
+| `d8f2772` the audit's *restarts* demands 95% of every second with room, in place of serving within 10 s | Its second kill comes 2 s after the first, which leaves no second in which to judge the first. | As strict: the same seed and faults, and every second with room is judged. |
 
 ## The 503 before a verdict
 

@@ -88,7 +88,16 @@ def verdicts():
     return load(150, 50, 3, 12, 150) | {"lifetime_s": {"exponential": 15}, "faults": faults, "expect": {"exercises": ["P8.fence", "P9.lost-is-dead"]}}
 
 
-corner = {f.__name__: f for f in (full, spool, wiped, outage, frozen, hot, restarts, verdicts)}[name]
+def cuts():
+    """Cuts of 5 s lose nothing. Run it beside 40,000 idle threads, so that the host is crowded and leases are at their shortest."""
+    kinds = ["partition", "partition_one_way", "partition_inbound", "pause"]
+    hits = [(do, role, victims) for do in kinds for role, victims in [("worker", {"count": 8}), ("state", {"fraction": 1}), ("state", {"among": "leaders"})]]
+    rng.shuffle(hits)
+    faults = [fault(8 + 12 * i, 5, do, role, **victims) for i, (do, role, victims) in enumerate(hits)]
+    return load(155, 60, 3, 24, 80) | {"lifetime_s": {"exponential": 10}, "faults": faults, "expect": {"max_lost": 0}}
+
+
+corner = {f.__name__: f for f in (full, spool, wiped, outage, frozen, hot, restarts, verdicts, cuts)}[name]
 workload = {
     "name": f"audit-{name}-{seed}",
     "about": corner.__doc__,
