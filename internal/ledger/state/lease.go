@@ -177,9 +177,10 @@ func (s *State) verdicts(now time.Time, leader bool) (commands []*ledgerv1.Comma
 	return commands
 }
 
-// VerdictIsNear reports whether an incarnation whose state is overdue will soon be given up.
+// VerdictIsNear reports whether an incarnation whose state is overdue will soon be given up. It
+// allows for a leader that caught up a few seconds before this replica did, and so counts from earlier.
 func (s *State) VerdictIsNear(incarnation uint32, now time.Time) bool {
-	const soon = 2 * time.Second
+	const soon = 5 * time.Second
 	inc := s.liveIncarnation(incarnation)
 	return inc != nil && now.Sub(inc.renewedAt) > hurriedLostAfter-soon
 }
