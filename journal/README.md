@@ -15,6 +15,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [placement.md](placement.md) | Workers are drawn by their room, offers sized by the view's error, and room kept for large shapes |
 | [state-streams.md](state-streams.md) | Digests against every update, and why cells should be few and large |
 | [ledger-state.md](ledger-state.md) | What a ledger keeps, which clocks it trusts, and how often it writes |
+| [reads-after-a-restart.md](reads-after-a-restart.md) | A restarted ledger can say neither running nor lost for 10.5 s, so the last reads wait |
 | [ledger-log.md](ledger-log.md) | Raft believes its disk, so a replica compares disks before etcd starts |
 | [result-segments.md](result-segments.md) | Results travel in segments that many workers share, not in an object each |
 | [credentials.md](credentials.md) | A certificate's role says what it may call; what TLS costs |

@@ -31,7 +31,7 @@ sandboxes in the kernel's scheduler. So the programs, which are what the promise
 
 Then in run 15 every ledger lost power, all 19 machines fenced together, and those only half full were late, by
 up to 0.6 s. The lease had counted on a host's timers being spread over the second between publishes, and so gave nothing
-to a host whose estimate was under 1.4 s. Now the whole estimate comes off the lease.
+to a host whose estimate was under 1.4 s. Now the whole estimate comes off the lease, and in run 22 the same faults fenced nothing late.
 
 It is still an estimate. A host that is much slower, or has more than about 4,000 sandboxes a
 core, can be late. Its sandboxes are dead by the verdict at 12 s.
