@@ -1,14 +1,15 @@
 # The final check
 
-Done by someone who wrote none of the system, from the brief, the README, the docs and `api.proto`.
-The code was read only to diagnose a finding. The first pass was on `0d758a4` to `a5bc791`, and the
-last on **`ca1f176`**. Sandboxes were real unless a run says otherwise. Every run is listed, failed ones too.
+Done twice, each time by someone who wrote none of the system, from the brief, the README, the docs and
+`api.proto`. The code was read only to diagnose a finding. The second check began on `2db76d1` and ended on
+**`9a0db6f`**; the [first](#the-first-check) ended on `ca1f176`. Sandboxes were real unless a run says otherwise.
+Every run is listed, failed ones too.
 
 ## What is promised, and what checked it
 
-**C** is the [checker](../docs/checker.md), on new workloads and seeds. **A** is a new recording
+**C** is the [checker](../docs/checker.md), on new workloads and seeds. **A** is a recording
 client and its judge, in [test/audit](../test/audit), for what the checker leaves out. It judges answers, and not
-deadlines. Each of eight errors planted in a record of it was caught. **H** is by hand.
+deadlines. Each of twelve errors planted in its records was caught. **H** is by hand.
 
 | promise | from | by |
 |---|---|---|
@@ -25,67 +26,97 @@ deadlines. Each of eight errors planted in a record of it was caught. **H** is b
 | Every accepted ID reaches the feed; a loss never looks like a program's failure | guarantees, README | C, A |
 | Losing one scheduler, collector or ledger node, or a 5 s cut, loses no sandbox | guarantees | C |
 | A ledger with an old or empty disk catches up; a cell that rejoins serves within 10 s | guarantees | C |
-| A step of a wall clock changes nothing | guarantees | C and A, on real machines |
+| A step of a wall clock changes nothing | guarantees | C and A, in the first check only |
+| `CreateStream` answers each request once, and a slow one holds back no other | API | A, H; C sends all its creates so |
+| A witness or worker with an old or empty disk catches up; only unshipped results are lost, and say so | guarantees | C |
+| With one service frozen for 3 s, every second starts 95% | guarantees | C |
+| A full spool refuses, and drops nothing; saturated CPUs cost no lease | guarantees | C |
+| Workers that restart at once, full of sandboxes, serve within 10 s and exceed nothing | guarantees | C |
+| After a restart of the whole ledger, a silent worker's sandboxes get 503 for at most 10 s | guarantees | C |
+| A shape whose workers are all down gets 429, from a new scheduler too | guarantees | H |
+| With all witnesses' disks gone, or two ledgers', a cell stops until an operator accepts the loss | operations | H |
+| The SDK yields each job once, through failovers and lost sandboxes | SDK | H |
 | Errors have the documented codes and shape; 429 has `Retry-After`; bad input is 400 | README | A, H |
 | An exec runs at most once, in the one sandbox; files read as written; Wait is early only for an end | API | A |
 | A drained worker accepts nothing, ships its results, hands on its keys and exits | operations | A, H |
 | A key lasts while its sandbox lives and for `--retention`, then says 410, then is free | guarantees | H |
 | The README's commands work, as root and as an ordinary user | README | H, from fresh clones |
 
-**Not checked here:** the customer's rates and size, herding, refusal times on a full fleet, a full spool,
-saturated CPUs, wiped worker or witness disks, a store outage over 30 s, `P12.no-central-store`,
-containment, TLS, the SDK under faults, and the 24-hour and 7-day retentions.
+**Not checked here:** the customer's rates and size, herding, a whole machine that freezes, a worker's disk destroyed on
+real machines, containment, TLS, and the 24-hour and 7-day retentions. What the table below leaves blank was not run on that commit.
 
 ## Findings
 
 | | what was seen | cause | outcome |
 |---|---|---|---|
-| 1 | The only large worker is stopped. A new key for a large shape gets 429 from an old scheduler, and **400, not retryable**, from one started since. | A scheduler knows only the kinds of worker that it has seen. | Fixed after this check: the first digest of a stream lists the kinds of worker that the ledger remembers. `TestANewSchedulerKnowsOfAShapeWhoseWorkersAreAllDown` holds it. |
-| 2 | Run M1 passed with a worst second of 1.000, and no case of `P5.room` or `P11.store-down`. | The checker left a worker's room out of the whole run if its observer ever died. Every machine had lost power, so no second counted. | Fixed in `2a315c2`. Judged again, M1 has 78 and 83 cases, a worst second of 0.997, and passes. Reports made earlier leave out the room of a machine that lost power. |
-| 3 | In M1, three execs that were running when a 4 s cut began had no answer after 30 s, though the sandboxes had exited. | By reading the code: the worker's kernel drops the connection after 6 s, silently, and the scheduler asked only once a minute. | Fixed in `ca1f176`: such an exec now gets 503 after 10 s. It still does not survive the cut, which guarantees.md now says. |
-| 4 | `pip install ./sdk/python` is refused by Debian's own Python. | It needs a virtual environment. | The READMEs say so. |
+| 5 | The whole ledger restarts while a worker stays silent. Reads of its sandboxes got 503 for up to 10.7 s. guarantees.md allowed 11 s, and the checker 10. | A ledger cannot know how long it was down, so its verdict must wait out a whole fence. | [Changed](reads-after-a-restart.md) in `845181b` and `9a0db6f`, and the same seed passes the same checker. But see 8. Such a sandbox can still read `lost` later than 15 s after its cut, as guarantees.md says. |
+| 6 | `make conformance` fails two tests for an ordinary user. | They expect a memory limit, which needs root. | The README says so. |
+| 7 | A worker comes back on an old disk twice in 9 s. 8.4 s after the second crash, a sandbox that died in it read `running`, and `stale`. `P7.lag` broke, 15 times. | By reading the code: such a worker cannot name its last incarnation, so its sandboxes wait for the verdict. The checker allows that for 15 s after a grave fault, but counts from the first of two. | **Open.** We think the checker is wrong, and have not changed it. guarantees.md now names the case. |
+| 8 | In M5, after a power loss of everything, one read of 493,887 got 503 13.6 s after the ledgers were started. `P7.answered` allows 10. | Probably: the ledgers took 4 s to catch up, the verdict 10.5 s more, and the read waits only 3 s. One warning supports this; the other logs went with the next power loss. | **Open.** guarantees.md calls it a known miss. |
+| 9 | In M5 and M6, 27 calls of the recording client had no answer in 30 s. | Each went to a scheduler at most 3.1 s before its machine lost power. Nothing closed the connection, and that client sends no keepalives. | No server can answer those. The judge's rule is unchanged, so both records fail it. A client needs a timeout of its own. |
 
 No run showed a duplicate, a wrong or missing result, a state that went back, a worker over its capacity,
 or a late fence.
 
 ## Runs on one machine
 
-It has 32 cores, unless a run says 4. `local.py` kills, pauses and drains at random among 8 workers in 2 cells. `schedule.py`
-draws 11 faults for 12 workers in 2 cells, ending with a power loss of everything, at 40 creates a second.
+It has 32 cores. Up to six of these ran side by side, but *restarts* ran alone.
+[corners.py](../test/audit/corners.py) says what each named workload does.
 
-| commit | run | result |
-|---|---|---|
-| `0d758a4` | `local.py`, seeds 9101 (40 s) and 9102 (100 s) | Passed: 934 sandboxes, 16,557 calls. The judge crashed on the first record, on a type error of its own, and judged it once that was fixed. |
-| `2b62b58` | `schedule.py`, seeds 7301, 7302, 7303 | **All three failed**: `P5.room` in the first, `P11.store-down` in the others. They ran side by side, and refused in the same 29 s, when a benchmark was filling the host's start gate (load average near 300). In 7303 a store that was already dead could not be paused. |
-| `a5bc791` | `local.py`, seed 9103 (120 s) | Passed: 752 sandboxes, 12,544 calls. |
-| `ca1f176` | `local.py`, seeds 9101 to 9103, each on a machine of 4 cores (40, 100 and 100 s) | Passed: 1,575 sandboxes, 27,580 calls, 10 drains. |
-| `ca1f176` | `schedule.py`, 7301 to 7303, **simulated** | No rule broken. 7303 counts as failed, for the same pause that cannot be injected. Under overlapping faults, the worst second of 7302 started 90%. |
-| `ca1f176` | `schedule.py`, 7301 to 7306, on machines of 4 cores | **Never started**: on those machines the nodes' network namespaces could not be reached. No verdict. |
-| `ca1f176` | `schedule.py`, 7301 to 7303 again, with the benchmark gone | No rule broken, in 11,336 sandboxes. 7303 again counts as failed, for that pause. The worst second of 7302 started 85%, which these workloads set no limit on, and which was not looked into. |
-
-## Runs on ten machines
-
-Each has 4 cores: three for the ledgers of 2 cells, one for SeaweedFS and the collectors, one for 4
-schedulers and the clients, and five of 40 workers each. The recording client ran beside the load.
-
-[machines.json](../test/audit/machines.json) offers about 400 creates a second for 320 s. Its faults, in order:
-four clocks step by -1 h or +55 h, and back; a worker machine is cut for 4 s; another one way for 17 s;
-power is lost by two worker machines, then a ledger machine, then the store and all collectors; the cluster
-is split for 16 s; power is lost by all ledgers, and then by everything but the clients. Afterwards every
-slot is filled, all ten lose power, and the recording client reads everything back.
-
-[cuts.json](../test/audit/cuts.json) offers 500 a second for 150 s, and every second with room must start 95%.
-Two worker machines are cut for 4 and 4.5 s; a ledger machine for 14 s; another's disks are wiped; three of the five
-worker machines lose power.
-
-| | commit | workload | result |
+| workload, seed | on `2db76d1` | on `d8f2772` | on `9a0db6f` |
 |---|---|---|---|
-| M1 | `a5bc791` | machines | No rule broken, in 124,169 sandboxes (4,771 lost) and 70,357 recorded calls; 14,000 of 14,000 slots refilled. It showed findings 2 and 3. |
-| M2 | `ca1f176` | cuts | **Failed**: `evidence` ("the clocks are wrong") 10,230 times, and `P8.no-needless-kill` 165 times. The machines have no time service, and were measured to be up to 70 ms apart, where the checker is told 50. So a client's kill seemed to follow the death that it caused. As a diagnosis only, the same history breaks nothing at 100 ms. The clocks were then set, and the limit kept. |
-| M3 | `ca1f176` | machines | **Passed**: 124,329 sandboxes (4,657 lost), worst second with room 0.983; 70,669 recorded calls; 14,000 of 14,000 slots refilled; all 3,906 results read back. |
-| M4 | `ca1f176` | cuts | **Passed**: 75,812 of 75,812 accepted (2,024 lost), worst second 1.000; 23,669 recorded calls. |
+| *full*, 8106 | Passed: 26,560 offers to 154 slots, refused at a p99 of 9 ms | Passed: 10 ms | Passed: 10 ms |
+| *spool*, 8101 | **Fails `P11.store-down`, as foreseen**: the checker knows of no spool. Refusals began 25 s into the outage and ended within 5 s of its end. No other rule broke, and no result was lost | The same | |
+| *wiped*, 8102 and 8110 | 8102 passed: 5,225 sandboxes, 88 `result_lost` with their disks | 8110 passed: 4,980, and 98 | 8110 **failed**: `P7.lag` (finding 7). Its victims depend on who is a witness, and so differed |
+| *outage*, 8104 | Passed: 10,010 of 10,010 through 100 s with no store, none lost | The same | The same |
+| *frozen*, 8105 | Passed: 16,068 of 16,068, worst second 1.000 | The same | The same |
+| *hot*, 8109 | | Passed: 1,094 spinning sandboxes on 3 CPUs | |
+| *restarts*, 8107 | **Failed** by its own mistake, [since replaced](replaced-tests.md). No rule broke | Passed: 8,396 live at most. Every offer started on time from 2.7 s after all 30 workers were killed | |
+| *verdicts*, 8103 and 8108 | 8103 **failed**: `P7.answered`, 52 times (finding 5) | Both passed: 14,820 sandboxes | Both passed, and 8113 |
+| *cuts*, 8111 and 8112 | | Both passed: 24 cuts of 5 s with the shortest lease lost none of 18,477. Every offer was on time, except with all ledgers out of reach, when the worst second was 0.889: raced keys wait, as guarantees.md says | |
+| `schedule.py`, 8201 to 8203 | | All passed: 11,028 sandboxes under 33 overlapping faults | All passed |
+| `local.py`, 9201 to 9203 | 9201 passed: 1,092 sandboxes, 12,913 calls. The judge first crashed on a line that the client should not have written, and judged the record without those | Both others passed: 4,237 sandboxes, 42,131 calls, 12 drains | 9204 passed: 1,528 sandboxes, 17,134 calls, 6 drains |
+| by hand | All as documented. With one of two cells frozen for 3 s, a stream answered the other's 91 keys at once. The SDK gave each of 8,000 jobs once, through 21 faults | | |
+| the README | | Every command works from a fresh clone, as root and as an ordinary user, but for finding 6. `make test` was left to others. Its figures match the runs that they name | |
 
-The checker sees only the clients' side of a sandbox whose observer lost power with it: 4,326 in M3,
-and 2,218 in M4. A fault was logged as over when its workers had all joined, or its store took a write,
-which was 16 s after SeaweedFS was started. Two restarts of ledgers in each of M1 and M3 lost their logs to the
-next power loss, and were given the 1.2 s that the last one took.
+## Runs on twelve machines
+
+Both are on `9a0db6f`. Each machine has 4 cores: three for the ledgers of 2 cells, one for SeaweedFS, the collectors and 2
+schedulers, one for 2 more schedulers, one for the clients, and six of 100 workers each. Both workloads offer 640
+creates a second, and hold about 4,000 sandboxes on each worker machine. The recording client ran beside them.
+
+**M5**, [crowded.json](../test/audit/crowded.json). All ledgers are cut off for 4.5 s. They lose power for 17 s, with 23,900 sandboxes
+live, and a worker machine stays cut off for 20 s after their return. Another is cut off for 17 s. A ledger machine loses power, then a worker
+machine. Then every machine but the clients' does, one after another over 24 s, and all stay down for 24 s more. Afterwards every slot is filled,
+all twelve lose power at once, and the recording client reads everything back.
+
+**M6**, [harmless.json](../test/audit/harmless.json), where nothing may be lost and every second must start 95%. One worker machine is cut off for 4.6 s,
+and another one way. The store is dead for 83 s. Meanwhile a ledger machine is cut off for 14 s, another loses power and
+its disks, and a scheduler machine loses power. Then the third ledger machine does.
+
+| | the checker | the recording client |
+|---|---|---|
+| M5 | **Failed** on one read (finding 8). The other 33 rules held, in 204,393 sandboxes, of which 56,664 were lost. The fence was on time in all 46,312 cases. | 39,394 calls. All 42,000 slots were refilled, and all 3,728 results read back. 20 calls hung (finding 9); every other rule held. |
+| M6 | **Passed**: 140,612 of 140,612 accepted and read, none lost, worst second 1.000. | 18,952 calls. 7 hung (finding 9); every other rule held. |
+
+The checker saw only the clients' side of the 28,899 sandboxes in M5 whose observer lost power with them. A fault was logged as
+over when its ledgers' ports were open, its workers had all joined, or its store took a write. The last fault of M5 ended later than planned, so
+its load ran out as the cell came back: it shows the backlog of retries being served, and not a steady second after that.
+
+## The first check
+
+It ran from `0d758a4` to `ca1f176`. `git show 2db76d1:journal/final-check.md` has it in full.
+
+| | what was seen | outcome |
+|---|---|---|
+| 1 | With the only large worker stopped, a new scheduler gave 400 for a large shape, not 429. | Fixed in `7b35f21`, and seen to be in the second check. |
+| 2 | The checker left a worker's room out of the whole run if its observer ever died. | Fixed in `2a315c2`. Reports made earlier leave out the room of a machine that lost power. |
+| 3 | An exec that a 4 s cut interrupted had no answer after 30 s. | Fixed in `ca1f176`: it gets 503 after 10 s. |
+| 4 | Debian's own Python refuses `pip install ./sdk/python`. | The READMEs ask for a virtual environment. |
+
+| runs | result |
+|---|---|
+| `local.py`, 9101 to 9103, twice | All passed. |
+| `schedule.py`, 7301 to 7303 | **All three failed** (`P5.room`, `P11.store-down`) beside a benchmark that was filling the host's start gate. Without it, and simulated, no rule broke. 7303 counts as failed each time, for a pause that cannot be injected. The worst second of 7302 started 85%. Six more runs, on small machines, never started. |
+| M1 and M3: [machines.json](../test/audit/machines.json), on ten machines | No rule broken, in 124,000 sandboxes each, through clock steps, cuts, a split and power losses. M1 showed findings 2 and 3. |
+| M2 and M4: [cuts.json](../test/audit/cuts.json), on ten machines | M2 **failed** (`evidence`, `P8.no-needless-kill`): the clocks were 70 ms apart, where the checker is told 50. With the clocks set, M4 passed, with 75,812 sandboxes. |
