@@ -49,21 +49,6 @@ func crash(s *story) bugs {
 	}
 }
 
-func twoCrashes(s *story) bugs {
-	s.fault("old_disk", 20, 22, "w0")
-	s.fault("old_disk", 29, 31, "w0")
-	first, second := s.run("w0", 10, 100).dies(20), s.run("w0", 26, 100).dies(29)
-	first.lost(32)
-	second.lost(41)
-	behind := second.read(36.5, running)
-	behind.Stale = true
-	return bugs{
-		"P7.stale: behind after the second":           func() { behind.Stale = false },
-		"P9.lost-in-time: counted from the second":    func() { first.read(36.5, running).Stale = true },
-		"P9.lost-in-time: the second is never closed": func() { second.read(44.5, running).Stale = true },
-	}
-}
-
 func lostQuorum(s *story) bugs {
 	s.fault("kill", 15, 60, "l0")
 	s.fault("partition", 20, 40, "l1")

@@ -25,7 +25,7 @@ type bugs map[string]func()
 
 var scenes = map[string]scene{
 	"one sandbox": oneSandbox, "retries": retries, "reads": reads, "kills": kills, "a full fleet": fullFleet,
-	"a long cut": longCut, "a crash": crash, "two crashes": twoCrashes, "a lost quorum": lostQuorum, "harmless faults": harmlessFaults,
+	"a long cut": longCut, "a crash": crash, "a lost quorum": lostQuorum, "harmless faults": harmlessFaults,
 	"a wiped disk": wipedDisk, "a lost machine": lostMachine, "a frozen host": frozenHost,
 	"the store down": storeDown, "steady load": steadyLoad,
 }

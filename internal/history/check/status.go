@@ -136,7 +136,10 @@ func (j *judge) freshness(s *sandbox) {
 		}
 		if truth := s.rankAt(r.Sent.Add(-maxStatusLag - j.e)); truth > rankAccepted {
 			fresh := rank(r.State) >= truth
-			if j.lossGoverns(s, r) || w.troubled.touch(r.Sent.Add(-maxStatusLag-j.e), r.Returned.Add(j.e)) {
+			// After a grave fault P9 governs, even if the worker is soon back.
+			grave, wasGrave := w.mayLose.find(r.Sent.Add(-lostWithin-j.e), r.Returned)
+			p9Governs := wasGrave && r.Sent <= grave.from.Add(lostWithin+j.e)
+			if p9Governs || w.troubled.touch(r.Sent.Add(-maxStatusLag-j.e), r.Returned.Add(j.e)) {
 				j.require(staleIsFlagged, fresh || r.Stale, "a read was over 5 s behind, and did not say so", s.fault(), s.proc, r)
 			} else {
 				j.require(statusLag, fresh, "a read was over 5 s behind a reachable worker", s.fault(), s.proc, r)
@@ -148,17 +151,6 @@ func (j *judge) freshness(s *sandbox) {
 			}
 		}
 	}
-}
-
-// lossGoverns reports whether a read comes within P9's time of a grave fault, even if the worker was
-// soon back. Of several faults the first counts, unless it was over before the sandbox was asked for.
-func (j *judge) lossGoverns(s *sandbox, r *history.Read) bool {
-	since := r.Sent.Add(-lostWithin - j.e)
-	grave, found := s.worker.mayLose.find(max(since, s.sent), r.Returned)
-	if !found {
-		grave, found = s.worker.mayLose.find(since, r.Returned)
-	}
-	return found && grave.from >= since
 }
 
 // rankAt returns the least that had surely happened by t.
