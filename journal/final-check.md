@@ -51,7 +51,7 @@ real machines, containment, TLS, and the 24-hour and 7-day retentions. What the 
 |---|---|---|---|
 | 5 | The whole ledger restarts while a worker stays silent. Reads of its sandboxes got 503 for up to 10.7 s. guarantees.md allowed 11 s, and the checker 10. | A ledger cannot know how long it was down, so its verdict must wait out a whole fence. | [Changed](reads-after-a-restart.md) in `845181b` and `9a0db6f`, and the same seed passes the same checker. But see 8. Such a sandbox can still read `lost` later than 15 s after its cut, as guarantees.md says. |
 | 6 | `make conformance` fails two tests for an ordinary user. | They expect a memory limit, which needs root. | The README says so. |
-| 7 | A worker comes back on an old disk twice in 9 s. 8.4 s after the second crash, a sandbox that died in it read `running`, and `stale`. `P7.lag` broke, 15 times. | By reading the code: such a worker cannot name its last incarnation, so its sandboxes wait for the verdict. The checker allows that for 15 s after a grave fault, but counts from the first of two. | The checker was wrong: P9 gives that sandbox 15 s from the second crash. With `ac0b94f` the saved history, judged again and not run again, holds all 34 rules. **Still open**, as that change is [not as strict](replaced-tests.md): it also excuses sandboxes that did not die in the crash. guarantees.md now names the case. |
+| 7 | A worker comes back on an old disk twice in 9 s. 8.4 s after the second crash, a sandbox that died in it read `running`, and `stale`. `P7.lag` broke, 15 times. | By reading the code: such a worker cannot name its last incarnation, so its sandboxes wait for the verdict. The checker allows that for 15 s after a grave fault, but counts from the first of two. | The checker was wrong: P9 gives that sandbox 15 s from the second crash. With `ac0b94f` the saved history, judged again and not run again, holds all 34 rules. **Still open**, as that change is [not as strict](replaced-tests.md): it also excuses sandboxes that did not die in the crash. It was undone in `d6324a5`. guarantees.md now names the case. |
 | 8 | In M5, after a power loss of everything, one read of 493,887 got 503 13.6 s after the ledgers were started. `P7.answered` allows 10. | Probably: the ledgers took 4 s to catch up, the verdict 10.5 s more, and the read waits only 3 s. One warning supports this; the other logs went with the next power loss. | **Open.** guarantees.md calls it a known miss. |
 | 9 | In M5 and M6, 27 calls of the recording client had no answer in 30 s. | Each went to a scheduler at most 3.1 s before its machine lost power. Nothing closed the connection, and that client sends no keepalives. | No server can answer those. The judge's rule is unchanged, so both records fail it. A client needs a timeout of its own. |
 

@@ -31,7 +31,7 @@ change beside the rules that judge it; the fault suite was not run for them.
 | `c25384a` the payload opens its pipe of reports for reading too | It died of SIGPIPE if a power loss took its observer a moment before it, and that exit looked like a wrong result. | As strict: no rule changed, and a full pipe or a missing report still fails. A payload could now read its neighbours' reports, but the one program in that root never reads. |
 | `b5b5681` the lease is 8 s when killing takes 1.4 s, not 2.8 s | Nothing: the formula was changed on purpose. | As strict: the same equality at none, some and too much, and no lease is longer than before. Neither version shows that the shortest lease outlasts a 5 s cut; [the final check](final-check.md) tries that. |
 | `d8f2772` the audit's *restarts* demands 95% of every second with room, in place of serving within 10 s | Its second kill comes 2 s after the first, which leaves no second in which to judge the first. | As strict: the same seed and faults, and every second with room is judged. |
-| `ac0b94f` checker: `P7.lag` does not count a grave fault that was over before the sandbox was asked for | After two crashes it counted P9's 15 s from the first, even for a sandbox that began later and died in the second. The new story, *two crashes*, fails without the change. | **Not as strict.** It is right for that sandbox, but it also excuses ones that did not die in the second crash. Kill a worker from 20 to 22 s and from 29 to 31 s, and read at 36.5 s. A sandbox that exited at 23 s, and whose result was read at 24 s, may say `running`. One asked for at 30.9 s, and running since 31.1 s, may say `accepted`. Both need only say `stale`. Both break P7; the old rule caught them, and the new one does not. After a single crash, both rules miss them. |
+| `ac0b94f` checker: `P7.lag` does not count a grave fault that was over before the sandbox was asked for | After two crashes it counted P9's 15 s from the first, even for a sandbox that began later and died in the second. The new story, *two crashes*, fails without the change. | **Not as strict.** It is right for that sandbox, but it also excuses ones that did not die in the second crash. Kill a worker from 20 to 22 s and from 29 to 31 s, and read at 36.5 s. A sandbox that exited at 23 s, and whose result was read at 24 s, may say `running`. One asked for at 30.9 s, and running since 31.1 s, may say `accepted`. Both need only say `stale`. Both break P7; the old rule caught them, and the new one does not. After a single crash, both rules miss them. **Undone** in `d6324a5`. |
 
 ## The 503 before a verdict
 
