@@ -12,8 +12,11 @@ import argparse
 import json
 import os
 import signal
+import time
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
+from urllib.request import urlopen
 
 from human_eval.data import read_problems
 
@@ -41,13 +44,14 @@ def rollouts(delay_s: float = 0) -> list[swarmbox.Job]:
 
 
 def score(
-    client: swarmbox.Client, jobs: list[swarmbox.Job], partway: Callable[[], None] = lambda: None
+    client: swarmbox.Client, jobs: list[swarmbox.Job], partway: Callable[[str], None] | None = None
 ) -> dict[str, int]:
     rewards = {}
     with client.run() as run:
         run.submit(jobs[: len(jobs) // 2])
         run.flush()
-        partway()
+        if partway:
+            partway(run.name)
         run.submit(jobs[len(jobs) // 2 :])
         for outcome in run.results():
             if isinstance(outcome, swarmbox.Lost):
@@ -63,19 +67,31 @@ def score(
     return rewards
 
 
+def busiest_worker(url: str, run: str) -> str:
+    """Name the worker that runs the most of a run. A batch may leave some workers with none."""
+    for _ in range(50):  # a list may be 5 s behind
+        with urlopen(f"{url}/v1/runs/{run}/sandboxes?state=running") as reply:
+            running = Counter[str](sandbox["worker"] for sandbox in json.load(reply)["sandboxes"])
+        if running:
+            return running.most_common(1)[0][0]
+        time.sleep(0.1)
+    raise SystemExit("nothing is running, so a kill would show nothing")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("cluster", type=Path, help="the cluster.json that `swarmbox up` wrote")
     parser.add_argument("--kill-a-worker", action="store_true")
     args = parser.parse_args()
     nodes = json.loads(args.cluster.read_text())["nodes"]
-    victim = next(node for node in nodes if node["role"] == "worker")
+    urls = [node["url"] for node in nodes if node["role"] == "scheduler"]
 
-    def kill() -> None:
-        print(f"killing {victim['name']}")
-        os.kill(victim["pid"], signal.SIGKILL)
+    def kill(run: str) -> None:
+        victim = busiest_worker(urls[0], run)
+        print(f"killing {victim}")
+        os.kill(next(node["pid"] for node in nodes if node["name"] == victim), signal.SIGKILL)
 
-    with swarmbox.Client([node["url"] for node in nodes if node["role"] == "scheduler"]) as client:
+    with swarmbox.Client(urls) as client:
         rewards = score(client, rollouts())
         if args.kill_a_worker:
             # These programs take milliseconds. With a delay, the kill is sure to catch some.
