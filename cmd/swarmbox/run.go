@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/swarmbox/swarmbox/client"
 	"github.com/swarmbox/swarmbox/internal/console"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -117,7 +118,7 @@ func (r *runFlags) run(ctx context.Context, s session, command []string) error {
 	if err := errors.Join(errs[:]...); err != nil {
 		return err
 	}
-	sb, err := s.Create(ctx, req)
+	sb, err := createDespiteInterrupt(ctx, s, req)
 	if err != nil {
 		return err
 	}
@@ -139,6 +140,20 @@ func (r *runFlags) run(ctx context.Context, s session, command []string) error {
 		return err
 	}
 	return exitError{code: int(result.ExitCode)}
+}
+
+// createDespiteInterrupt asks once more, briefly, if ctx ends while the outcome is unknown. The
+// sandbox may have started by then, and cannot be killed without its ID.
+func createDespiteInterrupt(ctx context.Context, s session, req *apiv1.CreateRequest) (*apiv1.Sandbox, error) {
+	sb, err := s.Create(ctx, req)
+	failure, failed := errors.AsType[*client.Error](err)
+	if !failed || ctx.Err() == nil || failure.Kind != client.ErrUnavailable {
+		return sb, err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), client.DefaultAttemptTimeout)
+	defer cancel()
+	req.Key = failure.Key
+	return s.Create(ctx, req)
 }
 
 func execCommand() *cobra.Command {
