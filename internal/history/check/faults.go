@@ -79,6 +79,8 @@ type worker struct {
 	// mayLose is the part of that which excuses a lost sandbox. Faults of schedulers, collectors,
 	// the store, one ledger node, its own disk, and short cuts are not in it.
 	mayLose intervals
+	// crashes are when it may have been dead. Unlike in mayLose, close ones are not joined.
+	crashes intervals
 	// unfit is when its capacity cannot be counted on. A short outage of its ledger is not in it.
 	unfit intervals
 	// silent is when it surely could not publish for long enough to be fenced, or was killed.
@@ -107,6 +109,7 @@ func (s *setting) newWorker(n *history.Node) *worker {
 		noQuorum: noQuorum,
 		troubled: union(0, own.maybe(hinders|splits), noQuorum),
 		mayLose:  union(faultGap, own.maybe(silences|lags), noQuorum).grave(harmlessCut),
+		crashes:  own.maybe(crashes),
 		silent:   union(0, own.surely(silences), surelyNoQuorum).grave(fenceAfter),
 		absent:   own.surely(crashes | stops | isolates),
 		halted:   own.maybe(crashes | stops | disk),

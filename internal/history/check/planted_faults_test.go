@@ -34,6 +34,22 @@ func longCut(s *story) bugs {
 	}
 }
 
+// shortCut is long enough to cost a lease, and heals before the fence.
+func shortCut(s *story) bugs {
+	s.fault("partition", 20, 27, "w0")
+	a := s.run("w0", 10, 100).dies(28)
+	a.lost(34.5)
+	a.staleRead(34, running)
+	return bugs{
+		"P7.lag: it outlived the cut":            func() { s.run("w0", 19.9, 100).staleRead(33, accepted) },
+		"P7.lag: it finished after the heal":     func() { s.run("w0", 10, 28).unread().staleRead(34, running) },
+		"P7.lag: it was killed after the heal":   func() { l := s.run("w0", 10, 100).killed(28).unread(); l.kill(27.9); l.staleRead(34, running) },
+		"P7.lag: it exited in it, and was read":  func() { s.run("w0", 10, 26.5).staleRead(33, running) },
+		"P7.lag: it ended long before the cut":   func() { s.run("w0", 10, 14).unread().staleRead(33, running) },
+		"P7.lag: the fence's victim, after 15 s": func() { a.staleRead(35.1, running) },
+	}
+}
+
 func crash(s *story) bugs {
 	s.fault("power_loss", 20, 21, "w0")
 	a, recorded, unrecorded := s.run("w0", 10, 100).dies(20), s.run("w0", 10, 18.9), s.run("w0", 10, 19.5)
@@ -41,12 +57,51 @@ func crash(s *story) bugs {
 	unrecorded.lost(22)
 	recorded.result.At = at(25)
 	return bugs{
+		"P7.lag: it began after the restart":           func() { s.run("w0", 21.1, 100).staleRead(27, accepted) },
+		"P7.lag: it ran after the restart":             func() { s.run("w0", 22, 23).unread().staleRead(29, running) },
+		"P7.lag: it ended long before the crash":       func() { s.run("w0", 10, 14).unread().staleRead(27, running) },
+		"P7.lag: its result has been read":             func() { recorded.staleRead(27, running) },
 		"P5.not-queued: a later crash hides the queue": func() { s.drop(a.proc) },
 		"P8.fence: survivors of a restart":             func() { a.dies(31) },
 		"P9.lost-in-time: the old run is never closed": func() { a.read(36, running) },
 		"P10.in-time: the spool is not synced":         func() { recorded.lost(22) },
 		"P10.in-time: exited was published first":      func() { unrecorded.read(19.8, exited) },
 	}
+}
+
+// twoCrashes has a worker that comes back on old disks, so each loss waits for its own verdict.
+func twoCrashes(s *story) bugs {
+	s.fault("old_disk", 20, 22, "w0")
+	s.fault("old_disk", 29, 31, "w0")
+	first, second, unpublished := s.run("w0", 10, 100).dies(20), s.run("w0", 26, 100).dies(29), s.run("w0", 26, 28.9)
+	first.lost(32)
+	second.lost(41)
+	unpublished.lost(41)
+	late := s.run("w0", 30.9, 100)
+	late.create.Returned, late.proc.Started = at(31.1), at(31.1)
+	first.staleRead(28, running)
+	unpublished.staleRead(40, running)
+	behind := second.staleRead(36.5, running)
+	return bugs{
+		"P7.stale: behind after the second":            func() { behind.Stale = false },
+		"P7.lag: it exited between them, and was read": func() { s.run("w0", 22.5, 23).staleRead(36.5, running) },
+		"P7.lag: it exited 6 s before the second":      func() { s.run("w0", 22.5, 23).unread().staleRead(36.5, running) },
+		"P7.lag: it began as the second ended":         func() { late.staleRead(36.5, accepted) },
+		"P7.lag: the second has not come yet":          func() { l := s.run("w0", 22.5, 100).dies(29); l.lost(41); l.staleRead(28, accepted) },
+		"P7.lag: the first's victim, after 15 s":       func() { first.staleRead(36.5, running) },
+		"P9.lost-in-time: counted from the second":     func() { first.staleRead(36.5, running) },
+		"P9.lost-in-time: the second is never closed":  func() { second.staleRead(44.5, running) },
+	}
+}
+
+// crashLoop has crashes so close together that they count as one grave fault.
+func crashLoop(s *story) bugs {
+	s.fault("wipe_disk", 20, 22, "w0")
+	s.fault("wipe_disk", 23.5, 25, "w0")
+	a := s.run("w0", 23, 100).dies(23.5)
+	a.lost(38)
+	a.staleRead(37, running)
+	return bugs{"P7.lag: 15 s after the second": func() { a.staleRead(38.6, running) }}
 }
 
 func lostQuorum(s *story) bugs {

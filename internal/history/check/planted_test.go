@@ -25,9 +25,9 @@ type bugs map[string]func()
 
 var scenes = map[string]scene{
 	"one sandbox": oneSandbox, "retries": retries, "reads": reads, "kills": kills, "a full fleet": fullFleet,
-	"a long cut": longCut, "a crash": crash, "a lost quorum": lostQuorum, "harmless faults": harmlessFaults,
-	"a wiped disk": wipedDisk, "a lost machine": lostMachine, "a frozen host": frozenHost,
-	"the store down": storeDown, "steady load": steadyLoad,
+	"a long cut": longCut, "a short cut": shortCut, "a crash": crash, "two crashes": twoCrashes, "a crash loop": crashLoop,
+	"a lost quorum": lostQuorum, "harmless faults": harmlessFaults, "a wiped disk": wipedDisk, "a lost machine": lostMachine,
+	"a frozen host": frozenHost, "the store down": storeDown, "steady load": steadyLoad,
 }
 
 func TestEachPlantedBugIsCaught(t *testing.T) {

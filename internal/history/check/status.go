@@ -136,10 +136,7 @@ func (j *judge) freshness(s *sandbox) {
 		}
 		if truth := s.rankAt(r.Sent.Add(-maxStatusLag - j.e)); truth > rankAccepted {
 			fresh := rank(r.State) >= truth
-			// After a grave fault P9 governs, even if the worker is soon back.
-			grave, wasGrave := w.mayLose.find(r.Sent.Add(-lostWithin-j.e), r.Returned)
-			p9Governs := wasGrave && r.Sent <= grave.from.Add(lostWithin+j.e)
-			if p9Governs || w.troubled.touch(r.Sent.Add(-maxStatusLag-j.e), r.Returned.Add(j.e)) {
+			if w.troubled.touch(r.Sent.Add(-maxStatusLag-j.e), r.Returned.Add(j.e)) || j.awaitsVerdict(s, r) {
 				j.require(staleIsFlagged, fresh || r.Stale, "a read was over 5 s behind, and did not say so", s.fault(), s.proc, r)
 			} else {
 				j.require(statusLag, fresh, "a read was over 5 s behind a reachable worker", s.fault(), s.proc, r)
@@ -151,6 +148,28 @@ func (j *judge) freshness(s *sandbox) {
 			}
 		}
 	}
+}
+
+// awaitsVerdict says whether P9 governs a read although the worker is back: a fault of the last 15 s
+// may have taken this very sandbox.
+func (j *judge) awaitsVerdict(s *sandbox, r *history.Read) bool {
+	if result := first(s.delivered); result != nil && result.At.Add(j.e) < r.Sent {
+		return false
+	}
+	p, w := s.proc, s.worker
+	// The worker then had 5 s in which to publish the end, so no later fault can hide it.
+	endKnown := w.troubled.clearFrom(orForever(p.Gone), maxStatusLag+j.e).Add(maxStatusLag + j.e)
+	diedIn := func(f interval) bool {
+		return f.from <= min(endKnown, r.Sent) && r.Sent <= f.from.Add(lostWithin+j.e) &&
+			max(p.Started, p.Alive) <= min(f.from.Add(fenceAfter), r.Sent).Add(j.e)
+	}
+	// A crash takes only what began before the restart.
+	crashed := func(f interval) bool { return diedIn(f) && p.Started <= f.until.Add(j.e) }
+	// A fence may come after its cut has healed, but then only to what neither ended nor was killed.
+	fenced := func(f interval) bool {
+		return diedIn(f) && (p.Alive <= f.until.Add(j.e) || p.Finished == 0 && !s.killedBy(p.Alive))
+	}
+	return slices.ContainsFunc(w.crashes, crashed) || slices.ContainsFunc(w.mayLose, fenced)
 }
 
 // rankAt returns the least that had surely happened by t.

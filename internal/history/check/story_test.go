@@ -134,6 +134,18 @@ func (l life) read(t float64, state apiv1.State) *history.Read {
 	return r
 }
 
+func (l life) staleRead(t float64, state apiv1.State) *history.Read {
+	r := l.read(t, state)
+	r.Stale = true
+	return r
+}
+
+// unread keeps its result from the readers for half a minute.
+func (l life) unread() life {
+	l.result.At += 30e9
+	return l
+}
+
 func (l life) repeat(t float64, code apiv1.Error_Code) *history.Create {
 	c := again(l.story, l.create)
 	c.Purpose, c.Intended, c.Sent, c.Returned, c.Code, c.Retryable = history.Repeat, at(t), at(t), at(t+0.01), code, true
