@@ -9,9 +9,11 @@ record.py refill   URLS RECORD                        fills every declared slot,
 """
 
 import base64
+import errno
 import http.client
 import json
 import random
+import socket
 import sys
 import threading
 import time
@@ -25,6 +27,33 @@ mode, urls, path = sys.argv[1], sys.argv[2].split(","), sys.argv[3]
 record, lock = open(path, "a", buffering=1), threading.Lock()
 FEED_DRY_S = 20
 STATUS = {"bad_request": 400, "conflict": 409, "expired": 410, "refused": 429, "unavailable": 503}
+# As in the Go client, a silent connection is probed after 10 s, and given up 15 s later. A server that
+# merely hangs still answers the probes, so its call runs on to the 30 s that the judge forbids.
+PROBE_AFTER_S, DEAD_AFTER_S = 10, 15
+CHANNEL_OPTIONS = [
+    ("grpc.use_local_subchannel_pool", 1),
+    ("grpc.keepalive_time_ms", PROBE_AFTER_S * 1000),
+    ("grpc.keepalive_timeout_ms", DEAD_AFTER_S * 1000),
+    ("grpc.http2.ping_timeout_ms", DEAD_AFTER_S * 1000),
+    ("grpc.http2.max_pings_without_data", 0),
+]
+
+
+class ProbedConnection(http.client.HTTPConnection):
+    """Fails with ETIMEDOUT if the server's machine stops answering."""
+
+    def connect(self):
+        self.sock = socket.socket()
+        self.sock.settimeout(self.timeout)
+        self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for option, value in [
+            (socket.TCP_NODELAY, 1),
+            (socket.TCP_KEEPIDLE, PROBE_AFTER_S),
+            (socket.TCP_KEEPINTVL, 1),
+            (socket.TCP_USER_TIMEOUT, (PROBE_AFTER_S + DEAD_AFTER_S) * 1000),
+        ]:
+            self.sock.setsockopt(socket.IPPROTO_TCP, option, value)
+        self.sock.connect((self.host, self.port))
 
 
 def write(entry):
@@ -36,7 +65,7 @@ def call(op, method, url, body=None, timeout_s=30, **about):
     """Makes one call through any scheduler, and records it. Status 0 means no answer."""
     host = random.choice(urls)
     entry = dict(about, mode=mode, op=op, via=host, sent=time.monotonic(), wall=time.time(), status=0)
-    conn = http.client.HTTPConnection(host, timeout=timeout_s)
+    conn = ProbedConnection(host, timeout=timeout_s)
     try:
         conn.request(method, url, body and json.dumps(body))
         resp = conn.getresponse()
@@ -45,7 +74,7 @@ def call(op, method, url, body=None, timeout_s=30, **about):
         entry["body"] = [json.loads(x) for x in text.splitlines() if x] if op == "exec" else json.loads(text)
         del entry["text"]
     except (OSError, http.client.HTTPException, ValueError) as err:
-        entry["failed"] = repr(err)
+        entry["failed"] = "its machine is silent" if getattr(err, "errno", None) == errno.ETIMEDOUT else repr(err)
     conn.close()
     write(entry)
     return entry
@@ -56,7 +85,7 @@ def stream(specs, timeout_s):
     host, indexes, known = random.choice(urls), [], set()
     entry = dict(mode=mode, via=host, sent=time.monotonic(), wall=time.time(), streamed=True)
     request, end = pb.CreateBatchRequest(requests=[pb.CreateRequest(**spec) for spec in specs]), dict(status=200)
-    with grpc.insecure_channel(host, [("grpc.use_local_subchannel_pool", 1)]) as channel:
+    with grpc.insecure_channel(host, CHANNEL_OPTIONS) as channel:
         method = channel.unary_stream("/swarmbox.v1.Swarmbox/CreateStream", pb.CreateBatchRequest.SerializeToString, pb.SomeAnswers.FromString)
         try:
             for some in method(request, timeout=timeout_s):
