@@ -51,9 +51,10 @@ real machines, containment, TLS, and the 24-hour and 7-day retentions. What the 
 |---|---|---|---|
 | 5 | The whole ledger restarts while a worker stays silent. Reads of its sandboxes got 503 for up to 10.7 s. guarantees.md allowed 11 s, and the checker 10. | A ledger cannot know how long it was down, so its verdict must wait out a whole fence. | [Changed](reads-after-a-restart.md) in `845181b` and `9a0db6f`, and the same seed passes the same checker. But see 8. Such a sandbox can still read `lost` later than 15 s after its cut, as guarantees.md says. |
 | 6 | `make conformance` fails two tests for an ordinary user. | They expect a memory limit, which needs root. | The README says so. |
-| 7 | A worker comes back on an old disk twice in 9 s. 8.4 s after the second crash, a sandbox that died in it read `running`, and `stale`. `P7.lag` broke, 15 times. | By reading the code: such a worker cannot name its last incarnation, so its sandboxes wait for the verdict. The checker allows that for 15 s after a grave fault, but counts from the first of two. | The checker was wrong: P9 gives that sandbox 15 s from the second crash. With `ac0b94f` the saved history, judged again and not run again, holds all 34 rules. **Still open**, as that change is [not as strict](replaced-tests.md): it also excuses sandboxes that did not die in the crash. It was undone in `d6324a5`. guarantees.md now names the case. |
+| 7 | A worker comes back on an old disk twice in 9 s. 8.4 s after the second crash, a sandbox that died in it read `running`, and `stale`. `P7.lag` broke, 15 times. | By reading the code: such a worker cannot name its last incarnation, so its sandboxes wait for the verdict. The checker allows that for 15 s after a grave fault, but counts from the first of two. | The checker was wrong: P9 gives that sandbox 15 s from the second crash. A first change, `ac0b94f`, was too loose and was undone. Since `ee2bb74`, which [awaits review](replaced-tests.md), only a sandbox that the fault could have taken is excused. The saved history, judged again and not run again, holds all 34 rules. So does `P7.lag` in [97 new ones](#a-search-for-chance-failures). guarantees.md now names the case. |
 | 8 | In M5, after a power loss of everything, one read of 493,887 got 503 13.6 s after the ledgers were started. `P7.answered` allows 10. | Probably: the ledgers took 4 s to catch up, the verdict 10.5 s more, and the read waits only 3 s. One warning supports this; the other logs went with the next power loss. | **Open.** guarantees.md calls it a known miss. |
-| 9 | In M5 and M6, 27 calls of the recording client had no answer in 30 s. | Each went to a scheduler at most 3.1 s before its machine lost power. Nothing closed the connection, and that client sends no keepalives. | No server can answer those. The judge's rule is unchanged, so both records fail it. A client needs a timeout of its own. |
+| 9 | In M5 and M6, 27 calls of the recording client had no answer in 30 s. | Each went to a scheduler at most 3.1 s before its machine lost power. Nothing closed the connection, and that client sends no keepalives. | No server can answer those. The judge's rule is unchanged, so both records fail it. Since `15859c3`, which awaits review, it probes as the Go client does. That was tried against stand-in servers; M5 and M6 were not run again. |
+| 10 | The ledger leader's disk stalls 500 ms at a time. In 1 run of 82 a second started only 90% of its offers, which fails *ledger-disk-slow-or-full*. In 6 more, one or two raced keys were late. | The leader takes up to 2.7 s to hand over, and until then a raced key can wait 1.6 s. | **Open.** The test is right. |
 
 No run showed a duplicate, a wrong or missing result, a state that went back, a worker over its capacity,
 or a late fence.
@@ -78,6 +79,16 @@ It has 32 cores. Up to six of these ran side by side, but *restarts* ran alone.
 | `local.py`, 9201 to 9203 | 9201 passed: 1,092 sandboxes, 12,913 calls. The judge first crashed on a line that the client should not have written, and judged the record without those | Both others passed: 4,237 sandboxes, 42,131 calls, 12 drains | 9204 passed: 1,528 sandboxes, 17,134 calls, 6 drains |
 | by hand | All as documented. With one of two cells frozen for 3 s, a stream answered the other's 91 keys at once. The SDK gave each of 8,000 jobs once, through 21 faults | | |
 | the README | | Every command works from a fresh clone, as root and as an ordinary user, but for finding 6. `make test` was left to others. Its figures match the runs that they name | |
+
+## A search for chance failures
+
+On the system of `7ecd961` (four runs had a trial fix of finding 10), beside other work that took the load average past 200. Of 97 histories, 89 are of the suite's
+scenarios or variants of them. Eight have random crashes, pauses and cuts, close together on the same workers; the old `P7.lag`
+failed four of those, and the new one none. Seven runs **failed** `P5.room`, two of them `P12.no-stall` too, all in the
+same second, in which the host held up every cluster's starts. One variant failed on purpose, for [a replaced test](replaced-tests.md).
+
+The first fault of *ledger-disk-slow-or-full* was also run alone, 96 times. The host held up starts in 14, and seven of those
+**failed**. The other 82 gave finding 10.
 
 ## Runs on twelve machines
 

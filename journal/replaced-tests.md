@@ -32,6 +32,9 @@ change beside the rules that judge it; the fault suite was not run for them.
 | `b5b5681` the lease is 8 s when killing takes 1.4 s, not 2.8 s | Nothing: the formula was changed on purpose. | As strict: the same equality at none, some and too much, and no lease is longer than before. Neither version shows that the shortest lease outlasts a 5 s cut; [the final check](final-check.md) tries that. |
 | `d8f2772` the audit's *restarts* demands 95% of every second with room, in place of serving within 10 s | Its second kill comes 2 s after the first, which leaves no second in which to judge the first. | As strict: the same seed and faults, and every second with room is judged. |
 | `ac0b94f` checker: `P7.lag` does not count a grave fault that was over before the sandbox was asked for | After two crashes it counted P9's 15 s from the first, even for a sandbox that began later and died in the second. The new story, *two crashes*, fails without the change. | **Not as strict.** It is right for that sandbox, but it also excuses ones that did not die in the second crash. Kill a worker from 20 to 22 s and from 29 to 31 s, and read at 36.5 s. A sandbox that exited at 23 s, and whose result was read at 24 s, may say `running`. One asked for at 30.9 s, and running since 31.1 s, may say `accepted`. Both need only say `stale`. Both break P7; the old rule caught them, and the new one does not. After a single crash, both rules miss them. **Undone** in `d6324a5`. |
+| `ee2bb74` checker: `P7.lag` excuses a stale read only if a fault of the last 15 s could have taken that sandbox | It counted from the first of two crashes, and excused every sandbox of the worker. | *Not yet reviewed.* Its author says: the 15 s stay. The sandbox must have died by the fence and before the read, have begun before the restart, have had no 5 s in which to publish its end, and have no result yet. Both histories above are planted, and caught, as are nine bugs that the old rule missed. Only the victim of a later fault is newly excused. |
+| `15859c3` the recording client probes a silent connection, and gives it up after 25 s | It waited 30 s on a machine with no power, and blamed the scheduler. | *Not yet reviewed.* Its author says: the judge is unchanged, and a server that hangs still answers probes. Against stand-in servers, HTTP and gRPC calls ended at 25 s with all packets dropped, and at 30 s, as hangs, with a stuck handler. A process frozen for over 25 s now ends a gRPC call, as it does for the Go client. |
+| `02a0b1f` *ledger-short-cuts* gains a second pause, and 7 s of load to cover it | Its one case of `P12.no-central-store` came within 10 s of a 5 s cut, and so vanished if `nft` took over 250 ms to undo that. It takes about 30 ms, and has taken 231. | *Not yet reviewed.* Its author says: only more was added, and a usual run has two cases. With that cut made 5.3 s, the old scenario fails for want of a case and the new one has one. Such a run may still lose nothing, but the 10 s after that cut are not held to 95%, as was already so for the other cuts. |
 
 ## The 503 before a verdict
 
