@@ -99,5 +99,5 @@ func (s *Scheduler) KillRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 }
 
 func (s *Scheduler) ReadFeed(ctx context.Context, req *apiv1.ReadFeedRequest) (*apiv1.ReadFeedResponse, error) {
-	return s.feed.ReadAhead(ctx, req)
+	return s.feed.Read(ctx, req)
 }

@@ -32,7 +32,6 @@ type Reader struct {
 	peers      *rpc.Peers
 	collectors func(cell uint32) []string
 	health     []health
-	shelf      shelf
 }
 
 // health keeps a cell that is down from slowing every page.
