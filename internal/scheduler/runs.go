@@ -101,3 +101,8 @@ func (s *Scheduler) KillRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 func (s *Scheduler) ReadFeed(ctx context.Context, req *apiv1.ReadFeedRequest) (*apiv1.ReadFeedResponse, error) {
 	return s.feed.Read(ctx, req)
 }
+
+// ReadFeedStream implements the API.
+func (s *Scheduler) ReadFeedStream(req *apiv1.ReadFeedRequest, stream apiv1.Swarmbox_ReadFeedStreamServer) error {
+	return s.feed.Stream(stream.Context(), req, stream.Send)
+}

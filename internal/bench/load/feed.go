@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"io"
 	"math"
 	"math/rand/v2"
 	"sync/atomic"
@@ -69,7 +70,14 @@ func (g *Generator) follow(ctx context.Context, r *reader) {
 			s, silent = g.schedulers.pick(nil)
 			since = sent
 		}
-		page, err := s.readFeed(ctx, silent, request)
+		err := s.readFeed(ctx, silent, request, func(page *apiv1.ReadFeedResponse) {
+			failures, request.Cursor = 0, page.Cursor
+			if len(page.Results)+len(page.Lost)+len(page.ResultLost) == 0 {
+				r.dryAt.Store(int64(sent))
+			} else {
+				g.recordPage(r, page)
+			}
+		})
 		if err != nil {
 			if codeOf(err) != apiv1.Error_unavailable {
 				g.meter.sawError(err)
@@ -77,19 +85,13 @@ func (g *Generator) follow(ctx context.Context, r *reader) {
 			ctxtime.Sleep(ctx, backoff(failures))
 			failures++
 			s, silent = g.schedulers.pick(s)
-			continue
-		}
-		failures, request.Cursor = 0, page.Cursor
-		if len(page.Results)+len(page.Lost)+len(page.ResultLost) == 0 {
-			r.dryAt.Store(int64(sent))
-		} else {
-			g.recordPage(r, page)
 		}
 	}
 }
 
-// readFeed gives up if the scheduler falls silent. The cursor makes that safe.
-func (s *scheduler) readFeed(ctx context.Context, silent <-chan struct{}, request *apiv1.ReadFeedRequest) (page *apiv1.ReadFeedResponse, err error) {
+// readFeed takes each page of one stream. It gives up if the scheduler falls silent, which the
+// cursor makes safe.
+func (s *scheduler) readFeed(ctx context.Context, silent <-chan struct{}, request *apiv1.ReadFeedRequest, take func(*apiv1.ReadFeedResponse)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -100,11 +102,28 @@ func (s *scheduler) readFeed(ctx context.Context, silent <-chan struct{}, reques
 		case <-ctx.Done():
 		}
 	}()
-	err = s.call(ctx, feedWait, func(ctx context.Context) (err error) {
-		page, err = s.feed.ReadFeed(ctx, request)
-		return err
-	})
-	return page, err
+	var stream apiv1.Swarmbox_ReadFeedStreamClient
+	for more := true; more; {
+		err := s.call(ctx, feedWait, func(onePage context.Context) (err error) {
+			defer context.AfterFunc(onePage, cancel)()
+			if stream == nil {
+				if stream, err = s.feed.ReadFeedStream(ctx, request); err != nil {
+					return err
+				}
+			}
+			page, err := stream.Recv()
+			if err == nil {
+				take(page)
+			} else if err == io.EOF {
+				more, err = false, nil
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (g *Generator) recordPage(r *reader, page *apiv1.ReadFeedResponse) {

@@ -20,7 +20,11 @@ import (
 const (
 	// pageBytes bounds a page, but for two entries, which are never split.
 	pageBytes = 8 << 20
-	maxWait   = time.Minute
+	// behindBytes is the size of a page which suggests that more is waiting.
+	behindBytes = pageBytes / 4
+	// maxStreamPages ends a stream, so that a reader's bytes move between schedulers.
+	maxStreamPages = 32
+	maxWait        = time.Minute
 	// cellPatience is how long a page that has something waits for the other cells, or longer
 	// for one that is known to be slow.
 	cellPatience = 2 * time.Second
@@ -75,6 +79,22 @@ func (r *Reader) Read(ctx context.Context, req *apiv1.ReadFeedRequest) (*apiv1.R
 		go p.follow(ctx, i, l)
 	}
 	return p.gather(at, awaited)
+}
+
+// Stream sends the next page of a feed and, while they are large, those after it. If send returns
+// before its page has arrived, as gRPC's does, then the next is fetched meanwhile.
+func (r *Reader) Stream(ctx context.Context, req *apiv1.ReadFeedRequest, send func(*apiv1.ReadFeedResponse) error) error {
+	for sent := range maxStreamPages {
+		resp, err := r.Read(ctx, req)
+		if err != nil || sent > 0 && isEmpty(resp) {
+			return err
+		}
+		if err := send(resp); err != nil || resp.SizeVT() < behindBytes {
+			return err
+		}
+		req = &apiv1.ReadFeedRequest{Run: req.Run, Cursor: resp.Cursor, Partition: req.Partition, Partitions: req.Partitions}
+	}
+	return nil
 }
 
 // gather builds the page from its lanes' reports. It ends once every lane has, or once there is

@@ -2692,7 +2692,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\rout_of_memory\x10\x03\x12\n" +
 	"\n" +
 	"\x06killed\x10\x04\x12\x13\n" +
-	"\x0ffailed_to_start\x10\x052\x84\t\n" +
+	"\x0ffailed_to_start\x10\x052\xd5\t\n" +
 	"\bSwarmbox\x12:\n" +
 	"\x06Create\x12\x1a.swarmbox.v1.CreateRequest\x1a\x14.swarmbox.v1.Sandbox\x12D\n" +
 	"\vCreateBatch\x12\x1f.swarmbox.v1.CreateBatchRequest\x1a\x14.swarmbox.v1.Answers\x12K\n" +
@@ -2708,7 +2708,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\bListRuns\x12\x1c.swarmbox.v1.ListRunsRequest\x1a\x1d.swarmbox.v1.ListRunsResponse\x12;\n" +
 	"\x04List\x12\x18.swarmbox.v1.ListRequest\x1a\x19.swarmbox.v1.ListResponse\x12:\n" +
 	"\aKillRun\x12\x1b.swarmbox.v1.KillRunRequest\x1a\x12.swarmbox.v1.Empty\x12G\n" +
-	"\bReadFeed\x12\x1c.swarmbox.v1.ReadFeedRequest\x1a\x1d.swarmbox.v1.ReadFeedResponse\x12<\n" +
+	"\bReadFeed\x12\x1c.swarmbox.v1.ReadFeedRequest\x1a\x1d.swarmbox.v1.ReadFeedResponse\x12O\n" +
+	"\x0eReadFeedStream\x12\x1c.swarmbox.v1.ReadFeedRequest\x1a\x1d.swarmbox.v1.ReadFeedResponse0\x01\x12<\n" +
 	"\bGetFleet\x12\x1c.swarmbox.v1.GetFleetRequest\x1a\x12.swarmbox.v1.Fleet\x126\n" +
 	"\x05Drain\x12\x19.swarmbox.v1.DrainRequest\x1a\x12.swarmbox.v1.Empty\x12F\n" +
 	"\rAcceptKeyLoss\x12!.swarmbox.v1.AcceptKeyLossRequest\x1a\x12.swarmbox.v1.EmptyB1Z/github.com/swarmbox/swarmbox/proto/api/v1;apiv1b\x06proto3"
@@ -2818,29 +2819,31 @@ var file_api_v1_api_proto_depIdxs = []int32{
 	24, // 43: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
 	26, // 44: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
 	27, // 45: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
-	30, // 46: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
-	32, // 47: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
-	33, // 48: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	7,  // 49: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
-	10, // 50: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
-	11, // 51: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
-	7,  // 52: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
-	10, // 53: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
-	7,  // 54: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
-	7,  // 55: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
-	15, // 56: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
-	17, // 57: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
-	5,  // 58: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
-	3,  // 59: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
-	23, // 60: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	25, // 61: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
-	3,  // 62: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.Empty
-	28, // 63: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
-	31, // 64: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
-	3,  // 65: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
-	3,  // 66: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	49, // [49:67] is the sub-list for method output_type
-	31, // [31:49] is the sub-list for method input_type
+	27, // 46: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
+	30, // 47: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
+	32, // 48: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
+	33, // 49: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	7,  // 50: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
+	10, // 51: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
+	11, // 52: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
+	7,  // 53: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
+	10, // 54: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
+	7,  // 55: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
+	7,  // 56: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
+	15, // 57: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
+	17, // 58: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
+	5,  // 59: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
+	3,  // 60: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
+	23, // 61: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	25, // 62: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
+	3,  // 63: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.Empty
+	28, // 64: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
+	28, // 65: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
+	31, // 66: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
+	3,  // 67: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
+	3,  // 68: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	50, // [50:69] is the sub-list for method output_type
+	31, // [31:50] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
 	31, // [31:31] is the sub-list for extension extendee
 	0,  // [0:31] is the sub-list for field type_name

@@ -21,24 +21,25 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Swarmbox_Create_FullMethodName        = "/swarmbox.v1.Swarmbox/Create"
-	Swarmbox_CreateBatch_FullMethodName   = "/swarmbox.v1.Swarmbox/CreateBatch"
-	Swarmbox_CreateStream_FullMethodName  = "/swarmbox.v1.Swarmbox/CreateStream"
-	Swarmbox_Get_FullMethodName           = "/swarmbox.v1.Swarmbox/Get"
-	Swarmbox_GetBatch_FullMethodName      = "/swarmbox.v1.Swarmbox/GetBatch"
-	Swarmbox_Wait_FullMethodName          = "/swarmbox.v1.Swarmbox/Wait"
-	Swarmbox_Kill_FullMethodName          = "/swarmbox.v1.Swarmbox/Kill"
-	Swarmbox_GetResult_FullMethodName     = "/swarmbox.v1.Swarmbox/GetResult"
-	Swarmbox_Exec_FullMethodName          = "/swarmbox.v1.Swarmbox/Exec"
-	Swarmbox_ReadFile_FullMethodName      = "/swarmbox.v1.Swarmbox/ReadFile"
-	Swarmbox_WriteFile_FullMethodName     = "/swarmbox.v1.Swarmbox/WriteFile"
-	Swarmbox_ListRuns_FullMethodName      = "/swarmbox.v1.Swarmbox/ListRuns"
-	Swarmbox_List_FullMethodName          = "/swarmbox.v1.Swarmbox/List"
-	Swarmbox_KillRun_FullMethodName       = "/swarmbox.v1.Swarmbox/KillRun"
-	Swarmbox_ReadFeed_FullMethodName      = "/swarmbox.v1.Swarmbox/ReadFeed"
-	Swarmbox_GetFleet_FullMethodName      = "/swarmbox.v1.Swarmbox/GetFleet"
-	Swarmbox_Drain_FullMethodName         = "/swarmbox.v1.Swarmbox/Drain"
-	Swarmbox_AcceptKeyLoss_FullMethodName = "/swarmbox.v1.Swarmbox/AcceptKeyLoss"
+	Swarmbox_Create_FullMethodName         = "/swarmbox.v1.Swarmbox/Create"
+	Swarmbox_CreateBatch_FullMethodName    = "/swarmbox.v1.Swarmbox/CreateBatch"
+	Swarmbox_CreateStream_FullMethodName   = "/swarmbox.v1.Swarmbox/CreateStream"
+	Swarmbox_Get_FullMethodName            = "/swarmbox.v1.Swarmbox/Get"
+	Swarmbox_GetBatch_FullMethodName       = "/swarmbox.v1.Swarmbox/GetBatch"
+	Swarmbox_Wait_FullMethodName           = "/swarmbox.v1.Swarmbox/Wait"
+	Swarmbox_Kill_FullMethodName           = "/swarmbox.v1.Swarmbox/Kill"
+	Swarmbox_GetResult_FullMethodName      = "/swarmbox.v1.Swarmbox/GetResult"
+	Swarmbox_Exec_FullMethodName           = "/swarmbox.v1.Swarmbox/Exec"
+	Swarmbox_ReadFile_FullMethodName       = "/swarmbox.v1.Swarmbox/ReadFile"
+	Swarmbox_WriteFile_FullMethodName      = "/swarmbox.v1.Swarmbox/WriteFile"
+	Swarmbox_ListRuns_FullMethodName       = "/swarmbox.v1.Swarmbox/ListRuns"
+	Swarmbox_List_FullMethodName           = "/swarmbox.v1.Swarmbox/List"
+	Swarmbox_KillRun_FullMethodName        = "/swarmbox.v1.Swarmbox/KillRun"
+	Swarmbox_ReadFeed_FullMethodName       = "/swarmbox.v1.Swarmbox/ReadFeed"
+	Swarmbox_ReadFeedStream_FullMethodName = "/swarmbox.v1.Swarmbox/ReadFeedStream"
+	Swarmbox_GetFleet_FullMethodName       = "/swarmbox.v1.Swarmbox/GetFleet"
+	Swarmbox_Drain_FullMethodName          = "/swarmbox.v1.Swarmbox/Drain"
+	Swarmbox_AcceptKeyLoss_FullMethodName  = "/swarmbox.v1.Swarmbox/AcceptKeyLoss"
 )
 
 // SwarmboxClient is the client API for Swarmbox service.
@@ -77,6 +78,10 @@ type SwarmboxClient interface {
 	KillRun(ctx context.Context, in *KillRunRequest, opts ...grpc.CallOption) (*Empty, error)
 	// ReadFeed returns a run's next results and losses. Following its cursor gives each once.
 	ReadFeed(ctx context.Context, in *ReadFeedRequest, opts ...grpc.CallOption) (*ReadFeedResponse, error)
+	// ReadFeedStream gives the page that ReadFeed would. For a reader that is behind it goes on with
+	// those after it, and fetches each while the last is on its way. Only the first can be empty. When
+	// it ends, well or badly, call it again with the last page's cursor. It is only served over gRPC.
+	ReadFeedStream(ctx context.Context, in *ReadFeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadFeedResponse], error)
 	// GetFleet returns this scheduler's cached view of the cluster.
 	GetFleet(ctx context.Context, in *GetFleetRequest, opts ...grpc.CallOption) (*Fleet, error)
 	// Drain tells a worker to accept nothing more, finish its work, hand on its duties and exit.
@@ -262,6 +267,25 @@ func (c *swarmboxClient) ReadFeed(ctx context.Context, in *ReadFeedRequest, opts
 	return out, nil
 }
 
+func (c *swarmboxClient) ReadFeedStream(ctx context.Context, in *ReadFeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadFeedResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Swarmbox_ServiceDesc.Streams[2], Swarmbox_ReadFeedStream_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReadFeedRequest, ReadFeedResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Swarmbox_ReadFeedStreamClient = grpc.ServerStreamingClient[ReadFeedResponse]
+
 func (c *swarmboxClient) GetFleet(ctx context.Context, in *GetFleetRequest, opts ...grpc.CallOption) (*Fleet, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Fleet)
@@ -328,6 +352,10 @@ type SwarmboxServer interface {
 	KillRun(context.Context, *KillRunRequest) (*Empty, error)
 	// ReadFeed returns a run's next results and losses. Following its cursor gives each once.
 	ReadFeed(context.Context, *ReadFeedRequest) (*ReadFeedResponse, error)
+	// ReadFeedStream gives the page that ReadFeed would. For a reader that is behind it goes on with
+	// those after it, and fetches each while the last is on its way. Only the first can be empty. When
+	// it ends, well or badly, call it again with the last page's cursor. It is only served over gRPC.
+	ReadFeedStream(*ReadFeedRequest, grpc.ServerStreamingServer[ReadFeedResponse]) error
 	// GetFleet returns this scheduler's cached view of the cluster.
 	GetFleet(context.Context, *GetFleetRequest) (*Fleet, error)
 	// Drain tells a worker to accept nothing more, finish its work, hand on its duties and exit.
@@ -389,6 +417,9 @@ func (UnimplementedSwarmboxServer) KillRun(context.Context, *KillRunRequest) (*E
 }
 func (UnimplementedSwarmboxServer) ReadFeed(context.Context, *ReadFeedRequest) (*ReadFeedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadFeed not implemented")
+}
+func (UnimplementedSwarmboxServer) ReadFeedStream(*ReadFeedRequest, grpc.ServerStreamingServer[ReadFeedResponse]) error {
+	return status.Error(codes.Unimplemented, "method ReadFeedStream not implemented")
 }
 func (UnimplementedSwarmboxServer) GetFleet(context.Context, *GetFleetRequest) (*Fleet, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetFleet not implemented")
@@ -676,6 +707,17 @@ func _Swarmbox_ReadFeed_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Swarmbox_ReadFeedStream_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReadFeedRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(SwarmboxServer).ReadFeedStream(m, &grpc.GenericServerStream[ReadFeedRequest, ReadFeedResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Swarmbox_ReadFeedStreamServer = grpc.ServerStreamingServer[ReadFeedResponse]
+
 func _Swarmbox_GetFleet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetFleetRequest)
 	if err := dec(in); err != nil {
@@ -811,6 +853,11 @@ var Swarmbox_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Exec",
 			Handler:       _Swarmbox_Exec_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ReadFeedStream",
+			Handler:       _Swarmbox_ReadFeedStream_Handler,
 			ServerStreams: true,
 		},
 	},
