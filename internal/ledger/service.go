@@ -22,8 +22,6 @@ import (
 const (
 	bindingsPerChunk = 4096
 	maxFeedWait      = time.Minute
-	maxVerdictWait   = 3 * time.Second
-	verdictPoll      = 50 * time.Millisecond
 )
 
 var errStarting = sandbox.Unavailable("this ledger replica is still starting")
@@ -61,26 +59,9 @@ func (l *ledger) Publish(ctx context.Context, req *nodev1.PublishRequest) (*node
 }
 
 func (l *ledger) Status(ctx context.Context, req *nodev1.StatusRequest) (*nodev1.StatusResponse, error) {
-	var cold, verdictNear bool
-	statuses := func(s *state.State) *nodev1.StatusResponse {
-		resp, now := &nodev1.StatusResponse{}, time.Now()
-		verdictNear = false
-		for _, id := range req.Ids {
-			status := s.Status(sandbox.IDOf(id), now)
-			if status.Error.GetRetryable() {
-				cold, verdictNear = !s.Warm(now), verdictNear || s.VerdictIsNear(id.GetIncarnation(), now)
-			}
-			resp.Statuses = append(resp.Statuses, status)
-		}
-		return resp
-	}
-	resp, err := read(ctx, l, statuses)
-	if cold {
+	resp, err := read(ctx, l, func(s *state.State) *nodev1.StatusResponse { return s.Statuses(req, time.Now()) })
+	if err == nil && resp == nil {
 		return nil, errStarting
-	}
-	// A short wait for the answer is better than an error.
-	for began := time.Now(); verdictNear && time.Since(began) < maxVerdictWait && ctxtime.Sleep(ctx, verdictPoll); {
-		resp = peek(l, statuses)
 	}
 	return resp, err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -20,6 +21,9 @@ const (
 	maxGetBatch = 10_000
 	// readPatience is how long a read waits for one replica before it also asks another.
 	readPatience = 200 * time.Millisecond
+	// maxVerdictWait outlasts the 6.5 s from when a ledger calls a verdict near until it is due.
+	maxVerdictWait = 7500 * time.Millisecond
+	verdictPoll    = 500 * time.Millisecond
 
 	defaultWaitS, maxWaitS = 30, 60
 	minPoll, maxPoll       = 10 * time.Millisecond, 250 * time.Millisecond
@@ -39,8 +43,6 @@ func (s *Scheduler) parseID(text string) (sandbox.ID, error) {
 // statuses reads from the ledgers, and never from the view: only they keep reads from going
 // backwards between one scheduler and another.
 func (s *Scheduler) statuses(ctx context.Context, texts []string, patience time.Duration) []*nodev1.Status {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	statuses, ids, cells := make([]*nodev1.Status, len(texts)), make([]*nodev1.ID, len(texts)), make([]int, len(texts))
 	for i, text := range texts {
 		id, err := s.parseID(text)
@@ -53,7 +55,7 @@ func (s *Scheduler) statuses(ctx context.Context, texts []string, patience time.
 		for _, i := range indexes {
 			req.Ids = append(req.Ids, ids[i])
 		}
-		resp, err := ledgerclient.Hedge(ctx, s.ledgers[cell], patience, nodev1.LedgerClient.Status, req)
+		resp, err := s.cellStatuses(ctx, cell, req, patience)
 		for j, i := range indexes {
 			if j < len(resp.GetStatuses()) {
 				statuses[i] = resp.Statuses[j]
@@ -63,6 +65,25 @@ func (s *Scheduler) statuses(ctx context.Context, texts []string, patience time.
 		}
 	})
 	return statuses
+}
+
+// cellStatuses waits for a verdict that is near, since an answer is better than an error.
+func (s *Scheduler) cellStatuses(ctx context.Context, cell uint32, req *nodev1.StatusRequest, patience time.Duration) (*nodev1.StatusResponse, error) {
+	ask := func() (*nodev1.StatusResponse, error) {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		return ledgerclient.Hedge(ctx, s.ledgers[cell], patience, nodev1.LedgerClient.Status, req)
+	}
+	resp, err := ask()
+	if !resp.GetVerdictNear() {
+		return resp, err
+	}
+	// Only the first answer says whether to wait: a replica that caught up later thinks it far off.
+	unavailable := func(status *nodev1.Status) bool { return status.Error.GetRetryable() }
+	for began := time.Now(); slices.ContainsFunc(resp.GetStatuses(), unavailable) && time.Since(began) < maxVerdictWait && ctxtime.Sleep(ctx, verdictPoll); {
+		resp, err = ask()
+	}
+	return resp, err
 }
 
 func (s *Scheduler) Get(ctx context.Context, req *apiv1.SandboxRequest) (*apiv1.Sandbox, error) {

@@ -17,6 +17,8 @@ const (
 	// then comes when that state is hurryAge old, but never after less silence than hurriedLostAfter.
 	hurryAge         = overdueAfter - 800*time.Millisecond
 	hurriedLostAfter = 10500 * time.Millisecond
+	// verdictNearAfter is the silence from which a read may as well wait for the verdict as fail.
+	verdictNearAfter = 4 * time.Second
 	// followerDelay lets the leader give a verdict first.
 	followerDelay = 400 * time.Millisecond
 	// echoAge is how long ago a publish may have first arrived for its echo to renew a lease. With
@@ -177,14 +179,6 @@ func (s *State) verdicts(now time.Time, leader bool) (commands []*ledgerv1.Comma
 	return commands
 }
 
-// VerdictIsNear reports whether an incarnation whose state is overdue will soon be given up. It
-// allows for a leader that caught up a few seconds before this replica did, and so counts from earlier.
-func (s *State) VerdictIsNear(incarnation uint32, now time.Time) bool {
-	const soon = 5 * time.Second
-	inc := s.liveIncarnation(incarnation)
-	return inc != nil && now.Sub(inc.renewedAt) > hurriedLostAfter-soon
-}
-
 func (s *State) verdict(v *ledgerv1.Verdict) {
 	if inc := s.liveIncarnation(v.Incarnation); inc != nil && inc.Renewed == v.Renewed {
 		s.end(inc)
@@ -232,9 +226,9 @@ func (s *State) heardSinceCatchUp(inc *incarnation) bool {
 	return !s.caughtUpAt.IsZero() && !inc.renewedAt.Before(s.caughtUpAt)
 }
 
-// Warm reports whether every worker that is in touch has had time to publish since the replica
+// warm reports whether every worker that is in touch has had time to publish since the replica
 // caught up. Until then, another replica can answer for more of them.
-func (s *State) Warm(now time.Time) bool {
+func (s *State) warm(now time.Time) bool {
 	return !s.caughtUpAt.IsZero() && now.Sub(s.caughtUpAt) > logPause
 }
 

@@ -194,6 +194,22 @@ func (s *State) Status(id sandbox.ID, now time.Time) *nodev1.Status {
 	return status
 }
 
+// Statuses answers a batch. It returns nil if a replica that caught up earlier could answer more of it.
+func (s *State) Statuses(req *nodev1.StatusRequest, now time.Time) *nodev1.StatusResponse {
+	resp := &nodev1.StatusResponse{}
+	for _, id := range req.Ids {
+		status := s.Status(sandbox.IDOf(id), now)
+		if status.Error.GetRetryable() {
+			if !s.warm(now) {
+				return nil
+			}
+			resp.VerdictNear = resp.VerdictNear || now.Sub(s.incarnations[id.Incarnation].renewedAt) > verdictNearAfter
+		}
+		resp.Statuses = append(resp.Statuses, status)
+	}
+	return resp
+}
+
 func (s *State) describe(inc *incarnation, r *record, now time.Time) *apiv1.Sandbox {
 	return &apiv1.Sandbox{
 		Id:           s.id(inc, r).String(),

@@ -191,6 +191,23 @@ func TestALedgerThatWasAwayDoesNotSayRunning(t *testing.T) {
 	require.Equal(t, apiv1.State_running, w.status(1).Sandbox.State)
 }
 
+func TestAfterARestartASilentWorkersVerdictIsNearFromFourSecondsOn(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	w.publish(change(1, apiv1.State_running))
+	c.State, _ = Restore(testConfig, c.Checkpoint(), c.now)
+	c.CaughtUp(c.now.Add(time.Millisecond))
+	req := &nodev1.StatusRequest{Ids: []*nodev1.ID{sandbox.ID{Incarnation: w.next.Incarnation, Seq: 1}.Proto()}}
+
+	require.Nil(t, c.Statuses(req, c.now.Add(time.Second)), "another replica may know more")
+	require.False(t, c.Statuses(req, c.now.Add(4*time.Second)).VerdictNear)
+	require.True(t, c.Statuses(req, c.now.Add(4100*time.Millisecond)).VerdictNear)
+	c.apply(c.verdicts(c.now.Add(hurriedLostAfter), true)...)
+	resp := c.Statuses(req, c.now.Add(hurriedLostAfter))
+	require.False(t, resp.VerdictNear)
+	require.Equal(t, apiv1.State_lost, resp.Statuses[0].Sandbox.State)
+}
+
 func TestAVerdictLosesToARenewalThatWasLoggedFirst(t *testing.T) {
 	c := newCell()
 	w := c.join("a")

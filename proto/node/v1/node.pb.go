@@ -1906,8 +1906,10 @@ func (x *Status) GetResult() *Extent {
 }
 
 type StatusResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Statuses      []*Status              `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Statuses []*Status              `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	// A status is unavailable until its worker is heard from or given up, which will be soon.
+	VerdictNear   bool `protobuf:"varint,2,opt,name=verdict_near,json=verdictNear,proto3" json:"verdict_near,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1947,6 +1949,13 @@ func (x *StatusResponse) GetStatuses() []*Status {
 		return x.Statuses
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetVerdictNear() bool {
+	if x != nil {
+		return x.VerdictNear
+	}
+	return false
 }
 
 type ListRequest struct {
@@ -3552,9 +3561,10 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\asandbox\x18\x01 \x01(\v2\x14.swarmbox.v1.SandboxR\asandbox\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x120\n" +
-	"\x06result\x18\x04 \x01(\v2\x18.swarmbox.node.v1.ExtentR\x06result\"F\n" +
+	"\x06result\x18\x04 \x01(\v2\x18.swarmbox.node.v1.ExtentR\x06result\"i\n" +
 	"\x0eStatusResponse\x124\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x18.swarmbox.node.v1.StatusR\bstatuses\"\x8b\x01\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x18.swarmbox.node.v1.StatusR\bstatuses\x12!\n" +
+	"\fverdict_near\x18\x02 \x01(\bR\vverdictNear\"\x8b\x01\n" +
 	"\vListRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.swarmbox.v1.StateR\x05state\x12*\n" +
