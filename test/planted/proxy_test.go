@@ -104,6 +104,15 @@ func (p *proxy) CreateStream(r *apiv1.CreateBatchRequest, stream apiv1.Swarmbox_
 	return stream.Send(all)
 }
 
+func (p *proxy) ReadFeedStream(r *apiv1.ReadFeedRequest, stream apiv1.Swarmbox_ReadFeedStreamServer) error {
+	page, err := apiv1.NewSwarmboxClient(p.scheduler).ReadFeed(stream.Context(), r)
+	if err != nil {
+		return err
+	}
+	p.doctor(page)
+	return stream.Send(page)
+}
+
 func (p *proxy) create(ctx context.Context, r *apiv1.CreateRequest) *apiv1.Answer {
 	key, refusal := r.Key, &apiv1.Answer{Error: apiv1.Errorf(apiv1.Error_refused, "full")}
 	switch p.about(key) {

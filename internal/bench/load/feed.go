@@ -103,27 +103,25 @@ func (s *scheduler) readFeed(ctx context.Context, silent <-chan struct{}, reques
 		}
 	}()
 	var stream apiv1.Swarmbox_ReadFeedStreamClient
-	for more := true; more; {
-		err := s.call(ctx, feedWait, func(onePage context.Context) (err error) {
-			defer context.AfterFunc(onePage, cancel)()
-			if stream == nil {
-				if stream, err = s.feed.ReadFeedStream(ctx, request); err != nil {
-					return err
-				}
+	var page *apiv1.ReadFeedResponse
+	receive := func(onePage context.Context) (err error) {
+		defer context.AfterFunc(onePage, cancel)()
+		if stream == nil {
+			if stream, err = s.feed.ReadFeedStream(ctx, request); err != nil {
+				return err
 			}
-			page, err := stream.Recv()
-			if err == nil {
-				take(page)
-			} else if err == io.EOF {
-				more, err = false, nil
-			}
-			return err
-		})
-		if err != nil {
+		}
+		if page, err = stream.Recv(); err == io.EOF {
+			return nil
+		}
+		return err
+	}
+	for {
+		if err := s.call(ctx, feedWait, receive); err != nil || page == nil {
 			return err
 		}
+		take(page)
 	}
-	return nil
 }
 
 func (g *Generator) recordPage(r *reader, page *apiv1.ReadFeedResponse) {

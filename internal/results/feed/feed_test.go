@@ -156,6 +156,34 @@ func TestPagesAreBoundedHoweverManyCellsHaveLargeEntries(t *testing.T) {
 	require.Len(t, rest, len(cells)-len(resp.Results))
 }
 
+func TestAStreamGoesOnOnlyWhileItsReaderIsBehind(t *testing.T) {
+	const entryBytes = pageBytes * 2 / 3 // so that each is a page
+	r, cells := newCells(t, 1)
+	req := &apiv1.ReadFeedRequest{Run: "run"}
+	stream := func(afterEach func()) (pages [][]string) {
+		require.NoError(t, r.Stream(t.Context(), req.CloneVT(), func(resp *apiv1.ReadFeedResponse) error {
+			var ids []string
+			for _, result := range resp.Results {
+				ids = append(ids, result.Id)
+			}
+			pages, req.Cursor = append(pages, ids), resp.Cursor
+			afterEach()
+			return nil
+		}))
+		return pages
+	}
+	require.Equal(t, [][]string{nil}, stream(func() {}), "only the first page can be empty")
+
+	want := [][]string{{cells[0].add(entryBytes)}, {cells[0].add(entryBytes)}}
+	require.Equal(t, want, stream(func() {}))
+
+	want = [][]string{{cells[0].add(1)}}
+	require.Equal(t, want, stream(func() { cells[0].add(1) }), "a small page is the last")
+
+	cells[0].add(entryBytes)
+	require.Len(t, stream(func() { cells[0].add(entryBytes) }), maxStreamPages)
+}
+
 func TestHungCellNeitherBlocksOthersNorLooksEmpty(t *testing.T) {
 	r, cells := newCells(t, 2)
 	hidden, visible := cells[0].add(1), cells[1].add(1)
