@@ -90,18 +90,21 @@ func (s *scripted) Exec(*apiv1.ExecRequest, grpc.ServerStreamingServer[apiv1.Exe
 	return sandbox.Unavailable("the worker went away")
 }
 
-// ReadFeed has three results, one to a page, and fails before each page once.
-func (s *scripted) ReadFeed(_ context.Context, req *apiv1.ReadFeedRequest) (*apiv1.ReadFeedResponse, error) {
+// ReadFeedStream has five results, one to a page. It fails before each stream once, and after two pages.
+func (s *scripted) ReadFeedStream(req *apiv1.ReadFeedRequest, stream apiv1.Swarmbox_ReadFeedStreamServer) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.arrivals[req.Cursor]++; s.arrivals[req.Cursor] == 1 {
-		return nil, sandbox.Unavailable("not now")
+		return sandbox.Unavailable("not now")
 	}
-	at, _ := strconv.Atoi(req.Cursor)
-	if at == 3 {
-		return &apiv1.ReadFeedResponse{Cursor: req.Cursor}, nil
+	from, _ := strconv.Atoi(req.Cursor)
+	if from == 5 {
+		return stream.Send(&apiv1.ReadFeedResponse{Cursor: req.Cursor})
 	}
-	return &apiv1.ReadFeedResponse{Results: []*apiv1.Result{{Id: fmt.Sprint(at)}}, Cursor: fmt.Sprint(at + 1)}, nil
+	for at := from; at < min(from+2, 5); at++ {
+		_ = stream.Send(&apiv1.ReadFeedResponse{Results: []*apiv1.Result{{Id: fmt.Sprint(at)}}, Cursor: fmt.Sprint(at + 1)})
+	}
+	return sandbox.Unavailable("no longer")
 }
 
 // connect serves s twice, beside a scheduler that is down.
@@ -251,7 +254,7 @@ func TestFeedResumesFromACursorThroughFailures(t *testing.T) {
 			ids = append(ids, result.Id)
 		}
 	}
-	require.Equal(t, []string{"1", "2"}, ids)
+	require.Equal(t, []string{"1", "2", "3", "4"}, ids)
 }
 
 func TestBadURLs(t *testing.T) {

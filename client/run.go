@@ -5,6 +5,7 @@ import (
 	"iter"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -32,17 +33,56 @@ func (c *Client) Follow(ctx context.Context, feed Feed) iter.Seq2[*apiv1.ReadFee
 
 func (c *Client) pages(ctx context.Context, feed Feed, wait time.Duration) iter.Seq2[*apiv1.ReadFeedResponse, error] {
 	return func(yield func(*apiv1.ReadFeedResponse, error) bool) {
-		for cursor := feed.Cursor; ; {
-			page, err := call(ctx, c, (*scheduler).ReadFeed, &apiv1.ReadFeedRequest{
-				Run: feed.Run, Cursor: cursor, Partition: feed.Partition, Partitions: feed.Partitions, WaitS: wait.Seconds(),
-			}, wait)
-			if !yield(page, err) || err != nil {
+		req := &apiv1.ReadFeedRequest{
+			Run: feed.Run, Cursor: feed.Cursor, Partition: feed.Partition, Partitions: feed.Partitions, WaitS: wait.Seconds(),
+		}
+		for more := true; more; {
+			stream, err := call(ctx, c, (*scheduler).openFeed, req, wait)
+			if err != nil {
+				yield(nil, err)
 				return
 			}
-			if wait == 0 && len(page.Results)+len(page.Lost)+len(page.ResultLost) == 0 {
-				return
+			for page := range stream.pages(ctx, c.config.AttemptTimeout) {
+				req.Cursor = page.Cursor
+				more = yield(page, nil) && (wait > 0 || len(page.Results)+len(page.Lost)+len(page.ResultLost) > 0)
+				if !more {
+					break
+				}
 			}
-			cursor = page.Cursor
+		}
+	}
+}
+
+// A feedStream is a call of ReadFeedStream that has given its first page.
+type feedStream struct {
+	first *apiv1.ReadFeedResponse
+	rest  apiv1.Swarmbox_ReadFeedStreamClient
+	close func()
+}
+
+// openFeed returns a stream that outlives ctx, which bounds only the wait for its first page.
+func (s *scheduler) openFeed(ctx context.Context, req *apiv1.ReadFeedRequest, _ ...grpc.CallOption) (f feedStream, err error) {
+	var streamCtx context.Context
+	streamCtx, f.close = context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, f.close)()
+	if f.rest, err = s.ReadFeedStream(streamCtx, req); err == nil {
+		f.first, err = f.rest.Recv()
+	}
+	if err != nil {
+		f.close()
+	}
+	return f, err
+}
+
+// pages yields until the stream ends, fails or is slow. If anything is wrong, the next one will say so.
+func (f feedStream) pages(ctx context.Context, timeout time.Duration) iter.Seq[*apiv1.ReadFeedResponse] {
+	return func(yield func(*apiv1.ReadFeedResponse) bool) {
+		defer f.close()
+		defer context.AfterFunc(ctx, f.close)()
+		for page := f.first; page != nil && yield(page); {
+			slow := time.AfterFunc(timeout, f.close)
+			page, _ = f.rest.Recv()
+			slow.Stop()
 		}
 	}
 }
