@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"os"
 	"time"
 
@@ -17,10 +18,13 @@ const (
 	probePath = "/disk/probe" // answers with how long that peer takes to sync a write
 	probeFile = "probe"
 
+	// Probes come at random, at most this far apart, so that they cannot keep step with a disk's stalls.
 	probeEvery = 500 * time.Millisecond
 	slowWrite  = 75 * time.Millisecond
-	// So many probes in a row must agree, so that a hiccup changes nothing.
+	// So many probes in a row must agree, so that a hiccup changes nothing. One that took
+	// stalledWrite is enough, since raced keys are late by the time that more have been made.
 	probesToAgree = 3
+	stalledWrite  = 300 * time.Millisecond
 	fasterBy      = 4
 )
 
@@ -48,7 +52,7 @@ func (l *Log) serveProbe(_ context.Context, w io.Writer, _ question) error {
 
 // leaveSlowDisk hands the lead over whenever this replica's disk holds the group up.
 func (l *Log) leaveSlowDisk(ctx context.Context) {
-	for ctxtime.Sleep(ctx, probeEvery) {
+	for ctxtime.Sleep(ctx, probeEvery/4+rand.N(probeEvery*3/4)) {
 		if !l.leads() {
 			continue
 		}
@@ -70,8 +74,12 @@ func (l *Log) muchFaster(ctx context.Context, replica int) bool {
 		// Both at once, so that a disk which they share looks the same to both.
 		theirs := make(chan time.Duration, 1)
 		go func() { theirs <- l.probePeer(ctx, replica) }()
-		if own, _ := l.disk.probe(); own < slowWrite || <-theirs > own/fasterBy {
+		own, _ := l.disk.probe()
+		if own < slowWrite || <-theirs > own/fasterBy {
 			return false
+		}
+		if own >= stalledWrite {
+			break
 		}
 	}
 	return true
