@@ -37,8 +37,8 @@ func newTestHost(t *testing.T) *testHost {
 	}
 	h := &testHost{t, t.TempDir(), c}
 	t.Cleanup(func() {
-		sweepSeats(h.dir)
-		for _, dir := range c.dirs {
+		for _, dir := range c.dirs { // not by a sweep, which passes over a seat that was only closed: see abandon
+			require.NoError(t, eachSlot(filepath.Join(dir, sandboxesCgroup), removeCgroups))
 			require.NoError(t, removeCgroups(dir))
 		}
 		require.NoError(t, r.Close())
