@@ -18,11 +18,17 @@ test: lint go-test fault-test
 # Most packages' tests start whole clusters, so each package gets about four cores.
 TEST_PACKAGES_AT_ONCE ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 TEST_PACKAGES ?= $(filter-out %/test/faults,$(shell go list ./...))
+# These hold real sandboxes to deadlines. Other packages' tests can stall every start on the machine,
+# which no fault of theirs explains, so they come last, one at a time.
+TIMED_PACKAGES := %/internal/bench %/test/e2e %/test/planted
+go_test = $(if $(2),go test -race -count=1 -timeout 60m -p $(1) $(2))
 
 go-test: test-deps
 	go build -race ./...
 	@sync # or the tests' fsyncs wait for what the builds wrote
-	go test -race -count=1 -timeout 60m -p $(TEST_PACKAGES_AT_ONCE) $(TEST_PACKAGES)
+	$(call go_test,$(TEST_PACKAGES_AT_ONCE),$(filter-out $(TIMED_PACKAGES),$(TEST_PACKAGES)))
+	@sync
+	$(call go_test,1,$(filter $(TIMED_PACKAGES),$(TEST_PACKAGES)))
 
 # The fault suites hold the system to deadlines, so they run alone and without the race detector.
 # The short one keeps its filesystems in memory, where no other program can stall them all at once.
