@@ -37,12 +37,13 @@ def test_one_scheduler_dies_and_another_hangs() -> None:
 
 def test_resuming_after_the_trainer_is_killed(cluster: Cluster, tmp_path: Path) -> None:
     file, jobs = tmp_path / "saved.json", 400
-    trainer = [sys.executable, str(Path(__file__).with_name("trainer.py")), str(file), str(jobs)]
+    trainer = [sys.executable, str(Path(__file__).with_name("trainer.py")), str(file)]
     env = {**os.environ, "SWARMBOX_DIR": str(cluster.directory)}
-    for kill_after in 1, 100, 100:
-        assert subprocess.call([*trainer, str(kill_after)], env=env) == -signal.SIGKILL
+    # A cursor moves a page at a time, so the first life must leave fewer than 100 results behind.
+    for life in (60, 1), (jobs, 100), (jobs, 100):
+        assert subprocess.call([*trainer, *map(str, life)], env=env) == -signal.SIGKILL
         assert not file.exists() or json.loads(file.read_text())["cursor"]
-    subprocess.check_call([*trainer, "0"], env=env)
+    subprocess.check_call([*trainer, str(jobs), "0"], env=env)
 
     assert json.loads(file.read_text())["outputs"] == {str(n): str(n) for n in range(jobs)}
     assert counts(cluster, "training")["exited"] == jobs, "a job ran twice"
