@@ -177,10 +177,10 @@ func TestAStreamGoesOnOnlyWhileItsReaderIsBehind(t *testing.T) {
 	want := [][]string{{cells[0].add(entryBytes)}, {cells[0].add(entryBytes)}}
 	require.Equal(t, want, stream(func() {}))
 
+	// What this leaves is large. A small entry would make a page by itself if the next were slow to come.
 	want = [][]string{{cells[0].add(1)}}
-	require.Equal(t, want, stream(func() { cells[0].add(1) }), "a small page is the last")
+	require.Equal(t, want, stream(func() { cells[0].add(entryBytes) }), "a small page is the last")
 
-	cells[0].add(entryBytes)
 	require.Len(t, stream(func() { cells[0].add(entryBytes) }), maxStreamPages)
 }
 
