@@ -20,11 +20,7 @@ import (
 const (
 	// pageBytes bounds a page, but for two entries, which are never split.
 	pageBytes = 8 << 20
-	// behindBytes is the size of a page which suggests that more is waiting.
-	behindBytes = pageBytes / 4
-	// maxStreamPages ends a stream, so that a reader's bytes move between schedulers.
-	maxStreamPages = 32
-	maxWait        = time.Minute
+	maxWait   = time.Minute
 	// cellPatience is how long a page that has something waits for the other cells, or longer
 	// for one that is known to be slow.
 	cellPatience = 2 * time.Second
@@ -32,10 +28,11 @@ const (
 
 // A Reader is safe for concurrent use.
 type Reader struct {
-	cells      ledgerclient.Cells
-	peers      *rpc.Peers
-	collectors func(cell uint32) []string
-	health     []health
+	cells       ledgerclient.Cells
+	peers       *rpc.Peers
+	collectors  func(cell uint32) []string
+	health      []health
+	longStreams *semaphore.Weighted
 }
 
 // health keeps a cell that is down from slowing every page.
@@ -47,7 +44,10 @@ type health struct {
 
 // New returns a Reader. The function gives the addresses of a cell's live collectors.
 func New(cells ledgerclient.Cells, peers *rpc.Peers, collectors func(cell uint32) []string) *Reader {
-	return &Reader{cells: cells, peers: peers, collectors: collectors, health: make([]health, len(cells))}
+	return &Reader{
+		cells: cells, peers: peers, collectors: collectors,
+		health: make([]health, len(cells)), longStreams: semaphore.NewWeighted(maxLongStreams),
+	}
 }
 
 // Read returns the next page of a feed. A page is empty only if every cell said it has no more.
@@ -79,22 +79,6 @@ func (r *Reader) Read(ctx context.Context, req *apiv1.ReadFeedRequest) (*apiv1.R
 		go p.follow(ctx, i, l)
 	}
 	return p.gather(at, awaited)
-}
-
-// Stream sends the next page of a feed and, while they are large, those after it. If send returns
-// before its page has arrived, as gRPC's does, then the next is fetched meanwhile.
-func (r *Reader) Stream(ctx context.Context, req *apiv1.ReadFeedRequest, send func(*apiv1.ReadFeedResponse) error) error {
-	for sent := range maxStreamPages {
-		resp, err := r.Read(ctx, req)
-		if err != nil || sent > 0 && isEmpty(resp) {
-			return err
-		}
-		if err := send(resp); err != nil || resp.SizeVT() < behindBytes {
-			return err
-		}
-		req = &apiv1.ReadFeedRequest{Run: req.Run, Cursor: resp.Cursor, Partition: req.Partition, Partitions: req.Partitions}
-	}
-	return nil
 }
 
 // gather builds the page from its lanes' reports. It ends once every lane has, or once there is

@@ -184,6 +184,27 @@ func TestAStreamGoesOnOnlyWhileItsReaderIsBehind(t *testing.T) {
 	require.Len(t, stream(func() { cells[0].add(entryBytes) }), maxStreamPages)
 }
 
+func TestOnlySoManyPausedReadersHoldLaterPages(t *testing.T) {
+	r, cells := newCells(t, 1)
+	cells[0].add(pageBytes * 2 / 3)
+	cells[0].add(pageBytes * 2 / 3)
+	// Each reader pauses on its second page, while the next one reads.
+	var read func() (paused int)
+	read = func() (paused int) {
+		pages := 0
+		require.NoError(t, r.Stream(t.Context(), &apiv1.ReadFeedRequest{Run: "run"}, func(*apiv1.ReadFeedResponse) error {
+			if pages++; pages == 2 {
+				paused = 1 + read()
+			}
+			return nil
+		}))
+		require.Positive(t, pages)
+		return paused
+	}
+	require.Equal(t, maxLongStreams, read())
+	require.Equal(t, maxLongStreams, read(), "once they have gone")
+}
+
 func TestHungCellNeitherBlocksOthersNorLooksEmpty(t *testing.T) {
 	r, cells := newCells(t, 2)
 	hidden, visible := cells[0].add(1), cells[1].add(1)

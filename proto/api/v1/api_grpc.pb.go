@@ -76,9 +76,10 @@ type SwarmboxClient interface {
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 	// KillRun kills every live sandbox of a run. The run's name can be used again afterwards.
 	KillRun(ctx context.Context, in *KillRunRequest, opts ...grpc.CallOption) (*Empty, error)
-	// ReadFeed returns a run's next results and losses. Following its cursor gives each once.
+	// ReadFeed returns a run's next results and losses. Following its cursor gives each once. A page is
+	// about 8 MiB, or more with large results, so raise gRPC's limit on a received message to 128 MiB.
 	ReadFeed(ctx context.Context, in *ReadFeedRequest, opts ...grpc.CallOption) (*ReadFeedResponse, error)
-	// ReadFeedStream gives the page that ReadFeed would. For a reader that is behind it goes on with
+	// ReadFeedStream gives the page that ReadFeed would. For a reader that is behind it may go on with
 	// those after it, and fetches each while the last is on its way. Only the first can be empty. When
 	// it ends, well or badly, call it again with the last page's cursor. It is only served over gRPC.
 	ReadFeedStream(ctx context.Context, in *ReadFeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadFeedResponse], error)
@@ -350,9 +351,10 @@ type SwarmboxServer interface {
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	// KillRun kills every live sandbox of a run. The run's name can be used again afterwards.
 	KillRun(context.Context, *KillRunRequest) (*Empty, error)
-	// ReadFeed returns a run's next results and losses. Following its cursor gives each once.
+	// ReadFeed returns a run's next results and losses. Following its cursor gives each once. A page is
+	// about 8 MiB, or more with large results, so raise gRPC's limit on a received message to 128 MiB.
 	ReadFeed(context.Context, *ReadFeedRequest) (*ReadFeedResponse, error)
-	// ReadFeedStream gives the page that ReadFeed would. For a reader that is behind it goes on with
+	// ReadFeedStream gives the page that ReadFeed would. For a reader that is behind it may go on with
 	// those after it, and fetches each while the last is on its way. Only the first can be empty. When
 	// it ends, well or badly, call it again with the last page's cursor. It is only served over gRPC.
 	ReadFeedStream(*ReadFeedRequest, grpc.ServerStreamingServer[ReadFeedResponse]) error

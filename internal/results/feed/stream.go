@@ -1,0 +1,40 @@
+package feed
+
+import (
+	"context"
+
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+const (
+	// behindBytes is the size of a page which suggests that more is waiting.
+	behindBytes = pageBytes / 4
+	// maxStreamPages ends a stream, so that a reader's bytes move between schedulers.
+	maxStreamPages = 32
+	// maxLongStreams bounds those that go on after their first page. Each holds about three pages,
+	// for as long as its reader pauses.
+	maxLongStreams = 8
+)
+
+// Stream sends the next page of a feed and, while they are large, those after it. If send returns
+// before its page has arrived, as gRPC's does, then the next is fetched meanwhile.
+func (r *Reader) Stream(ctx context.Context, req *apiv1.ReadFeedRequest, send func(*apiv1.ReadFeedResponse) error) error {
+	resp, err := r.Read(ctx, req)
+	if err == nil {
+		err = send(resp)
+	}
+	if err != nil || !r.longStreams.TryAcquire(1) {
+		return err
+	}
+	defer r.longStreams.Release(1)
+	for sent := 1; sent < maxStreamPages && resp.SizeVT() >= behindBytes; sent++ {
+		next := &apiv1.ReadFeedRequest{Run: req.Run, Cursor: resp.Cursor, Partition: req.Partition, Partitions: req.Partitions}
+		if resp, err = r.Read(ctx, next); err != nil || isEmpty(resp) {
+			return err
+		}
+		if err := send(resp); err != nil {
+			return err
+		}
+	}
+	return nil
+}
