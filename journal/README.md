@@ -18,6 +18,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [reads-after-a-restart.md](reads-after-a-restart.md) | A restarted ledger can say neither running nor lost for 10.5 s, so the last reads wait |
 | [ledger-log.md](ledger-log.md) | Raft believes its disk, so a replica compares disks before etcd starts |
 | [result-segments.md](result-segments.md) | Results travel in segments that many workers share, not in an object each |
+| [catching-up.md](catching-up.md) | Readers, and not the store, were slow after an outage, so pages come in a stream |
 | [credentials.md](credentials.md) | A certificate's role says what it may call; what TLS costs |
 
 ## One host
