@@ -18,7 +18,7 @@ for the largest run.
 ## What was compared
 
 One cell on three machines: 4 cores for the store, collectors and ledgers, 8 for the schedulers and 400 workers, and 8 for the readers and 400 more.
-It has 960 results a second, two thirds of them in one run, and one reader for each run. The store is away for 72 s.
+It has 960 results a second, two thirds of them in one run, and one reader for each run (`--readers 1`). The store is away for 72 s.
 The builds took turns, and every run is here. The figures are the load generator's; the checker did not judge these runs.
 
 | option | all read after, s | read meanwhile, MB/s | commit |
@@ -50,5 +50,5 @@ It ends at the first small page, so a reader that keeps up gets one page for eac
 ## What is left
 
 The half size has **not** been run again. The margin here is 13 s, and a machine that is a quarter slower would use it up.
-One that holds a cell's store, collectors and ledgers stores 80 to 120 MB/s, and then has no CPU left for its readers. A first trial with a third more
-load took 55 s for that reason alone.
+One that holds a cell's store, collectors and ledgers stores 80 to 120 MB/s, and then has no CPU left for its readers. Of two earlier trials with a third more
+load and a page for each call, one took 55 s for that reason alone. The other took 82 s, with its readers on a machine that lost half its time to its host.
