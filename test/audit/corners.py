@@ -97,7 +97,34 @@ def cuts():
     return load(155, 60, 3, 24, 80) | {"lifetime_s": {"exponential": 10}, "faults": faults, "expect": {"max_lost": 0}}
 
 
-corner = {f.__name__: f for f in (full, spool, wiped, outage, frozen, hot, restarts, verdicts, cuts)}[name]
+def backlog():
+    """Run it with --seaweed. Over 1 GB of results wait out a store outage, and nodes fail as they catch up."""
+    hits = [("kill", "collector", {}), ("kill", "scheduler", {}), ("power_loss", "state", {"among": "leaders"})]
+    faults = [fault(5, 75, rng.choice(["kill", "pause"]), "store")] + [fault(84 + 6 * i, 3, do, role, **victims) for i, (do, role, victims) in enumerate(hits)]
+    return load(125, 200, 4, 16, 120, 2) | {"result_bytes": {"exponential": 80000}, "faults": faults, "expect": STEADY | {"exercises": ["P11.store-down"]}}
+
+
+def blackout():
+    """The ledgers come back one by one from a long loss of power. Some workers stay silent well after that."""
+    faults = []
+    for at_s in (12, 72):
+        down_s = rng.uniform(8, 20)
+        faults += [fault(at_s, round(down_s + rng.uniform(0, 4), 1), "power_loss", "state", names=[f"ledger-{n}"]) for n in range(3)]
+        for n, do in zip(rng.sample(range(12), 4), ["pause", "partition", "power_loss", "partition_one_way"]):
+            faults.append(fault(at_s + rng.uniform(-3, 3), round(down_s + rng.uniform(10, 26), 1), do, "worker", names=[f"worker-{n}"]))
+    reads = {"per_s": 3000, "zipf": 0.3}
+    return load(135, 80, 4, 12, 200) | {"lifetime_s": {"exponential": 15}, "status_reads": reads, "faults": faults, "expect": {"exercises": ["P8.fence", "P7.answered"]}}
+
+
+def stalls():
+    """The disk of each ledger leader in turn stalls, under the load of ledger-disk-slow-or-full."""
+    faults = [fault(4 + 16 * i, 6, "slow_disk", "state", among="leaders", amount=ms) for i, ms in enumerate(rng.sample([300, 500, 500, 500, 500, 800, 2000], 7))]
+    retries = {"fraction": 0.3, "delay_s": {"exponential": 8}, "concurrent_fraction": 0.3, "zipf": 1.1}
+    phases = [{"seconds": 115, "creates_per_s": 40, "arrivals": "uniform", "batch": 1}]
+    return load(115, 40, 1, 6, 150) | {"phases": phases, "retries": retries, "faults": faults, "expect": STEADY}
+
+
+corner = {f.__name__: f for f in (full, spool, wiped, outage, frozen, hot, restarts, verdicts, cuts, backlog, blackout, stalls)}[name]
 workload = {
     "name": f"audit-{name}-{seed}",
     "about": corner.__doc__,

@@ -9,16 +9,11 @@ import collections
 import json
 import sys
 
+from verdict import hold, report
+
 entries = [json.loads(line) for line in open(sys.argv[1])]
-cases, broken = collections.Counter(), collections.defaultdict(list)
 CODES = {400: "bad_request", 404: "not_found", 409: "conflict", 410: "expired", 429: "refused", 503: "unavailable"}
 RANK = {"accepted": 0, "running": 1, "exited": 2, "lost": 2}
-
-
-def hold(rule, ok, *evidence):
-    cases[rule] += 1
-    if not ok:
-        broken[rule].append(evidence)
 
 
 def brief(e):
@@ -182,9 +177,4 @@ for e in answered("refilled"):
     hold("every slot can be filled, and no more", e["slots"] == e["held"], e["slots"], e["held"])
 
 print(len(entries), "calls,", len(created), "sandboxes,", len(results), "results,", len(lost), "losses;", dict(collections.Counter(e["status"] for e in entries)))
-print("held:", "; ".join(f"{rule} ({n})" for rule, n in cases.items() if rule not in broken))
-for rule, failures in broken.items():
-    print(f"BROKEN {len(failures)} of {cases[rule]}: {rule}")
-    for evidence in failures[:3]:
-        print("   ", *evidence, sep="\n      ")
-sys.exit(bool(broken) or not results)
+sys.exit(report() or not results)

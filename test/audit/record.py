@@ -13,7 +13,6 @@ import errno
 import http.client
 import json
 import random
-import socket
 import sys
 import threading
 import time
@@ -21,39 +20,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 from google.protobuf.json_format import MessageToDict
+from probes import CHANNEL_OPTIONS, ProbedConnection
 from swarmbox._proto import api_pb2 as pb
 
 mode, urls, path = sys.argv[1], sys.argv[2].split(","), sys.argv[3]
 record, lock = open(path, "a", buffering=1), threading.Lock()
 FEED_DRY_S = 20
 STATUS = {"bad_request": 400, "conflict": 409, "expired": 410, "refused": 429, "unavailable": 503}
-# As in the Go client, a silent connection is probed after 10 s, and given up 15 s later. A server that
-# merely hangs still answers the probes, so its call runs on to the 30 s that the judge forbids.
-PROBE_AFTER_S, DEAD_AFTER_S = 10, 15
-CHANNEL_OPTIONS = [
-    ("grpc.use_local_subchannel_pool", 1),
-    ("grpc.keepalive_time_ms", PROBE_AFTER_S * 1000),
-    ("grpc.keepalive_timeout_ms", DEAD_AFTER_S * 1000),
-    ("grpc.http2.ping_timeout_ms", DEAD_AFTER_S * 1000),
-    ("grpc.http2.max_pings_without_data", 0),
-]
-
-
-class ProbedConnection(http.client.HTTPConnection):
-    """Fails with ETIMEDOUT if the server's machine stops answering."""
-
-    def connect(self):
-        self.sock = socket.socket()
-        self.sock.settimeout(self.timeout)
-        self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        for option, value in [
-            (socket.TCP_NODELAY, 1),
-            (socket.TCP_KEEPIDLE, PROBE_AFTER_S),
-            (socket.TCP_KEEPINTVL, 1),
-            (socket.TCP_USER_TIMEOUT, (PROBE_AFTER_S + DEAD_AFTER_S) * 1000),
-        ]:
-            self.sock.setsockopt(socket.IPPROTO_TCP, option, value)
-        self.sock.connect((self.host, self.port))
 
 
 def write(entry):
