@@ -90,7 +90,8 @@ func (s *scripted) Exec(*apiv1.ExecRequest, grpc.ServerStreamingServer[apiv1.Exe
 	return sandbox.Unavailable("the worker went away")
 }
 
-// ReadFeedStream has five results, one to a page. It fails before each stream once, and after two pages.
+// ReadFeedStream has seven results, one to a page. It fails before each stream once.
+// A stream ends after two pages: badly the first time, and well the second.
 func (s *scripted) ReadFeedStream(req *apiv1.ReadFeedRequest, stream apiv1.Swarmbox_ReadFeedStreamServer) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -98,11 +99,14 @@ func (s *scripted) ReadFeedStream(req *apiv1.ReadFeedRequest, stream apiv1.Swarm
 		return sandbox.Unavailable("not now")
 	}
 	from, _ := strconv.Atoi(req.Cursor)
-	if from == 5 {
+	if from == 7 {
 		return stream.Send(&apiv1.ReadFeedResponse{Cursor: req.Cursor})
 	}
-	for at := from; at < min(from+2, 5); at++ {
+	for at := from; at < min(from+2, 7); at++ {
 		_ = stream.Send(&apiv1.ReadFeedResponse{Results: []*apiv1.Result{{Id: fmt.Sprint(at)}}, Cursor: fmt.Sprint(at + 1)})
+	}
+	if from == 3 {
+		return nil
 	}
 	return sandbox.Unavailable("no longer")
 }
@@ -254,7 +258,7 @@ func TestFeedResumesFromACursorThroughFailures(t *testing.T) {
 			ids = append(ids, result.Id)
 		}
 	}
-	require.Equal(t, []string{"1", "2", "3", "4"}, ids)
+	require.Equal(t, []string{"1", "2", "3", "4", "5", "6"}, ids)
 }
 
 func TestBadURLs(t *testing.T) {
