@@ -45,6 +45,7 @@ func shortCut(s *story) bugs {
 		"P7.lag: it finished after the heal":     func() { s.run("w0", 10, 28).unread().staleRead(34, running) },
 		"P7.lag: it was killed after the heal":   func() { l := s.run("w0", 10, 100).killed(28).unread(); l.kill(27.9); l.staleRead(34, running) },
 		"P7.lag: it exited in it, and was read":  func() { s.run("w0", 10, 26.5).staleRead(33, running) },
+		"P7.lag: its exit was recorded in it":    func() { s.run("w0", 10, 21).unread().staleRead(33, running) },
 		"P7.lag: it ended long before the cut":   func() { s.run("w0", 10, 14).unread().staleRead(33, running) },
 		"P7.lag: the fence's victim, after 15 s": func() { a.staleRead(35.1, running) },
 	}
@@ -60,6 +61,8 @@ func crash(s *story) bugs {
 		"P7.lag: it began after the restart":           func() { s.run("w0", 21.1, 100).staleRead(27, accepted) },
 		"P7.lag: it ran after the restart":             func() { s.run("w0", 22, 23).unread().staleRead(29, running) },
 		"P7.lag: it ended long before the crash":       func() { s.run("w0", 10, 14).unread().staleRead(27, running) },
+		"P7.lag: its exit was on the disk":             func() { s.run("w0", 10, 17).unread().staleRead(27, running) },
+		"P7.lag: on the disk, between two crashes":     func() { s.fault("kill", 29, 31, "w0"); s.run("w0", 22, 25.8).unread().staleRead(37, running) },
 		"P7.lag: its result has been read":             func() { recorded.staleRead(27, running) },
 		"P5.not-queued: a later crash hides the queue": func() { s.drop(a.proc) },
 		"P8.fence: survivors of a restart":             func() { a.dies(31) },

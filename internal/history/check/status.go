@@ -157,6 +157,15 @@ func (j *judge) awaitsVerdict(s *sandbox, r *history.Read) bool {
 		return false
 	}
 	p, w := s.proc, s.worker
+	// No fault takes an exit that was recorded, unless it takes the disk too.
+	racedFence := func(f interval) bool {
+		return p.Finished.Add(recordWithin+j.e) > f.from.Add(earliestFence) &&
+			p.Finished < max(f.until, f.from.Add(fenceAfter)).Add(j.e) && !(f.crash && p.Started > f.until)
+	}
+	if p.Finished != 0 && !j.touches(w.halted, p.Finished, recordWithin) &&
+		!slices.ContainsFunc(w.mayLose, racedFence) && !w.erased.touch(p.Finished, r.Returned) {
+		return false
+	}
 	// The worker then had 5 s in which to publish the end, so no later fault can hide it.
 	endKnown := w.troubled.clearFrom(orForever(p.Gone), maxStatusLag+j.e).Add(maxStatusLag + j.e)
 	diedIn := func(f interval) bool {
