@@ -35,18 +35,22 @@ def test_one_scheduler_dies_and_another_hangs() -> None:
         assert (ran["running"], ran["exited"]) == (0, 2000), "a retry started a second sandbox"
 
 
-def test_resuming_after_the_trainer_is_killed(cluster: Cluster, tmp_path: Path) -> None:
-    file, jobs = tmp_path / "saved.json", 400
+@pytest.mark.parametrize("first_jobs", [60, 400])
+def test_resuming_after_the_trainer_is_killed(
+    cluster: Cluster, tmp_path: Path, first_jobs: int
+) -> None:
+    file, jobs = tmp_path / f"training-{first_jobs}.json", 400
     trainer = [sys.executable, str(Path(__file__).with_name("trainer.py")), str(file)]
     env = {**os.environ, "SWARMBOX_DIR": str(cluster.directory)}
-    # A cursor moves a page at a time, so the first life must leave fewer than 100 results behind.
-    for life in (60, 1), (jobs, 100), (jobs, 100):
+    for life in (first_jobs, 1), (jobs, 100), (jobs, 100):
         assert subprocess.call([*trainer, *map(str, life)], env=env) == -signal.SIGKILL
-        assert not file.exists() or json.loads(file.read_text())["cursor"]
+        # A cursor moves a page at a time. Over 100 waiting results can make one that no life ends.
+        if file.exists() and first_jobs < 100:
+            assert json.loads(file.read_text())["cursor"]
     subprocess.check_call([*trainer, str(jobs), "0"], env=env)
 
     assert json.loads(file.read_text())["outputs"] == {str(n): str(n) for n in range(jobs)}
-    assert counts(cluster, "training")["exited"] == jobs, "a job ran twice"
+    assert counts(cluster, file.stem)["exited"] == jobs, "a job ran twice"
 
 
 def test_an_exec_that_the_fence_kills_has_no_exit_code() -> None:

@@ -12,7 +12,7 @@ import swarmbox
 file, jobs, kill_after = Path(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3])
 saved: Any = json.loads(file.read_text()) if file.exists() else {"cursor": "", "outputs": {}}
 
-with swarmbox.Client() as client, client.run("training", cursor=saved["cursor"]) as run:
+with swarmbox.Client() as client, client.run(file.stem, cursor=saved["cursor"]) as run:
     run.submit(
         swarmbox.Job(["sh", "-c", f"sleep 0.{n % 5}; echo -n {n}"], key=str(n))
         for n in range(jobs)
