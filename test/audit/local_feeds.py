@@ -16,17 +16,20 @@ from nodes import HERE, fault, kill_all, note, up
 
 dir, seed, seconds, weed = Path(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3]), sys.argv[4]
 rng = random.Random(seed)
+# SeaweedFS names sockets in /tmp after its ports, so runs side by side must not share any.
+PORT = 1100 + 4 * (seed % 1000)
 
 
 def start_store():
     (dir / "weed").mkdir(parents=True)
     flags = f"""-logtostderr server -dir={dir}/weed -ip=127.0.0.1 -master.telemetry=false -master.electionTimeout=500ms -volume.max=100
-        -master.volumeSizeLimitMB=1024 -filer.localSocket={dir}/filer.sock -s3 -s3.port=1103 -s3.localSocket={dir}/s3.sock"""
+        -master.volumeSizeLimitMB=1024 -filer.localSocket={dir}/filer.sock -s3 -s3.localSocket={dir}/s3.sock
+        -s3.port={PORT} -master.port={PORT + 1} -volume.port={PORT + 2} -filer.port={PORT + 3}"""
     argv = [weed, *flags.split()]
     pid = subprocess.Popen(argv, stderr=subprocess.DEVNULL).pid
-    while subprocess.run(["curl", "-sfm2", "-XPUT", "http://127.0.0.1:1103/results"], capture_output=True).returncode:
+    while subprocess.run(["curl", "-sfm2", "-XPUT", f"http://127.0.0.1:{PORT}/results"], capture_output=True).returncode:
         time.sleep(0.5)
-    return {"name": "store", "role": "store", "pid": pid, "argv": argv, "env": os.environ, "program": weed, "url": ":1103"}
+    return {"name": "store", "role": "store", "pid": pid, "argv": argv, "env": os.environ, "program": weed, "url": f":{PORT}"}
 
 
 def cut(node, for_s):
@@ -42,7 +45,7 @@ def cut(node, for_s):
 assert subprocess.check_output(["ip", "-o", "link", "show", "up"]) == b"", "this needs a new network namespace"
 subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 store = start_store()
-process, nodes, urls = up(dir, "--slots 100 --store s3://results?endpoint=http://127.0.0.1:1103")
+process, nodes, urls = up(dir, f"--slots 100 --store s3://results?endpoint=http://127.0.0.1:{PORT}")
 nodes.append(store)
 try:
     load, faults = subprocess.Popen([HERE / "feeds.py", urls, dir, str(seconds), str(seed), "25"]), {}
