@@ -1,133 +1,129 @@
 # The final check
 
-Done twice, each time by someone who wrote none of the system, from the brief, the README, the docs and
-`api.proto`. The code was read only to diagnose a finding. The second check began on `2db76d1` and ended on
-**`9a0db6f`**; the [first](#the-first-check) ended on `ca1f176`. Sandboxes were real unless a run says otherwise.
-Every run is listed, failed ones too.
+Done three times, each by someone who wrote none of the system, from the brief, the README, the docs and `api.proto`.
+The code was read only to diagnose a finding or review a test. The third check ended on **`88f3b03`**.
+Sandboxes were real. Every run of it is listed, failed ones too.
+
+**One promise of the brief broke: a busy machine's fence was 0.7 s late** (finding 13). No run showed a duplicate, a wrong
+result, a state that went back, a sandbox that read `lost` while alive, or a worker over its capacity.
 
 ## What is promised, and what checked it
 
-**C** is the [checker](../docs/checker.md), on new workloads and seeds. **A** is a recording
-client and its judge, in [test/audit](../test/audit), for what the checker leaves out. It judges answers, and not
-deadlines. Each of twelve errors planted in its records was caught. **H** is by hand.
+**C** is the [checker](../docs/checker.md), on new workloads and seeds. **A** is a recording client, `record.py`, and **F** is nine
+readers of one feed, `feeds.py`. Both are in [test/audit](../test/audit), with judges of answers, not deadlines. Those
+caught all of 12 and 8 errors planted in their records. **H** is by hand.
 
 | promise | from | by |
 |---|---|---|
 | A create succeeds only after a worker accepted it | brief | C |
 | An ID never runs in two places; a key has one sandbox, across races and restarts; another request gets 409 | brief | C, A |
 | No worker exceeds its capacity; no slot leaks | brief | C; A fills every slot after the faults |
-| Excess is refused, retryably, and never queued; with room, nothing is refused | brief | C, A, H |
+| Excess is refused, retryably, and never queued; with room, nothing is refused | brief | C, A |
 | State only moves forward, through Get, Wait, List, Kill and retried creates | brief | C, A |
 | Status lags by at most 5 s, or says `stale` | brief | C |
 | A worker that cannot publish for 10 s is fenced; `lost` by 15 s, for good | brief | C |
 | A recorded result is stored once, within 60 s | brief | C, A |
 | Results, keys, states, lists and counts survive a restart of everything | guarantees | A reads all of its own back |
-| Creates work while the store is down | brief | C |
+| Creates work while the store is down, and the backlog is gone within 60 s | brief | C |
 | Every accepted ID reaches the feed; a loss never looks like a program's failure | guarantees, README | C, A |
 | Losing one scheduler, collector or ledger node, or a 5 s cut, loses no sandbox | guarantees | C |
 | A ledger with an old or empty disk catches up; a cell that rejoins serves within 10 s | guarantees | C |
-| A step of a wall clock changes nothing | guarantees | C and A, in the first check only |
-| `CreateStream` answers each request once, and a slow one holds back no other | API | A, H; C sends all its creates so |
+| A ledger leader's stalling disk slows no second | guarantees | C |
+| `CreateStream` answers each request once | API | A |
+| `ReadFeedStream`, `ReadFeed` and `swarmbox results` give each result once, intact, from each other's cursors too | API | F |
+| Only a stream's first page is empty, and only if there is nothing new | API | F |
+| A reader that stops loses nothing, and holds up no other | API | F, H |
+| A damaged cursor, or one of another run or partition, gets 400, as does other bad input to a feed | README | F, H |
 | A witness or worker with an old or empty disk catches up; only unshipped results are lost, and say so | guarantees | C |
-| With one service frozen for 3 s, every second starts 95% | guarantees | C |
-| A full spool refuses, and drops nothing; saturated CPUs cost no lease | guarantees | C |
 | Workers that restart at once, full of sandboxes, serve within 10 s and exceed nothing | guarantees | C |
-| After a restart of the whole ledger, a silent worker's sandboxes get 503 for at most 10 s | guarantees | C |
-| A shape whose workers are all down gets 429, from a new scheduler too | guarantees | H |
-| With all witnesses' disks gone, or two ledgers', a cell stops until an operator accepts the loss | operations | H |
-| The SDK yields each job once, through failovers and lost sandboxes | SDK | H |
-| Errors have the documented codes and shape; 429 has `Retry-After`; bad input is 400 | README | A, H |
+| After a restart of the whole ledger, no read fails later than 10 s, though a worker stays silent | guarantees | C |
+| Errors have the documented codes and shape; 429 has `Retry-After` | README | A |
 | An exec runs at most once, in the one sandbox; files read as written; Wait is early only for an end | API | A |
-| A drained worker accepts nothing, ships its results, hands on its keys and exits | operations | A, H |
-| A key lasts while its sandbox lives and for `--retention`, then says 410, then is free | guarantees | H |
-| The README's commands work, as root and as an ordinary user | README | H, from fresh clones |
+| A drained worker accepts nothing, ships its results, hands on its keys and exits | operations | A |
 
-**Not checked here:** the customer's rates and size, herding, a whole machine that freezes, a worker's disk destroyed on
-real machines, containment, TLS, and the 24-hour and 7-day retentions. What the table below leaves blank was not run on that commit.
+**Only in the earlier checks:** steps of a wall clock, a full spool, saturated CPUs, a shape whose workers are all down, a slow create beside others
+in a stream, repairs by an operator, the SDK under faults, the expiry of keys, and the README's commands.
+**In none:** the customer's rates and size, and so the backlog that it leaves, herding, a whole machine that freezes, a worker's disk destroyed on
+real machines, containment, TLS, and the 24-hour and 7-day retentions.
 
 ## Findings
 
-| | what was seen | cause | outcome |
-|---|---|---|---|
-| 5 | The whole ledger restarts while a worker stays silent. Reads of its sandboxes got 503 for up to 10.7 s. guarantees.md allowed 11 s, and the checker 10. | A ledger cannot know how long it was down, so its verdict must wait out a whole fence. | [Changed](reads-after-a-restart.md) in `845181b` and `9a0db6f`, and the same seed passes the same checker. But see 8. Such a sandbox can still read `lost` later than 15 s after its cut, as guarantees.md says. |
-| 6 | `make conformance` fails two tests for an ordinary user. | They expect a memory limit, which needs root. | The README says so. |
-| 7 | A worker comes back on an old disk twice in 9 s. 8.4 s after the second crash, a sandbox that died in it read `running`, and `stale`. `P7.lag` broke, 15 times. | By reading the code: such a worker cannot name its last incarnation, so its sandboxes wait for the verdict. The checker allows that for 15 s after a grave fault, but counts from the first of two. | The checker was wrong: P9 gives that sandbox 15 s from the second crash. A first change, `ac0b94f`, was too loose and was undone. Since `ee2bb74`, which [awaits review](replaced-tests.md), only a sandbox that the fault could have taken is excused. The saved history, judged again and not run again, holds all 34 rules. So does `P7.lag` in [97 new ones](#a-search-for-chance-failures). guarantees.md now names the case. |
-| 8 | In M5, after a power loss of everything, one read of 493,887 got 503 13.6 s after the ledgers were started. `P7.answered` allows 10. | Probably: the ledgers took 4 s to catch up, the verdict 10.5 s more, and the read waits only 3 s. One warning supports this; the other logs went with the next power loss. | **Open.** guarantees.md calls it a known miss. |
-| 9 | In M5 and M6, 27 calls of the recording client had no answer in 30 s. | Each went to a scheduler at most 3.1 s before its machine lost power. Nothing closed the connection, and that client sends no keepalives. | No server can answer those. The judge's rule is unchanged, so both records fail it. Since `15859c3`, which awaits review, it probes as the Go client does. That was tried against stand-in servers; M5 and M6 were not run again. |
-| 10 | The ledger leader's disk stalls 500 ms at a time. In 1 run of 82 a second started only 90% of its offers, which fails *ledger-disk-slow-or-full*. In 6 more, one or two raced keys were late. | The leader takes up to 2.7 s to hand over, and until then a raced key can wait 1.6 s. | **Open.** The test is right. |
-
-No run showed a duplicate, a wrong or missing result, a state that went back, a worker over its capacity,
-or a late fence.
-
-## Runs on one machine
-
-It has 32 cores. Up to six of these ran side by side, but *restarts* ran alone.
-[corners.py](../test/audit/corners.py) says what each named workload does.
-
-| workload, seed | on `2db76d1` | on `d8f2772` | on `9a0db6f` |
-|---|---|---|---|
-| *full*, 8106 | Passed: 26,560 offers to 154 slots, refused at a p99 of 9 ms | Passed: 10 ms | Passed: 10 ms |
-| *spool*, 8101 | **Fails `P11.store-down`, as foreseen**: the checker knows of no spool. Refusals began 25 s into the outage and ended within 5 s of its end. No other rule broke, and no result was lost | The same | |
-| *wiped*, 8102 and 8110 | 8102 passed: 5,225 sandboxes, 88 `result_lost` with their disks | 8110 passed: 4,980, and 98 | 8110 **failed**: `P7.lag` (finding 7). Its victims depend on who is a witness, and so differed |
-| *outage*, 8104 | Passed: 10,010 of 10,010 through 100 s with no store, none lost | The same | The same |
-| *frozen*, 8105 | Passed: 16,068 of 16,068, worst second 1.000 | The same | The same |
-| *hot*, 8109 | | Passed: 1,094 spinning sandboxes on 3 CPUs | |
-| *restarts*, 8107 | **Failed** by its own mistake, [since replaced](replaced-tests.md). No rule broke | Passed: 8,396 live at most. Every offer started on time from 2.7 s after all 30 workers were killed | |
-| *verdicts*, 8103 and 8108 | 8103 **failed**: `P7.answered`, 52 times (finding 5) | Both passed: 14,820 sandboxes | Both passed, and 8113 |
-| *cuts*, 8111 and 8112 | | Both passed: 24 cuts of 5 s with the shortest lease lost none of 18,477. Every offer was on time, except with all ledgers out of reach, when the worst second was 0.889: raced keys wait, as guarantees.md says | |
-| `schedule.py`, 8201 to 8203 | | All passed: 11,028 sandboxes under 33 overlapping faults | All passed |
-| `local.py`, 9201 to 9203 | 9201 passed: 1,092 sandboxes, 12,913 calls. The judge first crashed on a line that the client should not have written, and judged the record without those | Both others passed: 4,237 sandboxes, 42,131 calls, 12 drains | 9204 passed: 1,528 sandboxes, 17,134 calls, 6 drains |
-| by hand | All as documented. With one of two cells frozen for 3 s, a stream answered the other's 91 keys at once. The SDK gave each of 8,000 jobs once, through 21 faults | | |
-| the README | | Every command works from a fresh clone, as root and as an ordinary user, but for finding 6. `make test` was left to others. Its figures match the runs that they name | |
-
-## A search for chance failures
-
-On the system of `7ecd961` (four runs had a trial fix of finding 10), beside other work that took the load average past 200. Of 97 histories, 89 are of the suite's
-scenarios or variants of them. Eight have random crashes, pauses and cuts, close together on the same workers; the old `P7.lag`
-failed four of those, and the new one none. Seven runs **failed** `P5.room`, two of them `P12.no-stall` too, all in the
-same second, in which the host held up every cluster's starts. One variant failed on purpose, for [a replaced test](replaced-tests.md).
-
-The first fault of *ledger-disk-slow-or-full* was also run alone, 96 times. The host held up starts in 14, and seven of those
-**failed**. The other 82 gave finding 10.
-
-## Runs on twelve machines
-
-Both are on `9a0db6f`. Each machine has 4 cores: three for the ledgers of 2 cells, one for SeaweedFS, the collectors and 2
-schedulers, one for 2 more schedulers, one for the clients, and six of 100 workers each. Both workloads offer 640
-creates a second, and hold about 4,000 sandboxes on each worker machine. The recording client ran beside them.
-
-**M5**, [crowded.json](../test/audit/crowded.json). All ledgers are cut off for 4.5 s. They lose power for 17 s, with 23,900 sandboxes
-live, and a worker machine stays cut off for 20 s after their return. Another is cut off for 17 s. A ledger machine loses power, then a worker
-machine. Then every machine but the clients' does, one after another over 24 s, and all stay down for 24 s more. Afterwards every slot is filled,
-all twelve lose power at once, and the recording client reads everything back.
-
-**M6**, [harmless.json](../test/audit/harmless.json), where nothing may be lost and every second must start 95%. One worker machine is cut off for 4.6 s,
-and another one way. The store is dead for 83 s. Meanwhile a ledger machine is cut off for 14 s, another loses power and
-its disks, and a scheduler machine loses power. Then the third ledger machine does.
-
-| | the checker | the recording client |
-|---|---|---|
-| M5 | **Failed** on one read (finding 8). The other 33 rules held, in 204,393 sandboxes, of which 56,664 were lost. The fence was on time in all 46,312 cases. | 39,394 calls. All 42,000 slots were refilled, and all 3,728 results read back. 20 calls hung (finding 9); every other rule held. |
-| M6 | **Passed**: 140,612 of 140,612 accepted and read, none lost, worst second 1.000. | 18,952 calls. 7 hung (finding 9); every other rule held. |
-
-The checker saw only the clients' side of the 28,899 sandboxes in M5 whose observer lost power with them. A fault was logged as
-over when its ledgers' ports were open, its workers had all joined, or its store took a write. The last fault of M5 ended later than planned, so
-its load ran out as the cell came back: it shows the backlog of retries being served, and not a steady second after that.
-
-## The first check
-
-It ran from `0d758a4` to `ca1f176`. `git show 2db76d1:journal/final-check.md` has it in full.
+The third check found 11 to 13, and tried 7 to 10 again.
 
 | | what was seen | outcome |
 |---|---|---|
-| 1 | With the only large worker stopped, a new scheduler gave 400 for a large shape, not 429. | Fixed in `7b35f21`, and seen to be in the second check. |
-| 2 | The checker left a worker's room out of the whole run if its observer ever died. | Fixed in `2a315c2`. Reports made earlier leave out the room of a machine that lost power. |
-| 3 | An exec that a 4 s cut interrupted had no answer after 30 s. | Fixed in `ca1f176`: it gets 503 after 10 s. |
+| 13 | In M9, every ledger lost power. One machine of five began to kill its 3,900 sandboxes 8.1 s later, but took 2.7 s. 1,347 were alive after the 10 s, the last at 10.7 s; the checker counts one more. Its 4 cores were three quarters busy before the fault, and its workers' own use then rose from 1.1 cores to 1.7 or more. [The estimate](fence-on-a-full-host.md) of the time to kill counts only tasks. | **Open** on `88f3b03`. All were dead before they read `lost`. The two other fences of that whole fleet, in M7 and M9, were on time. |
+| 12 | Pages reach 34 MB, so a gRPC client with the default limit of 4 MiB fails on both feed calls. No document said so. | `api.proto` does since `88f3b03`. |
+| 11 | 60 readers that stopped reading their streams took a scheduler from 0.1 to 2.5 GB. Others were still served. | 1.2 GB since `88f3b03`. **Open**: each such call still holds a page, with no bound. |
+| 10 | A ledger leader whose disk stalls took up to 2.7 s to hand over. In 1 run of 82 a second started only 90%. | Changed in `bc99308`. Five runs, with 23 such faults, passed. One of those faults held up four keys, and left a second at exactly 95%, so there is little margin. |
+| 9 | In M5 and M6, 27 calls of A hung on machines that had lost power, for want of keepalives. | A probes since `15859c3`. In M7, 32 such calls ended after 10 s, and none hung in any run. |
+| 8 | In M5, one read of 493,887 got 503, 13.6 s after the ledgers restarted. `P7.answered` allows 10. | Fixed in `6bb3172`. The rule held for 544,251 reads in M7, which repeats M5, for 822,062 in M9, and in *blackout* and *verdicts*. |
+| 7 | A worker came back on an old disk twice in 9 s, and a stale read broke `P7.lag`. | The checker was wrong. It was [replaced](replaced-tests.md) in `ee2bb74`, and tightened in `3b8dd85`. *wiped* 8110 passed twice, though its victims depend on who is a witness. |
+| 6 | `make conformance` fails two tests for an ordinary user. | The README says so. |
+| 5 | After a restart of the whole ledger, a silent worker's sandboxes got 503 for 10.7 s. | [Changed](reads-after-a-restart.md) in `845181b` and `9a0db6f`; see 8. They can still read `lost` later than 15 s after the cut, as guarantees.md says. |
 | 4 | Debian's own Python refuses `pip install ./sdk/python`. | The READMEs ask for a virtual environment. |
+| 3 | An exec that a 4 s cut interrupted had no answer after 30 s. | Fixed in `ca1f176`. |
+| 2 | The checker left a worker's room out of the whole run if its observer ever died. | Fixed in `2a315c2`. |
+| 1 | With the only large worker stopped, a new scheduler gave 400 for a large shape, not 429. | Fixed in `7b35f21`. |
 
-| runs | result |
+## Runs on twelve machines
+
+All are on `88f3b03`, and were judged by its checker. Each machine has 4 cores: three for the ledgers of 2 cells, one for SeaweedFS, the collectors and 2
+schedulers, one for 2 more schedulers, one for the clients, and six of 100 workers each. Each workload offers 640
+creates a second, and holds about 4,000 sandboxes on each worker machine.
+
+**M7**, [crowded.json](../test/audit/crowded.json), has M5's seeds and faults, to within 4 s, and reads on for longer. All ledgers are cut off for 4.5 s. They lose power for 17 s,
+and a worker machine stays cut off for 20 s after their return. Another is cut off for 17 s. A ledger machine loses power, then a worker
+machine, then all but the clients'. Afterwards every slot is filled, all twelve lose power at once, and A reads everything back.
+
+**M8**, [outage.json](../test/audit/outage.json), may lose nothing. The store is dead for 83 s, and later paused. Schedulers and collectors are killed, paused and cut off,
+a worker machine is cut off for 4.6 s, a ledger machine is paused, and another loses power, as does a scheduler machine.
+
+**M9**, [blackouts.json](../test/audit/blackouts.json). At 46 s the ledgers lose power, and come back 12, 15 and 18 s later; a worker machine is cut off from 45 to 90 s.
+At 116 s they lose it for 14 s, and one its disks. Within 4 s the store's machine loses power, for 11 s, and a worker machine, for 42 s. At 170 s a scheduler machine does.
+
+| | C | A | F |
+|---|---|---|---|
+| M7 | **Passed**: 211,303 sandboxes, 55,898 lost, 55,700 fenced in time | Passed: 45,922 calls. All 42,000 slots refilled, all 4,403 results read back | |
+| M8 | **Passed**: 145,584 of 145,584 read, worst second 0.994. A backlog of 41,700 was gone 42 s after the store was back | Passed: 20,568 calls | Passed: 62 passes, 12 GB |
+| M9 | **Failed** `P8.fence`, in 1,348 of 46,621 cases (finding 13). The other 34 rules held, in 110,068 sandboxes | Passed: 20,512 calls | Passed: 38 passes, 12 GB |
+
+The checker saw only the clients' side of the 25,383 sandboxes in M7, and 4,299 in M9, whose observer lost power with them. A fault was logged as
+over when its ledgers' ports were open, its workers had all joined, or its store took a write. As in M5, M7's load ran out as the cell came back.
+
+## Runs on one machine
+
+It has 32 cores. Up to six ran side by side, but *restarts* ran alone. [corners.py](../test/audit/corners.py) says what each named workload does.
+
+| workload | on `3245e31` | on `88f3b03` |
+|---|---|---|
+| *wiped* | 8110 and 8310 passed | 8110 passed |
+| *verdicts* | 8103 passed | 8103 passed |
+| *blackout* | 8301 and 8302 passed | 8316 passed |
+| *stalls* | 8303 and 8304 passed | 8317 passed, with a worst second of 0.950 |
+| *ledger-disk-slow-or-full* | Passed | Passed |
+| *full* | 8306 passed: refused at a p99 of 11 ms | 8306 passed: 8 ms |
+| *frozen* | 8305 passed | |
+| *backlog* | | 8307 and 8308 passed: 18,000 results, or 1.4 GB, were read within 8 s of a 90 s outage |
+| *outage*, *cuts*, *restarts* | | 8309, 8314 and 8315 passed. With all ledgers cut off the worst second was 0.875, as raced keys wait |
+| *ledger-short-cuts* | | Passed |
+| `schedule.py` | | 8311 to 8313 passed |
+| `local.py` | 9205 passed, on `24ce3e1` | 9206 passed: 21,505 calls |
+| `local_feeds.py` | 9301 and 9302 passed, on `24ce3e1` | 9305 **failed**; 9303 and 9304 passed. See below |
+
+The first 18 histories also hold under the stricter checker of `3b8dd85`.
+
+In 9305, readers got 503 for minutes, with "the specified key does not exist", and the run was stopped. 9303 had the same for 110 s. The
+three runs' SeaweedFS servers had the same ports, and so the same sockets in `/tmp`: one that restarted took the others' calls.
+`d17c249` gives each its own, and the same three seeds then passed: 733 passes, 73 GB, under about 145 faults. With M8 and M9 that makes 39 streams
+that a fault broke after their first page, and over 800 that the reader left partway. An empty page never came early.
+
+## The earlier checks
+
+`git show 94268a1:journal/final-check.md` lists every run of both.
+
+| check | what failed |
 |---|---|
-| `local.py`, 9101 to 9103, twice | All passed. |
-| `schedule.py`, 7301 to 7303 | **All three failed** (`P5.room`, `P11.store-down`) beside a benchmark that was filling the host's start gate. Without it, and simulated, no rule broke. 7303 counts as failed each time, for a pause that cannot be injected. The worst second of 7302 started 85%. Six more runs, on small machines, never started. |
-| M1 and M3: [machines.json](../test/audit/machines.json), on ten machines | No rule broken, in 124,000 sandboxes each, through clock steps, cuts, a split and power losses. M1 showed findings 2 and 3. |
-| M2 and M4: [cuts.json](../test/audit/cuts.json), on ten machines | M2 **failed** (`evidence`, `P8.no-needless-kill`): the clocks were 70 ms apart, where the checker is told 50. With the clocks set, M4 passed, with 75,812 sandboxes. |
+| The second, `2db76d1` to `9a0db6f`: runs on one machine, and M5 and M6 on twelve | *verdicts* 8103 (finding 5), *wiped* 8110 (7), M5 (8), and A in M5 and M6 (9). *spool* fails `P11.store-down` as foreseen, since the checker knows of no spool. *restarts* 8107 failed by [its own mistake](replaced-tests.md). |
+| A search for chance failures, on `7ecd961`: 97 histories, and one fault 96 times, at a load average over 200 | Seven of each failed in seconds in which the host held up every cluster's starts. One failed on purpose. The other 82 runs of the one fault gave finding 10. |
+| The first, `0d758a4` to `ca1f176`: M1 to M4 on ten machines, and runs on one | `schedule.py` 7301 to 7303, beside a benchmark that filled the host's start gate; without it no rule broke. M2, whose clocks were 70 ms apart where the checker is told 50. |

@@ -32,9 +32,18 @@ change beside the rules that judge it; the fault suite was not run for them.
 | `b5b5681` the lease is 8 s when killing takes 1.4 s, not 2.8 s | Nothing: the formula was changed on purpose. | As strict: the same equality at none, some and too much, and no lease is longer than before. Neither version shows that the shortest lease outlasts a 5 s cut; [the final check](final-check.md) tries that. |
 | `d8f2772` the audit's *restarts* demands 95% of every second with room, in place of serving within 10 s | Its second kill comes 2 s after the first, which leaves no second in which to judge the first. | As strict: the same seed and faults, and every second with room is judged. |
 | `ac0b94f` checker: `P7.lag` does not count a grave fault that was over before the sandbox was asked for | After two crashes it counted P9's 15 s from the first, even for a sandbox that began later and died in the second. The new story, *two crashes*, fails without the change. | **Not as strict.** It is right for that sandbox, but it also excuses ones that did not die in the second crash. Kill a worker from 20 to 22 s and from 29 to 31 s, and read at 36.5 s. A sandbox that exited at 23 s, and whose result was read at 24 s, may say `running`. One asked for at 30.9 s, and running since 31.1 s, may say `accepted`. Both need only say `stale`. Both break P7; the old rule caught them, and the new one does not. After a single crash, both rules miss them. **Undone** in `d6324a5`. |
-| `ee2bb74` checker: `P7.lag` excuses a stale read only if a fault of the last 15 s could have taken that sandbox | It counted from the first of two crashes, and excused every sandbox of the worker. | *Not yet reviewed.* Its author says: the 15 s stay. The sandbox must have died by the fence and before the read, have begun before the restart, have had no 5 s in which to publish its end, and have no result yet. Both histories above are planted, and caught, as are nine bugs that the old rule missed. Only the victim of a later fault is newly excused. |
-| `15859c3` the recording client probes a silent connection, and gives it up after 25 s | It waited 30 s on a machine with no power, and blamed the scheduler. | *Not yet reviewed.* Its author says: the judge is unchanged, and a server that hangs still answers probes. Against stand-in servers, HTTP and gRPC calls ended at 25 s with all packets dropped, and at 30 s, as hangs, with a stuck handler. A process frozen for over 25 s now ends a gRPC call, as it does for the Go client. |
-| `02a0b1f` *ledger-short-cuts* gains a second pause, and 7 s of load to cover it | Its one case of `P12.no-central-store` came within 10 s of a 5 s cut, and so vanished if `nft` took over 250 ms to undo that. It takes about 30 ms, and has taken 231. | *Not yet reviewed.* Its author says: only more was added, and a usual run has two cases. With that cut made 5.3 s, the old scenario fails for want of a case and the new one has one. Such a run may still lose nothing, but the 10 s after that cut are not held to 95%, as was already so for the other cuts. |
+| `ee2bb74` checker: `P7.lag` excuses a stale read only if a fault of the last 15 s could have taken that sandbox | It counted from the first of two crashes, and excused every sandbox of the worker. | Stricter about nine planted bugs, but **not as strict** after two faults. Kill a worker at 20 and 29 s: a sandbox whose exit was on its intact disk at 26 s could say `running`, and `stale`, at 37 s. So could one that exited early in a second cut. The old rule caught both. Since `3b8dd85` a recorded exit is excused only if its disk is lost, which catches those, and the same after one fault. Another reviewer found that only stricter. |
+| `15859c3` the recording client probes a silent connection, and gives it up after 25 s | It waited 30 s on a machine with no power, and blamed the scheduler. | As strict for a call that hangs: against a real scheduler, both kinds still ran to 30 s. **Slightly looser** for a scheduler frozen over 25 s, whose gRPC calls now end and pass, and left so. Its HTTP calls, which are most, still fail the judge. |
+| `02a0b1f` *ledger-short-cuts* gains a second pause, and 7 s of load to cover it | Its one case of `P12.no-central-store` came within 10 s of a 5 s cut, and so vanished if `nft` took over 250 ms to undo that. It takes about 30 ms, and has taken 231. | As strict: the seed, limits and four faults stay, and the new pause begins after the old load had ended. |
+| `2cc0253` HumanEval kills the worker with most of the run's sandboxes | Its victim had none 1 time in 4. | As strict: the same assertions, and it fails if nothing is running. |
+| `4af2b20` the load reads feeds by `ReadFeedStream` | Nothing: the call is new. | The same rules, and each page has a call's timeout. But **narrower**: no fault scenario now calls `ReadFeed`, which shares the code that makes a page. The SDK's fault tests and [the final check](final-check.md) do. |
+| `a8d58dc` the lying proxy serves `ReadFeedStream` | The load no longer called what it doctored. | As strict: the same lies. Each stream has one page. |
+| `78ffcf8` the Go client's test of a feed uses streams | It scripted the old call. | **Not as strict**: no stream ended well partway, so a client that stopped there passed, and the old test caught the like. Since `43219ea` one does; another reviewer found that only stricter. |
+| `24ce3e1` the trainer's first life has 60 jobs, not 400 | It demanded a cursor after 100 results, and one page can hold more. | **Not as strict**: fewer keys in flight, and no crash with outcomes but no cursor. `94268a1` runs both, and drops for 400 only that wrong demand. That is as strict. |
+| `3245e31` the feed's test of a long stream begins with a large entry | A small one could make a page alone. | As strict: the same assertions. |
+| `a38f4d6` the seat tests clear up without a sweep | Another process could hold a closed seat's lock. | As strict: the sweep has its own test. |
+| `8728c87`, `4047878` the dashboard's tests have their own network, and three timed packages run alone | Other packages' tests disturbed them. | As strict: no test changed, and every package still runs. |
+| `d17c249` each run of `local_feeds.py` has its own ports for its store | Runs side by side reached each other's store. | *Not yet reviewed.* Its author says: the seeds, faults and judge stay. |
 
 ## The 503 before a verdict
 
