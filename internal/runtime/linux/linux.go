@@ -201,15 +201,18 @@ func (r *linuxRuntime) ReserveStart() func() { return r.gate.reserve() }
 
 // KillTime goes by the host's count of tasks, which costs next to nothing to read.
 func (r *linuxRuntime) KillTime() time.Duration {
+	// See journal/fence-on-a-full-host.md.
 	const (
-		perTask  = 480 * time.Microsecond // of one core; see journal/fence-on-a-full-host.md
-		maxCores = 8                      // more only wait for the kernel's locks
+		// Of one core, most of which goes to other work: workers that have lost their ledger are busy.
+		perTask = 1200 * time.Microsecond
+		// However many cores there are, they wait for the kernel's locks.
+		leastPerTask = 60 * time.Microsecond
 	)
 	var load float64
 	var running, tasks int
 	text, _ := os.ReadFile("/proc/loadavg") // without it the estimate is zero
 	_, _ = fmt.Sscanf(string(text), "%f %f %f %d/%d", &load, &load, &load, &running, &tasks)
-	return time.Duration(tasks) * perTask / time.Duration(min(goruntime.NumCPU(), maxCores))
+	return time.Duration(tasks) * max(perTask/time.Duration(goruntime.NumCPU()), leastPerTask)
 }
 
 func (r *linuxRuntime) Roots() []string {
