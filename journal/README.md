@@ -48,5 +48,6 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [simulation.md](simulation.md) | The seeded simulation, the model of the key protocol, and the fuzzers |
 | [bugs-found.md](bugs-found.md) | Every bug that those found, and the limits that they showed |
 | [replaced-tests.md](replaced-tests.md) | Each test that was replaced, and whether its replacement is as strict |
+| [tests-that-usually-pass.md](tests-that-usually-pass.md) | One green run proves little, so every test was run many times |
 | [final-check.md](final-check.md) | The promises, checked under faults by someone who wrote none of the system |
 | [baseline.md](baseline.md) | The commit that later versions are measured against |

@@ -33,8 +33,28 @@ Then in run 15 every ledger lost power, all 19 machines fenced together, and tho
 up to 0.6 s. The lease had counted on a host's timers being spread over the second between publishes, and so gave nothing
 to a host whose estimate was under 1.4 s. Now the whole estimate comes off the lease, and in run 22 the same faults fenced nothing late.
 
-It is still an estimate. A host that is much slower, or has more than about 4,000 sandboxes a
-core, can be late. Its sandboxes are dead by the verdict at 12 s.
+### And once more, on a host with a quarter as many
+
+We wrote here that only a much slower host, or one with over 4,000 sandboxes a core, could be late. Then the [final check](final-check.md#findings)
+saw one with 1,000 a core take 2.7 s, and end 0.7 s late. The estimate had counted on idle cores. But a fence comes when the ledger is away, and then
+workers are at their busiest. In a profile on four cores, 100 of them used 1.2 cores where they had used 0.65: in dialling, repeating their publishes, and refusing creates.
+
+| option | verdict |
+|---|---|
+| Wait for a connection, and do not try every 100 ms | About a tenth of a fence's time, by that profile. It would change every call to a ledger. Not built. |
+| Give sandboxes all the weight once one worker is fenced | It would cost the host's other workers their leases, if their sandboxes are busy. Not built. |
+| **Allow 1,200 µs a task, not 480** | `b7955d0`. Four cores now get the shortest lease from about 2,500 sandboxes. Nothing changes on 20 cores or more. |
+
+We timed it on four cores of a fresh EPYC machine, with 100 workers, 4,200 real sandboxes and, to be harsh, twelve spinning programs. The ledgers were killed.
+
+| | the sandboxes were gone after, s | late ones, by the checker |
+|---|---|---|
+| before, `3658811` | 11.6, 11.3, 10.3 | 1,688, 1,479, 462 |
+| `b7955d0`, in turn with those | 10.3, 10.1, 9.8 | 264, 61, 0 |
+| `b7955d0`, on another machine | 10.0, 9.8, 9.9 | 0, 0, 0 |
+
+**So a crowded host that is starved of CPU can still be late.** No estimate cures that: the lease must outlast a 5 s cut, which leaves 2.6 s for the killing.
+In every late fence that we have seen, the sandboxes were dead before the verdict at 12 s. A host with one worker has only that worker's sandboxes to kill.
 
 ## So was status, after a cancellation
 

@@ -43,7 +43,7 @@ change beside the rules that judge it; the fault suite was not run for them.
 | `3245e31` the feed's test of a long stream begins with a large entry | A small one could make a page alone. | As strict: the same assertions. |
 | `a38f4d6` the seat tests clear up without a sweep | Another process could hold a closed seat's lock. | As strict: the sweep has its own test. |
 | `8728c87`, `4047878` the dashboard's tests have their own network, and three timed packages run alone | Other packages' tests disturbed them. | As strict: no test changed, and every package still runs. |
-| `d17c249` each run of `local_feeds.py` has its own ports for its store | Runs side by side reached each other's store. | *Not yet reviewed.* Its author says: the seeds, faults and judge stay. |
+| `d17c249` each run of `local_feeds.py` has its own ports for its store | Runs side by side reached each other's store. | As strict: only ports changed. The seeds, faults and judge stay. |
 
 ## The 503 before a verdict
 
