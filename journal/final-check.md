@@ -1,10 +1,11 @@
 # The final check
 
-Done three times, each by someone who wrote none of the system, from the brief, the README, the docs and `api.proto`.
-The code was read only to diagnose a finding or review a test. The third check ended on **`88f3b03`**.
-Sandboxes were real. Every run of it is listed, failed ones too.
+Done four times, each by someone who wrote none of the system, from the brief, the README, the docs and `api.proto`.
+The code was read only to diagnose a finding or review a test. The third check ended on `88f3b03`. [The fourth](#the-fourth-check) is on **`b7955d0`**,
+whose one change is a shorter lease on crowded hosts, and tried only fences and cuts. Sandboxes were real. Every run of both is listed, failed ones too.
 
-**One promise of the brief broke: a busy machine's fence was 0.7 s late** (finding 13). No run showed a duplicate, a wrong
+**On `b7955d0` one guarantee broke: a 5 s cut of all ledgers lost 89 sandboxes** (finding 14). The late fence of `88f3b03` (finding 13) did not
+come back, but a slowed machine had only 0.3 s to spare. No run showed a duplicate, a wrong
 result, a state that went back, a sandbox that read `lost` while alive, or a worker over its capacity.
 
 ## What is promised, and what checked it
@@ -48,11 +49,12 @@ real machines, containment, TLS, and the 24-hour and 7-day retentions.
 
 ## Findings
 
-The third check found 11 to 13, and tried 7 to 10 again.
+The fourth check found 14, and tried 13 again. The third found 11 to 13, and tried 7 to 10 again.
 
 | | what was seen | outcome |
 |---|---|---|
-| 13 | In M9, every ledger lost power. One machine of five began to kill its 3,900 sandboxes 8.1 s later, but took 2.7 s. 1,347 were alive after the 10 s, the last at 10.7 s; the checker counts one more. Its 4 cores were three quarters busy before the fault, and its workers' own use then rose from 1.1 cores to 1.7 or more. [The estimate](fence-on-a-full-host.md) of the time to kill counts only tasks. | **Open** on `88f3b03`. All were dead before they read `lost`. The two other fences of that whole fleet, in M7 and M9, were on time. |
+| 14 | In M11 the ledgers were cut off for 4.95 s, from each other too. They had leaders again 5.4 and 5.6 s after the cut began. Two workers of 600 still had no answer at 6.7 and 7.1 s, and fenced 89 sandboxes. Their machine was 60% busy, and had the shortest lease, 7.4 s. | **Open** on `b7955d0`: it breaks guarantee 10. The same cut had lost nothing earlier in the run. Why no answer came is not known. The old lease would have been about 0.9 s longer, but M11 was not run with it. |
+| 13 | In M9, every ledger lost power. One machine of five began to kill its 3,900 sandboxes 8.1 s later, but took 2.7 s. 1,347 were alive after the 10 s, the last at 10.7 s; the checker counts one more. Its 4 cores were three quarters busy before the fault, and its workers' own use then rose from 1.1 cores to 1.7 or more. [The estimate](fence-on-a-full-host.md) of the time to kill counts only tasks. | **Eased** in `b7955d0`: M10, which repeats M9, passed with 1.1 s to spare, though on less busy machines. A host that is short of CPU [can still be late](fence-on-a-full-host.md). In M9 all were dead before they read `lost`. |
 | 12 | Pages reach 34 MB, so a gRPC client with the default limit of 4 MiB fails on both feed calls. No document said so. | `api.proto` does since `88f3b03`. |
 | 11 | 60 readers that stopped reading their streams took a scheduler from 0.1 to 2.5 GB. Others were still served. | 1.2 GB since `88f3b03`. **Open**: each such call still holds a page, with no bound. |
 | 10 | A ledger leader whose disk stalls took up to 2.7 s to hand over. In 1 run of 82 a second started only 90%. | Changed in `bc99308`. Five runs, with 23 such faults, passed. One of those faults held up four keys, and left a second at exactly 95%, so there is little margin. |
@@ -66,9 +68,41 @@ The third check found 11 to 13, and tried 7 to 10 again.
 | 2 | The checker left a worker's room out of the whole run if its observer ever died. | Fixed in `2a315c2`. |
 | 1 | With the only large worker stopped, a new scheduler gave 400 for a large shape, not 429. | Fixed in `7b35f21`. |
 
+## The fourth check
+
+Three runs on `b7955d0`, each once, and none void. The twelve machines were new ones, laid out and loaded as [in the third check](#runs-on-twelve-machines).
+
+**M10** has M9's workload, seed and faults, to within half a second. M9's seed for A and F was not kept, so theirs may differ.
+
+**M11**, [short-cuts.json](../test/audit/short-cuts.json), may lose nothing. It has twelve cuts of 4.9 to 5.0 s, 15 s apart. Six are of all ledgers: two both ways, one each way, and two from each other
+as well. Each worker machine has one: two both ways, and two each way. Only A races keys.
+
+**M12**, [long-cuts.json](../test/audit/long-cuts.json). All ledgers are cut off for 14 s at 70, 150 and 230 s, the second time inbound only. For the third, a real-time
+program takes a quarter of every core of two worker machines, to stand in for a slow host.
+
+| | C | A | F |
+|---|---|---|---|
+| M10 | **Passed**: 109,668 sandboxes, 47,049 fenced in time | Passed: 14,730 calls | Passed: 39 passes, 12 GB |
+| M11 | **Failed** `P8.no-needless-kill`, `P9.explained` and `max_lost`, in the last cut (finding 14). The other 28 rules held, in 159,836 sandboxes. Worst second 0.995 | Passed: 21,856 calls | Passed: 50 passes, 15 GB |
+| M12 | **Passed**: 149,246 sandboxes, 85,840 cases of the fence | Passed: 20,513 calls | Passed: 55 passes, 14 GB |
+
+These are the fences of the whole fleet, each on its slowest machine. Times are from the ledgers' last packet, which is up to 0.7 s before the checker starts to count.
+The margin is what was left of the 10 s when all were seen to be gone.
+
+| fence | sandboxes | CPU busy before, and then | last seen alive, s | all gone, s | margin, s |
+|---|---|---|---|---|---|
+| M10, first | 3,986 | 65%, 96% | 8.6 | 8.9 | 1.1 |
+| M10, second | 3,431 | 60%, 87% | 8.5 | 8.8 | 1.2 |
+| M12, first | 3,993 | 71%, 87% | 8.4 | 8.9 | 1.1 |
+| M12, second | 3,968 | 65%, 70% | 8.5 | 8.8 | 1.2 |
+| M12, third, slowed | 3,844 | 88%, 93% | 9.2 | 9.7 | **0.3** |
+
+M10 was easier than M9, whose late machine held 3,900 sandboxes in the second fence, and was three quarters busy. The checker saw only the
+clients' side of 4,135 sandboxes in M10, whose observer lost power with them.
+
 ## Runs on twelve machines
 
-All are on `88f3b03`, and were judged by its checker. Each machine has 4 cores: three for the ledgers of 2 cells, one for SeaweedFS, the collectors and 2
+These are the third check's. All are on `88f3b03`, and were judged by its checker. Each machine has 4 cores: three for the ledgers of 2 cells, one for SeaweedFS, the collectors and 2
 schedulers, one for 2 more schedulers, one for the clients, and six of 100 workers each. Each workload offers 640
 creates a second, and holds about 4,000 sandboxes on each worker machine.
 
