@@ -39,6 +39,7 @@ what it found (9 to 15), and [guarantees.md](../docs/guarantees.md) the list of 
 | `ca2883e` | all but the outages, with 60% of every core taken | 24 of 25. *witness-disk-old-or-empty* refused 12 creates with room, probably for late starts: they took about 500 ms at the p99 in every cluster. |
 | `5ed633e` | the suite, within all of `make test` from empty caches | 29 of 29. |
 | `a8503a2` | the suite, with a third of every core taken | 28 of 29, and a wrong test: the proof of *collector-dies-before-commit*. |
+| `94268a1`, and `b7955d0` three times | the suite, within all of `make test` from a fresh clone | 29 of 29, each time. |
 
 No run had a duplicate, a wrong or missing result, a worker over its capacity, or a late fence.
 

@@ -56,6 +56,11 @@ We timed it on four cores of a fresh EPYC machine, with 100 workers, 4,200 real 
 **So a crowded host that is starved of CPU can still be late.** No estimate cures that: the lease must outlast a 5 s cut, which leaves 2.6 s for the killing.
 In every late fence that we have seen, the sandboxes were dead before the verdict at 12 s. A host with one worker has only that worker's sandboxes to kill.
 
+**And it has a price.** The repeated check found every fence on time, by 0.3 to 1.2 s. But one of its twelve cuts of 5 s fenced two workers of 600 (finding 14).
+That one cut the ledgers off from each other too, and our 6.4 s had left out their election. The shortest lease is not new, but more hosts now get it.
+On a crowded host the two promises all but meet. We kept the change, since a lost sandbox is reported and can be run again, while a late fence breaks the promise that the rest
+lean on. The way out is to renew sooner after a cut. Our guess is that a dial begun just before the heal waits out its 2 s; that is untested.
+
 ## So was status, after a cancellation
 
 In the same run, cancelling the runs killed 15,000 sandboxes a machine at once. They were dead within a

@@ -12,8 +12,8 @@ const (
 	// Duration is how long sandboxes live after an acknowledged publish was sent. It leaves the
 	// kernel time to finish killing them by the promised 10 s.
 	Duration = 9400 * time.Millisecond
-	// On a crowded host that takes seconds, and the lease is shorter. It is never so short that a cut
-	// of 5 s would outlast it.
+	// On a crowded host that takes seconds, and the lease is shorter. The shortest only just outlasts
+	// a cut of 5 s; see journal/fence-on-a-full-host.md.
 	minDuration = 7400 * time.Millisecond
 	// PublishEvery is the longest that a worker with no news waits between publishes.
 	PublishEvery = time.Second
