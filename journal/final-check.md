@@ -58,7 +58,7 @@ The fourth check found 14, and tried 13 again. The third found 11 to 13, and tri
 | 12 | Pages reach 34 MB, so a gRPC client with the default limit of 4 MiB fails on both feed calls. No document said so. | `api.proto` does since `88f3b03`. |
 | 11 | 60 readers that stopped reading their streams took a scheduler from 0.1 to 2.5 GB. Others were still served. | 1.2 GB since `88f3b03`. **Open**: each such call still holds a page, with no bound. |
 | 10 | A ledger leader whose disk stalls took up to 2.7 s to hand over. In 1 run of 82 a second started only 90%. | Changed in `bc99308`. Five runs, with 23 such faults, passed. One of those faults held up four keys, and left a second at exactly 95%, so there is little margin. |
-| 9 | In M5 and M6, 27 calls of A hung on machines that had lost power, for want of keepalives. | A probes since `15859c3`. In M7, 32 such calls ended after 10 s, and none hung in any run. |
+| 9 | In M5 and M6, 27 calls of A hung on machines that had lost power, for want of keepalives. | A probes since `15859c3`. In M7, 32 such calls ended after 10 s, and none hung in any run. Its gRPC probes were [looser](replaced-tests.md), and were taken out after M12, so a `CreateStream` can hang on such a machine again. |
 | 8 | In M5, one read of 493,887 got 503, 13.6 s after the ledgers restarted. `P7.answered` allows 10. | Fixed in `6bb3172`. The rule held for 544,251 reads in M7, which repeats M5, for 822,062 in M9, and in *blackout* and *verdicts*. |
 | 7 | A worker came back on an old disk twice in 9 s, and a stale read broke `P7.lag`. | The checker was wrong. It was [replaced](replaced-tests.md) in `ee2bb74`, and tightened in `3b8dd85`. *wiped* 8110 passed twice, though its victims depend on who is a witness. |
 | 6 | `make conformance` fails two tests for an ordinary user. | The README says so. |

@@ -33,7 +33,7 @@ change beside the rules that judge it; the fault suite was not run for them.
 | `d8f2772` the audit's *restarts* demands 95% of every second with room, in place of serving within 10 s | Its second kill comes 2 s after the first, which leaves no second in which to judge the first. | As strict: the same seed and faults, and every second with room is judged. |
 | `ac0b94f` checker: `P7.lag` does not count a grave fault that was over before the sandbox was asked for | After two crashes it counted P9's 15 s from the first, even for a sandbox that began later and died in the second. The new story, *two crashes*, fails without the change. | **Not as strict.** It is right for that sandbox, but it also excuses ones that did not die in the second crash. Kill a worker from 20 to 22 s and from 29 to 31 s, and read at 36.5 s. A sandbox that exited at 23 s, and whose result was read at 24 s, may say `running`. One asked for at 30.9 s, and running since 31.1 s, may say `accepted`. Both need only say `stale`. Both break P7; the old rule caught them, and the new one does not. After a single crash, both rules miss them. **Undone** in `d6324a5`. |
 | `ee2bb74` checker: `P7.lag` excuses a stale read only if a fault of the last 15 s could have taken that sandbox | It counted from the first of two crashes, and excused every sandbox of the worker. | Stricter about nine planted bugs, but **not as strict** after two faults. Kill a worker at 20 and 29 s: a sandbox whose exit was on its intact disk at 26 s could say `running`, and `stale`, at 37 s. So could one that exited early in a second cut. The old rule caught both. Since `3b8dd85` a recorded exit is excused only if its disk is lost, which catches those, and the same after one fault. Another reviewer found that only stricter. |
-| `15859c3` the recording client probes a silent connection, and gives it up after 25 s | It waited 30 s on a machine with no power, and blamed the scheduler. | As strict for a call that hangs: against a real scheduler, both kinds still ran to 30 s. **Slightly looser** for a scheduler frozen over 25 s, whose gRPC calls now end and pass, and left so. Its HTTP calls, which are most, still fail the judge. |
+| `15859c3` the recording client probes a silent connection, and gives it up after 25 s | It waited 30 s on a machine with no power, and blamed the scheduler. | As strict for a call that hangs: against a real scheduler, both kinds still ran to 30 s. **Slightly looser** for a scheduler frozen over 25 s, whose gRPC calls ended and passed. That half has been **undone**, after the final check had run with it. The HTTP half stays. |
 | `02a0b1f` *ledger-short-cuts* gains a second pause, and 7 s of load to cover it | Its one case of `P12.no-central-store` came within 10 s of a 5 s cut, and so vanished if `nft` took over 250 ms to undo that. It takes about 30 ms, and has taken 231. | As strict: the seed, limits and four faults stay, and the new pause begins after the old load had ended. |
 | `2cc0253` HumanEval kills the worker with most of the run's sandboxes | Its victim had none 1 time in 4. | As strict: the same assertions, and it fails if nothing is running. |
 | `4af2b20` the load reads feeds by `ReadFeedStream` | Nothing: the call is new. | The same rules, and each page has a call's timeout. But **narrower**: no fault scenario now calls `ReadFeed`, which shares the code that makes a page. The SDK's fault tests and [the final check](final-check.md) do. |

@@ -20,7 +20,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 from google.protobuf.json_format import MessageToDict
-from probes import CHANNEL_OPTIONS, ProbedConnection
+from probes import ProbedConnection
 from swarmbox._proto import api_pb2 as pb
 
 mode, urls, path = sys.argv[1], sys.argv[2].split(","), sys.argv[3]
@@ -58,7 +58,8 @@ def stream(specs, timeout_s):
     host, indexes, known = random.choice(urls), [], set()
     entry = dict(mode=mode, via=host, sent=time.monotonic(), wall=time.time(), streamed=True)
     request, end = pb.CreateBatchRequest(requests=[pb.CreateRequest(**spec) for spec in specs]), dict(status=200)
-    with grpc.insecure_channel(host, CHANNEL_OPTIONS) as channel:
+    # No pings: a frozen scheduler would miss them too, and so pass for a machine with no power.
+    with grpc.insecure_channel(host, [("grpc.use_local_subchannel_pool", 1)]) as channel:
         method = channel.unary_stream("/swarmbox.v1.Swarmbox/CreateStream", pb.CreateBatchRequest.SerializeToString, pb.SomeAnswers.FromString)
         try:
             for some in method(request, timeout=timeout_s):
