@@ -6,7 +6,7 @@ IN_GIT := $(shell git rev-parse HEAD >/dev/null 2>&1 && echo true || echo false)
 .PHONY: build demo test test-deps lint go-test generate check-generated clean
 
 build:
-	go generate ./internal/runtime/linux/helper
+	go generate ./internal/worker/runtime/linux/helper
 	CGO_ENABLED=0 go build -buildvcs=$(IN_GIT) -o bin/swarmbox ./cmd/swarmbox
 
 demo: build
@@ -20,7 +20,7 @@ TEST_PACKAGES_AT_ONCE ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 TEST_PACKAGES ?= $(filter-out %/test/faults,$(shell go list ./...))
 # These hold real sandboxes to deadlines. Other packages' tests can stall every start on the machine,
 # which no fault of theirs explains, so they come last, one at a time.
-TIMED_PACKAGES := %/internal/bench %/test/e2e %/test/planted
+TIMED_PACKAGES := %/internal/lab/bench %/test/e2e %/test/planted
 go_test = $(if $(2),go test -race -count=1 -timeout 60m -p $(1) $(2))
 
 go-test: test-deps
@@ -80,8 +80,8 @@ $(TOOLS)/weed: tools/weed/go.mod
 .PHONY: bench-runtime test-cgroup-v2
 bench-runtime:
 	@scripts/need bwrap:bubblewrap runc:runc
-	go generate ./internal/runtime/linux/helper
-	go run ./internal/runtime/linux/startbench
+	go generate ./internal/worker/runtime/linux/helper
+	go run ./internal/lab/startbench
 
 test-cgroup-v2:
 	scripts/test-cgroup-v2
@@ -94,7 +94,7 @@ fuzz:
 SEEDS ?= 300
 test: simulate
 simulate:
-	GOGC=400 go test -count=1 -timeout 0 ./internal/simulation -seeds $(SEEDS)
+	GOGC=400 go test -count=1 -timeout 0 ./internal/lab/simulation -seeds $(SEEDS)
 
 MODEL_SIZES ?= models/small.txt
 test: models

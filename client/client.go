@@ -16,8 +16,8 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/swarmbox/swarmbox/internal/credentials"
-	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/platform/credentials"
+	"github.com/swarmbox/swarmbox/internal/platform/rpc"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 

@@ -60,7 +60,7 @@ Recording a create costs 0.9 µs. Memory is one bucket for each core.
 
 ## Rules that changed, and why
 
-All are in `internal/history/check`. None changed a limit.
+All are in `internal/lab/history/check`. None changed a limit.
 
 - **Stricter, found by a planted bug.** A 3 s freeze of the ledgers made every worker "unhealthy", so
   those seconds had no room, and a stall in them passed. Only a fault that may lose sandboxes now does.

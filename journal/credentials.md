@@ -12,7 +12,7 @@ These were weighed, and only the chosen one was built.
 
 | question | chosen | not chosen |
 |---|---|---|
-| What does a certificate name? | A role. One table (`internal/rpc/access.go`) says which roles may make each call, and a call that is missing from it is refused. | Addresses: each move would need a new certificate, and an address says nothing of what its holder may do. |
+| What does a certificate name? | A role. One table (`internal/platform/rpc/access.go`) says which roles may make each call, and a call that is missing from it is refused. | Addresses: each move would need a new certificate, and an address says nothing of what its holder may do. |
 | How do 235 workers get identities? | One certificate for `MACHINE-*`, where the star is digits only, so that `a` cannot act for `a-1-0`. | An authority on each machine, signing for each worker. They run as one user and can read each other's keys, so it would protect nothing more. `--worker` still makes single ones. |
 | How does Prometheus get in? | With a certificate of its own. | With the client's token, which every scraped worker would then learn. |
 | One port for gRPC and HTTP? | Tell connections apart once, by their first bytes. With TLS, prefer HTTP/1.1 in ALPN, so that only gRPC gets HTTP/2. | gRPC through `net/http`, which would take the hot path off gRPC's own transport. |
@@ -53,7 +53,7 @@ availability. Its CPUs waited 120 s for their host, against 2 to 11 s in the oth
 passed. Leaving it out, **TLS costs about 5% of the job's CPU, and 17% of the control plane's.** The
 highest rate that holds with TLS was not measured.
 
-The parts, both ends together, in the same runs (`go test ./internal/rpc -bench TLS -cpu 1`):
+The parts, both ends together, in the same runs (`go test ./internal/platform/rpc -bench TLS -cpu 1`):
 
 | | plain | TLS |
 |---|---|---|

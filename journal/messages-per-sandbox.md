@@ -30,7 +30,7 @@ the cost rose as the fleet filled.
 - That gRPC's encoding and unary calls would be the cost, and streams the cure. They were about a
   fifth of a worker's profile. Go's monitor thread alone was more: it polls every 20 µs whenever the
   process is awake, and on a virtual machine each poll is an exit to the hypervisor. It was 28% of
-  the workers' CPU and 21% of the ledgers'. `internal/sysmon` gives that one thread a timer slack of 1 ms.
+  the workers' CPU and 21% of the ledgers'. `internal/platform/sysmon` gives that one thread a timer slack of 1 ms.
 - That the slow path would be rare. With 25 ms counted from sending the claim, a busy machine looked
   like a dead witness, and the ledger was asked about one create in ten or more. Patience now starts
   at the first vote, and grows with how long that took.

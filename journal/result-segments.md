@@ -17,14 +17,14 @@ or else every 400 ms, and the first few after a quiet spell go at once.
 
 The ledger batched the losers' commits into its log, as it does for segments.
 
-All figures are from `internal/results/pathbench` at `ca02c94`, unless they say otherwise. Spools,
+All figures are from `internal/lab/pathbench` at `ca02c94`, unless they say otherwise. Spools,
 ledgers, collectors, schedulers, stores and sockets are real; **no sandbox runs**, and one process
 holds all the spools and readers. Results are 10-30 KB of random bytes, offered open-loop. One run
 has 70% of them, and a worker's share falls with the square root of its rank. Readers check every
 byte, and fail on a repeat. Each entry lists three runs. CPU is in microseconds per result.
 
     make build weed
-    go run ./internal/results/pathbench -spool-dir /dev/shm -for 8s -rate 2500 -workers 3000 -cells 3
+    go run ./internal/lab/pathbench -spool-dir /dev/shm -for 8s -rate 2500 -workers 3000 -cells 3
 
 Add `-s3` for SeaweedFS with fsync on, and at `ca02c94`, `-object-per batch` or `-object-per result`.
 

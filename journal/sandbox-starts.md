@@ -2,7 +2,7 @@
 
 All figures are of real sandboxes from the bare runtime, with all containment on: a static program
 writes 20 KB, and its result is collected. `make bench-runtime` runs
-[the benchmark](../internal/runtime/linux/startbench). Unless it says otherwise the machine was an
+[the benchmark](../internal/lab/startbench). Unless it says otherwise the machine was an
 otherwise idle VM with 32 AMD EPYC cores and cgroup v1, and a range covers three runs.
 
 ## The problem, reproduced

@@ -10,7 +10,7 @@ one busy 32-core machine. The bugs are in [bugs-found.md](bugs-found.md).
 | `make models [MODEL_SIZES=models/large.txt]` | spin, on the key protocol | the small sizes, 45 s of CPU |
 | `make fuzz [FUZZ_FOR=30s]` | every fuzz test in turn | only their fixed inputs |
 
-To read one run: `go test ./internal/simulation -run Hold -first SEED -seeds 1 -story`.
+To read one run: `go test ./internal/lab/simulation -run Hold -first SEED -seeds 1 -story`.
 
 ## The simulation
 
@@ -34,7 +34,7 @@ anything that takes hours, such as the expiry of results.
 
 ### Runs
 
-Each is `GOGC=400 go test ./internal/simulation -run Hold -seeds N`.
+Each is `GOGC=400 go test ./internal/lab/simulation -run Hold -seeds N`.
 
 | commit | seeds | broken |
 |---|---|---|
@@ -93,7 +93,7 @@ search with expiry and two restarts was cut off at 3 GB.
 
 ## The fuzzers
 
-Raw bytes seldom make one message refer to what another made, so `internal/protofuzz` builds messages
+Raw bytes seldom make one message refer to what another made, so `internal/lab/protofuzz` builds messages
 from a few numbers and names. `FuzzApply` also runs a twin that is restored from checkpoints, and the
 two must end the same. Each new fuzz test ran for only seconds, 40 at most. `Apply` never panicked.
 

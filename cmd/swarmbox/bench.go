@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/swarmbox/swarmbox/internal/bench"
-	"github.com/swarmbox/swarmbox/internal/bench/report"
-	"github.com/swarmbox/swarmbox/internal/bench/workload"
-	"github.com/swarmbox/swarmbox/internal/cluster"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/lab/bench"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/report"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
 )
 
 func init() { root.AddCommand(benchCommand()) }

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/swarmbox/swarmbox/internal/bench"
-	"github.com/swarmbox/swarmbox/internal/bench/load"
-	"github.com/swarmbox/swarmbox/internal/bench/report"
-	"github.com/swarmbox/swarmbox/internal/credentials"
+	"github.com/swarmbox/swarmbox/internal/lab/bench"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/load"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/report"
+	"github.com/swarmbox/swarmbox/internal/platform/credentials"
 )
 
 const historyFlagHelp = "this machine's directory of history files"

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/swarmbox/swarmbox/internal/history"
-	"github.com/swarmbox/swarmbox/internal/history/check"
+	"github.com/swarmbox/swarmbox/internal/lab/history"
+	"github.com/swarmbox/swarmbox/internal/lab/history/check"
 )
 
 func init() { root.AddCommand(checkCommand()) }

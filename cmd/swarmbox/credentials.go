@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/swarmbox/swarmbox/internal/credentials"
+	"github.com/swarmbox/swarmbox/internal/platform/credentials"
 )
 
 func init() { root.AddCommand(credentialsCommand()) }

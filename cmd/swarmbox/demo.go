@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/swarmbox/swarmbox/client"
-	"github.com/swarmbox/swarmbox/internal/cluster"
-	"github.com/swarmbox/swarmbox/internal/demo"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/cli/demo"
 )
 
 func init() {

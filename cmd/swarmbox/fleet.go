@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/swarmbox/swarmbox/internal/cluster"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 )
 
 func init() { root.AddCommand(fleetCommand()) }

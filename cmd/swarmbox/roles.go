@@ -13,19 +13,19 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/swarmbox/swarmbox/internal/credentials"
-	"github.com/swarmbox/swarmbox/internal/gateway"
+	"github.com/swarmbox/swarmbox/internal/collector"
+	"github.com/swarmbox/swarmbox/internal/lab/simulated"
 	"github.com/swarmbox/swarmbox/internal/ledger"
-	"github.com/swarmbox/swarmbox/internal/results/collector"
-	"github.com/swarmbox/swarmbox/internal/rpc"
-	"github.com/swarmbox/swarmbox/internal/runtime"
-	"github.com/swarmbox/swarmbox/internal/runtime/linux"
-	"github.com/swarmbox/swarmbox/internal/runtime/simulated"
+	"github.com/swarmbox/swarmbox/internal/platform/credentials"
+	"github.com/swarmbox/swarmbox/internal/platform/rpc"
+	"github.com/swarmbox/swarmbox/internal/platform/sysmon"
+	"github.com/swarmbox/swarmbox/internal/platform/topology"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler"
-	"github.com/swarmbox/swarmbox/internal/sysmon"
-	"github.com/swarmbox/swarmbox/internal/topology"
+	"github.com/swarmbox/swarmbox/internal/scheduler/gateway"
 	"github.com/swarmbox/swarmbox/internal/worker"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
 )
 
 func init() {

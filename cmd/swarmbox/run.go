@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/swarmbox/swarmbox/client"
-	"github.com/swarmbox/swarmbox/internal/console"
+	"github.com/swarmbox/swarmbox/internal/cli/console"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )

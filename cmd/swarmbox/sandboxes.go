@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/swarmbox/swarmbox/client"
-	"github.com/swarmbox/swarmbox/internal/console"
+	"github.com/swarmbox/swarmbox/internal/cli/console"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/swarmbox/swarmbox/internal/cluster"
-	"github.com/swarmbox/swarmbox/internal/runtime/linux"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
 )
 
 func init() { root.AddCommand(upCommand()) }

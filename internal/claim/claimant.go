@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
-	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/platform/rpc"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )

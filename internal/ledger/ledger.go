@@ -14,13 +14,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/swarmbox/swarmbox/internal/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/ledger/etcdlog"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
-	"github.com/swarmbox/swarmbox/internal/metrics"
-	"github.com/swarmbox/swarmbox/internal/rpc"
-	"github.com/swarmbox/swarmbox/internal/topology"
+	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/platform/metrics"
+	"github.com/swarmbox/swarmbox/internal/platform/rpc"
+	"github.com/swarmbox/swarmbox/internal/platform/topology"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
 
-	"github.com/swarmbox/swarmbox/internal/metrics"
+	"github.com/swarmbox/swarmbox/internal/platform/metrics"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"

@@ -18,12 +18,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/swarmbox/swarmbox/internal/claim"
-	"github.com/swarmbox/swarmbox/internal/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
-	"github.com/swarmbox/swarmbox/internal/results/feed"
-	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/platform/rpc"
+	"github.com/swarmbox/swarmbox/internal/platform/topology"
+	"github.com/swarmbox/swarmbox/internal/scheduler/feed"
 	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
-	"github.com/swarmbox/swarmbox/internal/topology"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
-	"github.com/swarmbox/swarmbox/internal/bench/usage"
-	"github.com/swarmbox/swarmbox/internal/cluster/clustertest"
-	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster/clustertest"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/usage"
+	"github.com/swarmbox/swarmbox/internal/platform/rpc"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
-	"github.com/swarmbox/swarmbox/internal/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/lease"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/swarmbox/swarmbox/internal/runtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )

@@ -3,7 +3,7 @@ package worker
 import (
 	"time"
 
-	"github.com/swarmbox/swarmbox/internal/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 

@@ -21,12 +21,12 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/claim"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
-	"github.com/swarmbox/swarmbox/internal/results/spool"
-	"github.com/swarmbox/swarmbox/internal/rpc"
-	"github.com/swarmbox/swarmbox/internal/runtime"
+	"github.com/swarmbox/swarmbox/internal/platform/rpc"
+	"github.com/swarmbox/swarmbox/internal/platform/topology"
+	"github.com/swarmbox/swarmbox/internal/platform/wal"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
-	"github.com/swarmbox/swarmbox/internal/topology"
-	"github.com/swarmbox/swarmbox/internal/wal"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/spool"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/swarmbox/swarmbox/internal/cluster"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	ids "github.com/swarmbox/swarmbox/internal/sandbox"
 )
 

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/swarmbox/swarmbox/internal/cluster"
-	"github.com/swarmbox/swarmbox/internal/cluster/clustertest"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster/clustertest"
 )
 
 // retire drains a worker, and throws its disk away once it has exited.

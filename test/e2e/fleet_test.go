@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/swarmbox/swarmbox/internal/cluster/clustertest"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster/clustertest"
 )
 
 // Three loopback addresses stand for three machines.

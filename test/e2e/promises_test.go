@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/swarmbox/swarmbox/internal/cluster"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 )
 
 func TestOneKeyRacedThroughThreeSchedulersGivesOneProcess(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/swarmbox/swarmbox/internal/cluster"
-	"github.com/swarmbox/swarmbox/internal/cluster/clustertest"
-	"github.com/swarmbox/swarmbox/internal/results/store/seaweed"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster/clustertest"
+	"github.com/swarmbox/swarmbox/internal/lab/seaweed"
 )
 
 func TestResultsInS3OutliveTheStoreHangingAndEveryCollectorDying(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/swarmbox/swarmbox/internal/cluster"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 )
 
 func sh(script string) []string { return []string{"sh", "-c", script} }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/swarmbox/swarmbox/internal/cluster"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 )
 
 func TestAnExecOnASilentWorkerEndsWhenItsSandboxIsLost(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/swarmbox/swarmbox/internal/cluster/clustertest"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster/clustertest"
 )
 
 type node struct {

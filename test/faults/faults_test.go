@@ -26,10 +26,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/swarmbox/swarmbox/internal/bench/report"
-	"github.com/swarmbox/swarmbox/internal/bench/workload"
-	"github.com/swarmbox/swarmbox/internal/cluster/clustertest"
-	"github.com/swarmbox/swarmbox/internal/results/store/seaweed"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster/clustertest"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/report"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
+	"github.com/swarmbox/swarmbox/internal/lab/seaweed"
 )
 
 const (

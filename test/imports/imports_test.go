@@ -14,23 +14,26 @@ const module = "github.com/swarmbox/swarmbox/"
 
 // roles lists each role's packages. A name covers the packages below it too.
 var roles = map[string][]string{
-	"scheduler": {"internal/scheduler", "internal/gateway"},
-	"worker":    {"internal/worker", "internal/runtime", "internal/results/spool"},
+	"scheduler": {"internal/scheduler"},
+	"worker":    {"internal/worker"},
 	"ledger":    {"internal/ledger"},
-	"collector": {"internal/results/collector", "internal/results/store"},
+	"collector": {"internal/collector"},
 }
 
 // shared packages sit below a role's, but are for anyone: they only speak the wire protocol.
-var shared = []string{"internal/ledger/ledgerclient"}
+var shared = []string{"internal/ledger/ledgerclient", "internal/collector/segment", "internal/collector/shipment"}
 
 // outsiders use a cluster as any other program would, so they depend on no role.
-var outsiders = []string{"client", "internal/cluster", "internal/console", "internal/demo", "internal/history"}
+var outsiders = []string{"client", "internal/cli", "internal/lab/history"}
+
+// The lab holds the instruments. Only the wiring in cmd and the tests may use them.
+const lab = "internal/lab"
 
 // foundations may depend only on what is listed.
 var foundations = map[string][]string{
 	"proto":             {"proto"},
 	"internal/sandbox":  {"proto"},
-	"internal/topology": {},
+	"internal/platform": {"internal/platform", "proto"},
 }
 
 // violations checks one package against everything of ours that it depends on, however indirectly.
@@ -38,6 +41,8 @@ func violations(pkg string, deps []string) (found []string) {
 	for _, dep := range deps {
 		from, to := roleOf(pkg), roleOf(dep)
 		switch {
+		case within(dep, lab) && !within(pkg, lab, "cmd", "test"):
+			found = append(found, pkg+" depends on "+dep+", which is an instrument")
 		case from != "" && to != "" && from != to:
 			found = append(found, pkg+" depends on "+dep+", but roles know each other only through proto/")
 		case to != "" && (within(pkg, outsiders...) || within(pkg, shared...)):
@@ -87,9 +92,10 @@ func TestImportsPointOneWay(t *testing.T) {
 func TestEachRuleCanFail(t *testing.T) {
 	for pkg, dep := range map[string]string{
 		"internal/scheduler/view": "internal/ledger",
+		"internal/claim":          "internal/lab/payload",
 		"client":                  "internal/worker",
-		"internal/worker":         "internal/cluster",
-		"internal/sandbox":        "internal/rpc",
+		"internal/worker":         "internal/cli/cluster",
+		"internal/sandbox":        "internal/platform/rpc",
 	} {
 		require.Len(t, violations(pkg, []string{dep}), 1, pkg)
 	}

@@ -10,14 +10,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/swarmbox/swarmbox/internal/bench/load"
-	"github.com/swarmbox/swarmbox/internal/bench/workload"
-	"github.com/swarmbox/swarmbox/internal/cluster"
-	"github.com/swarmbox/swarmbox/internal/cluster/clustertest"
-	"github.com/swarmbox/swarmbox/internal/history"
-	"github.com/swarmbox/swarmbox/internal/history/check"
-	"github.com/swarmbox/swarmbox/internal/history/observer"
-	"github.com/swarmbox/swarmbox/internal/payload"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster/clustertest"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/load"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
+	"github.com/swarmbox/swarmbox/internal/lab/history"
+	"github.com/swarmbox/swarmbox/internal/lab/history/check"
+	"github.com/swarmbox/swarmbox/internal/lab/history/observer"
+	"github.com/swarmbox/swarmbox/internal/lab/payload"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

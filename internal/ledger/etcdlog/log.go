@@ -19,7 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/swarmbox/swarmbox/internal/credentials"
+	"github.com/swarmbox/swarmbox/internal/platform/credentials"
 )
 
 // MaxEntryBytes is the largest entry that Append takes.

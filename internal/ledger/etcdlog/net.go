@@ -13,7 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
-	"github.com/swarmbox/swarmbox/internal/credentials"
+	"github.com/swarmbox/swarmbox/internal/platform/credentials"
 )
 
 // All listening and dialling is set up here.

@@ -1,0 +1,141 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/platform/rpc"
+)
+
+// A Role is what a node does, and the command that starts it.
+type Role string
+
+// The roles, in the order that they start in.
+const (
+	Ledger    Role = "ledger"
+	Collector Role = "collector"
+	Worker    Role = "worker"
+	Scheduler Role = "scheduler"
+)
+
+const (
+	ledgersPerCell    = 3
+	collectorsPerCell = 2
+)
+
+// Workers is a number of like workers. Zero CPU or memory means enough for every slot to hold a
+// sandbox of the default shape.
+type Workers struct {
+	Count     int `json:"count"`
+	Slots     int `json:"slots"`
+	CPUMillis int `json:"cpu_millis,omitempty"`
+	MemoryMiB int `json:"memory_mib,omitempty"`
+}
+
+// A Plan is what a cluster is made of. It is saved in the cluster's directory.
+type Plan struct {
+	Cells      int `json:"cells"`
+	Schedulers int `json:"schedulers"`
+	// Workers are striped over the cells.
+	Workers []Workers `json:"workers"`
+	// Runtime is "linux" (the default) or "simulated".
+	Runtime string `json:"runtime,omitempty"`
+	// Store is a URL or a directory. The default is "store" in the cluster's directory.
+	Store string `json:"store,omitempty"`
+	// Roots are NAME=DIR, and every worker has them all.
+	Roots []string `json:"roots,omitempty"`
+	// Retention is how long keys and statuses are kept. Zero means the ledger's default.
+	Retention time.Duration `json:"retention_ns,omitempty"`
+	// TLS gives every node a certificate, and makes clients bring a token. See CredentialsIn.
+	TLS bool `json:"tls,omitempty"`
+}
+
+// Config says what to start, and how.
+type Config struct {
+	Plan
+	// Binary is the swarmbox that every node runs.
+	Binary string
+	// Dir holds the layout, and every node's disk and log.
+	Dir string
+	// Flags are added to the command of every node of a role.
+	Flags map[Role][]string
+	// Metrics gives every node a MetricsAddress, on loopback.
+	Metrics bool
+	// Network reaches the schedulers, to see whether the cluster is ready. With TLS, New fills it in.
+	Network rpc.Network
+	// StillWaiting, if set, is told now and then why a start is taking long.
+	StillWaiting func(reason error)
+
+	// Host, if set, gives a node its IP address, or "" for loopback. The node has its name, role,
+	// cell and index by then.
+	Host func(*Node) string
+	// Prepare, if set, may change a node's command before each start. It runs on the thread that
+	// starts the process, which is used for nothing else, so it may also enter a namespace.
+	Prepare func(*Node, *exec.Cmd) error
+}
+
+// WorkerCount adds up the workers of every kind.
+func (p Plan) WorkerCount() (count int) {
+	for _, kind := range p.Workers {
+		count += kind.Count
+	}
+	return count
+}
+
+func (p Plan) check() error {
+	for _, kind := range p.Workers {
+		if kind.Count < 1 || kind.Slots < 1 {
+			return errors.New("workers and slots must be at least 1")
+		}
+	}
+	switch {
+	case p.Cells < 1 || p.Schedulers < 1:
+		return errors.New("cells and schedulers must be at least 1")
+	case p.WorkerCount() < p.Cells:
+		return fmt.Errorf("%d cells need at least as many workers, not %d", p.Cells, p.WorkerCount())
+	case p.Retention < 0:
+		return errors.New("the retention cannot be negative")
+	case p.Runtime != "" && p.Runtime != "linux" && p.Runtime != "simulated":
+		return fmt.Errorf("the runtime must be linux or simulated, not %q", p.Runtime)
+	}
+	return nil
+}
+
+// resolvePaths makes directories absolute, so that a saved plan means the same from anywhere.
+func (p *Plan) resolvePaths() (err error) {
+	if p.Store != "" && !strings.Contains(p.Store, "://") {
+		if p.Store, err = filepath.Abs(p.Store); err != nil {
+			return err
+		}
+	}
+	p.Roots = slices.Clone(p.Roots)
+	for i, root := range p.Roots {
+		name, dir, _ := strings.Cut(root, "=")
+		if info, err := os.Stat(dir); err != nil || !info.IsDir() {
+			return fmt.Errorf("root %q must be NAME=DIR, with a directory that exists", root)
+		}
+		if dir, err = filepath.Abs(dir); err != nil {
+			return err
+		}
+		p.Roots[i] = name + "=" + dir
+	}
+	return nil
+}
+
+// checkFollows says whether p can carry on from what an earlier plan left on disk.
+func (p Plan) checkFollows(earlier Plan) error {
+	if p.Cells != earlier.Cells {
+		return fmt.Errorf("it was made with --cells %d, not %d, and every key's home depends on the number of cells", earlier.Cells, p.Cells)
+	}
+	if p.WorkerCount() < earlier.WorkerCount() {
+		return fmt.Errorf("it has %d workers, and their disks hold keys and results that %d would leave behind",
+			earlier.WorkerCount(), p.WorkerCount())
+	}
+	return nil
+}

@@ -1,0 +1,150 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/swarmbox/swarmbox/internal/platform/topology"
+)
+
+const (
+	fleetFile   = "fleet.json"
+	highestPort = 65535
+)
+
+// defaultBasePorts leave room for every role on one machine, below any usual ephemeral range.
+var defaultBasePorts = map[Role]int{Scheduler: 7000, Collector: 8000, Worker: 10000}
+
+// A Fleet is one machine's nodes of one role, in a cluster of many machines.
+type Fleet struct {
+	Binary string
+	Role   Role
+	// Count does not apply to ledgers: they are the replicas in Ledgers whose host is this one.
+	Count   int
+	Ledgers topology.Ledgers
+	// Dir is shared by the machine's roles, each of which keeps to Dir/ROLE.
+	Dir string
+	// AdvertiseHost is how other machines reach this one. ListenHost and Machine default to it.
+	AdvertiseHost, ListenHost string
+	// Machine is the start of every node's name. Workers are MACHINE-0, MACHINE-1 and so on.
+	Machine string
+	// Node i listens on BasePort + i, and serves metrics on MetricsBasePort + i unless that is 0.
+	BasePort, MetricsBasePort int
+	// Node i is in cell (CellOffset + i) mod the number of cells.
+	CellOffset int
+	// Flags are added to every node's command, with {name}, {index} and {cell} filled in.
+	Flags []string
+}
+
+// nodes lays the fleet out in dir.
+func (f Fleet) nodes(dir string) ([]*Node, error) {
+	f.ListenHost, f.Machine = cmp.Or(f.ListenHost, f.AdvertiseHost), cmp.Or(f.Machine, f.AdvertiseHost)
+	f.BasePort = cmp.Or(f.BasePort, defaultBasePorts[f.Role])
+	if err := f.check(); err != nil {
+		return nil, err
+	}
+	var nodes []*Node
+	if f.Role == Ledger {
+		if nodes = f.replicas(dir); len(nodes) == 0 {
+			return nil, fmt.Errorf("no address in the list of ledgers has the host %s", f.AdvertiseHost)
+		}
+	} else {
+		for i := range f.Count {
+			nodes = append(nodes, f.numbered(dir, i))
+		}
+	}
+	for i, n := range nodes {
+		if f.MetricsBasePort != 0 {
+			n.Command = append(n.Command, "--metrics-listen", net.JoinHostPort(f.ListenHost, strconv.Itoa(f.MetricsBasePort+i)))
+		}
+		fill := strings.NewReplacer("{name}", n.Name, "{index}", strconv.Itoa(i), "{cell}", strconv.Itoa(n.Cell))
+		for _, flag := range f.Flags {
+			n.Command = append(n.Command, fill.Replace(flag))
+		}
+		n.env = threadLimit(len(nodes))
+	}
+	return nodes, nil
+}
+
+func (f Fleet) check() error {
+	switch {
+	case f.Role != Ledger && defaultBasePorts[f.Role] == 0:
+		return fmt.Errorf("the role must be worker, scheduler, ledger or collector, not %q", f.Role)
+	case len(f.Ledgers) == 0 || f.AdvertiseHost == "":
+		return errors.New("the ledgers' addresses and this machine's host must both be given")
+	case strings.ContainsAny(f.Machine, "/ "):
+		return fmt.Errorf("the machine's name %q cannot have a slash or a space", f.Machine)
+	case f.Role != Ledger && f.Count < 1:
+		return errors.New("the count must be at least 1")
+	case min(f.CellOffset, f.BasePort, f.MetricsBasePort) < 0 || max(f.BasePort, f.MetricsBasePort)+f.Count-1 > highestPort:
+		return fmt.Errorf("the cell offset and ports cannot be negative, and the last port is %d", highestPort)
+	}
+	return nil
+}
+
+func (f Fleet) replicas(dir string) (nodes []*Node) {
+	for cell, replicas := range f.Ledgers {
+		for replica, address := range replicas {
+			if host, port, _ := net.SplitHostPort(address); host == f.AdvertiseHost {
+				n := newNode(dir, fmt.Sprintf("ledger-%d-%d", cell, replica), Ledger, cell, len(nodes))
+				f.bind(n, port)
+				n.Command = append(n.Command, "--replica", strconv.Itoa(replica))
+				nodes = append(nodes, n)
+			}
+		}
+	}
+	return nodes
+}
+
+func (f Fleet) numbered(dir string, i int) *Node {
+	name, cell := fmt.Sprintf("%s-%s-%d", f.Machine, f.Role, i), (f.CellOffset+i)%len(f.Ledgers)
+	switch f.Role {
+	case Worker:
+		name = fmt.Sprintf("%s-%d", f.Machine, i) // the form that a machine's certificate covers
+	case Scheduler:
+		cell = 0
+	}
+	n := newNode(dir, name, f.Role, cell, i)
+	f.bind(n, strconv.Itoa(f.BasePort+i))
+	if f.Role != Scheduler {
+		n.Command = append(n.Command, "--advertise", n.Address)
+	}
+	if f.Role == Worker {
+		n.Command = append(n.Command, "--host", f.Machine)
+	}
+	return n
+}
+
+func (f Fleet) bind(n *Node, port string) {
+	n.Address = net.JoinHostPort(f.AdvertiseHost, port)
+	n.Command = n.command(f.Binary, net.JoinHostPort(f.ListenHost, port), f.Ledgers)
+}
+
+// keepDisks refuses a layout that would strand a worker's disk or move it to another cell, and
+// records this one for next time. A disk that has been removed binds nobody.
+func keepDisks(dir string, workers []*Node) error {
+	path, earlier, cells := filepath.Join(dir, fleetFile), map[string]int{}, map[string]int{}
+	if err := readJSON(path, &earlier); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, n := range workers {
+		cells[n.Name] = n.Cell
+	}
+	for name, was := range earlier {
+		disk := filepath.Join(dir, name)
+		if _, err := os.Stat(disk); err == nil {
+			if cell, kept := cells[name]; !kept || cell != was {
+				return fmt.Errorf("%s holds keys and results of cell %d, which these flags would leave behind: "+
+					"keep the machine's name, count and cells, or drain that worker and remove its directory", disk, was)
+			}
+		}
+	}
+	return writeJSON(path, cells)
+}

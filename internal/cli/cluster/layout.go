@@ -1,0 +1,149 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"runtime"
+	"strconv"
+
+	"github.com/swarmbox/swarmbox/internal/platform/topology"
+)
+
+// layOut names the nodes, and gives each an address and a command.
+func (c *Cluster) layOut(saved layout) error {
+	c.add(Ledger, c.Cells*ledgersPerCell, func(i int) int { return i / ledgersPerCell })
+	c.add(Collector, c.Cells*collectorsPerCell, func(i int) int { return i / collectorsPerCell })
+	c.add(Worker, c.WorkerCount(), func(i int) int { return i % c.Cells })
+	c.add(Scheduler, c.Schedulers, func(int) int { return 0 })
+
+	addresses := map[string]netip.AddrPort{}
+	c.Ledgers = make(topology.Ledgers, c.Cells)
+	ledgerHost := privateLoopback()
+	for _, n := range c.Nodes {
+		address, err := c.place(n, saved.Addresses[n.Name], ledgerHost)
+		if err != nil {
+			return err
+		}
+		addresses[n.Name], n.Address = address, address.String()
+		if n.Role == Ledger {
+			c.Ledgers[n.Cell] = append(c.Ledgers[n.Cell], n.Address)
+		}
+	}
+	for _, n := range c.Nodes {
+		n.Command = append(n.command(c.Binary, n.Address, c.Ledgers), c.planFlags(n)...)
+		n.Command = append(n.Command, c.Flags[n.Role]...)
+		n.env = threadLimit(len(c.Role(n.Role)))
+		if c.Metrics {
+			address, err := c.ports.pick(ledgerHost, 1)
+			if err != nil {
+				return err
+			}
+			n.MetricsAddress = address.String()
+			n.Command = append(n.Command, "--metrics-listen", n.MetricsAddress)
+		}
+	}
+	if c.TLS {
+		if err := c.secure(); err != nil {
+			return err
+		}
+	}
+	return writeJSON(filepath.Join(c.Dir, layoutFile), layout{c.Plan, addresses})
+}
+
+func (c *Cluster) add(role Role, count int, cellOf func(index int) int) {
+	for i := range count {
+		n := newNode(c.Dir, fmt.Sprintf("%s-%d", role, i), role, cellOf(i), i)
+		n.prepare = c.Prepare
+		c.Nodes = append(c.Nodes, n)
+		c.byRole[role] = append(c.byRole[role], n)
+	}
+}
+
+func newNode(dir, name string, role Role, cell, index int) *Node {
+	return &Node{
+		Name: name, Role: role, Cell: cell, Index: index,
+		Dir: filepath.Join(dir, name), LogPath: filepath.Join(dir, logsDir, name+".log"),
+	}
+}
+
+// place keeps a node's last address if it can. Only a ledger must.
+func (c *Cluster) place(n *Node, last netip.AddrPort, ledgerHost netip.Addr) (netip.AddrPort, error) {
+	host, portCount := netip.AddrFrom4([4]byte{127, 0, 0, 1}), 1
+	if n.Role == Ledger {
+		host, portCount = ledgerHost, 2
+		if last.IsValid() {
+			if !soon(func() bool { return c.ports.claim(last, portCount) }) {
+				return last, fmt.Errorf("%s must listen on %s and the port after it, and another program does", n.Name, last)
+			}
+			return last, nil
+		}
+	}
+	if c.Host != nil {
+		var err error
+		if host, err = netip.ParseAddr(cmp.Or(c.Host(n), host.String())); err != nil || !host.Is4() {
+			return last, fmt.Errorf("the host of %s must be an IPv4 address", n.Name)
+		}
+	}
+	if last.Addr() == host && c.ports.claim(last, portCount) {
+		return last, nil
+	}
+	return c.ports.pick(host, portCount)
+}
+
+// command is the part of a node's command that says who and where it is.
+func (n *Node) command(binary, listen string, ledgers topology.Ledgers) []string {
+	command := []string{binary, string(n.Role), "--name", n.Name, "--listen", listen, "--ledgers", ledgers.String()}
+	if n.Role != Scheduler {
+		command = append(command, "--cell", strconv.Itoa(n.Cell))
+	}
+	if n.Role == Ledger || n.Role == Worker {
+		command = append(command, "--dir", n.Dir)
+	}
+	return command
+}
+
+// planFlags is the part of a node's command that comes from the plan.
+func (c *Cluster) planFlags(n *Node) (flags []string) {
+	add := func(given bool, name string, value any) {
+		if given {
+			flags = append(flags, name, fmt.Sprint(value))
+		}
+	}
+	switch n.Role {
+	case Ledger:
+		add(true, "--replica", n.Index%ledgersPerCell)
+		add(c.Retention != 0, "--retention", c.Retention)
+	case Collector:
+		add(true, "--store", cmp.Or(c.Store, c.DefaultStore()))
+	case Worker:
+		kind := c.KindOf(n.Index)
+		add(true, "--slots", kind.Slots)
+		add(kind.CPUMillis != 0, "--cpu-millis", kind.CPUMillis)
+		add(kind.MemoryMiB != 0, "--memory-mib", kind.MemoryMiB)
+		add(c.Runtime != "", "--runtime", c.Runtime)
+		for _, root := range c.Roots {
+			add(true, "--root", root)
+		}
+	}
+	return flags
+}
+
+// KindOf returns the kind of the worker with this index.
+func (p Plan) KindOf(index int) Workers {
+	for _, kind := range p.Workers {
+		if index -= kind.Count; index < 0 {
+			return kind
+		}
+	}
+	return Workers{}
+}
+
+// threadLimit shares the machine's cores among count nodes. Go would otherwise give each of them
+// threads and caches for every core, which thousands of nodes cannot afford.
+func threadLimit(count int) []string {
+	const fewestThreads = 2 // so that one busy goroutine cannot hold up a lease
+	cores := runtime.GOMAXPROCS(0)
+	return []string{"GOMAXPROCS=" + strconv.Itoa(max(fewestThreads, min(cores, 2*cores/count)))}
+}

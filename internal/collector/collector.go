@@ -1,0 +1,149 @@
+// Package collector packs the results of many workers into segments, writes each to the store,
+// commits it to the ledger, and only then acknowledges it. It also reads results for schedulers.
+// It keeps nothing durable, so any of a cell's collectors can do another's work.
+package collector
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/swarmbox/swarmbox/internal/collector/store"
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/platform/rpc"
+	"github.com/swarmbox/swarmbox/internal/platform/topology"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	announceEvery = time.Second
+	// announceSooner applies until the ledger has first answered.
+	announceSooner = 100 * time.Millisecond
+)
+
+// Config is what a collector needs.
+type Config struct {
+	Listener net.Listener
+	// Advertise is the address that others dial. The default is the listener's.
+	Advertise string
+	Cell      int
+	Ledgers   topology.Ledgers
+	// Store is a directory or a URL; see store.Open.
+	Store   string
+	Network rpc.Network
+	Logger  *slog.Logger
+}
+
+type collector struct {
+	nodev1.UnimplementedCollectorServer
+	Config
+	ctx    context.Context
+	ledger *ledgerclient.Cell
+	store  store.Store
+	cache  cache
+	reads  chan struct{} // holds a token for each read of the store
+
+	admittedBytes atomic.Int64
+
+	mu       sync.Mutex
+	folder   string // empty until the ledger has answered
+	clockMs  int64
+	inUse    bool // the folder has been written to, so if it is missing then the store is
+	packer   packer
+	due      *time.Timer // calls the packer again; nil if it asked for no call
+	storeErr error       // why the store is taken to be down
+	probing  bool
+}
+
+// Run serves until ctx ends. It starts, and announces itself, whether or not the store is up.
+func Run(ctx context.Context, config Config) error {
+	objects, err := store.Open(config.Store)
+	if err != nil {
+		return err
+	}
+	return RunOn(ctx, config, objects)
+}
+
+// RunOn is Run with a store that is already open, such as a simulated one.
+func RunOn(ctx context.Context, config Config, objects store.Store) error {
+	if err := config.Ledgers.CheckCell(config.Cell); err != nil {
+		return err
+	}
+	config.Advertise = cmp.Or(config.Advertise, config.Listener.Addr().String())
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	cells := ledgerclient.New(config.Network, config.Ledgers)
+	defer cells.Close()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+
+	c := &collector{Config: config, ctx: ctx, ledger: cells[config.Cell], store: objects, reads: make(chan struct{}, maxReads)}
+	for replica := range c.ledger.Addresses() {
+		go func() { stop(c.announceLoop(replica)) }()
+	}
+	go c.sweepLoop()
+	server := config.Network.NewServer(grpc.InTapHandle(c.admit))
+	nodev1.RegisterCollectorServer(server, c)
+	if err := rpc.Serve(ctx, server, config.Listener); err != nil {
+		return err
+	}
+	if refusal, ok := context.Cause(ctx).(*apiv1.Error); ok {
+		return fmt.Errorf("the ledger refuses this collector: %w", refusal)
+	}
+	return nil
+}
+
+// announceLoop returns an error only if the replica says that this collector is set up wrongly.
+func (c *collector) announceLoop(replica int) error {
+	req := &nodev1.AnnounceRequest{Address: c.Advertise, Cell: uint32(c.Cell), Cells: uint32(len(c.Ledgers))}
+	for pause := announceSooner; ; {
+		next := time.Now().Add(pause)
+		ctx, cancel := context.WithTimeout(c.ctx, announceEvery)
+		resp, err := c.ledger.Replica(replica).Announce(ctx, req)
+		cancel()
+		if err == nil && resp.CellUid != 0 {
+			c.heard(resp)
+			pause = announceEvery
+		} else if e := apiv1.ErrorOf(err); e.GetCode() == apiv1.Error_bad_request {
+			return e
+		}
+		if !ctxtime.Sleep(c.ctx, time.Until(next)) {
+			return nil
+		}
+	}
+}
+
+func (c *collector) heard(resp *nodev1.AnnounceResponse) {
+	folder := fmt.Sprintf("cell-%d-%016x", c.Cell, resp.CellUid)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if folder != c.folder {
+		c.folder, c.clockMs, c.inUse = folder, 0, false
+		c.storeDown(errNotTried)
+	}
+	// A replica that is cut off is behind the others.
+	c.clockMs, c.inUse = max(c.clockMs, resp.ClockMs), c.inUse || resp.HasSegments
+}
+
+// folderAndClock returns the cell's folder in the store, and the ledger's clock.
+func (c *collector) folderAndClock() (folder string, clockMs int64, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.folder == "" {
+		return "", 0, c.unavailable("it has not heard from its ledger")
+	}
+	return c.folder, c.clockMs, nil
+}
+
+func (c *collector) unavailable(why any) error {
+	return sandbox.Unavailable("the collector at %s is unavailable: %v", c.Advertise, why)
+}

@@ -1,0 +1,242 @@
+package collector
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/collector/segment"
+	"github.com/swarmbox/swarmbox/internal/collector/shipment"
+	"github.com/swarmbox/swarmbox/internal/collector/store"
+	"github.com/swarmbox/swarmbox/internal/platform/rpc/rpctest"
+	"github.com/swarmbox/swarmbox/internal/platform/topology"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// patience only turns a hang into a failure.
+const patience, poll = time.Minute, 10 * time.Millisecond
+
+// A cell stands in for a ledger, and can hang its store.
+type cell struct {
+	nodev1.UnimplementedLedgerServer
+	objects     store.Store
+	ledger, dir string
+	announces   atomic.Int32
+	tooOld      atomic.Bool
+	windowShut  atomic.Bool // segments that are not committed never will be
+	putHangs    atomic.Bool // after it has written the object
+	hungPuts    atomic.Int32
+
+	mu      sync.Mutex
+	commits []*nodev1.CommitRequest
+}
+
+func newCell(t *testing.T) *cell {
+	t.Parallel()
+	c := &cell{dir: filepath.Join(t.TempDir(), "store")}
+	c.ledger = rpctest.Serve(t, &nodev1.Ledger_ServiceDesc, c)
+	c.objects, _ = store.Open(c.dir)
+	return c
+}
+
+func (c *cell) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*nodev1.AnnounceResponse, error) {
+	if req.Cells != 1 {
+		return nil, sandbox.BadRequest("the cluster has 1 cell")
+	}
+	c.announces.Add(1)
+	return &nodev1.AnnounceResponse{ClockMs: 1234, CellUid: 0xabc, HasSegments: len(c.committed()) > 0}, nil
+}
+
+func (c *cell) Commit(_ context.Context, req *nodev1.CommitRequest) (*nodev1.CommitResponse, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.tooOld.Load() {
+		return &nodev1.CommitResponse{TooOld: true}, nil
+	}
+	c.commits = append(c.commits, req)
+	return &nodev1.CommitResponse{}, nil
+}
+
+func (c *cell) Garbage(_ context.Context, req *nodev1.Segments) (*nodev1.Segments, error) {
+	req.Segments = slices.DeleteFunc(req.Segments, func(s *nodev1.Segment) bool {
+		return !c.windowShut.Load() || slices.ContainsFunc(c.committed(), func(e *nodev1.Extent) bool { return e.Segment.Nonce == s.Nonce })
+	})
+	return req, nil
+}
+
+func (c *cell) committed() (extents []*nodev1.Extent) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, commit := range c.commits {
+		for _, e := range commit.Entries {
+			extents = append(extents, &nodev1.Extent{Segment: commit.Segment, Offset: e.Offset, Length: e.Length})
+		}
+	}
+	return extents
+}
+
+type hangingStore struct {
+	store.Store
+	cell *cell
+}
+
+func (s hangingStore) Put(ctx context.Context, folder, name string, data []byte) error {
+	err := s.Store.Put(ctx, folder, name, data)
+	if s.cell.putHangs.Load() {
+		s.cell.hungPuts.Add(1)
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return err
+}
+
+func (c *cell) stored() []string {
+	paths, _ := filepath.Glob(filepath.Join(c.dir, "cell-0-0000000000000abc", "*.segment"))
+	return paths
+}
+
+type client struct {
+	nodev1.CollectorClient
+	t    *testing.T
+	kill func()
+}
+
+func (c *cell) start(t *testing.T) client {
+	config := Config{Listener: rpctest.Listen(t), Ledgers: topology.Ledgers{{c.ledger}}, Logger: slog.New(slog.DiscardHandler)}
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan error)
+	go func() { done <- RunOn(ctx, config, hangingStore{c.objects, c}) }()
+	kill := sync.OnceFunc(func() { cancel(); require.NoError(t, <-done) })
+	t.Cleanup(kill)
+	return client{nodev1.NewCollectorClient(rpctest.Peers(t).Conn(config.Listener.Addr().String())), t, kill}
+}
+
+func (c client) ship(ids ...string) error {
+	req := &nodev1.ShipRequest{Worker: "worker"}
+	for _, id := range ids {
+		result, _ := (&apiv1.Result{Id: id}).MarshalVT()
+		req.Shipments = append(req.Shipments, &nodev1.Shipment{Exit: &nodev1.Change{Run: "run"}, Result: result})
+	}
+	_, err := c.Ship(shipment.DeclareBytes(c.t.Context(), req.SizeVT()), req)
+	return err
+}
+
+func (c client) await(ready bool) client {
+	require.Eventually(c.t, func() bool { return (c.ship() == nil) == ready }, patience, poll)
+	return c
+}
+
+func (c client) read(extents []*nodev1.Extent) (ids []string) {
+	for _, extent := range extents {
+		resp, err := c.Read(c.t.Context(), extent)
+		require.NoError(c.t, err)
+		found, err := segment.Results(resp.Data)
+		require.NoError(c.t, err)
+		ids = append(ids, found[0].Id)
+	}
+	return ids
+}
+
+func TestAcknowledgedResultsAreReadableThroughAnyCollector(t *testing.T) {
+	c := newCell(t)
+	writer, other := c.start(t).await(true), c.start(t).await(true)
+	require.NoError(t, writer.ship("a", "b"))
+	require.Equal(t, []string{"a", "b"}, other.read(c.committed()))
+	require.NoError(t, os.RemoveAll(c.dir))
+	require.Equal(t, []string{"a", "b"}, writer.read(c.committed()), "the writer has them in memory")
+}
+
+func TestDeathBetweenWriteAndCommitLeavesOnlyGarbage(t *testing.T) {
+	c := newCell(t)
+	doomed, survivor := c.start(t).await(true), c.start(t).await(true)
+	c.putHangs.Store(true)
+	answer := make(chan error)
+	go func() { answer <- doomed.ship("a") }()
+	require.Eventually(t, func() bool { return c.hungPuts.Load() == 1 }, patience, poll)
+	doomed.kill()
+	require.Error(t, <-answer)
+	require.Empty(t, c.committed())
+
+	c.putHangs.Store(false)
+	require.NoError(t, survivor.ship("a"))
+	require.Len(t, c.stored(), 2)
+	c.windowShut.Store(true)
+	require.Eventually(t, func() bool { return len(c.stored()) == 1 }, patience, poll)
+	require.Equal(t, []string{"a"}, c.start(t).await(true).read(c.committed()))
+}
+
+func TestStartsWithTheStoreDownAndFollowsItDownAndUp(t *testing.T) {
+	c := newCell(t)
+	require.NoError(t, os.WriteFile(c.dir, nil, 0o600))
+	collector := c.start(t)
+	require.Eventually(t, func() bool { return c.announces.Load() >= 2 }, patience, poll)
+	require.ErrorContains(t, collector.ship("a"), "store is down")
+	require.NoError(t, os.Remove(c.dir))
+	require.NoError(t, collector.await(true).ship("a"))
+
+	require.NoError(t, os.Rename(c.dir, c.dir+".away"))
+	require.True(t, apiv1.ErrorOf(collector.ship("b")).GetRetryable())
+	newcomer := c.start(t)
+	require.Never(t, func() bool { return collector.ship() == nil || newcomer.ship() == nil }, 4*probeEvery, poll)
+	require.NoDirExists(t, c.dir)
+	require.NoError(t, os.Rename(c.dir+".away", c.dir))
+	newcomer.await(true)
+	require.NoError(t, collector.await(true).ship("b"))
+	require.Equal(t, []string{"a", "b"}, collector.read(c.committed()))
+}
+
+func TestHungStoreGivesRefusalsAndThenRecovers(t *testing.T) {
+	c := newCell(t)
+	collector := c.start(t).await(true)
+	c.putHangs.Store(true)
+	answer := make(chan error)
+	go func() { answer <- collector.ship("a") }()
+	require.ErrorContains(t, collector.await(false).ship("b"), "not answering")
+	c.putHangs.Store(false)
+	require.Error(t, <-answer)
+	require.NoError(t, collector.await(true).ship("a"))
+}
+
+func TestCallsAreRefusedUnreadWhileOthersHoldTheMemory(t *testing.T) {
+	c := newCell(t)
+	collector := c.start(t).await(true)
+	c.putHangs.Store(true)
+	ctx, cancel := context.WithCancel(shipment.DeclareBytes(t.Context(), maxAdmittedBytes))
+	go func() {
+		_, _ = collector.Ship(ctx, &nodev1.ShipRequest{Shipments: []*nodev1.Shipment{{Exit: &nodev1.Change{}}}})
+	}()
+	require.Eventually(t, func() bool { return c.hungPuts.Load() == 1 }, patience, poll)
+	require.ErrorContains(t, collector.ship(), "busy")
+	c.putHangs.Store(false)
+	cancel()
+	collector.await(true)
+}
+
+func TestSegmentThatIsTooOldIsNotAcknowledged(t *testing.T) {
+	c := newCell(t)
+	c.tooOld.Store(true)
+	require.ErrorContains(t, c.start(t).await(true).ship("a"), "too long")
+}
+
+func TestBadRequests(t *testing.T) {
+	c := newCell(t)
+	collector := c.start(t).await(true)
+	_, err := collector.Ship(t.Context(), &nodev1.ShipRequest{Shipments: []*nodev1.Shipment{{}}})
+	require.Equal(t, apiv1.Error_bad_request, apiv1.ErrorOf(err).GetCode())
+	for _, extent := range []*nodev1.Extent{{Length: 1}, {Segment: &nodev1.Segment{}, Length: 1<<32 - 1}} {
+		_, err = collector.Read(t.Context(), extent)
+		require.Equal(t, apiv1.Error_bad_request, apiv1.ErrorOf(err).GetCode())
+	}
+	err = Run(t.Context(), Config{Listener: rpctest.Listen(t), Ledgers: topology.Ledgers{{c.ledger}, {rpctest.Dead}}, Store: c.dir})
+	require.ErrorContains(t, err, "the cluster has 1 cell")
+}

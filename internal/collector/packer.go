@@ -1,0 +1,98 @@
+package collector
+
+import (
+	"slices"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/collector/shipment"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	// A segment that is not full is written at most this often on average. A short burst of them
+	// goes at once, so that an idle cluster answers quickly.
+	segmentEvery = 400 * time.Millisecond
+	segmentBurst = 4
+	// maxSegmentBytes stops a segment from taking another request.
+	maxSegmentBytes = 2 * shipment.SegmentBytes
+	maxWrites       = 8
+	maxQueuedBytes  = 64 << 20
+	// stuckAfter is how long every write may go unfinished before new requests are refused.
+	stuckAfter = 2 * time.Second
+)
+
+// A parcel is one worker's request, and the way to answer it.
+type parcel struct {
+	request *nodev1.ShipRequest
+	bytes   int
+	done    chan error
+}
+
+// A packer decides which requests make a segment, and when to write it. It does no I/O.
+type packer struct {
+	queue         []parcel
+	queuedBytes   int
+	queuedResults int
+	writes        int       // under way
+	progressAt    time.Time // when a write last ended, or began with none under way
+	creditAt      time.Time // when a segment that is not full may next be written
+}
+
+// refusal says why no request can be taken now, or returns "".
+func (p *packer) refusal(now time.Time) string {
+	switch {
+	case p.queuedBytes >= maxQueuedBytes:
+		return "its queue is full"
+	case p.writes > 0 && now.Sub(p.progressAt) > stuckAfter:
+		return "its store or ledger is not answering"
+	}
+	return ""
+}
+
+func (p *packer) add(item parcel) {
+	p.queue = append(p.queue, item)
+	p.queuedBytes += item.bytes
+	p.queuedResults += len(item.request.Shipments)
+}
+
+// next returns the parcels of a segment to write now. If there are none, it returns how long until
+// there will be, or zero if only add or finished can change that.
+func (p *packer) next(now time.Time) (parcels []parcel, wait time.Duration) {
+	if len(p.queue) == 0 || p.writes == maxWrites {
+		return nil, 0
+	}
+	full := p.queuedBytes >= shipment.SegmentBytes || p.queuedResults >= shipment.SegmentResults
+	if !full && now.Before(p.creditAt) {
+		return nil, p.creditAt.Sub(now)
+	}
+	if saved := now.Add(-(segmentBurst - 1) * segmentEvery); p.creditAt.Before(saved) {
+		p.creditAt = saved
+	}
+	// A full segment uses up credit too, but runs up no debt.
+	if p.creditAt = p.creditAt.Add(segmentEvery); p.creditAt.Sub(now) > segmentEvery {
+		p.creditAt = now.Add(segmentEvery)
+	}
+	if p.writes++; p.writes == 1 {
+		p.progressAt = now
+	}
+	return p.take(), 0
+}
+
+func (p *packer) take() []parcel {
+	var n, bytes, count int
+	for ; n < len(p.queue) && bytes < maxSegmentBytes && count < shipment.SegmentResults; n++ {
+		bytes += p.queue[n].bytes
+		count += len(p.queue[n].request.Shipments)
+	}
+	taken := slices.Clone(p.queue[:n])
+	p.queue = slices.Delete(p.queue, 0, n)
+	p.queuedBytes -= bytes
+	p.queuedResults -= count
+	return taken
+}
+
+// finished notes that a write has ended, well or badly.
+func (p *packer) finished(now time.Time) {
+	p.writes--
+	p.progressAt = now
+}

@@ -1,0 +1,74 @@
+package collector
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/collector/shipment"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+func parcelOf(bytes int) parcel {
+	return parcel{request: &nodev1.ShipRequest{Shipments: make([]*nodev1.Shipment, 1)}, bytes: bytes}
+}
+
+// offer feeds a packer 20 KB results for a minute. It counts segments, and finds the longest wait.
+func offer(perS int) (segments int, longest time.Duration) {
+	var p packer
+	var oldest time.Time
+	now := time.Now()
+	for range 60 * perS {
+		if now = now.Add(time.Second / time.Duration(perS)); len(p.queue) == 0 {
+			oldest = now
+		}
+		p.add(parcelOf(20_000))
+		if parcels, _ := p.next(now); parcels != nil {
+			segments, longest = segments+1, max(longest, now.Sub(oldest))
+			p.finished(now)
+		}
+	}
+	return segments, longest
+}
+
+func TestIdleResultsDoNotWaitAndBusyOnesShareSegments(t *testing.T) {
+	_, longest := offer(2)
+	require.Zero(t, longest)
+	for _, perS := range []int{100, 400, 12_500} {
+		segments, longest := offer(perS)
+		require.LessOrEqual(t, longest, segmentEvery)
+		require.LessOrEqual(t, segments, segmentBurst+max(int(time.Minute/segmentEvery), 60*perS*20_000/shipment.SegmentBytes))
+	}
+}
+
+func TestHungWritesBoundTheQueueAndThenRefuseEverything(t *testing.T) {
+	var p packer
+	now := time.Now()
+	taken := 0
+	for ; p.refusal(now) == ""; taken++ {
+		p.add(parcelOf(shipment.SegmentBytes))
+		p.next(now)
+	}
+	require.Equal(t, maxWrites+maxQueuedBytes/shipment.SegmentBytes, taken)
+
+	p = packer{}
+	p.add(parcelOf(1))
+	p.next(now)
+	require.Empty(t, p.refusal(now.Add(stuckAfter)))
+	require.NotEmpty(t, p.refusal(now.Add(2*stuckAfter)))
+	p.finished(now.Add(2 * stuckAfter))
+	require.Empty(t, p.refusal(now.Add(time.Hour)))
+}
+
+func TestCacheDropsTheOldest(t *testing.T) {
+	var c cache
+	data := make([]byte, maxCachedBytes/2)
+	for nonce := range uint64(3) {
+		c.add(&nodev1.Segment{Nonce: nonce}, data)
+	}
+	for nonce, want := range []bool{false, true, true} {
+		_, ok := c.get(&nodev1.Extent{Segment: &nodev1.Segment{Nonce: uint64(nonce)}, Length: 1})
+		require.Equal(t, want, ok)
+	}
+}

@@ -1,0 +1,166 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc/tap"
+
+	"github.com/swarmbox/swarmbox/internal/collector/segment"
+	"github.com/swarmbox/swarmbox/internal/collector/shipment"
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/platform/metrics"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	// maxAdmittedBytes bounds the Ship calls under way, including those still being received.
+	maxAdmittedBytes = 128 << 20
+	putTimeout       = 15 * time.Second
+	commitTimeout    = 10 * time.Second
+)
+
+// admit refuses a Ship call from its header alone, before its results take any memory.
+func (c *collector) admit(ctx context.Context, call *tap.Info) (context.Context, error) {
+	if call.FullMethodName != nodev1.Collector_Ship_FullMethodName {
+		return ctx, nil
+	}
+	bytes := shipment.DeclaredBytes(call.Header)
+	if c.admittedBytes.Add(bytes)-bytes >= maxAdmittedBytes {
+		c.admittedBytes.Add(-bytes)
+		return ctx, c.unavailable("it is busy")
+	}
+	context.AfterFunc(ctx, func() { c.admittedBytes.Add(-bytes) })
+	return ctx, nil
+}
+
+// Ship returns once the results are stored and committed. With none, it says whether to send some.
+func (c *collector) Ship(ctx context.Context, req *nodev1.ShipRequest) (*apiv1.Empty, error) {
+	for _, sh := range req.Shipments {
+		if sh.Exit == nil {
+			return nil, sandbox.BadRequest("a shipment has no exit")
+		}
+		if c.Network.Node != nil && !c.isOwnResult(sh) {
+			return nil, apiv1.Errorf(apiv1.Error_forbidden, "%s shipped a result that is not that of its exit", req.Worker)
+		}
+	}
+	p := parcel{request: req, bytes: req.SizeVT(), done: make(chan error, 1)}
+	if err := c.enqueue(p); err != nil || len(req.Shipments) == 0 {
+		return &apiv1.Empty{}, err
+	}
+	select {
+	case err := <-p.done:
+		return &apiv1.Empty{}, err
+	case <-ctx.Done():
+		return nil, c.unavailable(ctx.Err())
+	}
+}
+
+// isOwnResult says whether a result names the sandbox that it is shipped for. The ledger checks who
+// owns that sandbox but never sees the result, and readers see only the result.
+func (c *collector) isOwnResult(sh *nodev1.Shipment) bool {
+	var result apiv1.Result
+	id := sandbox.ID{Cell: uint32(c.Cell), Incarnation: sh.Incarnation, Seq: sh.Exit.Seq}
+	return result.UnmarshalVTUnsafe(sh.Result) == nil && result.Id == id.String() && result.Run == sh.Exit.Run
+}
+
+func (c *collector) enqueue(p parcel) error {
+	if _, _, err := c.folderAndClock(); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.storeErr != nil {
+		return c.unavailable(fmt.Errorf("its store is down: %w", c.storeErr))
+	}
+	if why := c.packer.refusal(time.Now()); why != "" {
+		return c.unavailable(why)
+	}
+	if len(p.request.Shipments) > 0 {
+		c.packer.add(p)
+		c.startWrites()
+	}
+	return nil
+}
+
+// startWrites does what the packer says. The caller holds mu.
+func (c *collector) startWrites() {
+	parcels, wait := c.packer.next(time.Now())
+	for ; parcels != nil; parcels, wait = c.packer.next(time.Now()) {
+		go c.deliver(parcels)
+	}
+	if wait > 0 && c.due == nil {
+		c.due = time.AfterFunc(wait, func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.due = nil
+			c.startWrites()
+		})
+	}
+}
+
+// deliver writes one segment and answers its parcels.
+func (c *collector) deliver(parcels []parcel) {
+	requests := make([]*nodev1.ShipRequest, len(parcels))
+	for i, p := range parcels {
+		requests[i] = p.request
+	}
+	err := c.write(requests)
+	if err != nil {
+		err = c.unavailable(err)
+	}
+	for _, p := range parcels {
+		p.done <- err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.packer.finished(time.Now())
+	c.startWrites()
+}
+
+// write stores a segment and commits it. Whatever fails, workers ship the results again, the ledger
+// keeps only the first commit of each, and a segment that was never committed is swept away.
+func (c *collector) write(requests []*nodev1.ShipRequest) error {
+	folder, clockMs, err := c.folderAndClock()
+	if err != nil {
+		return err
+	}
+	id := &nodev1.Segment{BornMs: clockMs, Nonce: rand.Uint64()}
+	data, entries := segment.Pack(requests)
+	if err := c.put(folder, segment.Name(id), data); err != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.storeDown(err)
+		return err
+	}
+	// Readers may ask as soon as the ledger has the commit.
+	c.cache.add(id, data)
+	return c.commit(&nodev1.CommitRequest{Segment: id, Collector: c.Advertise, Entries: entries})
+}
+
+func (c *collector) put(folder, name string, data []byte) error {
+	ctx, cancel := context.WithTimeout(c.ctx, putTimeout)
+	defer cancel()
+	began := time.Now()
+	err := c.store.Put(ctx, folder, name, data)
+	metrics.Store.Wrote(len(data), began, err)
+	return err
+}
+
+func (c *collector) commit(req *nodev1.CommitRequest) error {
+	ctx, cancel := context.WithTimeout(c.ctx, commitTimeout)
+	defer cancel()
+	resp, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Commit, req)
+	if err == nil && resp.TooOld {
+		err = errors.New("the segment took too long to write")
+	}
+	if err != nil && c.ctx.Err() == nil {
+		c.Logger.Warn("cannot commit a segment", "segment", segment.Name(req.Segment), "error", err)
+	}
+	return err
+}

@@ -1,0 +1,62 @@
+package collector
+
+import (
+	"context"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/collector/segment"
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	// A sweep lists the whole folder, so the pause after it grows with what it kept: to about
+	// seven minutes for a day of a full-size cell's results.
+	minSweepPause     = 10 * time.Second
+	sweepPausePerKept = time.Millisecond
+	sweepTimeout      = 10 * time.Minute
+)
+
+func (c *collector) sweepLoop() {
+	for pause := minSweepPause; ctxtime.Sleep(c.ctx, pause); {
+		kept, err := c.sweep()
+		if err != nil {
+			c.Logger.Debug("cannot sweep the store", "error", err)
+		}
+		pause = minSweepPause + time.Duration(kept)*sweepPausePerKept
+	}
+}
+
+// sweep deletes the segments that the ledger calls garbage, and counts the others.
+func (c *collector) sweep() (kept int, err error) {
+	folder, _, err := c.folderAndClock()
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, sweepTimeout)
+	defer cancel()
+	err = c.store.List(ctx, folder, func(names []string) error {
+		found := &nodev1.Segments{}
+		for _, name := range names {
+			if id, ok := segment.ParseName(name); ok {
+				found.Segments = append(found.Segments, id)
+			}
+		}
+		if len(found.Segments) == 0 {
+			return nil
+		}
+		garbage, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Garbage, found)
+		if err != nil {
+			return err
+		}
+		kept += len(found.Segments) - len(garbage.Segments)
+		for _, id := range garbage.Segments {
+			if err := c.store.Delete(ctx, folder, segment.Name(id)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return kept, err
+}

@@ -1,0 +1,315 @@
+// Package bench runs a workload and judges the run: on a cluster of its own (Run), or in shards on
+// a cluster of many machines (remote.go). docs/bench.md says how to use it.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"debug/buildinfo"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/counters"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/faults"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/load"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/report"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/usage"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
+	"github.com/swarmbox/swarmbox/internal/lab/history"
+	"github.com/swarmbox/swarmbox/internal/lab/history/check"
+	"github.com/swarmbox/swarmbox/internal/lab/history/observer"
+	"github.com/swarmbox/swarmbox/internal/lab/payload"
+)
+
+const (
+	readyTimeout = 5 * time.Minute
+	// leadTime lets the readers and the faults get ready before the first create.
+	leadTime = 200 * time.Millisecond
+	// On one machine all clocks are the same one, read at slightly different moments.
+	localClockError = time.Millisecond
+)
+
+// Config describes a run on this machine.
+type Config struct {
+	Workload *workload.Workload
+	// Cluster needs its Binary. Its size and its Dir are filled in.
+	Cluster cluster.Config
+	// Weed, if set, is the SeaweedFS program, which is run as the store in place of a directory.
+	Weed string
+	// Dir, which must be empty, keeps the history and the logs. Without it they are kept only if a
+	// promise is broken.
+	Dir string
+	// KeepDisks keeps the nodes' disks and the store in Dir as well.
+	KeepDisks bool
+	// Readers is as in load.Config.
+	Readers  int
+	Progress io.Writer
+}
+
+// A run is the state of Run.
+type run struct {
+	Config
+	dir      *workdir
+	progress *progress
+	clock    history.Clock
+	history  *history.Writer
+	rig      *faults.Rig
+	notes    report.Notes
+}
+
+// Run starts a cluster, offers it the workload with its faults, stops it, and checks the history.
+// A run that went badly is a report that has not Passed; an error means that there was no run.
+func Run(ctx context.Context, config Config) (result *report.Report, err error) {
+	r := &run{Config: config, progress: &progress{out: config.Progress}, clock: history.NewClock(0)}
+	if r.dir, err = newWorkdir(config.Dir, config.KeepDisks); err != nil {
+		return nil, err
+	}
+	defer func() {
+		evidence := result != nil && len(result.BrokenPromises()) > 0
+		if r.dir.close(evidence); evidence {
+			r.progress.say("the history and the logs are in %s", r.dir.path)
+		}
+	}()
+	if r.history, err = history.NewWriter(r.dir.history(), "bench"); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(r.record(ctx), r.history.Close(), context.Cause(ctx)); err != nil {
+		return nil, err
+	}
+	r.progress.say("checking the history")
+	part, err := history.Open(r.dir.history())
+	if err != nil {
+		return nil, err
+	}
+	findings, err := check.Run(ctx, []history.Part{part}, check.Shard{Count: 1})
+	if err != nil {
+		return nil, err
+	}
+	return report.New([]*check.Findings{findings}, []report.Notes{r.notes})
+}
+
+// record does all that goes into the history.
+func (r *run) record(ctx context.Context) (err error) {
+	if r.rig, err = faults.NewRig(r.clusterConfig(), r.Weed, r.Workload); err != nil {
+		return err
+	}
+	defer func() {
+		r.rig.Close()
+		err = errors.Join(err, os.Rename(filepath.Dir(r.rig.Nodes[0].LogPath), r.dir.logs()))
+	}()
+	watcher, err := r.observe()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, watcher.Close()) }()
+	if err := r.startCluster(ctx); err != nil {
+		return err
+	}
+	meter, err := usage.Start(r.rolesByPID)
+	if err != nil {
+		return err
+	}
+	defer func() { r.notes.Machine = new(meter.Stop()) }()
+	return r.offer(ctx)
+}
+
+func (r *run) clusterConfig() cluster.Config {
+	config := r.Cluster
+	config.Dir, config.Cells, config.Schedulers = r.dir.nodes(), r.Workload.Cells(), r.Workload.Fleet.Schedulers
+	for _, group := range r.Workload.Fleet.Workers {
+		config.Workers = append(config.Workers, cluster.Workers(group))
+	}
+	config.StillWaiting = func(reason error) { r.progress.say("still waiting: %v", reason) }
+	return config
+}
+
+// observe starts the observer, and gives each worker its root.
+func (r *run) observe() (*observer.Observer, error) {
+	var names []string
+	for _, n := range r.rig.Role(cluster.Worker) {
+		names = append(names, n.Name)
+	}
+	watcher, err := observer.Start(r.dir.roots(), names, r.history, r.clock)
+	if err != nil {
+		return nil, err
+	}
+	for _, n := range r.rig.Role(cluster.Worker) {
+		n.Command = append(n.Command, "--root", payload.Root+"="+watcher.Root(n.Name))
+	}
+	return watcher, nil
+}
+
+func (r *run) startCluster(ctx context.Context) error {
+	r.notes = report.Notes{Setting: &report.Setting{
+		Workload: r.Workload, Runtime: cmp.Or(r.rig.Runtime, "linux"), Commit: commitOf(r.rig.Binary),
+		Workers: r.rig.WorkerCount(), Schedulers: r.rig.Schedulers, Cells: r.rig.Cells,
+		Store: storeKind(r.rig.Store), TLS: r.rig.TLS, Flags: r.rig.Flags,
+	}}
+	r.progress.say("starting %s", r.notes.Setting.Describe())
+	for _, n := range r.rig.Nodes {
+		node := &history.Node{Name: n.Name, Role: string(n.Role), Cell: n.Cell}
+		if n.Role == cluster.Worker {
+			kind := r.rig.KindOf(n.Index)
+			node.Slots, node.CPUMillis, node.MemoryMiB = int64(kind.Slots), int64(kind.CPUMillis), int64(kind.MemoryMiB)
+		}
+		r.history.Add(node)
+	}
+	r.history.Add(&history.Node{Name: faults.StoreName, Role: history.Store})
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	return r.rig.Start(ctx)
+}
+
+func (r *run) rolesByPID() map[int]string {
+	roles := map[int]string{}
+	for _, n := range r.rig.Nodes {
+		if n.Running() {
+			roles[n.PID()] = string(n.Role)
+		}
+	}
+	if pid := r.rig.StorePID(); pid != 0 {
+		roles[pid] = history.Store
+	}
+	return roles
+}
+
+// offer runs the load and the faults side by side.
+func (r *run) offer(ctx context.Context) error {
+	config := load.Config{
+		Workload: r.Workload, Network: r.rig.Network, History: r.history, Clock: r.clock,
+		Tag: strings.ToLower(rand.Text()[:6]), Shards: 1, Readers: r.Readers, Faulty: len(r.Workload.Faults) > 0,
+	}
+	for _, n := range r.rig.Role(cluster.Scheduler) {
+		config.Schedulers = append(config.Schedulers, load.Scheduler{Name: n.Name, Address: n.Address})
+	}
+	generator, err := load.New(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer generator.Close()
+
+	start, calm := time.Now().Add(leadTime), make(chan struct{})
+	var outcomes []faults.Outcome
+	go func() {
+		defer close(calm)
+		outcomes = r.rig.Inject(ctx, r.clock, start, func(news string) { r.progress.say("fault: %s", news) })
+	}()
+	counted := make(chan map[string]*counters.Role, 1)
+	go func() { counted <- r.count(ctx, start) }()
+	drive(ctx, generator, start, calm, r.progress, &r.notes)
+	<-calm
+	r.notes.Counters = <-counted
+	r.noteFaults(outcomes)
+
+	meta := newMeta(r.notes.Setting, r.clock.Now(), localClockError)
+	if r.Cluster.Store == "" && r.Weed == "" {
+		meta.StoreObjects = countFiles(r.rig.Store)
+	}
+	r.history.Add(meta)
+	return nil
+}
+
+// count reads the nodes' counters over the peak phase, if they serve them.
+func (r *run) count(ctx context.Context, start time.Time) map[string]*counters.Role {
+	if !r.Cluster.Metrics {
+		return nil
+	}
+	var nodes []counters.Node
+	for _, n := range r.rig.Nodes {
+		nodes = append(nodes, counters.Node{Role: string(n.Role), Address: n.MetricsAddress})
+	}
+	peak, after := r.Workload.PeakPhase()
+	return counters.Measure(ctx, nodes, start.Add(after), start.Add(after+peak.Seconds.Duration()))
+}
+
+func (r *run) noteFaults(outcomes []faults.Outcome) {
+	for _, outcome := range outcomes {
+		if outcome.Done != nil {
+			r.history.Add(outcome.Done)
+			r.notes.Faults = append(r.notes.Faults, *outcome.Done)
+		}
+		if outcome.Err != nil {
+			r.notes.NotInjected = append(r.notes.NotInjected, outcome.Err.Error())
+		}
+	}
+	for _, n := range r.rig.Crashed() {
+		r.notes.Problems = append(r.notes.Problems, fmt.Sprintf("%s ended by itself (%s)", n.Name, n.Outcome()))
+		r.progress.say("%s ended by itself. Its log ends:\n%s", n.Name, n.LogTail())
+	}
+}
+
+// drive runs a generator with its progress showing, and notes how it fared.
+func drive(ctx context.Context, g *load.Generator, start time.Time, calm <-chan struct{}, p *progress, notes *report.Notes) {
+	defer p.follow(g, start)()
+	if notes.Setting != nil {
+		notes.Setting.Start = g.Clock.At(start)
+	}
+	if err := g.Run(ctx, start, calm); err != nil {
+		notes.Problems = append(notes.Problems, "the load gave up: "+err.Error())
+	}
+	if totals := g.Totals(); totals.Failed > 0 {
+		notes.Problems = append(notes.Problems, fmt.Sprintf("%d creates got an error; the last was %v", totals.Failed, totals.LastError))
+	}
+	notes.Shard = &report.Shard{Index: g.Shard, Count: g.Shards, Late: g.Lateness(), ResultBytes: g.Totals().ResultBytes}
+}
+
+func newMeta(s *report.Setting, end history.Time, clockError time.Duration) *history.Meta {
+	limit := func(of *float64) float64 {
+		if of == nil {
+			return 0
+		}
+		return *of
+	}
+	e := s.Workload.Expect
+	return &history.Meta{
+		Name: s.Workload.Name, Runtime: s.Runtime, Start: s.Start, End: end, ClockError: clockError,
+		Expect: history.Expect{
+			AcceptP99Ms: limit(e.AcceptP99Ms), RunningP99Ms: limit(e.RunningP99Ms), RefuseP99Ms: limit(e.RefuseP99Ms),
+			ResultP99Ms: limit(e.ResultP99Ms), MinAcceptedFraction: limit(e.MinAcceptedFraction), MinShapeFraction: limit(e.MinShapeFraction),
+			WorstSecondFraction: limit(e.WorstSecondFraction), AttemptsPerCreate: limit(e.MaxAttempts),
+		},
+	}
+}
+
+func storeKind(store string) string {
+	if scheme, _, isURL := strings.Cut(store, "://"); isURL && scheme != "file" {
+		return scheme
+	}
+	return "directory"
+}
+
+func countFiles(dir string) (files int64) {
+	// What cannot be read, because the store is still down, is not counted.
+	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			files++
+		}
+		return nil
+	})
+	return files
+}
+
+// commitOf returns the commit that a binary was built from, with "+changes" if its tree had any.
+func commitOf(binary string) string {
+	commit, changes := "unknown", ""
+	info, err := buildinfo.ReadFile(binary)
+	if err != nil {
+		return commit
+	}
+	for _, setting := range info.Settings {
+		if setting.Key == "vcs.revision" {
+			commit = setting.Value[:min(12, len(setting.Value))]
+		} else if setting.Key == "vcs.modified" && setting.Value == "true" {
+			changes = "+changes"
+		}
+	}
+	return commit + changes
+}

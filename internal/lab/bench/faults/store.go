@@ -1,0 +1,74 @@
+package faults
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/faults/disk"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
+	"github.com/swarmbox/swarmbox/internal/lab/seaweed"
+)
+
+// StoreName is what the result store is called among nodes.
+const StoreName = "store"
+
+// makeStore returns the location of a store that the rig can do faults to. It is a SeaweedFS server
+// if weed names that program. Otherwise it is a directory, which is killed by shutting its
+// filesystem down, and paused by freezing it.
+func (r *Rig) makeStore(config cluster.Config, weed string) (location string, err error) {
+	t := &target{name: StoreName, role: workload.Store}
+	if t.dir, err = filepath.Abs(filepath.Join(config.Dir, StoreName)); err != nil {
+		return "", err
+	}
+	r.targets = append(r.targets, t)
+	if slices.ContainsFunc(r.faults, func(f workload.Fault) bool { return f.Role == workload.Store && (weed == "" || needsDisk(f)) }) {
+		t.disk, t.noDisk = disk.New(t.dir)
+	}
+	if weed == "" {
+		return t.dir, nil
+	}
+	if weed, err = filepath.Abs(weed); err != nil {
+		return "", err
+	}
+	r.server = &s3Server{server: seaweed.Server{Binary: weed, Dir: t.dir}}
+	if r.network != nil {
+		r.server.server.Host = r.network.Client().String()
+	}
+	t.process = r.server
+	if err := r.server.Start(); err != nil {
+		return "", err
+	}
+	return r.server.server.URL(), nil
+}
+
+// StorePID is that of the store's server, or 0 if there is none.
+func (r *Rig) StorePID() int {
+	if r.server == nil {
+		return 0
+	}
+	return int(r.server.pid.Load())
+}
+
+// s3Server makes SeaweedFS a process like any node's.
+type s3Server struct {
+	server seaweed.Server
+	pid    atomic.Int64
+}
+
+func (s *s3Server) Start() error {
+	if err := s.server.Start(context.Background()); err != nil {
+		return err
+	}
+	s.pid.Store(int64(s.server.PID()))
+	return nil
+}
+
+func (s *s3Server) Kill()         { s.pid.Store(0); s.server.Kill() }
+func (s *s3Server) Running() bool { return s.pid.Load() != 0 }
+
+// Signals fail only if it has exited.
+func (s *s3Server) Pause()  { _ = s.server.Pause() }
+func (s *s3Server) Resume() { _ = s.server.Resume() }

@@ -1,0 +1,86 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// victims returns whom the workload's ith fault hits.
+func (r *Rig) victims(ctx context.Context, i int) ([]*target, error) {
+	f := r.faults[i]
+	candidates := r.candidates(f)
+	if f.Among != "" {
+		onDuty, err := r.onDuty(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("finding the %s: %w", f.Among, err)
+		}
+		wanted := f.Among == workload.Witnesses || f.Among == workload.Leaders
+		candidates = slices.DeleteFunc(candidates, func(t *target) bool { return (onDuty[t.name] || onDuty[t.address]) != wanted })
+	}
+	switch {
+	case len(candidates) == 0 && f.Role == workload.Store:
+		return nil, errors.New("the store is not one that this run started")
+	case len(candidates) < max(1, f.Count):
+		return nil, fmt.Errorf("there are only %d such nodes", len(candidates))
+	}
+	return r.draw(i, candidates), nil
+}
+
+// candidates returns the targets that fit a fault, whatever their duties.
+func (r *Rig) candidates(f workload.Fault) (fit []*target) {
+	for _, t := range r.targets {
+		hasRole := t.role == f.Role || f.Role == workload.All && t.role != workload.Store
+		inCell := f.Cell == nil || *f.Cell == t.cell && t.role != workload.Scheduler
+		if hasRole && inCell && (len(f.Names) == 0 || slices.Contains(f.Names, t.name)) {
+			fit = append(fit, t)
+		}
+	}
+	return fit
+}
+
+// draw picks the ith fault's victims. The same seed and candidates give the same ones.
+func (r *Rig) draw(i int, candidates []*target) []*target {
+	f := r.faults[i]
+	rand.New(rand.NewPCG(r.seed, ^uint64(i))).Shuffle(len(candidates), func(a, b int) {
+		candidates[a], candidates[b] = candidates[b], candidates[a]
+	})
+	count := max(1, f.Count, len(f.Names), int(math.Round(f.Fraction*float64(len(candidates)))))
+	return candidates[:min(count, len(candidates))]
+}
+
+// onDuty returns the names or addresses of the witnesses and of the ledgers' leaders, as the first
+// scheduler that answers sees them.
+func (r *Rig) onDuty(ctx context.Context) (_ map[string]bool, err error) {
+	for _, scheduler := range r.Role(cluster.Scheduler) {
+		var fleet *apiv1.Fleet
+		if fleet, err = r.askFleet(ctx, scheduler.Address); err != nil {
+			continue
+		}
+		onDuty := map[string]bool{}
+		for _, cell := range fleet.Cells {
+			onDuty[cell.Leader] = true
+		}
+		for _, worker := range fleet.Workers {
+			onDuty[worker.Name] = onDuty[worker.Name] || worker.Witness
+		}
+		return onDuty, nil
+	}
+	return nil, err
+}
+
+func (r *Rig) askFleet(ctx context.Context, address string) (*apiv1.Fleet, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	conn := r.Network.Dial(address)
+	defer conn.Close()
+	return apiv1.NewSwarmboxClient(conn).GetFleet(ctx, &apiv1.GetFleetRequest{})
+}

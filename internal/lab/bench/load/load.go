@@ -1,0 +1,152 @@
+// Package load offers a workload to a cluster through its public API, and records every call and
+// every result in a history. It is open-loop: no call waits for an earlier one. It judges nothing.
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
+	"github.com/swarmbox/swarmbox/internal/lab/history"
+	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/platform/rpc"
+)
+
+const (
+	// maxCallsInFlight bounds memory when the cluster stops answering. At the bound the generator
+	// falls behind and says so; latencies still count from the intended times.
+	maxCallsInFlight = 50_000
+	// The creates that are failing over at once are at most this much of the peak load. That is
+	// enough for a scheduler that falls silent, and spares a cluster in trouble a storm of retries.
+	failoverBudget = 250 * time.Millisecond
+)
+
+// Config is the same for every shard of a load, but for Shard, History and Clock.
+type Config struct {
+	Workload   *workload.Workload
+	Schedulers []Scheduler
+	Network    rpc.Network
+	History    *history.Writer
+	Clock      history.Clock
+
+	// Tag starts the names of runs and keys. It must be new to the cluster.
+	Tag string
+	// This process is shard Shard of Shards. Shards share the runs, and take turns with the calls
+	// and with the feeds' partitions.
+	Shard, Shards int
+	// Faulty says that there will be faults, after which results may come late.
+	Faulty bool
+	// Readers is about how many partitions all the feeds have together. Zero chooses by the load.
+	Readers int
+}
+
+// A Scheduler is where one can be reached, and its name in the history.
+type Scheduler struct{ Name, Address string }
+
+// A Generator is one shard of a load.
+type Generator struct {
+	Config
+	runs       []string
+	schedulers *schedulers
+	accepted   *recent
+	later      agenda
+	readers    []*reader
+	meter      meter
+	// lastExit is when, left alone, the longest-lived sandbox so far should end.
+	lastExit atomic.Int64
+
+	inFlight  chan struct{}
+	failovers *semaphore.Weighted
+	// calls are creates and kills, which must be settled before the end. helpers run until then.
+	calls, helpers sync.WaitGroup
+}
+
+// New connects to the schedulers. The caller must Close the generator.
+func New(ctx context.Context, config Config) (*Generator, error) {
+	if config.Shard < 0 || config.Shard >= config.Shards {
+		return nil, fmt.Errorf("there is no shard %d of %d", config.Shard, config.Shards)
+	}
+	g := &Generator{Config: config, inFlight: make(chan struct{}, maxCallsInFlight)}
+	for i := range g.Workload.Runs.Count {
+		g.runs = append(g.runs, fmt.Sprintf("%s-run%d", g.Tag, i))
+	}
+	peak, _ := g.Workload.PeakPhase()
+	g.failovers = semaphore.NewWeighted(max(maxCreateBatch, int64(peak.CreatesPerS*failoverBudget.Seconds())/int64(g.Shards)))
+	g.accepted = newRecent(g.Workload, g.Shards)
+	g.readers = g.dealReaders()
+	g.meter.init()
+	var err error
+	g.schedulers, err = dialSchedulers(ctx, g.Network, g.Schedulers)
+	return g, err
+}
+
+// Close closes the connections.
+func (g *Generator) Close() { g.schedulers.close() }
+
+// Run offers the phases from start on. Once they are over and calm is closed, which says that no
+// fault is still to end, it waits for the sandboxes or cancels them, and reads the feeds dry.
+// It returns an error if it gave up on that; the history then shows what is missing.
+func (g *Generator) Run(ctx context.Context, start time.Time, calm <-chan struct{}) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer g.helpers.Wait()
+	defer stop()
+	for _, r := range g.readers {
+		g.helpers.Go(func() { g.follow(ctx, r) })
+	}
+	g.helpers.Go(func() { g.readStatuses(ctx) })
+
+	calls, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	offered := make(chan struct{})
+	g.calls.Go(func() { g.followUp(calls, offered) })
+	g.offer(calls, start)
+	select {
+	case <-calm:
+	case <-ctx.Done():
+	}
+	close(offered)
+	wait := patience
+	if g.Workload.Then == workload.Wait {
+		wait += max(0, history.Time(g.lastExit.Load()).Sub(g.Clock.Now())) // kills are still to come
+	}
+	timer := time.AfterFunc(wait, giveUp)
+	g.calls.Wait()
+	var unsettled error
+	if !timer.Stop() {
+		unsettled = errors.New("some creates or kills never got a definite answer")
+	}
+	return errors.Join(unsettled, g.finish(ctx))
+}
+
+// offer sends this shard's calls, each at its time.
+func (g *Generator) offer(ctx context.Context, start time.Time) {
+	var turn, nextSeq int
+	for call := range g.Workload.Calls() {
+		firstSeq, mine := nextSeq, turn%g.Shards == g.Shard
+		turn, nextSeq = turn+1, nextSeq+call.Creates
+		if !mine {
+			continue
+		}
+		intended := start.Add(call.At)
+		if !ctxtime.Sleep(ctx, time.Until(intended)) {
+			return
+		}
+		g.spawn(func() { g.offerBatch(ctx, firstSeq, call.Creates, g.Clock.At(intended)) })
+	}
+	ctxtime.Sleep(ctx, time.Until(start.Add(g.Workload.Length())))
+}
+
+// spawn makes a call in the background, once there is room for it.
+func (g *Generator) spawn(call func()) {
+	g.inFlight <- struct{}{}
+	g.calls.Go(func() {
+		defer func() { <-g.inFlight }()
+		call()
+	})
+}

@@ -1,0 +1,125 @@
+package report
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/counters"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/load"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/usage"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
+	"github.com/swarmbox/swarmbox/internal/lab/history"
+	"github.com/swarmbox/swarmbox/internal/lab/history/check"
+)
+
+const (
+	notesSuffix    = ".notes.json"
+	findingsSuffix = ".findings.json"
+)
+
+// Notes are what one process knows of a run that the checker has no need of.
+type Notes struct {
+	// Setting comes from exactly one process.
+	Setting     *Setting        `json:"setting,omitempty"`
+	Shard       *Shard          `json:"shard,omitempty"`
+	Machine     *usage.Machine  `json:"machine,omitempty"`
+	Faults      []history.Fault `json:"faults,omitempty"`
+	NotInjected []string        `json:"not_injected,omitempty"`
+	// Counters come from at most one process.
+	Counters map[string]*counters.Role `json:"counters,omitempty"`
+	// Problems fail the run, whatever the checker finds.
+	Problems []string `json:"problems,omitempty"`
+}
+
+// A Setting is what was run, and on what.
+type Setting struct {
+	// Runtime is "linux" for real sandboxes, or "simulated".
+	Runtime    string `json:"runtime"`
+	Commit     string `json:"commit"`
+	Workers    int    `json:"workers"`
+	Schedulers int    `json:"schedulers"`
+	Cells      int    `json:"cells"`
+	// Store, TLS and Flags are known only of a cluster that the run started.
+	Store string                    `json:"store,omitempty"`
+	TLS   bool                      `json:"tls,omitempty"`
+	Flags map[cluster.Role][]string `json:"flags,omitempty"`
+	Start history.Time              `json:"start_ns"`
+	// Workload is as it was run, after scaling.
+	Workload *workload.Workload `json:"workload"`
+}
+
+// Describe is the setting in a few words.
+func (s *Setting) Describe() string {
+	sandboxes := "real"
+	if s.Runtime == "simulated" {
+		sandboxes = "simulated"
+	}
+	return fmt.Sprintf("%s (%s sandboxes; workers: %d, schedulers: %d, cells: %d; commit %s)",
+		s.Workload.Name, sandboxes, s.Workers, s.Schedulers, s.Cells, s.Commit)
+}
+
+// A Shard is how one generator fared.
+type Shard struct {
+	Index       int           `json:"index"`
+	Count       int           `json:"count"`
+	Late        load.Lateness `json:"late"`
+	ResultBytes int64         `json:"result_bytes"`
+}
+
+// Save writes the notes in dir, beside the history file that the same process wrote.
+func (n Notes) Save(dir, historyFile string) error {
+	return WriteJSON(filepath.Join(dir, strings.TrimSuffix(historyFile, filepath.Ext(historyFile))+notesSuffix), n)
+}
+
+// Gather makes a report of all the notes and findings in or under some directories.
+func Gather(dirs []string) (*Report, error) {
+	var findings []*check.Findings
+	var notes []Notes
+	for _, dir := range dirs {
+		err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+			switch {
+			case strings.HasSuffix(path, notesSuffix):
+				notes = append(notes, Notes{})
+				return ReadJSON(path, &notes[len(notes)-1])
+			case strings.HasSuffix(path, findingsSuffix):
+				findings = append(findings, new(check.Findings))
+				return ReadJSON(path, findings[len(findings)-1])
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	if len(findings) == 0 {
+		return nil, errors.New("there is no file named *" + findingsSuffix + "; save what 'swarmbox check --shard' prints under such a name")
+	}
+	return New(findings, notes)
+}
+
+// ReadJSON decodes a file.
+func ReadJSON(path string, into any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(text, into); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// WriteJSON writes a file for people and programs alike.
+func WriteJSON(path string, value any) error {
+	text, err := json.MarshalIndent(value, "", " ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
+}

@@ -1,0 +1,84 @@
+package check
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/swarmbox/swarmbox/internal/lab/history"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// describeAll describes the records that are not nil, in the order of time.
+func describeAll(start history.Time, records []history.Record) []string {
+	var lines []string
+	for _, r := range slices.Compact(records) {
+		if r != nil && !reflect.ValueOf(r).IsNil() {
+			lines = append(lines, describe(start, r))
+		}
+	}
+	slices.Sort(lines) // Each begins with its time, aligned to the right.
+	return lines
+}
+
+var purposes = map[history.Purpose]string{
+	history.Offer: "create", history.Failover: "create (failover)", history.Repeat: "create (repeat)", history.Mismatch: "create (other request)",
+}
+
+func describe(start history.Time, record history.Record) string {
+	at := func(t history.Time) string {
+		if t == 0 {
+			return "never"
+		}
+		return fmt.Sprintf("%.3f", t.Sub(start).Seconds())
+	}
+	line := func(t history.Time, format string, args ...any) string {
+		return fmt.Sprintf("%9s %s", at(max(t, start)), fmt.Sprintf(format, args...))
+	}
+	switch r := record.(type) {
+	case *history.Create:
+		return line(r.Sent, "%s %s/%s via %s (to exit %d with %d bytes after %v) -> at %s %s", purposes[r.Purpose], r.Run, r.Key, r.Scheduler,
+			r.ExitCode, r.ResultBytes, r.Lifetime, at(r.Returned), reply(r.Code, "%s on %s, %v", r.ID, r.Worker, r.State))
+	case *history.Read:
+		return line(r.Sent, "read %s via %s -> at %s %s", r.ID, r.Scheduler, at(r.Returned), reply(r.Code, "%s", status(r)))
+	case *history.Kill:
+		return line(r.Sent, "kill %s/%s -> at %s %s", r.Run, r.ID, at(r.Returned), reply(r.Code, "ok"))
+	case *history.Result:
+		return line(r.At, "result of %s/%s (again=%t) -> %s", r.Run, r.Key, r.Again,
+			reply(r.Code, "%s %v, code %d, %d bytes, intact=%t, nonce %x", r.ID, r.Reason, r.ExitCode, r.Bytes, r.Intact, r.Nonce))
+	case *history.Loss:
+		return line(r.At, "feed of %s -> %s %s", r.Run, r.ID, map[bool]string{false: "lost", true: "result_lost"}[r.Exited])
+	case *history.Proc:
+		return line(r.Started, "process %s (key %s, nonce %x, pid %d) started on %s; finished %s, last alive %s, gone %s",
+			r.ID, r.Key, r.Nonce, r.PID, r.Worker, at(r.Finished), at(r.Alive), at(r.Gone))
+	case *history.Span:
+		return line(r.From, "process %s started on %s; last alive %s", r.ID, r.Worker, at(r.Until))
+	case *history.Fault:
+		const shown = 4
+		return line(r.InForce, "fault %s on %d nodes (%s) until %s", r.Do, len(r.Nodes), strings.Join(r.Nodes[:min(len(r.Nodes), shown)], " "), at(r.Undoing))
+	case *history.Gap:
+		return line(r.At, "gap on %s: %s", r.Worker, r.Why)
+	case *history.Node:
+		return line(r.Joined, "%s declared %v", r.Name, Resources{r.Slots, r.CPUMillis, r.MemoryMiB})
+	}
+	return line(start, "%+v", reflect.ValueOf(record).Elem())
+}
+
+func reply(code apiv1.Error_Code, format string, args ...any) string {
+	if code != history.OK {
+		return "error " + code.String()
+	}
+	return fmt.Sprintf(format, args...)
+}
+
+func status(r *history.Read) string {
+	s := r.State.String()
+	if r.State == apiv1.State_exited {
+		s += fmt.Sprintf(" (%v, code %d)", r.Reason, r.ExitCode)
+	}
+	if r.Stale {
+		s += ", stale"
+	}
+	return s
+}

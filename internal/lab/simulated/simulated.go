@@ -1,0 +1,108 @@
+// Package simulated stands in for sandboxes with timers, so that the control plane can be tested
+// at full size on a few machines. Nothing is executed: programs.go imitates a few commands.
+// A live sandbox costs one timer and no goroutine.
+package simulated
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/lab/payload"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// New returns a simulated runtime that claims to have the named roots. Of their directories it
+// uses only the payload's, to report to its observer.
+func New(roots map[string]string) runtime.Runtime { return simulator{roots} }
+
+type simulator struct{ roots map[string]string }
+
+func (simulator) Name() string         { return "simulated" }
+func (simulator) ReserveStart() func() { return func() {} }
+
+func (simulator) KillTime() time.Duration { return 0 }
+
+func (s simulator) Roots() []string { return slices.Sorted(maps.Keys(s.roots)) }
+func (simulator) Close() error      { return nil }
+
+func (s simulator) Enclose(deadline time.Time) (runtime.Enclosure, error) {
+	e := &enclosure{deadline: deadline, live: map[*process]struct{}{}}
+	if dir, ok := s.roots[payload.Root]; ok {
+		var err error
+		if e.stage, err = payload.OpenStage(dir); err != nil {
+			return nil, err
+		}
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.timer = time.AfterFunc(time.Until(deadline), e.fence)
+	return e, nil
+}
+
+type enclosure struct {
+	undone sync.WaitGroup // calls of done that are still owed
+	stage  *payload.Stage
+
+	mu       sync.Mutex
+	deadline time.Time
+	timer    *time.Timer
+	closed   bool
+	live     map[*process]struct{}
+}
+
+// fenced goes by the clock and not by the timer, which runs late in a worker that was stopped.
+// The caller holds mu.
+func (e *enclosure) fenced() bool { return e.closed || !time.Now().Before(e.deadline) }
+
+func (e *enclosure) Extend(deadline time.Time) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.fenced() {
+		return runtime.ErrFenced
+	}
+	e.deadline = deadline
+	e.timer.Reset(time.Until(deadline))
+	return nil
+}
+
+func (e *enclosure) Start(id sandbox.ID, spec *sandbox.Spec, done func(*apiv1.Result)) (runtime.Process, error) {
+	p := newProcess(e, id, spec, done)
+	plan, err := p.plan(spec.Command, spec.Stdin)
+	if err != nil {
+		return nil, err
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.fenced() {
+		return nil, runtime.ErrFenced
+	}
+	e.live[p] = struct{}{}
+	e.undone.Add(1)
+	p.begin(plan)
+	return p, nil
+}
+
+// fence ends every sandbox, unless the deadline has moved since the timer fired.
+func (e *enclosure) fence() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.fenced() {
+		for p := range e.live {
+			p.timer.Reset(0)
+		}
+	}
+}
+
+func (e *enclosure) Close() error {
+	e.mu.Lock()
+	e.closed = true
+	e.timer.Stop()
+	e.mu.Unlock()
+	e.fence()
+	e.undone.Wait()
+	return e.stage.Close()
+}

@@ -1,0 +1,152 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/collector/segment"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	meanCreateGap = 200 * time.Millisecond
+	meanReadGap   = 200 * time.Millisecond
+)
+
+var runs = []string{"red", "blue"}
+
+// A client is the trainers and the schedulers together. It is the one process that never fails.
+type client struct {
+	*claimant
+	keys []request
+	// newKeys is the share of creates that have a new key. The fewer, the more race with expiry.
+	newKeys float64
+}
+
+type request struct {
+	key sandbox.Key
+	run string
+}
+
+func (w *world) addClient() {
+	w.addMachine("client", func(p *process) {
+		c := &client{claimant: newClaimant(p), newKeys: pick(w, []float64{0.02, 0.25, 0.5})}
+		w.client = c
+		for _, cell := range w.cells {
+			for _, run := range runs {
+				p.spawn(func() { c.followFeed(cell, run) })
+			}
+		}
+		p.spawn(c.readStatuses)
+		for ; !w.healed; p.sleep(p.between(0, 2*meanCreateGap)) {
+			p.spawn(c.createOrLookUp)
+		}
+	})
+}
+
+func (c *client) newKey() request {
+	run := pick(c.world, runs)
+	c.keys = append(c.keys, request{sandbox.KeyOf(&sandbox.Spec{Run: run, Key: fmt.Sprint(len(c.keys))}), run})
+	return c.keys[len(c.keys)-1]
+}
+
+// recent picks from a list, favouring its end.
+func recent[T any](w *world, from []T) T {
+	return from[len(from)-1-int(w.upTo(time.Duration(len(from))))]
+}
+
+func (c *client) createOrLookUp() {
+	if len(c.keys) == 0 || c.chance(c.newKeys) {
+		c.create(c.newKey(), func(sandbox.ID) {})
+		return
+	}
+	req := recent(c.world, c.keys)
+	if c.chance(0.8) {
+		c.create(req, func(sandbox.ID) {})
+		return
+	}
+	sentAt := c.now
+	if winner := c.resolve(&nodev1.Binding{Key: req.key[:]}, func() bool { return c.now < sentAt+roundTimeout }); winner != nil {
+		c.told(req.key, sandbox.IDOf(winner.Id), sentAt)
+	}
+}
+
+// create offers a key to one worker, or to several at once as hedges and retries do.
+func (c *client) create(req request, answered func(sandbox.ID)) {
+	sentAt, panel := c.now, c.panels[req.key.Home(len(c.cells))]
+	for again := true; again; again = c.chance(0.35) {
+		ask(c.process, pick(c.world, c.hosts).address, func(w *worker) *nodev1.Binding { return w.place(req.key, req.run, panel) },
+			func(winner *nodev1.Binding) {
+				if winner != nil {
+					c.told(req.key, sandbox.IDOf(winner.Id), sentAt)
+					answered(sandbox.IDOf(winner.Id))
+				}
+			})
+	}
+}
+
+// readStatuses reads recent sandboxes, and those whose workers have been silent for longest.
+func (c *client) readStatuses() {
+	for ; ; c.sleep(c.between(0, 2*meanReadGap)) {
+		if len(c.truth.told) == 0 {
+			continue
+		}
+		boxes := []*box{recent(c.world, c.truth.told)}
+		for _, b := range c.truth.told {
+			if b.id.Cell == boxes[0].id.Cell && b.unfinished() {
+				boxes = append(boxes, b)
+			}
+		}
+		c.read(boxes)
+	}
+}
+
+func (c *client) read(boxes []*box) {
+	sent := make([]expectation, len(boxes))
+	for i, b := range boxes {
+		sent[i] = c.expect(b)
+	}
+	ask(c.process, pick(c.world, c.cells[boxes[0].id.Cell].machines).address, func(r *replica) *nodev1.StatusResponse {
+		if !r.write() {
+			return nil
+		}
+		resp := &nodev1.StatusResponse{}
+		for _, b := range boxes {
+			resp.Statuses = append(resp.Statuses, r.state.Status(b.id, r.clock()))
+		}
+		return resp
+	}, func(resp *nodev1.StatusResponse) {
+		for i, status := range resp.GetStatuses() {
+			c.wasRead(boxes[i], sent[i], status)
+		}
+	})
+}
+
+// followFeed reads in small pages from any replica, however far behind that is.
+func (c *client) followFeed(from *cell, run string) {
+	for position := uint64(0); ; {
+		req := &nodev1.FeedRequest{Run: run, After: position, MaxBytes: c.random.Uint32N(2000)}
+		resp := callLedger(c.process, from.number, ledgerTimeout, func(r *replica) *nodev1.FeedResponse { return r.state.Feed(req) })
+		for _, entry := range resp.GetEntries() {
+			c.takeEntry(from, run, entry)
+		}
+		if resp != nil {
+			position = resp.Position
+		}
+		c.sleep(c.between(0, 2*time.Second))
+	}
+}
+
+func (c *client) takeEntry(from *cell, run string, entry *nodev1.FeedEntry) {
+	for _, id := range append(entry.Lost, entry.ResultLost...) {
+		c.fedLoss(sandbox.IDOf(id), run)
+	}
+	if e := entry.Results; e != nil {
+		results, err := segment.Results(from.store[segment.Name(e.Segment)][e.Offset:][:e.Length])
+		c.require(err == nil, "P10", "an extent of %s is unreadable: %v", run, err)
+		for _, result := range results {
+			c.fedResult(result, run)
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/collector/segment"
+	"github.com/swarmbox/swarmbox/internal/platform/wal"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// A spool stands in for package spool.
+type spool struct {
+	*worker
+	log     *wal.Log
+	writing mutex
+	shipped wal.Pos
+	waiting []time.Duration // since when, for each record that is not yet durable
+	buffer  []byte
+}
+
+func newSpool(w *worker, log *wal.Log) *spool {
+	first, _, _ := log.Bounds()
+	for _, record := range log.Salvaged() {
+		log.Append(record)
+	}
+	return &spool{worker: w, log: log, shipped: first, buffer: make([]byte, 4<<10)}
+}
+
+// record returns once the result is durable.
+func (s *spool) record(b *box, exit *nodev1.Change) {
+	result, err := (&apiv1.Result{Id: b.id.String(), Run: b.run, ExitCode: exit.ExitCode}).MarshalVT()
+	must(err)
+	record, err := (&nodev1.Shipment{Incarnation: b.id.Incarnation, Exit: exit, Result: result}).MarshalVT()
+	must(err)
+	s.log.Append(record)
+	s.waiting = append(s.waiting, s.now)
+	for s.Plant != NoSpoolSync && s.holding(&s.writing, s.log.Sync) != nil {
+		s.sleep(retryAfter)
+	}
+	s.waiting = s.waiting[1:]
+}
+
+func (s *spool) stalled() bool { return len(s.waiting) > 0 && s.now-s.waiting[0] > 2*time.Second }
+
+func (s *spool) empty() bool {
+	_, _, end := s.log.Bounds()
+	return s.shipped == end
+}
+
+func (s *spool) ship() {
+	for ; ; s.sleep(s.between(0, time.Second)) {
+		if s.empty() || s.holding(&s.writing, s.log.Sync) != nil {
+			continue
+		}
+		req := &nodev1.ShipRequest{Worker: s.name}
+		next, err := s.log.Read(s.shipped, s.buffer, func(_ wal.Pos, record []byte) {
+			shipment := &nodev1.Shipment{}
+			must(shipment.UnmarshalVT(record))
+			req.Shipments = append(req.Shipments, shipment)
+		})
+		must(err)
+		if call(s.process, s.host.cell.collectorAddress(), ledgerTimeout, func(c *collector) *struct{} { return c.ship(req) }) == nil {
+			continue
+		}
+		if s.shipped = next; s.chance(0.1) {
+			s.log.Rotate()
+			_ = s.holding(&s.writing, func() error { return s.log.Trim(next) }) // what is left is shipped again
+		}
+	}
+}
+
+// A collector stands in for package collector.
+type collector struct {
+	*process
+	cell  *cell
+	queue []*parcel
+}
+
+type parcel struct {
+	request *nodev1.ShipRequest
+	sender  *task
+	stored  bool
+}
+
+func (c *cell) collectorAddress() string { return fmt.Sprint("collector-", c.number) }
+
+func (c *collector) ship(req *nodev1.ShipRequest) *struct{} {
+	p := &parcel{request: req, sender: c.running}
+	if c.queue = append(c.queue, p); len(c.queue) == 1 {
+		c.after(c.upTo(time.Second), func() { c.spawn(c.write) })
+	}
+	if c.Plant != AckTooSoon && !c.await(ledgerTimeout, func() bool { return p.stored }) {
+		return nil
+	}
+	return &struct{}{}
+}
+
+func (c *cell) runCollector(p *process) { p.serves = &collector{process: p, cell: c} }
+
+func (c *collector) write() {
+	parcels, requests := c.queue, []*nodev1.ShipRequest{}
+	c.queue = nil
+	for _, p := range parcels {
+		requests = append(requests, p.request)
+	}
+	data, entries := segment.Pack(requests)
+	req := &nodev1.CommitRequest{Segment: &nodev1.Segment{Nonce: c.random.Uint64()}, Entries: entries}
+	req.Segment.BornMs = c.cell.latest.ClockMs(time.Unix(0, int64(c.now)))
+	c.cell.store[segment.Name(req.Segment)] = data
+	resp := query(c.process, c.cell.number, func(r *replica) *nodev1.CommitResponse { return r.state.Committed(req) }, &ledgerv1.Command{Commit: req})
+	for _, p := range parcels {
+		p.stored = resp != nil && !resp.TooOld
+		p.sender.wake(0)
+	}
+}

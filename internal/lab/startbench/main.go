@@ -1,0 +1,78 @@
+// Command startbench measures the bare linux runtime, with all of its containment on and no
+// cluster around it. Run it as root on a quiet machine: `make bench-runtime`.
+//
+//	startbench rate     starts a second, beside bubblewrap and runc
+//	startbench burst    time to running for 300 starts at once, on an empty host and on a full one
+//	startbench memory   what an idle sandbox costs, kernel included
+package main
+
+import (
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	goruntime "runtime"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/lab/payload"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
+)
+
+var (
+	lean    = flag.Bool("lean", false, "measure lean sandboxes")
+	spares  = flag.Int("spares", linux.DefaultSpares, "slots that each runtime keeps ready")
+	seconds = flag.Float64("seconds", 5, "rate: how long each contender runs")
+	atOnce  = flag.Int("at-once", 2*goruntime.NumCPU(), "rate: sandboxes in flight")
+	rivals  = flag.Bool("rivals", true, "rate: run bubblewrap and runc too")
+	burst   = flag.Int("burst", 300, "burst: starts at once")
+	workers = flag.Int("workers", 30, "burst: runtimes that share the full host")
+	live    = flag.Int("live", 10_000, "burst: sandboxes on the full host")
+	idle    = flag.Int("idle", 1000, "memory: sandboxes to measure")
+)
+
+var measures = map[string]func(*bench) error{"rate": rate, "burst": bursts, "memory": memory}
+
+func main() {
+	flag.Parse()
+	debug.SetGCPercent(800) // our own heap is so small that it would be collected every hundred results
+	names := flag.Args()
+	if len(names) == 0 {
+		// Memory is first, because a host that has been full makes larger cgroups until it is rebooted.
+		names = []string{"memory", "rate", "burst"}
+	}
+	if err := run(names); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(names []string) error {
+	dir, err := os.MkdirTemp("", "startbench-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	b := &bench{dir: dir}
+	if err := payload.Build(dir + payload.Path); err != nil {
+		return err
+	}
+	release, _ := os.ReadFile("/proc/sys/kernel/osrelease")
+	fmt.Printf("real sandboxes (lean: %t), %d CPUs, Linux %s\n", *lean, goruntime.NumCPU(), strings.TrimSpace(string(release)))
+	for _, name := range names {
+		measure, ok := measures[name]
+		if !ok {
+			return fmt.Errorf("there is no measure named %q", name)
+		}
+		if err := measure(b); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// The two programs: one writes 20 KB and exits, and one sleeps.
+var (
+	brief   = payload.Spec{Key: "brief", ResultBytes: 20_000}
+	sleeper = payload.Spec{Key: "sleeper", Lifetime: time.Hour}
+)

@@ -1,0 +1,305 @@
+package feed
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/collector/segment"
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/platform/rpc"
+	"github.com/swarmbox/swarmbox/internal/platform/rpc/rpctest"
+	"github.com/swarmbox/swarmbox/internal/platform/topology"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// A cell stands in for a ledger and a collector. Each result is a segment, and a feed entry.
+type cell struct {
+	nodev1.UnimplementedLedgerServer
+	nodev1.UnimplementedCollectorServer
+	number          uint32
+	collector       string
+	hung, expired   atomic.Bool
+	damagedPosition atomic.Uint64
+	beforeRead      atomic.Pointer[func(context.Context)]
+
+	mu       sync.Mutex
+	entries  []*nodev1.FeedEntry
+	segments map[uint64][]byte
+}
+
+func newCells(t *testing.T, n int) (*Reader, []*cell) {
+	t.Parallel()
+	var cells []*cell
+	var ledgers topology.Ledgers
+	for i := range n {
+		c := &cell{number: uint32(i), segments: map[uint64][]byte{}}
+		c.collector = rpctest.Serve(t, &nodev1.Collector_ServiceDesc, c)
+		cells, ledgers = append(cells, c), append(ledgers, []string{rpctest.Serve(t, &nodev1.Ledger_ServiceDesc, c)})
+	}
+	clients := ledgerclient.New(rpc.Network{}, ledgers)
+	t.Cleanup(clients.Close)
+	return New(clients, rpctest.Peers(t), func(i uint32) []string { return []string{rpctest.Dead, cells[i].collector} }), cells
+}
+
+// add stores a result, or with a negative size notes a loss, and returns its ID.
+func (c *cell) add(bytes int) string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	entry := &nodev1.FeedEntry{Position: uint64(len(c.entries) + 1)}
+	c.entries = append(c.entries, entry)
+	id := sandbox.ID{Cell: c.number, Incarnation: 1, Seq: entry.Position}
+	if bytes < 0 {
+		entry.Lost = []*nodev1.ID{id.Proto()}
+		return id.String()
+	}
+	result, _ := (&apiv1.Result{Id: id.String(), Stdout: make([]byte, bytes)}).MarshalVT()
+	data, index := segment.Pack([]*nodev1.ShipRequest{{Shipments: []*nodev1.Shipment{{Result: result}}}})
+	c.segments[entry.Position] = data
+	// Its writer has died.
+	entry.Results = &nodev1.Extent{Segment: &nodev1.Segment{Nonce: entry.Position}, Offset: index[0].Offset, Length: index[0].Length, Collector: rpctest.Dead}
+	return id.String()
+}
+
+func (c *cell) Feed(ctx context.Context, req *nodev1.FeedRequest) (*nodev1.FeedResponse, error) {
+	if c.hung.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	time.Sleep(time.Duration(min(req.WaitMs, 10)) * time.Millisecond)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	resp, bytes := &nodev1.FeedResponse{Position: req.After, Expired: c.expired.Load()}, uint32(0)
+	for _, entry := range c.entries[req.After:] {
+		if entry.Position%uint64(req.Parts) == uint64(req.Part) {
+			if bytes += entry.Results.GetLength(); bytes > req.MaxBytes && len(resp.Entries) > 0 {
+				break
+			}
+			resp.Entries = append(resp.Entries, entry)
+		}
+		resp.Position = entry.Position
+	}
+	return resp, nil
+}
+
+func (c *cell) Read(ctx context.Context, extent *nodev1.Extent) (*nodev1.ReadResponse, error) {
+	if delay := c.beforeRead.Load(); delay != nil {
+		if (*delay)(ctx); ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	data := bytes.Clone(c.segments[extent.Segment.Nonce][extent.Offset:])
+	if extent.Segment.Nonce == c.damagedPosition.Load() {
+		data[len(data)-1]++
+	}
+	return &nodev1.ReadResponse{Data: data}, nil
+}
+
+// drain follows a feed to its end or to an error, moving the request's cursor along.
+func drain(t *testing.T, r *Reader, req *apiv1.ReadFeedRequest) (ids []string, code apiv1.Error_Code) {
+	for {
+		resp, err := r.Read(t.Context(), req)
+		if err != nil {
+			return ids, apiv1.ErrorOf(err).Code
+		}
+		if req.Cursor = resp.Cursor; isEmpty(resp) {
+			return ids, 0
+		}
+		for _, result := range resp.Results {
+			ids = append(ids, result.Id)
+		}
+		ids = append(ids, resp.Lost...)
+	}
+}
+
+func TestPartitionsTogetherGiveEachEntryOnce(t *testing.T) {
+	r, cells := newCells(t, 3)
+	var want []string
+	for i := range 90 {
+		want = append(want, cells[i%7%3].add([]int{-1, 0, 20 << 10, 1 << 20}[i%4]))
+	}
+	for _, partitions := range []uint32{1, 2, 3, 8} {
+		var got []string
+		for partition := range partitions {
+			ids, code := drain(t, r, &apiv1.ReadFeedRequest{Run: "run", Partition: partition, Partitions: partitions})
+			require.Zero(t, code)
+			got = append(got, ids...)
+		}
+		require.ElementsMatch(t, want, got)
+	}
+}
+
+func TestPagesAreBoundedHoweverManyCellsHaveLargeEntries(t *testing.T) {
+	const entryBytes = 3 << 20
+	r, cells := newCells(t, 8)
+	for _, c := range cells {
+		c.add(entryBytes)
+	}
+	req := &apiv1.ReadFeedRequest{Run: "run"}
+	resp, err := r.Read(t.Context(), req)
+	require.NoError(t, err)
+	require.LessOrEqual(t, resp.SizeVT(), pageBytes+entryBytes)
+	req.Cursor = resp.Cursor
+	rest, _ := drain(t, r, req)
+	require.Len(t, rest, len(cells)-len(resp.Results))
+}
+
+func TestAStreamGoesOnOnlyWhileItsReaderIsBehind(t *testing.T) {
+	const entryBytes = pageBytes * 2 / 3 // so that each is a page
+	r, cells := newCells(t, 1)
+	req := &apiv1.ReadFeedRequest{Run: "run"}
+	stream := func(afterEach func()) (pages [][]string) {
+		require.NoError(t, r.Stream(t.Context(), req.CloneVT(), func(resp *apiv1.ReadFeedResponse) error {
+			var ids []string
+			for _, result := range resp.Results {
+				ids = append(ids, result.Id)
+			}
+			pages, req.Cursor = append(pages, ids), resp.Cursor
+			afterEach()
+			return nil
+		}))
+		return pages
+	}
+	require.Equal(t, [][]string{nil}, stream(func() {}), "only the first page can be empty")
+
+	want := [][]string{{cells[0].add(entryBytes)}, {cells[0].add(entryBytes)}}
+	require.Equal(t, want, stream(func() {}))
+
+	// What this leaves is large. A small entry would make a page by itself if the next were slow to come.
+	want = [][]string{{cells[0].add(1)}}
+	require.Equal(t, want, stream(func() { cells[0].add(entryBytes) }), "a small page is the last")
+
+	require.Len(t, stream(func() { cells[0].add(entryBytes) }), maxStreamPages)
+}
+
+func TestOnlySoManyPausedReadersHoldLaterPages(t *testing.T) {
+	r, cells := newCells(t, 1)
+	cells[0].add(pageBytes * 2 / 3)
+	cells[0].add(pageBytes * 2 / 3)
+	// Each reader pauses on its second page, while the next one reads.
+	var read func() (paused int)
+	read = func() (paused int) {
+		pages := 0
+		require.NoError(t, r.Stream(t.Context(), &apiv1.ReadFeedRequest{Run: "run"}, func(*apiv1.ReadFeedResponse) error {
+			if pages++; pages == 2 {
+				paused = 1 + read()
+			}
+			return nil
+		}))
+		require.Positive(t, pages)
+		return paused
+	}
+	require.Equal(t, maxLongStreams, read())
+	require.Equal(t, maxLongStreams, read(), "once they have gone")
+}
+
+func TestHungCellNeitherBlocksOthersNorLooksEmpty(t *testing.T) {
+	r, cells := newCells(t, 2)
+	hidden, visible := cells[0].add(1), cells[1].add(1)
+	cells[0].hung.Store(true)
+	req := &apiv1.ReadFeedRequest{Run: "run"}
+	ids, code := drain(t, r, req)
+	require.Equal(t, []string{visible}, ids)
+	require.Equal(t, apiv1.Error_unavailable, code)
+	require.True(t, r.health[0].suspect.Load())
+
+	cells[0].hung.Store(false)
+	ids, code = drain(t, r, req)
+	require.Equal(t, []string{hidden}, ids)
+	require.Zero(t, code)
+}
+
+func TestASlowCellIsNotStarvedByOneThatAlwaysHasNews(t *testing.T) {
+	r, cells := newCells(t, 2)
+	slow := cells[0].add(1)
+	cells[0].beforeRead.Store(new(func(context.Context) { time.Sleep(cellPatience + time.Second/2) }))
+	req := &apiv1.ReadFeedRequest{Run: "run"}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		cells[1].add(1)
+		resp, err := r.Read(t.Context(), req)
+		require.NoError(t, err)
+		if slices.ContainsFunc(resp.Results, func(result *apiv1.Result) bool { return result.Id == slow }) {
+			return
+		}
+		require.True(t, time.Now().Before(deadline), "the slow cell's result never came")
+		req.Cursor = resp.Cursor
+	}
+}
+
+func TestAStoreWithTimeForOneReadStillGivesAPage(t *testing.T) {
+	r, cells := newCells(t, 1)
+	first := cells[0].add(1)
+	for range 100 {
+		cells[0].add(1)
+	}
+	var reads atomic.Int32
+	cells[0].beforeRead.Store(new(func(ctx context.Context) {
+		reads.Add(1)
+		if time.Sleep(100 * time.Millisecond); reads.Load() > 1 {
+			<-ctx.Done() // those that share it all take too long
+		}
+	}))
+	resp, err := r.Read(t.Context(), &apiv1.ReadFeedRequest{Run: "run"})
+	require.NoError(t, err)
+	require.Len(t, resp.Results, 1)
+	require.Equal(t, first, resp.Results[0].Id)
+	require.LessOrEqual(t, reads.Load(), int32(3), "reads that no page will have")
+}
+
+func TestDamagedBytesAreNeverReturnedNorSkipped(t *testing.T) {
+	r, cells := newCells(t, 1)
+	want := []string{cells[0].add(9), cells[0].add(9), cells[0].add(9)}
+	cells[0].damagedPosition.Store(2)
+	req := &apiv1.ReadFeedRequest{Run: "run"}
+	ids, code := drain(t, r, req)
+	require.Equal(t, want[:1], ids)
+	require.Equal(t, apiv1.Error_unavailable, code)
+	_, err := r.Result(t.Context(), 0, cells[0].entries[1].Results)
+	require.ErrorContains(t, err, "checksum")
+
+	cells[0].damagedPosition.Store(0)
+	ids, _ = drain(t, r, req)
+	require.Equal(t, want[1:], ids)
+	result, err := r.Result(t.Context(), 0, cells[0].entries[1].Results)
+	require.NoError(t, err)
+	require.Equal(t, want[1], result.Id)
+}
+
+func TestWaitEndsWithNewsOrWhenTheTimeIsUp(t *testing.T) {
+	r, cells := newCells(t, 2)
+	began := time.Now()
+	resp, err := r.Read(t.Context(), &apiv1.ReadFeedRequest{Run: "run", WaitS: 0.2})
+	require.NoError(t, err)
+	require.True(t, isEmpty(resp) && time.Since(began) >= 200*time.Millisecond)
+
+	time.AfterFunc(100*time.Millisecond, func() { cells[1].add(1) })
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Second)
+	defer cancel()
+	resp, err = r.Read(ctx, &apiv1.ReadFeedRequest{Run: "run", WaitS: 60, Cursor: resp.Cursor})
+	require.NoError(t, err)
+	require.NoError(t, ctx.Err())
+	require.Len(t, resp.Results, 1)
+}
+
+func TestBadAndExpiredRequests(t *testing.T) {
+	r, cells := newCells(t, 1)
+	for _, req := range []*apiv1.ReadFeedRequest{{Run: "a/b"}, {Run: "a", WaitS: math.NaN()}, {Run: "a", WaitS: 61}, {Run: "a", Cursor: "?"}} {
+		_, code := drain(t, r, req)
+		require.Equal(t, apiv1.Error_bad_request, code, fmt.Sprint(req))
+	}
+	cells[0].expired.Store(true)
+	_, code := drain(t, r, &apiv1.ReadFeedRequest{Run: "a", WaitS: 60})
+	require.Equal(t, apiv1.Error_expired, code)
+}

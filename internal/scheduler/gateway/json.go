@@ -1,0 +1,131 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/swarmbox/swarmbox/internal/platform/rpc"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+const (
+	maxBodyBytes = rpc.MaxMessageBytes
+	bodyTimeout  = time.Minute
+	// retryAfterSeconds is the shortest wait that the header can express.
+	retryAfterSeconds = "1"
+)
+
+var httpStatuses = map[apiv1.Error_Code]int{
+	apiv1.Error_bad_request:     http.StatusBadRequest,
+	apiv1.Error_unauthenticated: http.StatusUnauthorized,
+	apiv1.Error_forbidden:       http.StatusForbidden,
+	apiv1.Error_not_found:       http.StatusNotFound,
+	apiv1.Error_conflict:        http.StatusConflict,
+	apiv1.Error_expired:         http.StatusGone,
+	apiv1.Error_refused:         http.StatusTooManyRequests,
+	apiv1.Error_unavailable:     http.StatusServiceUnavailable,
+}
+
+// strictJSON reads a body as exactly one JSON value with no unknown fields, whatever its content
+// type claims, and writes the field names of api.proto with their zero values.
+type strictJSON struct{ *runtime.JSONPb }
+
+var jsonFormat = strictJSON{&runtime.JSONPb{
+	MarshalOptions: protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true},
+}}
+
+func (f strictJSON) NewDecoder(body io.Reader) runtime.Decoder {
+	return runtime.DecoderFunc(func(v any) error {
+		data, err := io.ReadAll(body)
+		if err != nil {
+			return fmt.Errorf("reading the body: %w", err)
+		}
+		if len(data) == 0 {
+			return io.EOF
+		}
+		// The library's decoder stops after the first value, and would overlook what follows.
+		if !json.Valid(data) {
+			return fmt.Errorf("the body is not JSON: %w", json.Unmarshal(data, new(struct{})))
+		}
+		return f.Unmarshal(data, v)
+	})
+}
+
+// newJSONHandler serves the routes of http.yaml by calling api in this process.
+func newJSONHandler(api apiv1.SwarmboxServer) (http.Handler, error) {
+	mux := runtime.NewServeMux(
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonFormat),
+		runtime.WithIncomingHeaderMatcher(func(string) (string, bool) { return "", false }),
+		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
+		runtime.WithDisablePathLengthFallback(),
+		runtime.WithErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, _ *http.Request, err error) {
+			if malformed, ok := errors.AsType[*runtime.HTTPStatusError](err); ok {
+				err = apiv1.Errorf(apiv1.Error_bad_request, "%v", malformed.Err)
+			}
+			writeError(w, err)
+		}),
+		runtime.WithRoutingErrorHandler(func(_ context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, r *http.Request, status int) {
+			code := apiv1.Error_bad_request
+			if status == http.StatusNotFound {
+				code = apiv1.Error_not_found
+			}
+			writeError(w, apiv1.Errorf(code, "%s %.200q is not part of the API; see /openapi.json", r.Method, r.URL.Path))
+		}),
+	)
+	if err := apiv1.RegisterSwarmboxHandlerServer(context.Background(), mux, api); err != nil {
+		return nil, err
+	}
+	// The generated code cannot stream within a process. A later route overrides an earlier one.
+	return mux, mux.HandlePath(http.MethodPost, "/v1/sandboxes/{id}/exec", execHandler(api))
+}
+
+// boundBodies limits the size of each request's body, and the time that it may take to arrive.
+func boundBodies(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength > maxBodyBytes {
+			writeError(w, apiv1.Errorf(apiv1.Error_bad_request, "the body is over %d bytes", maxBodyBytes))
+			return
+		}
+		if r.ContentLength != 0 {
+			// The server clears this deadline at the end of the body, so a long call outlives it.
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
+			r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
+		}
+		// curl calls its JSON a form, and a form's body would be taken for query parameters.
+		r.Header.Set("Content-Type", "application/json")
+		next.ServeHTTP(w, r)
+	})
+}
+
+func writeError(w http.ResponseWriter, err error) {
+	e := apiv1.ErrorOf(err)
+	status, known := httpStatuses[e.Code]
+	if !known {
+		status = http.StatusServiceUnavailable
+	}
+	switch status {
+	case http.StatusTooManyRequests:
+		w.Header().Set("Retry-After", retryAfterSeconds)
+	case http.StatusUnauthorized:
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_, _ = w.Write(append(errorJSON(e), '\n'))
+}
+
+func errorJSON(e *apiv1.Error) []byte {
+	// A message may quote bad input, and only invalid UTF-8 can make encoding fail.
+	message := strings.ToValidUTF8(e.Message, "\uFFFD")
+	data, _ := jsonFormat.Marshal(&apiv1.Error{Code: e.Code, Message: message, Retryable: e.Retryable})
+	return data
+}

@@ -1,0 +1,140 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/swarmbox/swarmbox/internal/platform/metrics"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// measuredAPI counts creates, whichever protocol brought them.
+type measuredAPI struct{ apiv1.SwarmboxServer }
+
+func (m measuredAPI) Create(ctx context.Context, request *apiv1.CreateRequest) (*apiv1.Sandbox, error) {
+	began := time.Now()
+	created, err := m.SwarmboxServer.Create(ctx, request)
+	metrics.ObserveCreate(time.Since(began), apiv1.ErrorOf(err))
+	return created, err
+}
+
+func (m measuredAPI) CreateBatch(ctx context.Context, request *apiv1.CreateBatchRequest) (*apiv1.Answers, error) {
+	began := time.Now()
+	answers, err := m.SwarmboxServer.CreateBatch(ctx, request)
+	took := time.Since(began)
+	if err != nil {
+		metrics.ObserveCreate(took, apiv1.ErrorOf(err))
+	}
+	for _, answer := range answers.GetAnswers() {
+		metrics.ObserveCreate(took, answer.Error)
+	}
+	return answers, err
+}
+
+func (m measuredAPI) CreateStream(request *apiv1.CreateBatchRequest, stream apiv1.Swarmbox_CreateStreamServer) error {
+	began := time.Now()
+	err := m.SwarmboxServer.CreateStream(request, measuredStream{stream, began})
+	if err != nil {
+		metrics.ObserveCreate(time.Since(began), apiv1.ErrorOf(err))
+	}
+	return err
+}
+
+type measuredStream struct {
+	apiv1.Swarmbox_CreateStreamServer
+	began time.Time
+}
+
+func (s measuredStream) Send(some *apiv1.SomeAnswers) error {
+	took := time.Since(s.began)
+	for _, answer := range some.Answers {
+		metrics.ObserveCreate(took, answer.Error)
+	}
+	return s.Swarmbox_CreateStreamServer.Send(some)
+}
+
+// readyHandler tells a load balancer whether this scheduler has anywhere to place a sandbox. A full
+// fleet is ready: its refusals are the right answer.
+func readyHandler(api apiv1.SwarmboxServer) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		fleet, _ := api.GetFleet(r.Context(), &apiv1.GetFleetRequest{CellsOnly: true})
+		if !slices.ContainsFunc(fleet.GetCells(), func(c *apiv1.Fleet_Cell) bool { return c.Reachable && c.Workers > 0 }) {
+			writeError(w, apiv1.Errorf(apiv1.Error_unavailable, "no cell with workers is reachable"))
+			return
+		}
+		metrics.ServeAlive(w, r)
+	}
+}
+
+type cellMetric struct {
+	desc  *prometheus.Desc
+	kind  prometheus.ValueType
+	value func(*apiv1.Fleet_Cell) float64
+}
+
+func perCell[N int | int64 | uint32 | uint64](name, help string, kind prometheus.ValueType, value func(*apiv1.Fleet_Cell) N) cellMetric {
+	desc := prometheus.NewDesc("swarmbox_cell_"+name, help, []string{"cell"}, nil)
+	return cellMetric{desc, kind, func(c *apiv1.Fleet_Cell) float64 { return float64(value(c)) }}
+}
+
+func oneIf(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+type cell = *apiv1.Fleet_Cell
+
+const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+
+var (
+	cellReachable = perCell("reachable", "1 if this scheduler hears from the cell's ledger.", gauge, func(c cell) int { return oneIf(c.Reachable) })
+	cellMetrics   = []cellMetric{
+		perCell("fast_path", "1 if creates do not need the ledger.", gauge, func(c cell) int { return oneIf(c.FastPath) }),
+		perCell("workers", "Workers.", gauge, func(c cell) uint32 { return c.Workers }),
+		perCell("witnesses", "Witnesses.", gauge, func(c cell) int { return len(c.Witnesses) }),
+		perCell("collectors", "Collectors.", gauge, func(c cell) int { return len(c.Collectors) }),
+		perCell("epoch", "The epoch, which rises when the witnesses change.", gauge, func(c cell) uint32 { return c.Epoch }),
+		perCell("slots", "Slots in all.", gauge, func(c cell) int64 { return c.Capacity.GetSlots() }),
+		perCell("free_slots", "Slots on offer.", gauge, func(c cell) int64 { return c.Free.GetSlots() }),
+		perCell("cpu_millis", "CPU in all.", gauge, func(c cell) int64 { return c.Capacity.GetCpuMillis() }),
+		perCell("free_cpu_millis", "CPU on offer.", gauge, func(c cell) int64 { return c.Free.GetCpuMillis() }),
+		perCell("memory_bytes", "Memory in all.", gauge, func(c cell) int64 { return c.Capacity.GetMemoryMib() << 20 }),
+		perCell("free_memory_bytes", "Memory on offer.", gauge, func(c cell) int64 { return c.Free.GetMemoryMib() << 20 }),
+		perCell("running", "Live sandboxes.", gauge, func(c cell) uint64 { return c.Counts.GetRunning() }),
+		perCell("result_backlog", "Results recorded on workers and not yet stored.", gauge, func(c cell) uint64 { return c.Backlog }),
+		perCell("started_total", "Sandboxes started.", counter, func(c cell) uint64 {
+			return c.Counts.GetRunning() + c.Counts.GetExited() + c.Counts.GetLost()
+		}),
+		perCell("exited_total", "Sandboxes exited.", counter, func(c cell) uint64 { return c.Counts.GetExited() }),
+		perCell("lost_total", "Sandboxes lost.", counter, func(c cell) uint64 { return c.Counts.GetLost() }),
+		perCell("stored_total", "Results stored.", counter, func(c cell) uint64 { return c.Counts.GetStored() }),
+	}
+)
+
+// fleetCollector reads the scheduler's cached view when it is scraped.
+type fleetCollector struct{ api apiv1.SwarmboxServer }
+
+func (fleetCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (f fleetCollector) Collect(out chan<- prometheus.Metric) {
+	fleet, _ := f.api.GetFleet(context.Background(), &apiv1.GetFleetRequest{CellsOnly: true})
+	for _, c := range fleet.GetCells() {
+		emit := func(m cellMetric) {
+			out <- prometheus.MustNewConstMetric(m.desc, m.kind, m.value(c), strconv.Itoa(int(c.Cell)))
+		}
+		emit(cellReachable)
+		// Zeros from a cell that has not been heard would look like a reset of its counters.
+		if c.Reachable {
+			for _, m := range cellMetrics {
+				emit(m)
+			}
+		}
+	}
+}

@@ -1,0 +1,245 @@
+package linux
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	goruntime "runtime"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+)
+
+const cpusPerSpawner, maxSpawners = 8, 4
+
+// An enclosure is a holder, its spawner, and the pid namespace that the spawner is pid 1 of.
+type enclosure struct {
+	*linuxRuntime
+	holder  *exec.Cmd
+	lease   channel // to the holder
+	spawner channel
+	pidfd   *os.File        // the spawner's
+	reaped  chan struct{}   // closed once the holder has been waited for
+	broken  context.Context // ends once the spawner has begun to die
+	empty   chan struct{}   // closed once it, and so every sandbox, is gone
+
+	drawn chan struct{}  // a start has taken from the pools
+	users sync.WaitGroup // starts in flight, and calls of done that are still owed
+
+	renewing sync.Mutex // held while talking to the holder; taken before mu
+	mu       sync.Mutex
+	deadline time.Time
+	closed   bool
+}
+
+func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
+	e, err := r.enclose(deadline)
+	if err != nil {
+		return nil, err
+	}
+	e.users.Go(e.keepSpares)
+	return e, nil
+}
+
+func (r *linuxRuntime) enclose(deadline time.Time) (*enclosure, error) {
+	// On a host whose workers are all restarting, this is late before any sandbox can be.
+	defer r.gate.finish(r.gate.begin())
+	e := &enclosure{
+		linuxRuntime: r, deadline: deadline,
+		reaped: make(chan struct{}), empty: make(chan struct{}),
+		drawn: make(chan struct{}, 1),
+	}
+	if err := e.startHolder(); err != nil {
+		if r.rootless {
+			err = fmt.Errorf("%w (without root, sandboxes need unprivileged user namespaces)", err)
+		}
+		return nil, fmt.Errorf("start the fence's holder: %w", err)
+	}
+	if err := e.setUp(); err != nil {
+		e.endHolder()
+		return nil, fmt.Errorf("set up the sandboxes' spawner: %w", err)
+	}
+	var noteBroken func()
+	e.broken, noteBroken = context.WithCancel(context.Background())
+	go e.watchSpawner(noteBroken)
+	return e, nil
+}
+
+func (e *enclosure) startHolder() (err error) {
+	var theirs [2]*os.File
+	for i, c := range []*channel{&e.lease, &e.spawner} {
+		var fd int
+		if *c, fd, err = newChannel(); err != nil {
+			e.lease.Close()
+			return err
+		}
+		theirs[i] = os.NewFile(uintptr(fd), "worker")
+		defer theirs[i].Close()
+	}
+	e.holder = &exec.Cmd{
+		Path: "/proc/self/fd/7", Args: []string{"swarmbox-helper"}, Env: []string{}, Dir: "/",
+		ExtraFiles:  []*os.File{theirs[0], theirs[1], e.dirLock, e.seat.file, e.program}, // 3 to 7
+		SysProcAttr: &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL},
+	}
+	if attr := e.holder.SysProcAttr; e.rootless {
+		attr.Cloneflags = unix.CLONE_NEWUSER | unix.CLONE_NEWNS
+		attr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
+		attr.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
+	}
+	started := make(chan error)
+	go func() {
+		// The kernel sends Pdeathsig when the parent thread ends, so this one is kept.
+		goruntime.LockOSThread()
+		defer goruntime.UnlockOSThread()
+		defer close(e.reaped)
+		err := e.holder.Start()
+		if started <- err; err == nil {
+			_ = e.holder.Wait() // it always ends by being killed
+		}
+	}()
+	if err = <-started; err != nil {
+		e.lease.Close()
+		e.spawner.Close()
+	}
+	return err
+}
+
+func (e *enclosure) setUp() error {
+	q := newRequest()
+	q.flag(e.rootless)
+	q.flag(e.lean)
+	q.number(int64(min(1+goruntime.NumCPU()/cpusPerSpawner, maxSpawners)))
+	q.number(int64(len(e.roots)))
+	for _, name := range slices.Sorted(maps.Keys(e.roots)) {
+		q.recipe(e.roots[name].template)
+	}
+	_, err := e.spawner.call(q)
+	// The holder's answer also shows that it was alive when the spawner tied its life to it.
+	pid, holderErr := e.setTimer(e.deadline)
+	if _, failed := errors.AsType[*failure](holderErr); failed {
+		return holderErr
+	} else if err != nil {
+		return err
+	} else if holderErr != nil {
+		return runtime.ErrFenced
+	}
+	fd, err := unix.PidfdOpen(pid, unix.PIDFD_NONBLOCK)
+	if err != nil {
+		return os.NewSyscallError("pidfd_open", err)
+	}
+	e.pidfd = os.NewFile(uintptr(fd), "spawner")
+	return nil
+}
+
+// setTimer tells the holder when to die. It answers with the spawner's pid.
+func (e *enclosure) setTimer(deadline time.Time) (pid int, err error) {
+	// Reading the kernel's clock first means that a pause here makes the fence early, never late.
+	now := clockNs(unix.CLOCK_BOOTTIME)
+	q := newRequest()
+	q.number(max(1, now+int64(time.Until(deadline)))) // 0 would disarm it
+	answer, err := e.lease.call(q)
+	return int(answer.value), err
+}
+
+func (e *enclosure) watchSpawner(noteBroken func()) {
+	_, _ = e.spawner.receive() // it has nothing more to say, so this returns when it dies
+	noteBroken()
+	// A pid 1 has not ended until the rest of its namespace has.
+	raw, _ := e.pidfd.SyscallConn()
+	_ = raw.Read(func(fd uintptr) bool {
+		for {
+			if ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0); err != unix.EINTR {
+				return ready > 0
+			}
+		}
+	})
+	close(e.empty)
+}
+
+// fenced goes by the clock as well, since on a host that has just been thawed the holder may not
+// have died yet.
+func (e *enclosure) fenced() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.fencedLocked()
+}
+
+func (e *enclosure) fencedLocked() bool {
+	return e.broken.Err() != nil || e.closed || !time.Now().Before(e.deadline)
+}
+
+// fenceExplains says whether it was the fence that made an init vanish.
+func (e *enclosure) fenceExplains() bool {
+	// The spawner's socket closes before any init is killed, but we may hear of them in either order.
+	const hearingTime = time.Second
+	select {
+	case <-e.broken.Done():
+		return true
+	case <-time.After(hearingTime):
+		return e.fenced()
+	}
+}
+
+func (e *enclosure) Extend(deadline time.Time) error {
+	e.renewing.Lock()
+	defer e.renewing.Unlock()
+	if e.fenced() {
+		return runtime.ErrFenced
+	}
+	_, err := e.setTimer(deadline)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if err != nil || e.fencedLocked() {
+		// Somebody may have seen the old deadline pass, so it stands, even if the holder has the new one.
+		e.closeLocked()
+		return runtime.ErrFenced
+	}
+	e.deadline = deadline
+	return nil
+}
+
+// use keeps Close waiting until users.Done is called.
+func (e *enclosure) use() error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.fencedLocked() {
+		return runtime.ErrFenced
+	}
+	e.users.Add(1)
+	return nil
+}
+
+func (e *enclosure) closeLocked() {
+	e.closed = true
+	raw, _ := e.pidfd.SyscallConn()
+	_ = raw.Control(func(fd uintptr) { _ = unix.PidfdSendSignal(int(fd), unix.SIGKILL, nil, 0) })
+}
+
+func (e *enclosure) Close() error {
+	e.mu.Lock()
+	e.closeLocked()
+	e.mu.Unlock()
+	<-e.empty
+	e.users.Wait()
+	e.endHolder()
+	e.pidfd.Close()
+	if e.rootless { // they belong to the holder's user namespace
+		return e.closeNetworks()
+	}
+	return nil
+}
+
+func (e *enclosure) endHolder() {
+	_ = e.holder.Process.Kill() // it may be dead already
+	<-e.reaped
+	e.lease.Close()
+	e.spawner.Close()
+}

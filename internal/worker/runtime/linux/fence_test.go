@@ -1,0 +1,239 @@
+package linux_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// workerDirEnv makes the test binary act as a worker, so that a test can stop and kill it.
+const workerDirEnv = "LINUX_TEST_WORKER_DIR"
+
+// actAsWorker obeys "start SCRIPT", "extend DURATION" and "wait", and answers each with a line.
+func actAsWorker(dir string) {
+	r, err := linux.Open(linux.Config{Dir: dir, Slots: 4})
+	if err != nil {
+		log.Fatal(err)
+	}
+	e, err := r.Enclose(time.Now().Add(time.Hour))
+	if err != nil {
+		log.Fatal(err)
+	}
+	results := make(chan *apiv1.Result, 4)
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		switch verb, rest, _ := strings.Cut(lines.Text(), " "); verb {
+		case "start":
+			spec := runtimetest.Shell(rest)
+			_ = sandbox.Normalize(spec)
+			_, err := e.Start(sandbox.ID{}, spec, func(result *apiv1.Result) { results <- result })
+			fmt.Println(err)
+		case "extend":
+			lease, _ := time.ParseDuration(rest)
+			fmt.Println(e.Extend(time.Now().Add(lease)))
+		case "wait":
+			result := <-results
+			fmt.Printf("%v %s\n", result.GetReason(), result.GetStdout())
+		}
+	}
+	e.Close()
+	r.Close()
+	os.Exit(0)
+}
+
+// The answers of a worker.
+const noError, fencedResult = "<nil>", "reason_unspecified"
+
+type worker struct {
+	*exec.Cmd
+	t       *testing.T
+	dir     string
+	orders  io.WriteCloser
+	answers *bufio.Reader
+}
+
+func startWorker(t *testing.T) *worker {
+	self, err := os.Executable()
+	require.NoError(t, err)
+	w := &worker{Cmd: exec.Command(self), t: t, dir: t.TempDir()}
+	w.Env, w.Stderr = append(os.Environ(), workerDirEnv+"="+w.dir), os.Stderr
+	w.orders, _ = w.StdinPipe()
+	answers, _ := w.StdoutPipe()
+	w.answers = bufio.NewReader(answers)
+	require.NoError(t, w.Start())
+	t.Cleanup(func() {
+		_ = w.Process.Signal(syscall.SIGCONT)
+		w.orders.Close()
+		_ = w.Wait()
+	})
+	return w
+}
+
+func (w *worker) ask(order string) string {
+	fmt.Fprintln(w.orders, order)
+	answer, err := w.answers.ReadString('\n')
+	require.NoError(w.t, err)
+	return strings.TrimSpace(answer)
+}
+
+// startSleepers returns their marker and pids.
+func (w *worker) startSleepers() (string, []int) {
+	mark := marker()
+	require.Equal(w.t, noError, w.ask("start "+hideDescendants(mark)+"wait"))
+	return mark, awaitSleepers(w.t, mark, hiddenDescendants)
+}
+
+func (w *worker) requireFenced() {
+	require.Equal(w.t, runtime.ErrFenced.Error(), w.ask("extend 1h"))
+	require.Equal(w.t, runtime.ErrFenced.Error(), w.ask("start true"))
+}
+
+func signalAll(pids []int, signal syscall.Signal) {
+	for _, pid := range pids {
+		_ = syscall.Kill(pid, signal)
+	}
+}
+
+// family returns a process and all of its descendants.
+func family(pid int) []int {
+	pids := []int{pid}
+	lists, _ := filepath.Glob(fmt.Sprint("/proc/", pid, "/task/*/children"))
+	for _, list := range lists {
+		children, _ := os.ReadFile(list)
+		for child := range strings.FieldsSeq(string(children)) {
+			_, _ = fmt.Sscan(child, &pid)
+			pids = append(pids, family(pid)...)
+		}
+	}
+	return pids
+}
+
+func TestFenceKillsWhileEverythingIsStopped(t *testing.T) {
+	t.Parallel()
+	w := startWorker(t)
+	mark, pids := w.startSleepers()
+	everything := family(w.Process.Pid)
+	require.Subset(t, everything, pids, "sandboxes are descendants of their worker")
+	require.Equal(t, noError, w.ask("extend 2s"))
+	signalAll(everything, syscall.SIGSTOP)
+	awaitSleepers(t, mark, 0)
+
+	require.NoError(t, w.Process.Signal(syscall.SIGCONT))
+	w.requireFenced()
+	require.Equal(t, fencedResult, w.ask("wait"))
+}
+
+func TestAnExitBeforeTheFenceKeepsItsResult(t *testing.T) {
+	t.Parallel()
+	w, gate := startWorker(t), marker()
+	mark, _ := w.startSleepers()
+	require.Equal(t, noError, w.ask("start sleep "+gate+"; printf mine"))
+	waiting := awaitSleepers(t, gate, 1)
+	require.Equal(t, noError, w.ask("extend 5s"))
+	require.NoError(t, w.Process.Signal(syscall.SIGSTOP))
+	signalAll(waiting, syscall.SIGKILL)
+	awaitSleepers(t, mark, 0)
+
+	require.NoError(t, w.Process.Signal(syscall.SIGCONT))
+	require.ElementsMatch(t, []string{"completed mine", fencedResult}, []string{w.ask("wait"), w.ask("wait")})
+}
+
+func TestAHostThatWasFrozenWakesFenced(t *testing.T) {
+	const freezers = "/sys/fs/cgroup/freezer"
+	needRoot(t)
+	if _, err := os.Stat(freezers); err != nil {
+		t.Skip("under cgroup v2 the fence kills frozen processes at once")
+	}
+	t.Parallel()
+	freezer, err := os.MkdirTemp(freezers, "swarmbox-test-")
+	require.NoError(t, err)
+	set := func(file string, value any) {
+		require.NoError(t, os.WriteFile(freezer+"/"+file, fmt.Append(nil, value), 0))
+	}
+	t.Cleanup(func() {
+		require.Eventually(t, func() bool { return os.Remove(freezer) == nil }, runtimetest.Patience, pollInterval)
+	})
+	w := startWorker(t)
+	t.Cleanup(func() { set("freezer.state", "THAWED") })
+	require.Equal(t, noError, w.ask("extend 1h"))
+	for _, pid := range family(w.Process.Pid) {
+		_ = os.WriteFile(freezer+"/cgroup.procs", fmt.Append(nil, pid), 0) // a short-lived helper may have gone
+	}
+	mark, pids := w.startSleepers()
+	require.Contains(t, procFile(pids[0], "cgroup"), filepath.Base(freezer), "sandboxes stay in their worker's freezer")
+
+	require.Equal(t, noError, w.ask("extend 2s"))
+	set("freezer.state", "FROZEN")
+	time.Sleep(2500 * time.Millisecond)
+	set("freezer.state", "THAWED")
+	w.requireFenced()
+	require.Equal(t, fencedResult, w.ask("wait"))
+	require.Empty(t, sleepers(mark))
+}
+
+func TestKillingTheHolderIsAFence(t *testing.T) {
+	t.Parallel()
+	w := startWorker(t)
+	mark, _ := w.startSleepers()
+	require.NoError(t, syscall.Kill(family(w.Process.Pid)[1], syscall.SIGKILL))
+	require.Equal(t, fencedResult, w.ask("wait"))
+	require.Empty(t, sleepers(mark))
+	w.requireFenced()
+}
+
+func TestClearsUpAfterItsOwnKill(t *testing.T) {
+	t.Parallel()
+	w := startWorker(t)
+	mark, pids := w.startSleepers()
+	cgroup := memoryCgroup(pids[0])
+	before, statErr := os.Stat(cgroup)
+	seat := "/dev/shm/swarmbox-0/seat-" + filepath.Base(filepath.Dir(cgroup))
+	owner := seatOwner(seat)
+	signalAll(family(w.Process.Pid)[1:], syscall.SIGSTOP) // no helper has to act
+	require.NoError(t, w.Process.Kill())
+
+	r := open(t, linux.Config{Dir: w.dir})
+	if os.Geteuid() != 0 {
+		awaitSleepers(t, mark, 0) // long before the lease of an hour
+		return
+	}
+	require.Empty(t, sleepers(mark))
+	require.NoError(t, statErr)
+	require.NotEmpty(t, owner)
+	require.NoError(t, r.Close())
+	// Another worker of this host may have been first to the seat, and then the cgroup is its own.
+	require.Eventually(t, func() bool {
+		after, err := os.Stat(cgroup)
+		next := seatOwner(seat)
+		return err != nil || !os.SameFile(before, after) || next != "" && next != owner
+	}, runtimetest.Patience, pollInterval)
+}
+
+func seatOwner(path string) string {
+	content, _ := os.ReadFile(path)
+	owner, _, _ := strings.Cut(string(content), "\n")
+	return owner
+}
+
+func memoryCgroup(pid int) string {
+	lines := procFile(pid, "cgroup")
+	if _, rest, v1 := strings.Cut(lines, ":memory:"); v1 {
+		return "/sys/fs/cgroup/memory" + strings.Fields(rest)[0]
+	}
+	return "/sys/fs/cgroup" + strings.TrimSpace(strings.TrimPrefix(lines, "0::"))
+}

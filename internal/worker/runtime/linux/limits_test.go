@@ -1,0 +1,132 @@
+package linux_test
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// withNeighbour returns an enclosure with one free slot, and checks at the end of the test that
+// the sandbox in the other can still fork, write and allocate.
+func withNeighbour(t *testing.T) *runtimetest.Harness {
+	h := enclose(t, linux.Config{Slots: 2})
+	neighbour := h.Begin(runtimetest.Command("sleep", "1000"))
+	t.Cleanup(func() { neighbour.Output("head -c 50000000 /dev/zero | cat > file") })
+	return h
+}
+
+func TestForkBomb(t *testing.T) {
+	t.Parallel()
+	h := enclose(t, linux.Config{})
+	full := h.Begin(runtimetest.Command("python3", "-c", `
+import os, time
+count = 1
+try:
+    while os.posix_spawn("/bin/sleep", ["sleep", "1000"], {}): count += 1
+except BlockingIOError:
+    print(count, flush=True), open("full", "w"), time.sleep(1000)`))
+	require.Eventually(t, func() bool {
+		_, err := full.ReadFile(t.Context(), "full")
+		return err == nil
+	}, runtimetest.Patience, pollInterval)
+	h.Output(runtimetest.Shell("true | true | true"))
+	full.Kill()
+	// Without root its init and our reads count too.
+	require.InDelta(t, linux.MaxProcesses-1, number(t, string(full.Wait().Stdout)), 1)
+
+	needRoot(t) // an endless one is safe only with a limit on CPU
+	bomb := runtimetest.Command("bash", "-c", "f() { f | f & }; f 2>/dev/null; read -t 1000 <> <(:); while :; do :; done")
+	bomb.TimeoutS, bomb.CpuMillis = 3, 200
+	runtimetest.RequireEnding(t, h.Run(bomb), apiv1.Reason_timeout, runtime.KilledExitCode)
+}
+
+func TestMemoryHog(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h := withNeighbour(t)
+	const hog = `python3 -c 'a = [b"x" * (1 << 20) for _ in range(200)]'`
+	for _, script := range []string{
+		"exec " + hog, hog + " && true",
+		`python3 -c 'import os; fd = os.memfd_create(""); [os.write(fd, bytes(1 << 20)) for _ in range(200)]'`,
+	} {
+		spec := runtimetest.Shell(script)
+		spec.MemoryMib = 64
+		runtimetest.RequireEnding(t, h.Run(spec), apiv1.Reason_out_of_memory, runtime.KilledExitCode)
+		// The next sandbox in that slot is not blamed.
+		spec.Command = []string{"false"}
+		runtimetest.RequireEnding(t, h.Run(spec), apiv1.Reason_completed, 1)
+	}
+	h.Output(runtimetest.Shell(hog)) // and it has its own limit
+
+	// A further command and a written file count against the same limit.
+	spec := runtimetest.Command("sleep", "1000")
+	spec.MemoryMib = 64
+	s, modest := h.Begin(spec), &apiv1.ExecRequest{Command: []string{"python3", "-c", "b'x' * (40 << 20)"}}
+	runtimetest.RequireEnding(t, s.Do(modest), apiv1.Reason_completed, 0)
+	require.NoError(t, s.WriteFile(t.Context(), &apiv1.File{Path: "ballast", Content: make([]byte, 30<<20)}))
+	runtimetest.RequireEnding(t, s.Do(modest), apiv1.Reason_out_of_memory, runtime.KilledExitCode)
+	s.Output("true")
+}
+
+func TestCPUHog(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	spec := runtimetest.Command("python3", "-c", `
+import os, time
+began = time.monotonic()
+for _ in range(4):
+    if os.fork() == 0:
+        while time.monotonic() < began + 3: pass
+        os._exit(0)
+for _ in range(4): os.wait()
+print(sum(os.times()[2:4]) / (time.monotonic() - began))`)
+	spec.CpuMillis = 200
+	require.Less(t, number(t, withNeighbour(t).Output(spec)), 0.25, "the share of a CPU that it got")
+}
+
+func TestDiskFiller(t *testing.T) {
+	t.Parallel()
+	h := withNeighbour(t)
+	for _, script := range []string{
+		"cat /dev/zero > /work/f", "cat /dev/zero > /tmp/f", "cat /dev/zero > /dev/shm/f", "cat /dev/zero > /usr/f",
+		"head -c 20000000 /dev/zero | tee /tmp/f > /work/f", "seq 100000 | xargs touch",
+	} {
+		spec := runtimetest.Shell(script + " || exit 1")
+		spec.MemoryMib, spec.WritableRoot = 64, strings.Contains(script, "/usr")
+		result := h.Run(spec)
+		runtimetest.RequireEnding(t, result, apiv1.Reason_completed, 1)
+		require.Contains(t, string(result.Stderr), "No space left on device")
+	}
+}
+
+func TestEndlessPrinter(t *testing.T) {
+	t.Parallel()
+	h := withNeighbour(t)
+	spec := runtimetest.Shell("yes >&2 & yes")
+	spec.TimeoutS, spec.MaxResultBytes = 2, 100_000
+	result := h.Run(spec)
+	runtimetest.RequireEnding(t, result, apiv1.Reason_timeout, runtime.KilledExitCode)
+	require.True(t, result.Truncated)
+	require.Equal(t, 100_000, len(result.Stdout)+len(result.Stderr))
+
+	// One that does end is not disturbed, and a huge output file is cut too.
+	spec = runtimetest.Shell("truncate -s 1T sparse; head -c 100000000 /dev/zero")
+	spec.OutputFiles = []string{"sparse"}
+	result = h.Run(spec)
+	runtimetest.RequireEnding(t, result, apiv1.Reason_completed, 0)
+	require.True(t, result.Truncated)
+	require.Len(t, result.Stdout, int(spec.MaxResultBytes))
+}
+
+func number(t *testing.T, text string) float64 {
+	n, err := strconv.ParseFloat(strings.TrimSpace(text), 64)
+	require.NoError(t, err)
+	return n
+}

@@ -1,0 +1,228 @@
+// Package linux runs sandboxes as processes in Linux namespaces. docs/security.md says what they
+// can and cannot do, and package helper draws the processes.
+//
+// A start takes a slot (a uid and its cgroups) and a network namespace from pools, waits its turn
+// at the host's gate, and hands the spawner one end of a socket. Everything else about that
+// sandbox goes over the socket, to and from its init.
+package linux
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	goruntime "runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/helper"
+)
+
+// Config describes one worker's runtime.
+type Config struct {
+	// Dir is for this worker alone. Nothing of a sandbox is written there.
+	Dir string
+	// Slots is the most sandboxes that will be live at once. Each takes one file descriptor.
+	Slots int
+	// Roots maps names to the directories that are root filesystems. They are never modified.
+	Roots map[string]string
+	// Lean sandboxes have no /proc, sockets or System V IPC. They are contained just as tightly, and
+	// take about half the memory on a host that has thousands: see journal/sandbox-memory.md.
+	Lean bool
+	// Spares is how many unused slots are kept ready; 0 means DefaultSpares. Open makes the first.
+	// A host makes only about 1,500 a second, and each takes up to 0.5 MB of the kernel's memory.
+	Spares int
+}
+
+// MaxProcesses is how many processes and threads one sandbox may have.
+const MaxProcesses = 512
+
+// reservedFiles are the descriptors that sandboxes must leave for the rest of a worker.
+const reservedFiles = 512
+
+type linuxRuntime struct {
+	rootless bool
+	lean     bool
+	dirLock  *os.File
+	seat     *seat
+	gate     *gate
+	program  *os.File // the helper's executable
+	slots    *slotPool
+	networks chan *os.File // namespaces that are as good as new
+	spares   int
+	roots    map[string]*root
+	undo     []func() error
+}
+
+// Open prepares to run sandboxes. As root it enforces every limit or fails. As any other user it
+// works through user namespaces, and Unenforced says what that costs.
+func Open(config Config) (runtime.Runtime, error) {
+	r := &linuxRuntime{rootless: os.Geteuid() != 0, lean: config.Lean, spares: cmp.Or(config.Spares, DefaultSpares)}
+	if err := r.open(config); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the linux runtime: %w", err), r.Close())
+	}
+	return r, nil
+}
+
+func (r *linuxRuntime) open(config Config) (err error) {
+	if r.lean && r.rootless {
+		return errors.New("lean sandboxes need root")
+	}
+	if err := prepareForSlots(config.Slots); err != nil {
+		return err
+	}
+	if config.Dir, err = filepath.Abs(config.Dir); err != nil {
+		return err
+	}
+	hostDir, err := openHost()
+	if err != nil {
+		return err
+	}
+	if err := r.joinHost(hostDir, config.Dir); err != nil {
+		return err
+	}
+	if r.roots, err = describeRoots(config, r.seat); err != nil {
+		return err
+	}
+	cgroups, err := findCgroups()
+	if err != nil && !r.rootless { // others do without, as Unenforced says
+		return err
+	}
+	if err := r.seat.settle(cgroups); err != nil {
+		return err
+	}
+	r.slots, r.networks = newSlotPool(config.Slots, cgroups, r.seat), make(chan *os.File, config.Slots)
+	r.undo = append(r.undo, r.closeNetworks)
+	if err := r.stockUp(); err != nil {
+		return err
+	}
+	sweep := time.AfterFunc(sweepAfter, func() { sweepSeats(hostDir) })
+	r.undo = append(r.undo, func() error {
+		sweep.Stop()
+		sweepSeats(hostDir)
+		return nil
+	})
+	return nil
+}
+
+func (r *linuxRuntime) joinHost(hostDir, dir string) (err error) {
+	if r.dirLock, err = lockDir(dir); err != nil {
+		return err
+	}
+	r.undo = append(r.undo, r.dirLock.Close)
+	owner, err := ownerOf(r.dirLock)
+	if err != nil {
+		return err
+	}
+	if r.gate, err = openGate(hostDir); err != nil {
+		return err
+	}
+	if r.seat, err = takeSeat(hostDir, owner); err != nil {
+		return err
+	}
+	r.undo = append(r.undo, r.seat.leave)
+	if r.program, err = loadHelper(hostDir); err != nil {
+		return err
+	}
+	r.undo = append(r.undo, r.program.Close)
+	return nil
+}
+
+// Unenforced lists, in words for people, what the runtime cannot do for the present user.
+// For root it is empty.
+func Unenforced() []string {
+	if os.Geteuid() == 0 {
+		return nil
+	}
+	var list []string
+	if _, err := findCgroups(); err != nil {
+		list = append(list,
+			fmt.Sprintf("memory limits (%v)", err),
+			"CPU limits (the same reason)")
+	}
+	return append(list, "a uid for each sandbox (on the host they all run as you, kept apart by namespaces alone)")
+}
+
+// prepareForSlots checks the limit on descriptors, and grows their table now: a process with
+// threads stalls for milliseconds each time that it doubles.
+func prepareForSlots(slots int) error {
+	if slots < 1 || slots > uidsPerSeat {
+		return fmt.Errorf("slots must be between 1 and %d", uidsPerSeat)
+	}
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return err
+	}
+	needed := slots + reservedFiles
+	if limit.Cur < uint64(needed) {
+		return fmt.Errorf("%d slots need %d open files, and the limit is %d: raise ulimit -n", slots, needed, limit.Cur)
+	}
+	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, needed-1); err == nil {
+		unix.Close(fd)
+	}
+	return nil
+}
+
+// loadHelper returns the helper as a sealed file in memory, which no disk has to let us execute
+// and no sandbox can change.
+func loadHelper(cacheDir string) (*os.File, error) {
+	program, err := helper.Program(cacheDir)
+	if err != nil {
+		return nil, err
+	}
+	return sealedFile("swarmbox-helper", program)
+}
+
+func sealedFile(name string, content []byte) (*os.File, error) {
+	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+	if err != nil {
+		return nil, os.NewSyscallError("memfd_create", err)
+	}
+	file := os.NewFile(uintptr(fd), name)
+	if _, err = file.WriteAt(content, 0); err == nil {
+		_, err = unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS,
+			unix.F_SEAL_WRITE|unix.F_SEAL_GROW|unix.F_SEAL_SHRINK|unix.F_SEAL_SEAL)
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
+func (r *linuxRuntime) Name() string { return "linux" }
+
+func (r *linuxRuntime) ReserveStart() func() { return r.gate.reserve() }
+
+// KillTime goes by the host's count of tasks, which costs next to nothing to read.
+func (r *linuxRuntime) KillTime() time.Duration {
+	// See journal/fence-on-a-full-host.md.
+	const (
+		// Of one core, most of which goes to other work: workers that have lost their ledger are busy.
+		perTask = 1200 * time.Microsecond
+		// However many cores there are, they wait for the kernel's locks.
+		leastPerTask = 60 * time.Microsecond
+	)
+	var load float64
+	var running, tasks int
+	text, _ := os.ReadFile("/proc/loadavg") // without it the estimate is zero
+	_, _ = fmt.Sscanf(string(text), "%f %f %f %d/%d", &load, &load, &load, &running, &tasks)
+	return time.Duration(tasks) * max(perTask/time.Duration(goruntime.NumCPU()), leastPerTask)
+}
+
+func (r *linuxRuntime) Roots() []string {
+	return slices.Sorted(maps.Keys(r.roots))[1:] // the default's name is empty
+}
+
+func (r *linuxRuntime) Close() (err error) {
+	for _, undo := range slices.Backward(r.undo) {
+		err = errors.Join(err, undo())
+	}
+	r.undo = nil
+	return err
+}

@@ -1,0 +1,274 @@
+package linux
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"sync/atomic"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// scratchFraction of a sandbox's memory may be files. They count as memory too, and this way a
+// program that fills its disk is told so, instead of being killed.
+const scratchFraction = 2
+
+// slowDeath is how long a fenced sandbox may take to go before its CPU limit is suspected.
+const slowDeath = time.Second
+
+// writableRoot stands in for the number of a template.
+const writableRoot = -1
+
+var defaultEnv = map[string]string{
+	"PATH": "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin",
+	"HOME": runtime.WorkDir,
+	"LANG": "C.UTF-8",
+}
+
+// A process is the worker's end of one sandbox.
+type process struct {
+	enclosure   *enclosure
+	id          sandbox.ID
+	env         map[string]string
+	outputFiles []string
+	slot        *slot
+	init        channel
+	startedUs   int64
+	visits      atomic.Int32
+	ended       atomic.Bool
+}
+
+func (e *enclosure) Start(id sandbox.ID, spec *sandbox.Spec, done func(*apiv1.Result)) (runtime.Process, error) {
+	if err := e.use(); err != nil {
+		return nil, err
+	}
+	p := &process{enclosure: e, id: id, env: spec.Env, outputFiles: spec.OutputFiles}
+	if err := p.start(spec); err != nil {
+		e.users.Done()
+		return nil, err
+	}
+	// This goroutine sleeps until the end. Its stack is about 1% of what the kernel spends.
+	go func() {
+		defer e.users.Done()
+		done(p.finish())
+	}()
+	return p, nil
+}
+
+func (p *process) start(spec *sandbox.Spec) (err error) {
+	e := p.enclosure
+	root, ok := e.roots[spec.Root]
+	if !ok {
+		return fmt.Errorf("this worker has no root named %q", spec.Root)
+	}
+	pass := e.gate.enter()
+	if p.slot, err = e.slots.take(limits{int64(spec.CpuMillis), int64(spec.MemoryMib) << 20}); err == nil {
+		err = p.launch(spec, root)
+	}
+	e.gate.leave(pass)
+	switch {
+	case err == nil || p.slot == nil:
+		return err
+	case p.init.File == nil:
+		e.slots.give(p.slot)
+	default:
+		p.init.hangUp()
+		_, _ = p.collect() // the error that matters is the first
+		p.slot.spoil()
+		e.slots.give(p.slot)
+	}
+	if _, failed := errors.AsType[*failure](err); failed {
+		return err
+	} else if e.fenceExplains() {
+		return runtime.ErrFenced
+	}
+	return fmt.Errorf("reach the sandbox's init: %w", err)
+}
+
+// launch writes what run_init reads, in helper/src/init.c.
+func (p *process) launch(spec *sandbox.Spec, root *root) (err error) {
+	e, q := p.enclosure, newRequest()
+	defer q.close()
+	q.file(e.takeNetwork())
+	e.noteDrawn()
+	q.flag(true)
+	q.number(int64(p.slot.uid))
+	q.number(MaxProcesses)
+	q.number(int64(spec.MemoryMib) << 20 / scratchFraction)
+	q.number(int64(spec.MaxResultBytes))
+	if c := p.slot.cgroups; c != nil {
+		q.flag(c.v2)
+		q.texts(c.entrances())
+	} else {
+		q.flag(false)
+		q.texts(nil)
+	}
+	if spec.WritableRoot {
+		q.number(writableRoot)
+		q.recipe(root.writable)
+	} else {
+		q.number(int64(root.number))
+	}
+	q.texts(spec.OutputFiles)
+	command := &apiv1.ExecRequest{Command: spec.Command, Stdin: spec.Stdin, TimeoutS: spec.TimeoutS}
+	if err := p.describe(q, command, spec.Files); err != nil {
+		return err
+	}
+
+	if e.fenced() { // the wait at the gate may have been long
+		return runtime.ErrFenced
+	}
+	if p.init, err = e.spawner.branch(); err != nil {
+		return err
+	}
+	started, err := p.init.call(q)
+	p.startedUs = started.value
+	return err
+}
+
+// describe writes what start_program reads, in helper/src/program.c.
+func (p *process) describe(q *request, command *apiv1.ExecRequest, files []*apiv1.File) error {
+	timeout := sandbox.Seconds(command.TimeoutS)
+	if timeout == 0 {
+		timeout = sandbox.MaxTimeout
+	}
+	q.number(timeout.Microseconds())
+	if len(command.Stdin) == 0 {
+		q.file(nil)
+	} else if stdin, err := sealedFile("stdin", command.Stdin); err == nil {
+		q.file(stdin)
+	} else {
+		return err
+	}
+	q.number(int64(len(files)))
+	for _, file := range files {
+		q.fileToWrite(file)
+	}
+	if command.Cwd == "" {
+		q.text(runtime.WorkDir)
+	} else {
+		q.text(command.Cwd)
+	}
+	q.texts(command.Command)
+
+	env := maps.Clone(defaultEnv)
+	maps.Copy(env, p.env)
+	maps.Copy(env, command.Env)
+	env["SWARMBOX_ID"] = p.id.String()
+	q.number(int64(len(env)))
+	for name, value := range env {
+		q.text(name + "=" + value)
+	}
+	return nil
+}
+
+func (q *request) fileToWrite(file *apiv1.File) {
+	q.text(file.GetPath())
+	q.flag(file.GetExecutable())
+	q.content(file.GetContent())
+}
+
+func (p *process) Kill() { p.init.hangUp() }
+
+// finish waits for the sandbox's end, and gives back its slot. It returns nil if the end was the fence.
+func (p *process) finish() *apiv1.Result {
+	defer p.enclosure.slots.give(p.slot)
+	result, err := p.collect()
+	switch {
+	case err == nil:
+		if p.slot.outOfMemoryKills() > 0 {
+			p.slot.spoil()
+			result.Reason = blameMemory(result.Reason, result.ExitCode)
+		}
+		return result
+	case p.enclosure.fenceExplains():
+		p.awaitFence()
+		p.slot.unchecked = true
+		return nil
+	}
+	p.slot.spoil() // replacing its cgroups waits until they are empty
+	return &apiv1.Result{
+		ExitCode: runtime.KilledExitCode, Reason: apiv1.Reason_killed, Truncated: true,
+		Stderr:    fmt.Appendf(nil, "swarmbox: the sandbox's init died, and its output with it (%v)\n", err),
+		StartedUs: p.startedUs, EndedUs: time.Now().UnixMicro(),
+	}
+}
+
+// collect waits for the init's report.
+func (p *process) collect() (*apiv1.Result, error) {
+	defer p.init.Close()
+	defer p.ended.Store(true)
+	// Hearing of a fence's deaths one by one would take half as much CPU again as the killing does.
+	defer context.AfterFunc(p.enclosure.broken, p.init.stopListening)()
+	return p.readResult()
+}
+
+// awaitFence returns when the whole enclosure is gone.
+func (p *process) awaitFence() {
+	for {
+		select {
+		case <-p.enclosure.empty:
+			return
+		case <-time.After(slowDeath):
+			p.slot.unthrottle()
+		}
+	}
+}
+
+// blameMemory is for a program under which the kernel has killed something for want of memory.
+// If it went on to succeed all the same, it has completed.
+func blameMemory(reason apiv1.Reason, exitCode int32) apiv1.Reason {
+	if reason == apiv1.Reason_completed && exitCode != 0 {
+		return apiv1.Reason_out_of_memory
+	}
+	return reason
+}
+
+func (p *process) readResult() (*apiv1.Result, error) {
+	var files []*apiv1.File
+	for {
+		f, err := p.init.receive()
+		if err != nil {
+			return nil, err
+		}
+		switch f.kind {
+		case frameFile:
+			if uint64(f.value>>1) >= uint64(len(p.outputFiles)) {
+				return nil, errBadFrame
+			}
+			files = append(files, &apiv1.File{Path: p.outputFiles[f.value>>1], Executable: f.value&1 == 1, Content: f.body})
+		case frameSlowToDie:
+			p.slot.unthrottle()
+		case frameEnded:
+			p.enclosure.giveNetwork(f.file)
+			result, err := parseEnding(f.body)
+			if err != nil {
+				return nil, err
+			}
+			result.Files, result.StartedUs, result.EndedUs = files, p.startedUs, f.value
+			return result, nil
+		}
+	}
+}
+
+// errBadFrame costs one sandbox its result. An init lives beside hostile code, so what it sends must
+// not be able to crash the worker.
+var errBadFrame = errors.New("a helper sent a frame that makes no sense")
+
+// parseEnding reads what send_ending writes, in helper/src/program.c.
+func parseEnding(body []byte) (*apiv1.Result, error) {
+	field := func(i int) int32 { return int32(binary.NativeEndian.Uint32(body[4*i:])) }
+	if len(body) < 16 || field(3) < 0 || int(field(3)) > len(body)-16 {
+		return nil, errBadFrame
+	}
+	output, stdoutBytes := body[16:], field(3)
+	return &apiv1.Result{
+		ExitCode: field(0), Reason: apiv1.Reason(field(1)), Truncated: field(2) != 0,
+		Stdout: output[:stdoutBytes:stdoutBytes], Stderr: output[stdoutBytes:],
+	}, nil
+}

@@ -1,0 +1,170 @@
+package linux
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+)
+
+// stageName is the empty directory on which helpers, in their own mount namespaces, build roots.
+const stageName = "stage"
+
+// A root has a recipe for its read-only template, which the spawner builds once, and one that an
+// init follows for a writable copy.
+type root struct {
+	number             int // among the spawner's templates
+	template, writable recipe
+}
+
+// A recipe is a list of steps for build_root in helper/src/rootfs.c.
+type recipe struct {
+	stage string
+	steps []step
+}
+
+type step struct {
+	kind           stepKind
+	path, argument string
+}
+
+type stepKind int
+
+const (
+	stepEnd stepKind = iota
+	stepDirectory
+	stepSymlink // the argument is its target
+	stepText    // a file; the argument is its content
+	stepBind    // the argument is a path of the host, shown read-only
+	stepDevice  // the same, for a device
+	stepTmpfs   // the argument is its options
+	stepOverlay // the argument is a directory of the host, shown with a private upper layer
+)
+
+// hostPaths is all that the default root shows of the host. Of /etc it has only what finds programs
+// and libraries.
+var hostPaths = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc/alternatives", "/etc/ld.so.cache"}
+
+// ownDirectories are made for each sandbox, and hide any that a named root has.
+var ownDirectories = []string{"/dev", "/proc", "/tmp", runtime.WorkDir}
+
+func describeRoots(config Config, s *seat) (map[string]*root, error) {
+	stage := filepath.Join(config.Dir, stageName)
+	roots := map[string]*root{"": defaultRoot(stage, config.Slots, s)}
+	for i, name := range slices.Sorted(maps.Keys(config.Roots)) {
+		if name == "" {
+			return nil, errors.New("a root must have a name")
+		}
+		named, err := namedRoot(stage, config.Roots[name])
+		if err != nil {
+			return nil, fmt.Errorf("root %s: %w", name, err)
+		}
+		named.number, roots[name] = i+1, named
+	}
+	return roots, nil
+}
+
+func defaultRoot(stage string, slots int, s *seat) *root {
+	var users, groups strings.Builder
+	for uid := s.uid(0); uid <= s.uid(slots-1); uid++ {
+		fmt.Fprintf(&users, "sandbox:x:%d:%[1]d::%s:/bin/sh\n", uid, runtime.WorkDir)
+		fmt.Fprintf(&groups, "sandbox:x:%d:\n", uid)
+	}
+	describe := func(directories stepKind) recipe {
+		r := recipe{stage: stage}
+		r.add(stepDirectory, "/", "")
+		r.add(stepDirectory, "/etc", "")
+		r.add(stepText, "/etc/passwd", "root:x:0:0::/:/bin/sh\nnobody:x:65534:65534::/:/bin/false\n"+users.String())
+		r.add(stepText, "/etc/group", "root:x:0:\nnogroup:x:65534:\n"+groups.String())
+		r.add(stepText, "/etc/hosts", "127.0.0.1 localhost sandbox\n::1 localhost\n")
+		for _, path := range hostPaths {
+			r.show(path, path, directories)
+		}
+		r.addOwnDirectories()
+		r.addDevices()
+		return r
+	}
+	return &root{template: describe(stepBind), writable: describe(stepOverlay)}
+}
+
+// namedRoot binds each entry of dir in turn, so that dir needs no mount points. An overlay would
+// do that too, but would cut its FIFOs and sockets off from the host.
+func namedRoot(stage, dir string) (*root, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	template := recipe{stage: stage}
+	template.add(stepDirectory, "/", "")
+	for _, entry := range entries {
+		if at := "/" + entry.Name(); !slices.Contains(ownDirectories, at) {
+			template.show(dir+at, at, stepBind)
+		}
+	}
+	template.addOwnDirectories()
+	template.addDevices()
+
+	writable := recipe{stage: stage}
+	writable.add(stepOverlay, "/", dir)
+	writable.addOwnDirectories()
+	writable.add(stepTmpfs, "/dev", "mode=755,size=4k,nr_inodes=64")
+	writable.addDevices()
+	return &root{template: template, writable: writable}, nil
+}
+
+func (r *recipe) add(kind stepKind, at, argument string) {
+	r.steps = append(r.steps, step{kind, path.Join("root", at), argument})
+}
+
+// show adds a path of the host, if it exists.
+func (r *recipe) show(source, at string, directories stepKind) {
+	if target, err := os.Readlink(source); err == nil {
+		r.add(stepSymlink, at, target)
+	} else if info, err := os.Stat(source); err == nil && info.IsDir() {
+		r.add(directories, at, source)
+	} else if err == nil {
+		r.add(stepBind, at, source)
+	}
+}
+
+func (r *recipe) addOwnDirectories() {
+	for _, dir := range ownDirectories {
+		r.add(stepDirectory, dir, "")
+	}
+	if os.Geteuid() != 0 {
+		// In a user namespace the kernel mounts a /proc only if one is there already. The
+		// sandbox's own covers this, and it cannot unmount that.
+		r.add(stepBind, "/proc", "/proc")
+	}
+}
+
+func (r *recipe) addDevices() {
+	for _, device := range []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"} {
+		r.add(stepDevice, device, device)
+	}
+	r.add(stepDirectory, "/dev/shm", "")
+	r.add(stepSymlink, "/dev/fd", "/proc/self/fd")
+	for fd, name := range []string{"stdin", "stdout", "stderr"} {
+		r.add(stepSymlink, "/dev/"+name, fmt.Sprint("/proc/self/fd/", fd))
+	}
+}
+
+func (q *request) recipe(r recipe) {
+	q.text(r.stage)
+	for _, s := range r.steps {
+		q.number(int64(s.kind))
+		q.text(s.path)
+		q.text(s.argument)
+	}
+	q.number(int64(stepEnd))
+}

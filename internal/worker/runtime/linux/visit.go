@@ -1,0 +1,151 @@
+package linux
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// This is the worker's side of helper/src/visitor.c.
+
+const (
+	visitExec = iota
+	visitReadFile
+	visitWriteFile
+)
+
+// maxVisits bounds the calls in progress in one sandbox, each of which is a process outside its limits.
+const maxVisits = 128
+
+// visit sends a request to a new visitor, and passes on its frames until handle says that one is the last.
+func (p *process) visit(ctx context.Context, q *request, handle func(frame) (last bool, err error)) error {
+	defer q.close()
+	defer p.visits.Add(-1)
+	if p.visits.Add(1) > maxVisits {
+		return sandbox.Refused("the sandbox has %d calls in progress", maxVisits)
+	}
+	if p.enclosure.fenced() {
+		return runtime.ErrEnded
+	}
+	visitor, err := p.init.branch()
+	if err != nil {
+		return p.explain(err)
+	}
+	// Closing the channel kills the command.
+	defer visitor.Close()
+	defer context.AfterFunc(ctx, func() { visitor.Close() })()
+
+	for f, err := visitor.call(q); ; f, err = visitor.receive() {
+		if _, failed := errors.AsType[*failure](err); failed {
+			return err
+		} else if ctx.Err() != nil {
+			return ctx.Err()
+		} else if err != nil {
+			return p.explain(err)
+		}
+		if last, err := handle(f); last || err != nil {
+			return err
+		}
+	}
+}
+
+// explain says why a visitor cannot be reached. Its death is heard of a little before the sandbox's end.
+func (p *process) explain(err error) error {
+	for deadline := time.Now().Add(2 * time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if p.ended.Load() {
+			return runtime.ErrEnded
+		}
+	}
+	return sandbox.Unavailable("the call was cut short inside the sandbox: %v", err)
+}
+
+func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest, emit func(*apiv1.ExecEvent) error) error {
+	q := newRequest()
+	q.number(visitExec)
+	if err := p.describe(q, req, nil); err != nil {
+		return err
+	}
+	exit := func(code int32, reason apiv1.Reason) error {
+		return emit(&apiv1.ExecEvent{Exit: &apiv1.ExecEvent_Exit{ExitCode: code, Reason: reason}})
+	}
+	killsBefore, started := p.slot.outOfMemoryKills(), false
+	err := p.visit(ctx, q, func(f frame) (bool, error) {
+		started = true
+		switch f.kind {
+		case frameStdout:
+			return false, emit(&apiv1.ExecEvent{Stdout: f.body})
+		case frameStderr:
+			return false, emit(&apiv1.ExecEvent{Stderr: f.body})
+		case frameEnded:
+			result, err := parseEnding(f.body)
+			if err != nil {
+				return true, err
+			}
+			if p.slot.outOfMemoryKills() > killsBefore {
+				result.Reason = blameMemory(result.Reason, result.ExitCode)
+			}
+			return true, exit(result.ExitCode, result.Reason)
+		}
+		return false, nil
+	})
+	if errors.Is(err, runtime.ErrEnded) && started {
+		return exit(runtime.KilledExitCode, apiv1.Reason_killed)
+	}
+	if failed, ok := errors.AsType[*failure](err); ok {
+		if err := emit(&apiv1.ExecEvent{Stderr: fmt.Appendln(nil, failed)}); err != nil {
+			return err
+		}
+		if failed.errno == unix.EACCES { // the shell's two codes
+			return exit(126, apiv1.Reason_failed_to_start)
+		}
+		return exit(127, apiv1.Reason_failed_to_start)
+	}
+	return err
+}
+
+func (p *process) ReadFile(ctx context.Context, path string) (*apiv1.File, error) {
+	q := newRequest()
+	q.number(visitReadFile)
+	q.text(path)
+	q.number(sandbox.MaxFileBytes)
+	file := &apiv1.File{Path: path}
+	err := p.visit(ctx, q, func(f frame) (bool, error) {
+		file.Content, file.Executable = append(file.Content, f.body...), f.value == 1
+		return f.kind == frameOK, nil
+	})
+	if err != nil {
+		return nil, fileError(err)
+	}
+	return file, nil
+}
+
+func (p *process) WriteFile(ctx context.Context, file *apiv1.File) error {
+	q := newRequest()
+	q.number(visitWriteFile)
+	q.fileToWrite(file)
+	return fileError(p.visit(ctx, q, func(frame) (bool, error) { return true, nil }))
+}
+
+func fileError(err error) error {
+	failed, ok := errors.AsType[*failure](err)
+	if !ok {
+		return err
+	}
+	switch failed.errno {
+	case unix.ENOENT:
+		return sandbox.NotFound("%v", failed)
+	case unix.EACCES, unix.EPERM, unix.EROFS:
+		return apiv1.Errorf(apiv1.Error_forbidden, "%v", failed)
+	case unix.ENXIO:
+		return sandbox.BadRequest("%s: not a regular file", failed.what)
+	default:
+		return sandbox.BadRequest("%v", failed)
+	}
+}

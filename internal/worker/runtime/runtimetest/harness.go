@@ -1,0 +1,134 @@
+// Package runtimetest holds every runtime to the contract of package runtime, and has the harness
+// that their own tests use.
+package runtimetest
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// Patience is how long a test waits for something that should be quick.
+const Patience = 2 * time.Minute
+
+// A Harness runs sandboxes in one enclosure, and fails the test if it cannot.
+type Harness struct {
+	runtime.Enclosure
+	t testing.TB
+}
+
+// A Sandbox is one that a Harness has started.
+type Sandbox struct {
+	runtime.Process
+	ID   sandbox.ID
+	t    testing.TB
+	done chan *apiv1.Result
+}
+
+var lastSeq atomic.Uint64
+
+// Enclose makes an enclosure that lasts for lease, and closes it when the test ends.
+func Enclose(t testing.TB, r runtime.Runtime, lease time.Duration) *Harness {
+	t.Helper()
+	e, err := r.Enclose(time.Now().Add(lease))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, e.Close()) })
+	return &Harness{e, t}
+}
+
+// Command returns a spec with the defaults.
+func Command(command ...string) *sandbox.Spec { return &sandbox.Spec{Command: command} }
+
+// Shell returns a spec that runs a script.
+func Shell(script string) *sandbox.Spec { return Command("sh", "-c", script) }
+
+// Try starts a sandbox, or returns why not.
+func (h *Harness) Try(spec *sandbox.Spec) (_ *Sandbox, err error) {
+	if err := sandbox.Normalize(spec); err != nil {
+		return nil, err
+	}
+	s := &Sandbox{ID: sandbox.ID{Incarnation: 1, Seq: lastSeq.Add(1)}, t: h.t, done: make(chan *apiv1.Result, 1)}
+	s.Process, err = h.Start(s.ID, spec, func(result *apiv1.Result) {
+		s.done <- result
+		close(s.done) // so a second call panics
+	})
+	return s, err
+}
+
+// Begin starts a sandbox.
+func (h *Harness) Begin(spec *sandbox.Spec) *Sandbox {
+	h.t.Helper()
+	s, err := h.Try(spec)
+	require.NoError(h.t, err)
+	return s
+}
+
+// Run starts a sandbox and returns its result.
+func (h *Harness) Run(spec *sandbox.Spec) *apiv1.Result {
+	h.t.Helper()
+	return h.Begin(spec).Wait()
+}
+
+// Output runs a sandbox that must succeed, and returns its stdout.
+func (h *Harness) Output(spec *sandbox.Spec) string {
+	h.t.Helper()
+	result := h.Run(spec)
+	RequireEnding(h.t, result, apiv1.Reason_completed, 0)
+	return string(result.Stdout)
+}
+
+// RequireEnding checks why and how a sandbox or a command ended.
+func RequireEnding(t testing.TB, result *apiv1.Result, reason apiv1.Reason, exitCode int32) {
+	t.Helper()
+	require.NotNil(t, result, "it was fenced")
+	require.True(t, result.Reason == reason && result.ExitCode == exitCode, "want %v %d, got %v %d\nstdout: %.2000s\nstderr: %.2000s",
+		reason, exitCode, result.Reason, result.ExitCode, result.Stdout, result.Stderr)
+}
+
+// Wait returns the sandbox's result, which is nil if it was fenced.
+func (s *Sandbox) Wait() *apiv1.Result {
+	s.t.Helper()
+	select {
+	case result := <-s.done:
+		return result
+	case <-time.After(Patience):
+		require.FailNow(s.t, "the sandbox did not end")
+		return nil
+	}
+}
+
+// Do runs a command in the sandbox, and gathers its events into a result.
+func (s *Sandbox) Do(req *apiv1.ExecRequest) *apiv1.Result {
+	s.t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	defer cancel()
+	result := &apiv1.Result{}
+	require.NoError(s.t, s.Exec(ctx, req, func(event *apiv1.ExecEvent) error {
+		require.Zero(s.t, result.Reason, "an event came after the exit")
+		result.Stdout, result.Stderr = append(result.Stdout, event.Stdout...), append(result.Stderr, event.Stderr...)
+		result.ExitCode, result.Reason = event.Exit.GetExitCode(), event.Exit.GetReason()
+		return nil
+	}))
+	return result
+}
+
+// Output runs a script in the sandbox that must succeed, and returns its stdout.
+func (s *Sandbox) Output(script string) string {
+	s.t.Helper()
+	result := s.Do(&apiv1.ExecRequest{Command: []string{"sh", "-c", script}})
+	RequireEnding(s.t, result, apiv1.Reason_completed, 0)
+	return string(result.Stdout)
+}
+
+// RequireCode checks which of the API's errors err is.
+func RequireCode(t testing.TB, code apiv1.Error_Code, err error) {
+	t.Helper()
+	require.Equal(t, code, apiv1.ErrorOf(err).GetCode(), "%v", err)
+}

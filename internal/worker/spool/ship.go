@@ -1,0 +1,204 @@
+package spool
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/collector/shipment"
+	"github.com/swarmbox/swarmbox/internal/platform/buffers"
+	"github.com/swarmbox/swarmbox/internal/platform/rpc"
+	"github.com/swarmbox/swarmbox/internal/platform/wal"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	// A full batch is more than a segment, so that a collector writes it without waiting, and a
+	// backlog drains as fast as the store can take it. The buffer has room to spare, since records
+	// do not fill it exactly.
+	fullBatchBytes = shipment.SegmentBytes * 9 / 8
+	bufferBytes    = shipment.SegmentBytes * 5 / 4
+	// A batch this large has already paid for its call.
+	lingerBelowBytes = 256 << 10
+	// tidyAfter bounds how long shipped results stay on disk, to be shipped again after a restart.
+	tidyAfter = 20 * time.Second
+)
+
+// Shipping says where results go.
+type Shipping struct {
+	Worker string
+	Peers  *rpc.Peers
+	// Collectors returns the addresses of the cell's collectors, as far as they are known.
+	Collectors func() []string
+	// Linger, if set, returns how long a small batch should be given to grow.
+	Linger func() time.Duration
+	// Unreadable is told of each exit that this Spool recorded and cannot read back.
+	Unreadable func(incarnation uint32, exit *nodev1.Change)
+}
+
+type shipper struct {
+	Shipping
+	spool *Spool
+	route route
+	tidy  <-chan time.Time // set while shipped results are on disk
+}
+
+// A batch is the intact records of a stretch of the log.
+type batch struct {
+	shipments []*nodev1.Shipment
+	positions []wal.Pos
+	end       wal.Pos
+}
+
+// Ship sends recorded results to collectors, oldest first, until ctx ends. It deletes them only
+// once they are acknowledged. Only one call may run at a time.
+func (s *Spool) Ship(ctx context.Context, to Shipping) {
+	sh := &shipper{Shipping: to, spool: s, route: newRoute(to.Worker)}
+	for sh.awaitWork(ctx) {
+		if to.Linger != nil && s.Bytes() < lingerBelowBytes {
+			select {
+			case <-time.After(to.Linger()):
+			case <-ctx.Done():
+			}
+		}
+		err := sh.shipBatch(ctx)
+		if err == nil || ctx.Err() != nil {
+			continue
+		}
+		level := slog.LevelDebug
+		if sh.route.failures == warnAtFailures {
+			level = slog.LevelWarn
+		}
+		slog.Log(ctx, level, "cannot ship results; they wait on disk", "bytes", s.Bytes(), "error", err)
+		select {
+		case <-time.After(sh.route.failed(time.Now())):
+		case <-ctx.Done():
+		}
+	}
+	if sh.tidy != nil {
+		sh.tidyUp()
+	}
+}
+
+// awaitWork returns true when there is something to ship, and false when ctx ends.
+func (sh *shipper) awaitWork(ctx context.Context) bool {
+	for ctx.Err() == nil {
+		if _, durable, _ := sh.spool.log.Bounds(); int64(durable) > sh.spool.shipped.Load() {
+			return true
+		}
+		select {
+		case <-sh.spool.recorded:
+		case <-sh.tidy:
+			sh.tidyUp()
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+func (sh *shipper) shipBatch(ctx context.Context) error {
+	address, ok := sh.route.pick(sh.Collectors(), time.Now())
+	if !ok {
+		return errors.New("the cell has no collector")
+	}
+	collector := nodev1.NewCollectorClient(sh.Peers.Conn(address))
+	if sh.route.failures > 0 {
+		// Ask with no results first, or a fleet would send its whole backlog at every try.
+		if err := sh.send(ctx, collector, nil, probeTimeout); err != nil {
+			return err
+		}
+	}
+	buffer := buffers.Pool.Get(int(min(sh.spool.Bytes(), bufferBytes)))
+	defer buffers.Pool.Put(buffer)
+	b, err := sh.spool.readBatch(*buffer)
+	if err != nil {
+		return err
+	}
+	if len(b.shipments) > 0 {
+		start := time.Now()
+		if err := sh.send(ctx, collector, b.shipments, sh.route.timeout); err != nil {
+			sh.route.waited(time.Since(start))
+			return err
+		}
+		sh.route.succeeded(time.Since(start))
+	}
+	sh.acknowledged(b)
+	return nil
+}
+
+func (sh *shipper) send(ctx context.Context, to nodev1.CollectorClient, shipments []*nodev1.Shipment, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	req := &nodev1.ShipRequest{Worker: sh.Worker, Shipments: shipments}
+	_, err := to.Ship(shipment.DeclareBytes(ctx, req.SizeVT()), req)
+	return err
+}
+
+func (sh *shipper) acknowledged(b batch) {
+	for _, e := range sh.spool.takeExits(b.end) {
+		if _, found := slices.BinarySearch(b.positions, e.at); !found {
+			slog.Error("a recorded result cannot be read back", "incarnation", e.incarnation, "seq", e.change.GetSeq())
+			sh.Unreadable(e.incarnation, e.change)
+		}
+	}
+	sh.spool.shipped.Store(int64(b.end))
+	if sh.spool.nearlyFull.Load() || sh.spool.writeFailing.Load() {
+		sh.tidyUp()
+		return
+	}
+	sh.trim()
+	if sh.tidy == nil {
+		sh.tidy = time.After(tidyAfter)
+	}
+}
+
+// tidyUp ends the log's last file, so that it too can be deleted.
+func (sh *shipper) tidyUp() {
+	sh.tidy = nil
+	sh.spool.log.Rotate()
+	sh.trim()
+}
+
+func (sh *shipper) trim() {
+	if err := sh.spool.log.Trim(wal.Pos(sh.spool.shipped.Load())); err != nil {
+		slog.Warn("cannot delete shipped results", "error", err)
+	}
+}
+
+// readBatch reads the oldest unshipped records, which share buffer's memory.
+func (s *Spool) readBatch(buffer []byte) (batch, error) {
+	b := batch{end: wal.Pos(s.shipped.Load())}
+	_, durable, _ := s.log.Bounds()
+	for until := min(durable, b.end+fullBatchBytes); b.end < until && len(buffer) > 0; {
+		next, err := s.log.Read(b.end, buffer, func(at wal.Pos, record []byte) {
+			if sh := (&nodev1.Shipment{}); sh.UnmarshalVTUnsafe(record) == nil && sh.Exit != nil {
+				b.shipments, b.positions = append(b.shipments, sh), append(b.positions, at)
+			}
+		})
+		if err != nil {
+			return batch{}, err
+		}
+		buffer, b.end = buffer[min(int(next-b.end), len(buffer)):], next
+	}
+	if n := shipment.SegmentResults; len(b.shipments) > n {
+		return batch{b.shipments[:n], b.positions[:n], b.positions[n]}, nil
+	}
+	return b, nil
+}
+
+// takeExits forgets the exits before a position, and returns them.
+func (s *Spool) takeExits(before wal.Pos) []exit {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := 0
+	for n < len(s.unshipped) && s.unshipped[n].at < before {
+		n++
+	}
+	taken := s.unshipped[:n:n]
+	if s.unshipped = s.unshipped[n:]; len(s.unshipped) == 0 {
+		s.unshipped = nil
+	}
+	return taken
+}

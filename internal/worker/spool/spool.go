@@ -1,0 +1,191 @@
+// Package spool keeps a worker's results on its own disk until a collector has stored them.
+package spool
+
+import (
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/swarmbox/swarmbox/internal/platform/buffers"
+	"github.com/swarmbox/swarmbox/internal/platform/wal"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	// A busy spool shares each fsync among many results, rather than syncing as fast as it can.
+	syncsPerS, syncBurst = 10, 4
+	stalledAfter         = 2 * time.Second
+	retryWriteAfter      = 200 * time.Millisecond
+	// minFreeBytes leaves room for the largest result, and for a witness on the same disk.
+	minFreeBytes   = 32 << 20
+	checkFreeEvery = 250 * time.Millisecond
+)
+
+// A Spool is safe for concurrent use.
+type Spool struct {
+	fs  wal.FS
+	dir string
+	log *wal.Log
+
+	appended chan struct{} // wakes the writer
+	recorded chan struct{} // wakes the shipper
+	closing  chan struct{}
+	closed   chan struct{}
+	close    sync.Once
+
+	shipped      atomic.Int64 // the position before which everything is acknowledged
+	writeFailing atomic.Bool
+	nearlyFull   atomic.Bool
+
+	mu sync.Mutex
+	// waiting holds a slot of the worker for each of its items, which bounds it.
+	waiting []waiter
+	// unshipped remembers, without their results, the exits recorded by this run of the process.
+	// Those of earlier runs need no word if they are unreadable: their incarnations have ended.
+	unshipped     []exit
+	freeCheckedAt time.Time
+	checkingFree  bool
+}
+
+type waiter struct {
+	since    time.Time
+	recorded func()
+}
+
+type exit struct {
+	at          wal.Pos
+	incarnation uint32
+	change      *nodev1.Change
+}
+
+// Open returns the spool in dir, with whatever earlier runs left unshipped.
+func Open(fs wal.FS, dir string) (*Spool, error) {
+	log, err := wal.Open(fs, dir, func([]byte) {})
+	if err != nil {
+		return nil, err
+	}
+	if log.Damaged() {
+		slog.Error("the spool is damaged, and only its intact results will be shipped", "dir", dir)
+	}
+	s := &Spool{
+		fs: fs, dir: dir, log: log,
+		appended: make(chan struct{}, 1), recorded: make(chan struct{}, 1),
+		closing: make(chan struct{}), closed: make(chan struct{}),
+	}
+	first, _, _ := log.Bounds()
+	s.shipped.Store(int64(first))
+	s.checkFree()
+	for _, record := range log.Salvaged() {
+		log.Append(record)
+		wake(s.appended)
+	}
+	go s.writeLoop()
+	return s, nil
+}
+
+// Record does not block. It calls recorded, on another goroutine and in order, once the shipment
+// is fsynced, however long the disk takes to allow that. It keeps no reference to sh.
+func (s *Spool) Record(sh *nodev1.Shipment, recorded func()) {
+	record := buffers.Pool.Get(sh.SizeVT())
+	defer buffers.Pool.Put(record)
+	_, _ = sh.MarshalToSizedBufferVT(*record) // fails only on a bug in the generated code
+	change := sh.Exit.CloneVT()
+	s.mu.Lock()
+	s.unshipped = append(s.unshipped, exit{s.log.Append(*record), sh.Incarnation, change})
+	s.waiting = append(s.waiting, waiter{time.Now(), recorded})
+	s.mu.Unlock()
+	wake(s.appended)
+}
+
+// Bytes returns the size of what has not been shipped.
+func (s *Spool) Bytes() int64 {
+	_, _, end := s.log.Bounds()
+	return int64(end) - s.shipped.Load()
+}
+
+// Healthy is false while writes fail or the filesystem is nearly full. It never waits for the disk.
+func (s *Spool) Healthy() bool {
+	s.mu.Lock()
+	if !s.checkingFree && time.Since(s.freeCheckedAt) >= checkFreeEvery {
+		s.checkingFree = true
+		go s.checkFree()
+	}
+	s.mu.Unlock()
+	return !s.writeFailing.Load() && !s.nearlyFull.Load()
+}
+
+func (s *Spool) checkFree() {
+	free, err := s.fs.FreeBytes(s.dir)
+	s.nearlyFull.Store(err != nil || free < minFreeBytes)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.checkingFree, s.freeCheckedAt = false, time.Now()
+}
+
+// Stalled reports whether some Record has been waiting for over 2 seconds.
+func (s *Spool) Stalled() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.waiting) > 0 && time.Since(s.waiting[0].since) > stalledAfter
+}
+
+// Close tries once more to write what is waiting, and closes the spool. Ship must have returned.
+func (s *Spool) Close() {
+	s.close.Do(func() { close(s.closing) })
+	<-s.closed
+}
+
+func (s *Spool) writeLoop() {
+	defer close(s.closed)
+	var retry <-chan time.Time
+	pace := rate.NewLimiter(syncsPerS, syncBurst)
+	for {
+		select {
+		case <-s.appended:
+			time.Sleep(pace.Reserve().Delay())
+		case <-retry:
+		case <-s.closing:
+			s.write()
+			_ = s.log.Close() // write has logged any failure
+			return
+		}
+		if retry = nil; !s.write() {
+			retry = time.After(retryWriteAfter)
+		}
+	}
+}
+
+// write syncs the log, and tells those who were waiting for it.
+func (s *Spool) write() (ok bool) {
+	s.mu.Lock()
+	batch := s.waiting[:len(s.waiting):len(s.waiting)]
+	s.mu.Unlock()
+
+	err := s.log.Sync()
+	wasFailing := s.writeFailing.Swap(err != nil)
+	if err != nil {
+		if !wasFailing {
+			slog.Error("cannot write the spool; results wait in memory", "error", err)
+		}
+		return false
+	}
+	for _, w := range batch {
+		w.recorded()
+	}
+	s.mu.Lock()
+	s.waiting = s.waiting[len(batch):] // only now, so that it is Stalled until all have been told
+	s.mu.Unlock()
+	clear(batch)
+	wake(s.recorded)
+	return true
+}
+
+func wake(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

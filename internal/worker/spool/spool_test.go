@@ -1,0 +1,277 @@
+package spool
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/collector/shipment"
+	"github.com/swarmbox/swarmbox/internal/platform/rpc/rpctest"
+	"github.com/swarmbox/swarmbox/internal/platform/wal/waltest"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	dir = "/spool"
+	// patience only turns a hang into a failure.
+	patience, poll = time.Minute, 5 * time.Millisecond
+)
+
+// A collector takes what it is sent, unless it is told to refuse or hang.
+type collector struct {
+	nodev1.UnimplementedCollectorServer
+	address       string
+	refuses, hung atomic.Bool
+	calls, loaded atomic.Int32 // all calls, and those that had results
+
+	mu   sync.Mutex
+	seqs []uint64
+}
+
+func newCollector(t *testing.T) *collector {
+	c := &collector{}
+	c.address = rpctest.Serve(t, &nodev1.Collector_ServiceDesc, c)
+	return c
+}
+
+func (c *collector) Ship(ctx context.Context, req *nodev1.ShipRequest) (*apiv1.Empty, error) {
+	c.loaded.Add(int32(min(len(req.Shipments), 1)))
+	c.calls.Add(1)
+	if c.hung.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	if c.refuses.Load() {
+		return nil, sandbox.Unavailable("the store is down")
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, sh := range req.Shipments {
+		if !bytes.HasPrefix(sh.Result, label(sh.Exit.Seq)) {
+			panic("a result came with the wrong exit")
+		}
+		c.seqs = append(c.seqs, sh.Exit.Seq)
+	}
+	return &apiv1.Empty{}, nil
+}
+
+func (c *collector) got() []uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.seqs)
+}
+
+func label(seq uint64) []byte { return fmt.Appendf(nil, "result %d.", seq) }
+
+func open(t *testing.T, disk *waltest.Disk) *Spool {
+	s, err := Open(disk, dir)
+	require.NoError(t, err)
+	t.Cleanup(s.Close)
+	return s
+}
+
+// record returns a channel that is closed once the result is recorded.
+func record(s *Spool, seq uint64, bytes int) <-chan struct{} {
+	done := make(chan struct{})
+	result := append(label(seq), make([]byte, bytes)...)
+	s.Record(&nodev1.Shipment{Incarnation: 7, Exit: &nodev1.Change{Seq: seq}, Result: result}, func() { close(done) })
+	return done
+}
+
+// ship starts shipping, and returns a function that stops it and lists what was unreadable.
+func ship(t *testing.T, s *Spool, collectors ...string) (stop func() []uint64) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var unreadable []uint64
+	var running sync.WaitGroup
+	to := Shipping{
+		Worker: "worker", Peers: rpctest.Peers(t), Collectors: func() []string { return collectors },
+		Unreadable: func(_ uint32, exit *nodev1.Change) { unreadable = append(unreadable, exit.Seq) },
+	}
+	running.Go(func() { s.Ship(ctx, to) })
+	t.Cleanup(running.Wait)
+	return func() []uint64 { cancel(); running.Wait(); return unreadable }
+}
+
+func awaitShipped(t *testing.T, s *Spool) {
+	require.Eventually(t, func() bool { return s.Bytes() == 0 }, patience, poll)
+}
+
+func corrupt(disk *waltest.Disk, seq uint64) {
+	names, _ := disk.List(dir)
+	for _, name := range names {
+		disk.Edit(filepath.Join(dir, name), func(b []byte) []byte {
+			return bytes.Replace(b, label(seq), bytes.ToUpper(label(seq)), 1)
+		})
+	}
+}
+
+func TestBacklogSurvivesPowerLossAndIsDeletedOnlyOnceAcknowledged(t *testing.T) {
+	disk, c := waltest.NewDisk(1), newCollector(t)
+	c.refuses.Store(true)
+	s := open(t, disk)
+	var want []uint64
+	for seq, bytes := range []int{0, 20 << 10, 3 << 20, 3 << 20, sandbox.MaxResultBytes, 1, 3 << 20, 100} {
+		<-record(s, uint64(seq), bytes)
+		want = append(want, uint64(seq))
+	}
+	stop := ship(t, s, c.address)
+	require.Eventually(t, func() bool { return c.calls.Load() >= 4 }, patience, poll)
+	stop()
+	require.EqualValues(t, 1, c.loaded.Load(), "after a refusal, it asks before it sends")
+
+	disk = disk.PowerLoss()
+	s = open(t, disk)
+	require.Greater(t, s.Bytes(), int64(25<<20))
+	c.refuses.Store(false)
+	stop = ship(t, s, c.address)
+	awaitShipped(t, s)
+	require.Empty(t, stop())
+	require.Equal(t, want, c.got())
+	names, _ := disk.List(dir)
+	require.Empty(t, names)
+}
+
+func TestManySmallResultsGoInBoundedBatches(t *testing.T) {
+	c, s := newCollector(t), open(t, waltest.NewDisk(1))
+	var want []uint64
+	for seq := range uint64(2 * shipment.SegmentResults) {
+		record(s, seq, 0)
+		want = append(want, seq)
+	}
+	<-record(s, 1<<40, 0)
+	stop := ship(t, s, c.address)
+	awaitShipped(t, s)
+	require.Empty(t, stop())
+	require.Equal(t, append(want, 1<<40), c.got())
+	require.EqualValues(t, 3, c.loaded.Load())
+}
+
+func TestFailsOverFromDeadAndHungCollectors(t *testing.T) {
+	a, b := newCollector(t), newCollector(t)
+	s := open(t, waltest.NewDisk(1))
+	ship(t, s, rpctest.Dead, a.address, b.address)
+	<-record(s, 1, 0)
+	awaitShipped(t, s)
+	if len(a.got()) == 0 {
+		a, b = b, a
+	}
+	a.hung.Store(true)
+	<-record(s, 2, 0)
+	awaitShipped(t, s)
+	require.Equal(t, [][]uint64{{1}, {2}}, [][]uint64{a.got(), b.got()})
+}
+
+func TestShipsOnlyWhatIsRecorded(t *testing.T) {
+	disk, c := waltest.NewDisk(1), newCollector(t)
+	s := open(t, disk)
+	<-record(s, 1, 0)
+	disk.SetFailing(true)
+	second := record(s, 2, 0)
+	ship(t, s, c.address)
+	require.Eventually(t, func() bool { return len(c.got()) > 0 && !s.Healthy() }, patience, poll)
+	require.Equal(t, []uint64{1}, c.got())
+	disk.SetFailing(false)
+	<-second
+	awaitShipped(t, s)
+	require.Equal(t, []uint64{1, 2}, c.got())
+}
+
+func TestShippingMakesRoomOnAFullDisk(t *testing.T) {
+	disk, c := waltest.NewDisk(1), newCollector(t)
+	disk.SetFreeBytes(100 << 10)
+	s := open(t, disk)
+	<-record(s, 1, 60<<10)
+	second := record(s, 2, 60<<10)
+	ship(t, s, c.address)
+	<-second
+	awaitShipped(t, s)
+	require.Equal(t, []uint64{1, 2}, c.got())
+}
+
+func TestCorruptResultIsReportedAndTheRestAreShipped(t *testing.T) {
+	disk, c := waltest.NewDisk(1), newCollector(t)
+	s := open(t, disk)
+	for seq := range uint64(5) {
+		<-record(s, seq, 100)
+	}
+	corrupt(disk, 1)
+	corrupt(disk, 4)
+	stop := ship(t, s, c.address)
+	awaitShipped(t, s)
+	require.Equal(t, []uint64{1, 4}, stop())
+	require.Equal(t, []uint64{0, 2, 3}, c.got())
+}
+
+func TestRestartKeepsWhatFollowsAHoleInTheLastWrite(t *testing.T) {
+	disk, c := waltest.NewDisk(1), newCollector(t)
+	s := open(t, disk)
+	disk.SetFailing(true) // so that none is appended after another was synced
+	record(s, 1, 100)
+	record(s, 2, 100)
+	last := record(s, 3, 100)
+	disk.SetFailing(false)
+	<-last
+	corrupt(disk, 2)
+
+	s = open(t, disk.PowerLoss())
+	ship(t, s, c.address)
+	awaitShipped(t, s)
+	require.Equal(t, []uint64{1, 3}, c.got())
+}
+
+func TestFullDiskDelaysRecordsAndHealsByItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := waltest.NewDisk(1)
+		s := open(t, disk)
+		healthy := func() bool {
+			time.Sleep(time.Second)
+			s.Healthy() // it answers from its last look, and starts another
+			synctest.Wait()
+			return s.Healthy()
+		}
+		require.True(t, healthy())
+		disk.SetFreeBytes(1000)
+		require.False(t, healthy())
+
+		done := record(s, 1, 2000)
+		require.False(t, healthy() || s.Stalled())
+		time.Sleep(time.Hour)
+		require.True(t, s.Stalled())
+		select {
+		case <-done:
+			t.Fatal("recorded on a full disk")
+		default:
+		}
+
+		disk.SetFreeBytes(1 << 30)
+		<-done
+		require.True(t, healthy() && !s.Stalled())
+		require.Equal(t, s.Bytes(), open(t, disk.PowerLoss()).Bytes())
+	})
+}
+
+func TestRouteSpreadsWorkersAndBringsThemHome(t *testing.T) {
+	collectors, now := []string{"a", "b"}, time.Now()
+	homes := map[string]int{}
+	for i := range 1000 {
+		r := newRoute(fmt.Sprint("worker-", i))
+		home, _ := r.pick(collectors, now)
+		homes[home]++
+		require.LessOrEqual(t, r.failed(now), minBackoff)
+		away, _ := r.pick(collectors, now)
+		later, _ := r.pick(collectors, now.Add(2*goHomeAfter))
+		require.True(t, away != home && later == home)
+	}
+	require.InDelta(t, 500, homes["a"], 60)
+}
