@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -126,6 +127,13 @@ func (r *run) clusterConfig() cluster.Config {
 	config.Dir, config.Cells, config.Schedulers = r.dir.nodes(), r.Workload.Cells(), r.Workload.Fleet.Schedulers
 	for _, group := range r.Workload.Fleet.Workers {
 		config.Workers = append(config.Workers, cluster.Workers(group))
+	}
+	config.Flags = map[cluster.Role][]string{}
+	maps.Copy(config.Flags, r.Cluster.Flags)
+	for name, kept := range map[string]workload.Seconds{"retention": r.Workload.Fleet.RetentionS, "result-retention": r.Workload.Fleet.ResultRetentionS} {
+		if kept > 0 {
+			config.Flags[cluster.Ledger] = append([]string{fmt.Sprintf("--%s=%v", name, kept.Duration())}, config.Flags[cluster.Ledger]...)
+		}
 	}
 	config.StillWaiting = func(reason error) { r.progress.say("still waiting: %v", reason) }
 	return config
@@ -271,6 +279,7 @@ func newMeta(s *report.Setting, end history.Time, clockError time.Duration) *his
 	e := s.Workload.Expect
 	return &history.Meta{
 		Name: s.Workload.Name, Runtime: s.Runtime, Start: s.Start, End: end, ClockError: clockError,
+		Retention: s.Workload.Fleet.RetentionS.Duration(), ResultRetention: s.Workload.Fleet.ResultRetentionS.Duration(),
 		Expect: history.Expect{
 			AcceptP99Ms: limit(e.AcceptP99Ms), RunningP99Ms: limit(e.RunningP99Ms), RefuseP99Ms: limit(e.RefuseP99Ms),
 			ResultP99Ms: limit(e.ResultP99Ms), MinAcceptedFraction: limit(e.MinAcceptedFraction), MinShapeFraction: limit(e.MinShapeFraction),

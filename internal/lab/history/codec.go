@@ -8,7 +8,7 @@ import (
 )
 
 // formatVersion must change when any fields method does.
-const formatVersion = 1
+const formatVersion = 2
 
 // A record is its kind in one byte, and then its fields in order: numbers as varints, strings with
 // a length. The records of setting.go are one string of JSON.
@@ -31,6 +31,7 @@ const (
 	kindWatch
 	kindGap
 	kindStall
+	kindVisit
 )
 
 var blanks = [...]func() Record{
@@ -50,6 +51,7 @@ var blanks = [...]func() Record{
 	kindWatch:   func() Record { return new(Watch) },
 	kindGap:     func() Record { return new(Gap) },
 	kindStall:   func() Record { return new(Stall) },
+	kindVisit:   func() Record { return new(Visit) },
 }
 
 func (*Create) kind() kind  { return kindCreate }
@@ -68,6 +70,7 @@ func (*Source) kind() kind  { return kindSource }
 func (*Watch) kind() kind   { return kindWatch }
 func (*Gap) kind() kind     { return kindGap }
 func (*Stall) kind() kind   { return kindStall }
+func (*Visit) kind() kind   { return kindVisit }
 
 func (r *Create) fields(c *codec) {
 	c.strings(&r.Run, &r.Key, &r.Scheduler, &r.ID, &r.Worker)
@@ -95,7 +98,7 @@ func (r *Kill) fields(c *codec) {
 func (r *Result) fields(c *codec) {
 	c.strings(&r.Run, &r.Key, &r.ID)
 	c.times(&r.At)
-	c.flags(&r.Again, &r.Intact)
+	c.flags(&r.Again, &r.Resumed, &r.Intact)
 	numbers(c, &r.ExitCode, (*int32)(&r.Code), (*int32)(&r.Reason))
 	numbers(c, &r.Nonce)
 	numbers(c, &r.Bytes)
@@ -104,7 +107,7 @@ func (r *Result) fields(c *codec) {
 func (r *Loss) fields(c *codec) {
 	c.strings(&r.Run, &r.ID)
 	c.times(&r.At)
-	c.flags(&r.Exited)
+	c.flags(&r.Exited, &r.Resumed)
 }
 
 func (r *Proc) fields(c *codec) {
@@ -134,6 +137,7 @@ func (r *Source) fields(c *codec) { c.json(r) }
 func (r *Watch) fields(c *codec)  { c.json(r) }
 func (r *Gap) fields(c *codec)    { c.json(r) }
 func (r *Stall) fields(c *codec)  { c.json(r) }
+func (r *Visit) fields(c *codec)  { c.json(r) }
 
 var errTruncated = errors.New("a record is cut short")
 

@@ -96,8 +96,10 @@ type Result struct {
 	// Run is the run whose feed was read.
 	Run, Key, ID string
 	At           Time
-	// Again marks a second look, by ID or from an old cursor, to see that it is still stored.
+	// Again marks a second look, by ID, to see that it is still stored.
 	Again bool
+	// Resumed marks what a run's second reader got, which goes away and comes back to its cursor.
+	Resumed bool
 	// Code is set when a second look by ID failed.
 	Code     apiv1.Error_Code
 	ExitCode int32
@@ -123,6 +125,8 @@ type Loss struct {
 	Run, ID string
 	At      Time
 	Exited  bool
+	// Resumed is as in Result.
+	Resumed bool
 }
 
 // Proc is what an observer knows of one payload process. It is written when the process starts,

@@ -1,6 +1,10 @@
 package history
 
-import "time"
+import (
+	"time"
+
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
 
 // The records of this file are few, and every bucket is judged with all of them at hand.
 
@@ -15,6 +19,9 @@ type Meta struct {
 	// ClockError bounds the difference between any two writers' clocks.
 	ClockError time.Duration `json:"clock_error_ns"`
 	Expect     Expect        `json:"expect"`
+	// Retention and ResultRetention are the ledgers' settings, or 0 for their defaults.
+	Retention       time.Duration `json:"retention_ns,omitempty"`
+	ResultRetention time.Duration `json:"result_retention_ns,omitempty"`
 	// StoreObjects is how many objects the result store held at the end, or 0 if nobody counted.
 	StoreObjects int64 `json:"store_objects,omitempty"`
 }
@@ -68,6 +75,17 @@ type Fault struct {
 	InForce Time `json:"in_force"`
 	Undoing Time `json:"undoing,omitempty"`
 	Until   Time `json:"until,omitempty"`
+}
+
+// A Visit ends a stretch of reading a feed: a resumed reader caught up, or any reader got an error
+// that no retry cures.
+type Visit struct {
+	Run     string `json:"run"`
+	Resumed bool   `json:"resumed,omitempty"`
+	// CaughtUp is when the reader last sent a read that found nothing new, or began with no cursor.
+	CaughtUp Time             `json:"caught_up"`
+	At       Time             `json:"at"`
+	Code     apiv1.Error_Code `json:"code,omitempty"`
 }
 
 // Source is the first record of a file and, with Closed set, the last.

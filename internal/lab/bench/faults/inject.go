@@ -129,6 +129,8 @@ func onTarget(f workload.Fault, t *target, restore func() error) (undo, error) {
 		return t.kill(func() error { return t.scribble(0, tornBytes) })
 	case workload.CorruptSpool:
 		return t.kill(func() error { return t.scribble(corruptBytes, corruptBytes) })
+	case workload.DamageSegments:
+		return func() error { return nil }, t.damageSegments(int(f.Amount))
 	}
 	if f.Role == workload.All && t.dir == "" {
 		return nil, nil

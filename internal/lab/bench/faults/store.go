@@ -1,7 +1,11 @@
 package faults
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -42,6 +46,35 @@ func (r *Rig) makeStore(config cluster.Config, weed string) (location string, er
 		return "", err
 	}
 	return r.server.server.URL(), nil
+}
+
+// damageSegments flips the middle byte of the newest segments of a store that is a directory.
+func (t *target) damageSegments(count int) error {
+	paths, _ := filepath.Glob(filepath.Join(t.dir, "*", "*.segment"))
+	if len(paths) < count {
+		return fmt.Errorf("its directory has only %d segments", len(paths))
+	}
+	slices.SortFunc(paths, func(a, b string) int { return cmp.Compare(filepath.Base(b), filepath.Base(a)) }) // names sort by age
+	for _, path := range paths[:count] {
+		if err := flipMiddleByte(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func flipMiddleByte(path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil || len(content) == 0 {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	middle := len(content) / 2
+	_, err = file.WriteAt([]byte{^content[middle]}, int64(middle))
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // StorePID is that of the store's server, or 0 if there is none.

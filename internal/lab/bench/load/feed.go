@@ -64,6 +64,7 @@ func (g *Generator) dealReaders() (mine []*reader) {
 func (g *Generator) follow(ctx context.Context, r *reader) {
 	request := &apiv1.ReadFeedRequest{Run: r.run, Partition: r.partition, Partitions: r.partitions, WaitS: feedWait.Seconds()}
 	s, silent := g.schedulers.pick(nil)
+	caughtUp := g.Clock.Now()
 	for failures, since := 0, g.Clock.Now(); ctx.Err() == nil; {
 		sent := g.Clock.Now()
 		if sent.Sub(since) > feedStay {
@@ -74,6 +75,7 @@ func (g *Generator) follow(ctx context.Context, r *reader) {
 			failures, request.Cursor = 0, page.Cursor
 			if len(page.Results)+len(page.Lost)+len(page.ResultLost) == 0 {
 				r.dryAt.Store(int64(sent))
+				caughtUp = sent
 			} else {
 				g.recordPage(r, page)
 			}
@@ -81,6 +83,7 @@ func (g *Generator) follow(ctx context.Context, r *reader) {
 		if err != nil {
 			if codeOf(err) != apiv1.Error_unavailable {
 				g.meter.sawError(err)
+				g.History.Add(&history.Visit{Run: r.run, CaughtUp: caughtUp, At: g.Clock.Now(), Code: codeOf(err)})
 			}
 			ctxtime.Sleep(ctx, backoff(failures))
 			failures++

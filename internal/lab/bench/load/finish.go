@@ -125,7 +125,9 @@ func (g *Generator) repeatSome(ctx context.Context) {
 	var repeats []*create
 	var reads []history.Read
 	look := func(seq int, id string) {
-		repeats = append(repeats, newCreate(g.job(d, seq), history.Repeat))
+		if g.Workload.Fleet.RetentionS == 0 { // or the key may be free, and nobody would read its new sandbox
+			repeats = append(repeats, newCreate(g.job(d, seq), history.Repeat))
+		}
 		reads = append(reads, history.Read{Key: g.key(seq), ID: id})
 	}
 	g.accepted.eachLost(look)

@@ -105,6 +105,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time, calm <-chan struct
 	defer giveUp()
 	offered := make(chan struct{})
 	g.calls.Go(func() { g.followUp(calls, offered) })
+	trainers := g.startTrainers(ctx, start)
 	g.offer(calls, start)
 	select {
 	case <-calm:
@@ -121,7 +122,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time, calm <-chan struct
 	if !timer.Stop() {
 		unsettled = errors.New("some creates or kills never got a definite answer")
 	}
-	return errors.Join(unsettled, g.finish(ctx))
+	return errors.Join(unsettled, g.finish(ctx), trainers.finish())
 }
 
 // offer sends this shard's calls, each at its time.

@@ -115,3 +115,6 @@ func (w *Workload) DrawShape(rng *rand.Rand) int {
 	}
 	return len(w.Shapes) - 1
 }
+
+// IsSet says whether the file gave the distribution.
+func (d Distribution) IsSet() bool { return d.kinds() > 0 }

@@ -51,6 +51,8 @@ const (
 	// damages the last record, which was recorded.
 	TornSpool    = "torn_spool"
 	CorruptSpool = "corrupt_spool"
+	// DamageSegments flips one byte in each of the store's newest Amount segments, for good.
+	DamageSegments = "damage_segments"
 
 	// ClockJump steps the wall clock by Amount s.
 	ClockJump = "clock_jump"
@@ -77,7 +79,7 @@ const (
 var (
 	networkFaults = []string{Partition, PartitionOneWay, PartitionInbound, Split, Delay, Loss}
 	allFaults     = append([]string{Kill, Pause, PowerLoss, WipeDisk, OldDisk, SlowDisk, FullDisk,
-		TornSpool, CorruptSpool, ClockJump}, networkFaults...)
+		TornSpool, CorruptSpool, DamageSegments, ClockJump}, networkFaults...)
 	allRoles   = []string{Worker, Scheduler, State, Store, Collector, All}
 	roleOfDuty = map[string]string{Witnesses: Worker, NonWitnesses: Worker, Leaders: State, Followers: State}
 )

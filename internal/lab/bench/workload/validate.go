@@ -34,7 +34,7 @@ func (p *problems) oneOf(field, value string, choices []string) {
 }
 
 func (p *problems) distribution(field string, d Distribution, needed bool) {
-	if needed || d.kinds() > 0 {
+	if needed || d.IsSet() {
 		err := d.validate()
 		p.need(err == nil, "%s %w", field, err)
 	}
@@ -60,6 +60,9 @@ func (w *Workload) Validate() error {
 func (p *problems) fleet(f Fleet) {
 	p.need(f.Schedulers > 0, "fleet.schedulers must be at least 1")
 	p.need(f.Cells >= 0, "fleet.cells must not be negative")
+	for _, kept := range []Seconds{f.RetentionS, f.ResultRetentionS} {
+		p.need(kept == 0 || kept >= 1 && kept <= maxSeconds, "fleet: a retention must be from a second to a week")
+	}
 	p.need(len(f.Workers) > 0, "fleet.workers is empty")
 	for i, g := range f.Workers {
 		p.need(min(g.Count, g.Slots, g.CPUMillis, g.MemoryMiB) > 0,
@@ -94,6 +97,8 @@ func (p *problems) behaviour(w *Workload) {
 	p.distribution("result_bytes", w.ResultBytes, true)
 	p.distribution("retries.delay_s", w.Retries.DelayS, w.Retries.Fraction > 0 && w.Retries.ConcurrentFraction < 1)
 	p.distribution("kills.after_s", w.Kills.AfterS, w.Kills.Fraction > 0)
+	p.distribution("runs.kill_every_s", w.Runs.KillEveryS, false)
+	p.distribution("runs.resume_after_s", w.Runs.ResumeAfterS, false)
 	p.fraction("result_compressible", w.ResultCompressible)
 	p.fraction("nonzero_exit_fraction", w.NonzeroExitFraction)
 	p.fraction("burn_fraction", w.BurnFraction)
@@ -132,6 +137,8 @@ func (p *problems) fault(field string, f Fault) {
 		p.need(f.Amount > 0 && Seconds(f.Amount) <= f.AtS, "%s.amount, the disk's age, must be above 0 and at most at_s", field)
 	case TornSpool, CorruptSpool:
 		p.need(f.Role == Worker, "%s: only workers have spools", field)
+	case DamageSegments:
+		p.need(f.Role == Store && f.Amount >= 1 && f.ForS != nil, "%s needs the role store, an amount of segments, and a for_s", field)
 	}
 }
 

@@ -57,6 +57,9 @@ type Fleet struct {
 	Workers    []Workers `json:"workers"`
 	// Cells, if zero, follows from the workers and the rate.
 	Cells int `json:"cells,omitempty"`
+	// RetentionS and ResultRetentionS are the ledgers' flags of those names. Zero is their default.
+	RetentionS       Seconds `json:"retention_s,omitempty"`
+	ResultRetentionS Seconds `json:"result_retention_s,omitempty"`
 }
 
 // Workers is a group of like workers.
@@ -83,10 +86,14 @@ type Shape struct {
 	MemoryMiB uint32  `json:"memory_mib"`
 }
 
-// Runs says how creates spread over runs.
+// Runs says how creates spread over runs, and what their trainers do besides.
 type Runs struct {
 	Count int     `json:"count"`
 	Zipf  float64 `json:"zipf"`
+	// KillEveryS, if set, is the time between one kill of each run and the next. Its name stays in use.
+	KillEveryS Distribution `json:"kill_every_s,omitzero"`
+	// ResumeAfterS, if set, gives each run a second reader, which stays away so long whenever it has caught up.
+	ResumeAfterS Distribution `json:"resume_after_s,omitzero"`
 }
 
 // Retries says which keys are sent again.

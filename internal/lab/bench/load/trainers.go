@@ -1,0 +1,115 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
+	"github.com/swarmbox/swarmbox/internal/lab/history"
+	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// minHabitGap keeps a draw near zero from making a busy loop.
+const minHabitGap = 100 * time.Millisecond
+
+// trainers do what the owner of a long run does: kill it and go on under the same name, and read
+// its feed now and then.
+type trainers struct {
+	*Generator
+	resuming sync.WaitGroup
+	// comeBack calls the resumed readers back for a last visit, and giveUp ends that.
+	comeBack, giveUp func()
+}
+
+// startTrainers starts those of this shard's runs.
+func (g *Generator) startTrainers(ctx context.Context, start time.Time) *trainers {
+	t, runs := &trainers{Generator: g}, g.Workload.Runs
+	var reading, away context.Context
+	reading, t.giveUp = context.WithCancel(ctx)
+	away, t.comeBack = context.WithCancel(reading)
+	for i := g.Shard; i < len(g.runs); i += g.Shards {
+		if runs.KillEveryS.IsSet() {
+			g.calls.Go(func() { t.killRegularly(ctx, g.runs[i], start, t.gaps(runs.KillEveryS, 2*i)) })
+		}
+		if runs.ResumeAfterS.IsSet() {
+			t.resuming.Go(func() { t.resumeRegularly(reading, away, g.runs[i], t.gaps(runs.ResumeAfterS, 2*i+1)) })
+		}
+	}
+	return t
+}
+
+// gaps returns one of the seed's streams of durations.
+func (t *trainers) gaps(of workload.Distribution, stream int) func() time.Duration {
+	rng := rand.New(rand.NewPCG(t.Workload.Seed+1, uint64(stream)))
+	return func() time.Duration { return max(minHabitGap, workload.Seconds(of.Draw(rng)).Duration()) }
+}
+
+func (t *trainers) killRegularly(ctx context.Context, run string, start time.Time, gap func() time.Duration) {
+	for at := gap(); at < t.Workload.Length() && ctxtime.Sleep(ctx, time.Until(start.Add(at))); at += gap() {
+		killing, cancel := context.WithTimeout(ctx, patience)
+		t.kill(killing, history.Kill{Run: run})
+		cancel()
+	}
+}
+
+// finish is called once the feeds are dry, and has each resumed reader catch up.
+func (t *trainers) finish() error {
+	defer t.giveUp()
+	t.comeBack()
+	timer := time.AfterFunc(patience, t.giveUp)
+	if t.resuming.Wait(); !timer.Stop() {
+		return errors.New("a resumed reader never caught up")
+	}
+	return nil
+}
+
+func (t *trainers) resumeRegularly(ctx, away context.Context, run string, gap func() time.Duration) {
+	visit, cursor := history.Visit{Run: run, Resumed: true, CaughtUp: t.Clock.Now()}, ""
+	for last := false; !last; {
+		last = !ctxtime.Sleep(away, gap())
+		for caughtUp := false; !caughtUp; {
+			sent := t.Clock.Now()
+			page, err := t.readPage(ctx, run, cursor)
+			switch visit.At, visit.Code = t.Clock.Now(), codeOf(err); {
+			case ctx.Err() != nil:
+				return
+			case err != nil:
+				t.History.Add(&visit)
+				visit.CaughtUp, cursor = visit.At, "" // as a 410 advises
+				ctxtime.Sleep(ctx, minHabitGap)
+			case t.recordResumed(run, page) == 0:
+				visit.CaughtUp, cursor, caughtUp = sent, page.Cursor, true
+				t.History.Add(&visit)
+			default:
+				cursor = page.Cursor
+			}
+		}
+	}
+}
+
+func (t *trainers) readPage(ctx context.Context, run, cursor string) (page *apiv1.ReadFeedResponse, err error) {
+	err = t.schedulers.insist(ctx, func(ctx context.Context, api apiv1.SwarmboxClient) (err error) {
+		page, err = api.ReadFeed(ctx, &apiv1.ReadFeedRequest{Run: run, Cursor: cursor})
+		return err
+	})
+	return page, err
+}
+
+func (t *trainers) recordResumed(run string, page *apiv1.ReadFeedResponse) (entries int) {
+	now := t.Clock.Now()
+	for _, result := range page.Results {
+		record := history.ResultOf(run, result, now)
+		record.Resumed = true
+		t.History.Add(record)
+	}
+	for exited, ids := range map[bool][]string{false: page.Lost, true: page.ResultLost} {
+		for _, id := range ids {
+			t.History.Add(&history.Loss{Run: run, ID: id, At: now, Exited: exited, Resumed: true})
+		}
+	}
+	return len(page.Results) + len(page.Lost) + len(page.ResultLost)
+}
