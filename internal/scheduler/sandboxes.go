@@ -13,6 +13,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -21,9 +22,7 @@ const (
 	maxGetBatch = 10_000
 	// readPatience is how long a read waits for one replica before it also asks another.
 	readPatience = 200 * time.Millisecond
-	// maxVerdictWait outlasts the 6.5 s from when a ledger calls a verdict near until it is due.
-	maxVerdictWait = 7500 * time.Millisecond
-	verdictPoll    = 500 * time.Millisecond
+	verdictPoll  = 500 * time.Millisecond
 
 	defaultWaitS, maxWaitS = 30, 60
 	minPoll, maxPoll       = 10 * time.Millisecond, 250 * time.Millisecond
@@ -80,7 +79,7 @@ func (s *Scheduler) cellStatuses(ctx context.Context, cell uint32, req *nodev1.S
 	}
 	// Only the first answer says whether to wait: a replica that caught up later thinks it far off.
 	unavailable := func(status *nodev1.Status) bool { return status.Error.GetRetryable() }
-	for began := time.Now(); slices.ContainsFunc(resp.GetStatuses(), unavailable) && time.Since(began) < maxVerdictWait && ctxtime.Sleep(ctx, verdictPoll); {
+	for began := time.Now(); slices.ContainsFunc(resp.GetStatuses(), unavailable) && time.Since(began) < timing.VerdictWait && ctxtime.Sleep(ctx, verdictPoll); {
 		resp, err = ask()
 	}
 	return resp, err

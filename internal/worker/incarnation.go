@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/worker/lease"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -105,7 +106,7 @@ func (w *worker) keepLease(inc *incarnation) error {
 				return err
 			}
 		}
-		heartbeat.Reset(lease.PublishEvery)
+		heartbeat.Reset(timing.PublishEvery)
 		req := w.nextPublish(inc)
 		resp, err := w.publish(inc.ctx, inc)
 		if err != nil {
@@ -154,7 +155,7 @@ func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
 func (w *worker) publish(ctx context.Context, inc *incarnation) (*nodev1.PublishResponse, error) {
 	deadline := inc.lease.Deadline() // only this goroutine moves it
 	if deadline.IsZero() {
-		deadline = time.Now().Add(lease.Duration)
+		deadline = time.Now().Add(timing.Lease)
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()

@@ -4,14 +4,12 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/swarmbox/swarmbox/internal/timing"
 )
 
-const (
-	// minPause is the least gap between looks at the clock that means this process was not running.
-	minPause = 2500 * time.Millisecond
-	// catchUp is how long a worker that has woken may take to hear of the exits that it missed.
-	catchUp = time.Second
-)
+// catchUp is how long a worker that has woken may take to hear of the exits that it missed.
+const catchUp = time.Second
 
 // pauses notices when the worker was stopped. Its sandboxes ran on meanwhile, so its first publishes
 // afterwards are new, and yet may be far behind.
@@ -34,7 +32,7 @@ func (p *pauses) watch(ctx context.Context) {
 func (p *pauses) justWoke(now time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.lookedAt.IsZero() && now.Sub(p.lookedAt) > minPause {
+	if !p.lookedAt.IsZero() && now.Sub(p.lookedAt) > timing.NoticedPause {
 		p.wokeAt = now
 	}
 	p.lookedAt = now

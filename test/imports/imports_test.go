@@ -33,7 +33,8 @@ const lab = "internal/lab"
 var foundations = map[string][]string{
 	"proto":             {"proto"},
 	"internal/sandbox":  {"proto"},
-	"internal/platform": {"internal/platform", "proto"},
+	"internal/timing":   {},
+	"internal/platform": {"internal/platform", "internal/timing", "proto"},
 }
 
 // violations checks one package against everything of ours that it depends on, however indirectly.

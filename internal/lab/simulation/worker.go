@@ -8,6 +8,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/platform/wal"
 	"github.com/swarmbox/swarmbox/internal/platform/wal/waltest"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/worker/lease"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
@@ -139,7 +140,7 @@ func (w *worker) keepLease(inc *incarnation) (leaving bool) {
 			inc.fenceAt += 4 * time.Second
 		}
 		w.sleep(w.between(0, publishPace))
-		w.await(lease.PublishEvery-publishPace, func() bool { return w.news })
+		w.await(timing.PublishEvery-publishPace, func() bool { return w.news })
 	}
 	return true
 }
@@ -153,7 +154,7 @@ func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
 }
 
 func (w *worker) publish(inc *incarnation, req *nodev1.PublishRequest) *nodev1.PublishResponse {
-	timeout := lease.Duration
+	timeout := timing.Lease
 	if w.current == inc {
 		timeout = inc.fenceAt - w.now
 	}

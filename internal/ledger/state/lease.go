@@ -5,39 +5,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/timing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 const (
-	// lostAfter is the silence that ends an incarnation. Its sandboxes died before 10 s.
-	lostAfter = 12 * time.Second
-	// If a worker's last publish was held up, its state would be overdue before lostAfter. Its verdict
-	// then comes when that state is hurryAge old, but never after less silence than hurriedLostAfter.
-	hurryAge         = overdueAfter - 800*time.Millisecond
-	hurriedLostAfter = 10500 * time.Millisecond
-	// verdictNearAfter is the silence from which a read may as well wait for the verdict as fail.
-	verdictNearAfter = 4 * time.Second
-	// followerDelay lets the leader give a verdict first.
-	followerDelay = 400 * time.Millisecond
-	// echoAge is how long ago a publish may have first arrived for its echo to renew a lease. With
-	// hurriedLostAfter it must add up to less than hurryAge.
-	echoAge = 2200 * time.Millisecond
-	// staleAfter is the age at which published state is flagged, with a margin under the promised 5 s.
-	staleAfter = 4500 * time.Millisecond
-	// overdueAfter is the age at which published state is not given out at all. The sandboxes may be
-	// dead by then, and the verdict is late because the ledger has been away.
-	overdueAfter = 14 * time.Second
-	// longestRepeat is how long a worker can go on repeating a publish, before it is fenced.
-	longestRepeat = 10 * time.Second
-	// quietAfter is the silence after which a worker gets no more sandboxes, and loses its seat.
-	quietAfter = 3 * time.Second
-	// logPause is a gap between entries that means the ledger was silent, rather than its workers.
-	logPause = 1200 * time.Millisecond
 	// A cell takes about one publish in this time, until its workers are down to one a second each.
 	lingerPerWorker = time.Millisecond
-	maxLinger       = time.Second
+	maxLinger       = timing.PublishEvery
 	// cancelMemory is how long a cancellation is remembered in case its request is repeated.
 	cancelMemory = time.Minute
 )
@@ -111,7 +88,7 @@ func (s *State) Joined(req *nodev1.JoinRequest) *nodev1.JoinResponse {
 func (s *State) Publish(req *nodev1.PublishRequest, now time.Time) *ledgerv1.Command {
 	inc := s.incarnations[req.Incarnation]
 	ahead := inc == nil || req.Echo > inc.Last.Number // acknowledged by a replica that is ahead of this one
-	fresh := ahead || req.Echo == inc.Last.Number && inc.sinceLastPublish(now) < echoAge
+	fresh := ahead || req.Echo == inc.Last.Number && inc.sinceLastPublish(now) < timing.EchoAge
 	return &ledgerv1.Command{Publish: &ledgerv1.Publish{Request: req, Fresh: fresh, ArrivedMs: s.ClockMs(now)}}
 }
 
@@ -167,11 +144,11 @@ func (s *State) lingerMs() uint32 {
 
 func (s *State) verdicts(now time.Time, leader bool) (commands []*ledgerv1.Command) {
 	if !leader {
-		now = now.Add(-followerDelay)
+		now = now.Add(-timing.FollowerDelay)
 	}
 	for _, inc := range s.live {
 		silence := now.Sub(inc.renewedAt)
-		if silence >= lostAfter || silence >= hurriedLostAfter && s.publishedAge(inc, now) >= hurryAge {
+		if silence >= timing.LostAfter || silence >= timing.HurriedLostAfter && s.publishedAge(inc, now) >= timing.HurryAge {
 			verdict := &ledgerv1.Verdict{Incarnation: inc.number(), Renewed: inc.Renewed}
 			commands = append(commands, &ledgerv1.Command{Verdict: verdict})
 		}
@@ -201,7 +178,7 @@ func (s *State) end(inc *incarnation) {
 
 // quiet reports whether a worker has been silent while the ledger was listening.
 func (s *State) quiet(inc *incarnation) bool {
-	return s.appliedAt.Sub(inc.renewedAt) > quietAfter && s.appliedAt.Sub(s.resumedAt) > quietAfter
+	return s.appliedAt.Sub(inc.renewedAt) > timing.QuietAfter && s.appliedAt.Sub(s.resumedAt) > timing.QuietAfter
 }
 
 // publishedAge bounds how old a live incarnation's published state is. The cell's clock stops while
@@ -213,7 +190,7 @@ func (s *State) publishedAge(inc *incarnation, now time.Time) time.Duration {
 	age := s.ageByCellClock(inc, now)
 	if inc.currentAt.Before(s.caughtUpAt) {
 		// The one publish that it has heard may have been repeated all through the outage.
-		return max(age, now.Sub(inc.renewedAt)+longestRepeat)
+		return max(age, now.Sub(inc.renewedAt)+timing.FenceWithin)
 	}
 	return age
 }
@@ -229,7 +206,7 @@ func (s *State) heardSinceCatchUp(inc *incarnation) bool {
 // warm reports whether every worker that is in touch has had time to publish since the replica
 // caught up. Until then, another replica can answer for more of them.
 func (s *State) warm(now time.Time) bool {
-	return !s.caughtUpAt.IsZero() && now.Sub(s.caughtUpAt) > logPause
+	return !s.caughtUpAt.IsZero() && now.Sub(s.caughtUpAt) > timing.LogPause
 }
 
 // Cancels counts the run cancellations so far.
@@ -245,7 +222,7 @@ func (s *State) cancelRun(req *nodev1.CancelRunRequest) {
 // One that is silent will do so when it is back, or be fenced.
 func (s *State) CarriedOut(cancels uint64, now time.Time) bool {
 	return !slices.ContainsFunc(s.live, func(inc *incarnation) bool {
-		return (inc.Last.Cancels < cancels || inc.Last.Killing) && now.Sub(inc.renewedAt) < quietAfter
+		return (inc.Last.Cancels < cancels || inc.Last.Killing) && now.Sub(inc.renewedAt) < timing.QuietAfter
 	})
 }
 

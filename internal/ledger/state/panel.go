@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -84,7 +85,7 @@ func (s *State) occupant(seat *nodev1.Seat) *incarnation {
 // missingMap reports whether the cell is waiting for a map that no witness has been able to find.
 func (s *State) missingMap() bool {
 	panel := s.head.Panel
-	return !panel.Fast && len(panel.Sources) > 0 && s.settledSeats() == 0 && s.age(s.head.SlowSinceMs) > quietAfter
+	return !panel.Fast && len(panel.Sources) > 0 && s.settledSeats() == 0 && s.age(s.head.SlowSinceMs) > timing.QuietAfter
 }
 
 // AbandonBase returns the command that gives up on a missing map, or nil if none is missing.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -184,7 +185,7 @@ func (s *State) Status(id sandbox.ID, now time.Time) *nodev1.Status {
 	case nodev1.AuditResponse_ORPHANED:
 		r = &record{seq: id.Seq, stateByte: uint8(apiv1.State_lost)}
 	}
-	if r.state() < apiv1.State_exited && s.publishedAge(inc, now) > overdueAfter {
+	if r.state() < apiv1.State_exited && s.publishedAge(inc, now) > timing.OverdueAfter {
 		return &nodev1.Status{Error: sandbox.Unavailable("the ledger has yet to hear from the worker of %s or give it up", id)}
 	}
 	status := &nodev1.Status{Sandbox: s.describe(inc, r, now), Result: s.extent(r)}
@@ -203,7 +204,7 @@ func (s *State) Statuses(req *nodev1.StatusRequest, now time.Time) *nodev1.Statu
 			if !s.warm(now) {
 				return nil
 			}
-			resp.VerdictNear = resp.VerdictNear || now.Sub(s.incarnations[id.Incarnation].renewedAt) > verdictNearAfter
+			resp.VerdictNear = resp.VerdictNear || now.Sub(s.incarnations[id.Incarnation].renewedAt) > timing.VerdictNearAfter
 		}
 		resp.Statuses = append(resp.Statuses, status)
 	}
@@ -215,7 +216,7 @@ func (s *State) describe(inc *incarnation, r *record, now time.Time) *apiv1.Sand
 		Id:           s.id(inc, r).String(),
 		Worker:       inc.Worker.Name,
 		State:        r.state(),
-		Stale:        r.state() < apiv1.State_exited && (inc.Last.Stalled || s.publishedAge(inc, now) > staleAfter),
+		Stale:        r.state() < apiv1.State_exited && (inc.Last.Stalled || s.publishedAge(inc, now) > timing.StaleAfter),
 		Run:          s.runsByNumber[r.run].GetName(),
 		ExitCode:     r.exitCode,
 		Reason:       apiv1.Reason(r.reason),

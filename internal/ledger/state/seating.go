@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/timing"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -22,7 +23,7 @@ const (
 
 // panelChore returns the next change to the panel, if it needs one.
 func (s *State) panelChore(now time.Time, random uint64) *ledgerv1.Command {
-	if now.Sub(s.appliedAt) > logPause {
+	if now.Sub(s.appliedAt) > timing.LogPause {
 		return nil // nobody has been heard, so there is nothing to choose by
 	}
 	panel := s.head.Panel
@@ -62,7 +63,7 @@ func (s *State) choose(draining bool, random uint64) []*incarnation {
 	}
 	for i := range s.live {
 		inc := s.live[(uint64(i)+random>>1)%uint64(len(s.live))]
-		heard := inc.Renewed > 0 && s.appliedAt.Sub(inc.renewedAt) < quietAfter && s.heardSinceCatchUp(inc)
+		heard := inc.Renewed > 0 && s.appliedAt.Sub(inc.renewedAt) < timing.QuietAfter && s.heardSinceCatchUp(inc)
 		if heard && inc.Last.Draining == draining && !seated(s.head.Panel.Seats, inc) {
 			others = append(others, inc)
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -65,7 +66,7 @@ func New(cfg Config) *State {
 
 // Apply applies the next entry of the log.
 func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
-	if now.Sub(s.appliedAt) > logPause {
+	if now.Sub(s.appliedAt) > timing.LogPause {
 		s.resumedAt = now
 	}
 	s.appliedAt = now

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -202,8 +203,8 @@ func TestAfterARestartASilentWorkersVerdictIsNearFromFourSecondsOn(t *testing.T)
 	require.Nil(t, c.Statuses(req, c.now.Add(time.Second)), "another replica may know more")
 	require.False(t, c.Statuses(req, c.now.Add(4*time.Second)).VerdictNear)
 	require.True(t, c.Statuses(req, c.now.Add(4100*time.Millisecond)).VerdictNear)
-	c.apply(c.verdicts(c.now.Add(hurriedLostAfter), true)...)
-	resp := c.Statuses(req, c.now.Add(hurriedLostAfter))
+	c.apply(c.verdicts(c.now.Add(timing.HurriedLostAfter), true)...)
+	resp := c.Statuses(req, c.now.Add(timing.HurriedLostAfter))
 	require.False(t, resp.VerdictNear)
 	require.Equal(t, apiv1.State_lost, resp.Statuses[0].Sandbox.State)
 }
@@ -211,7 +212,7 @@ func TestAfterARestartASilentWorkersVerdictIsNearFromFourSecondsOn(t *testing.T)
 func TestAVerdictLosesToARenewalThatWasLoggedFirst(t *testing.T) {
 	c := newCell()
 	w := c.join("a")
-	verdicts := c.verdicts(c.now.Add(lostAfter), true)
+	verdicts := c.verdicts(c.now.Add(timing.LostAfter), true)
 	require.Len(t, verdicts, 1)
 	w.publish()
 	c.apply(verdicts...)

@@ -5,22 +5,11 @@ package lease
 import (
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/timing"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-const (
-	// Duration is how long sandboxes live after an acknowledged publish was sent. It leaves the
-	// kernel time to finish killing them by the promised 10 s.
-	Duration = 9400 * time.Millisecond
-	// On a crowded host that takes seconds, and the lease is shorter. The shortest only just outlasts
-	// a cut of 5 s; see journal/fence-on-a-full-host.md.
-	minDuration = 7400 * time.Millisecond
-	// PublishEvery is the longest that a worker with no news waits between publishes.
-	PublishEvery = time.Second
-	// acceptMargin is the least lease that is worth starting a sandbox under.
-	acceptMargin = time.Second
-	maxChanges   = 2048
-)
+const maxChanges = 2048
 
 // A Lease is not safe for concurrent use.
 type Lease struct {
@@ -41,7 +30,7 @@ type Lease struct {
 
 // New returns the lease of an incarnation that has just joined. It has yet to be renewed.
 func New(name string, joined *nodev1.JoinResponse) *Lease {
-	return &Lease{incarnation: joined.Incarnation, name: name, duration: Duration, cancels: joined.Cancels, changes: map[uint64]*nodev1.Change{}, settled: 1}
+	return &Lease{incarnation: joined.Incarnation, name: name, duration: timing.Lease, cancels: joined.Cancels, changes: map[uint64]*nodev1.Change{}, settled: 1}
 }
 
 // Deadline is when the sandboxes must be killed. It is zero before the first renewal.
@@ -49,11 +38,11 @@ func (l *Lease) Deadline() time.Time { return l.deadline }
 
 // Allow makes later renewals leave a host this long to kill all of its sandboxes.
 func (l *Lease) Allow(killTime time.Duration) {
-	l.duration = max(Duration-killTime, minDuration)
+	l.duration = max(timing.Lease-killTime, timing.ShortestLease)
 }
 
 // Accepting reports whether a new sandbox may be accepted.
-func (l *Lease) Accepting(now time.Time) bool { return l.deadline.Sub(now) > acceptMargin }
+func (l *Lease) Accepting(now time.Time) bool { return l.deadline.Sub(now) > timing.AcceptMargin }
 
 // Mint returns the next sequence number. It must later be noted or voided.
 func (l *Lease) Mint() uint64 {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/timing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -20,18 +21,18 @@ func TestTheLeaseRunsFromTheSending(t *testing.T) {
 	require.False(t, l.Accepting(start))
 	l.Next(start)
 	require.True(t, l.Acknowledged(renewed, start.Add(3*time.Second)))
-	require.Equal(t, start.Add(Duration), l.Deadline())
+	require.Equal(t, start.Add(timing.Lease), l.Deadline())
 
 	require.EqualValues(t, 1, l.Next(start.Add(4*time.Second)).Echo)
 	require.True(t, l.Acknowledged(&nodev1.PublishResponse{}, start.Add(5*time.Second)))
-	require.Equal(t, start.Add(Duration), l.Deadline(), "an acknowledgement that does not renew")
+	require.Equal(t, start.Add(timing.Lease), l.Deadline(), "an acknowledgement that does not renew")
 
 	l.Next(start.Add(6 * time.Second))
-	require.False(t, l.Acknowledged(renewed, start.Add(Duration)), "a renewal that comes after the fence")
+	require.False(t, l.Acknowledged(renewed, start.Add(timing.Lease)), "a renewal that comes after the fence")
 }
 
 func TestACrowdedHostIsGivenLongerToKill(t *testing.T) {
-	for killTime, want := range map[time.Duration]time.Duration{0: Duration, 1400 * time.Millisecond: 8 * time.Second, time.Minute: minDuration} {
+	for killTime, want := range map[time.Duration]time.Duration{0: timing.Lease, 1400 * time.Millisecond: 8 * time.Second, time.Minute: timing.ShortestLease} {
 		l := New("w", &nodev1.JoinResponse{})
 		l.Allow(killTime)
 		l.Next(start)

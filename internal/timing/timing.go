@@ -1,0 +1,81 @@
+// Package timing derives the deadlines of leases and verdicts from the three times that Swarmbox
+// promises. Its test holds the inequalities that make them safe, so change them here and only here.
+//
+// A worker publishes, and the ledger's acknowledgement renews its lease. If that stops:
+//
+//	0            the last publish that renewed the lease was sent
+//	QuietAfter   the worker gets no more sandboxes
+//	StaleAfter   what it published is flagged as stale
+//	Lease        the kernel kills its sandboxes: the fence
+//	FenceWithin  they are all dead
+//	LostAfter    the ledger ends the incarnation: the verdict
+//	LostWithin   every read says lost
+package timing
+
+import "time"
+
+// The promises.
+const (
+	// StatusLag is the most that a read is behind a worker without saying so.
+	StatusLag = 5 * time.Second
+	// FenceWithin is how long a worker that cannot publish may have a sandbox alive.
+	FenceWithin = 10 * time.Second
+	// LostWithin is when its sandboxes read lost.
+	LostWithin = 15 * time.Second
+	// HarmlessCut is the longest cut that loses no sandbox.
+	HarmlessCut = StatusLag
+)
+
+// What is allowed for the work itself.
+const (
+	// KillTime is for the kernel to kill a host's sandboxes.
+	KillTime = 600 * time.Millisecond
+	// CommitTime is for a ledger to notice that something is due, and commit it.
+	CommitTime = 400 * time.Millisecond
+	// clockError is how far two nodes may disagree about a time of up to LostWithin.
+	clockError = 500 * time.Millisecond
+)
+
+// The worker's side.
+const (
+	// PublishEvery is the longest that a worker with no news waits between publishes.
+	PublishEvery = StatusLag / 5
+	// Lease is how long sandboxes live after a publish that renewed it was sent.
+	Lease = FenceWithin - KillTime
+	// ShortestLease is for a host so crowded that it needs more than KillTime.
+	ShortestLease = PublishEvery + HarmlessCut + 1400*time.Millisecond
+	// AcceptMargin is the least lease that is worth starting a sandbox under.
+	AcceptMargin = PublishEvery
+	// NoticedPause is the least time for which a worker is stopped that it reports on waking.
+	NoticedPause = StatusLag / 2
+)
+
+// The ledger's side. Silence is counted from when a replica applied a renewal, which is later than
+// the worker sent it. The age of published state is counted from before the worker read that state.
+const (
+	// LogPause is a gap between entries that means the ledger was silent, rather than its workers.
+	LogPause = PublishEvery + PublishEvery/5
+	// QuietAfter is the silence after which a worker gets no more sandboxes, and loses its seat.
+	QuietAfter = 3 * PublishEvery
+	// StaleAfter is the age at which published state is flagged.
+	StaleAfter = StatusLag - clockError
+
+	// LostAfter is the silence that ends an incarnation. It leaves room for a fence that is late.
+	LostAfter = FenceWithin + 2*PublishEvery
+	// FollowerDelay lets the leader give a verdict first.
+	FollowerDelay = CommitTime
+	// OverdueAfter is the age at which published state is not given out at all. The sandboxes may be
+	// dead by then, and the verdict is late because the ledger has been away.
+	OverdueAfter = LostWithin - 2*clockError
+	// If a worker's last publish was held up, its state would be overdue before LostAfter. Its verdict
+	// then comes when that state is HurryAge old, but never after less silence than HurriedLostAfter.
+	HurryAge         = OverdueAfter - FollowerDelay - CommitTime
+	HurriedLostAfter = FenceWithin + clockError
+	// EchoAge is how long after an acknowledgement a publish that echoes it can renew a lease.
+	EchoAge = HurryAge - HurriedLostAfter - clockError
+
+	// VerdictNearAfter is the silence from which a read may as well wait for the verdict as fail, and
+	// VerdictWait is how long it then waits.
+	VerdictNearAfter = OverdueAfter - FenceWithin
+	VerdictWait      = HurriedLostAfter - VerdictNearAfter + PublishEvery
+)

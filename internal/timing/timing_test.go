@@ -1,0 +1,37 @@
+package timing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestEachDeadlineLeavesRoomForWhatMustComeBeforeIt(t *testing.T) {
+	for _, rule := range []struct {
+		claim       string
+		first, then time.Duration
+	}{
+		// If one of these fails, an answer can be wrong.
+		{"the sandboxes are dead when promised", Lease + KillTime, FenceWithin},
+		{"no verdict comes before they are dead", FenceWithin + clockError, min(LostAfter, HurriedLostAfter)},
+		{"state that is too old says so", StaleAfter + clockError, StatusLag},
+		{"no read says running once it should say lost", OverdueAfter + clockError, LostWithin},
+		{"a pause that goes unreported is within the lag", NoticedPause + 2*PublishEvery, StatusLag},
+
+		// If one of these fails, reads fail or sandboxes are lost for no good reason.
+		{"a silent worker's verdict comes before its state is overdue", PublishEvery + LostAfter + FollowerDelay + CommitTime, OverdueAfter},
+		{"so does a hurried one", HurryAge + FollowerDelay + CommitTime, OverdueAfter},
+		{"the latest renewal does not put that off", EchoAge + HurriedLostAfter, HurryAge},
+		{"a read that waits for a verdict outlasts it", HurriedLostAfter + FollowerDelay + CommitTime, VerdictNearAfter + VerdictWait},
+		{"an idle worker's publishes renew its lease", PublishEvery + CommitTime, EchoAge},
+		{"an idle worker is not stale", 2*PublishEvery + CommitTime, StaleAfter},
+		{"nor quiet, though it misses a publish", 2*PublishEvery + CommitTime, QuietAfter},
+		{"one idle worker keeps the log from pausing", PublishEvery, LogPause},
+		{"a lease outlasts a harmless cut, and the two commits after it", PublishEvery + HarmlessCut + 2*CommitTime, ShortestLease},
+		{"a worker accepts sandboxes all through that cut", PublishEvery + HarmlessCut, ShortestLease - AcceptMargin},
+		{"a crowded host's lease is the shorter", ShortestLease, Lease},
+	} {
+		assert.LessOrEqual(t, rule.first, rule.then, rule.claim)
+	}
+}
