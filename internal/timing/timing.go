@@ -24,6 +24,8 @@ const (
 	LostWithin = 15 * time.Second
 	// HarmlessCut is the longest cut that loses no sandbox.
 	HarmlessCut = StatusLag
+	// SlowRoundTrip is the slowest link that loses none: a second each way.
+	SlowRoundTrip = FenceWithin / 5
 )
 
 // What is allowed for the work itself.
@@ -32,6 +34,8 @@ const (
 	KillTime = 600 * time.Millisecond
 	// CommitTime is for a ledger to notice that something is due, and commit it.
 	CommitTime = 400 * time.Millisecond
+	// RedialEvery is how soon a link that was cut is found to be mended.
+	RedialEvery = 200 * time.Millisecond
 	// clockError is how far two nodes may disagree about a time of up to LostWithin.
 	clockError = 500 * time.Millisecond
 )
