@@ -30,6 +30,10 @@ func (k Key) Home(cells int) uint32 {
 
 // SpecHash tells whether two requests with one key ask for the same thing.
 func SpecHash(spec *Spec) uint64 {
+	if len(spec.Tag) > 0 { // which is not part of what is asked for
+		spec = spec.CloneVT()
+		spec.Tag = nil
+	}
 	// Normalize has checked that the strings are UTF-8, which is all that could fail.
 	b, _ := proto.MarshalOptions{Deterministic: true}.Marshal(spec)
 	sum := sha256.Sum256(b)

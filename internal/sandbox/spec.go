@@ -28,6 +28,7 @@ const (
 const (
 	MaxNameBytes    = 128
 	MaxKeyBytes     = 512
+	MaxTagBytes     = 32
 	MaxCommandBytes = 1536 << 10 // arguments and environment together; Linux allows 2 MiB
 	MaxLabelBytes   = 1024
 	MaxFiles        = 1024
@@ -53,6 +54,8 @@ func Normalize(spec *Spec) error {
 	switch {
 	case len(spec.Key) > MaxKeyBytes || !isText(spec.Key):
 		return BadRequest("key must be text of at most %d bytes", MaxKeyBytes)
+	case len(spec.Tag) > MaxTagBytes:
+		return BadRequest("tag must be at most %d bytes", MaxTagBytes)
 	case spec.CpuMillis < MinCPUMillis:
 		return BadRequest("cpu_millis must be at least %d", MinCPUMillis)
 	case spec.MemoryMib < MinMemoryMiB:

@@ -21,6 +21,7 @@ type box struct {
 	specHash    uint64
 	run, rawKey string
 	labels      map[string]string
+	tag         []byte
 	shape       sandbox.Resources
 	resultBytes int64
 	acceptedAt  time.Time
@@ -38,7 +39,7 @@ type box struct {
 
 func newBox(spec *sandbox.Spec) *box {
 	return &box{
-		key: sandbox.KeyOf(spec), specHash: sandbox.SpecHash(spec), run: spec.Run, rawKey: spec.Key, labels: spec.Labels,
+		key: sandbox.KeyOf(spec), specHash: sandbox.SpecHash(spec), run: spec.Run, rawKey: spec.Key, labels: spec.Labels, tag: spec.Tag,
 		shape: sandbox.Shape(spec), resultBytes: int64(spec.MaxResultBytes), spec: spec,
 	}
 }
@@ -157,7 +158,7 @@ func (w *worker) finish(inc *incarnation, b *box, result *apiv1.Result) {
 		w.release(inc, b, nil)
 		return
 	}
-	result.Id, result.Run, result.Key, result.Labels = b.id.String(), b.run, b.rawKey, b.labels
+	result.Id, result.Run, result.Key, result.Labels, result.Tag = b.id.String(), b.run, b.rawKey, b.labels, b.tag
 	result.AcceptedUs = b.acceptedAt.UnixMicro()
 	encoded, _ := result.MarshalVT() // it cannot fail
 

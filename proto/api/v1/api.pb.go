@@ -402,7 +402,10 @@ type CreateRequest struct {
 	// A named root filesystem that workers were given. Default: the host's /usr, read-only.
 	Root string `protobuf:"bytes,13,opt,name=root,proto3" json:"root,omitempty"`
 	// Puts a private writable overlay on the root.
-	WritableRoot  bool `protobuf:"varint,14,opt,name=writable_root,json=writableRoot,proto3" json:"writable_root,omitempty"`
+	WritableRoot bool `protobuf:"varint,14,opt,name=writable_root,json=writableRoot,proto3" json:"writable_root,omitempty"`
+	// Up to 32 bytes of the client's own, returned with the result. A retry may carry another tag, and
+	// the result has that of the request which made the sandbox.
+	Tag           []byte `protobuf:"bytes,20,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +536,13 @@ func (x *CreateRequest) GetWritableRoot() bool {
 		return x.WritableRoot
 	}
 	return false
+}
+
+func (x *CreateRequest) GetTag() []byte {
+	if x != nil {
+		return x.Tag
+	}
+	return nil
 }
 
 type Sandbox struct {
@@ -1015,9 +1025,10 @@ type Result struct {
 	Key       string            `protobuf:"bytes,9,opt,name=key,proto3" json:"key,omitempty"`
 	Labels    map[string]string `protobuf:"bytes,10,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By the worker's clock, in microseconds since 1970.
-	AcceptedUs    int64 `protobuf:"varint,11,opt,name=accepted_us,json=acceptedUs,proto3" json:"accepted_us,omitempty"`
-	StartedUs     int64 `protobuf:"varint,12,opt,name=started_us,json=startedUs,proto3" json:"started_us,omitempty"`
-	EndedUs       int64 `protobuf:"varint,13,opt,name=ended_us,json=endedUs,proto3" json:"ended_us,omitempty"`
+	AcceptedUs    int64  `protobuf:"varint,11,opt,name=accepted_us,json=acceptedUs,proto3" json:"accepted_us,omitempty"`
+	StartedUs     int64  `protobuf:"varint,12,opt,name=started_us,json=startedUs,proto3" json:"started_us,omitempty"`
+	EndedUs       int64  `protobuf:"varint,13,opt,name=ended_us,json=endedUs,proto3" json:"ended_us,omitempty"`
+	Tag           []byte `protobuf:"bytes,20,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1141,6 +1152,13 @@ func (x *Result) GetEndedUs() int64 {
 		return x.EndedUs
 	}
 	return 0
+}
+
+func (x *Result) GetTag() []byte {
+	if x != nil {
+		return x.Tag
+	}
+	return nil
 }
 
 type ExecRequest struct {
@@ -2497,7 +2515,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x1e\n" +
 	"\n" +
 	"executable\x18\x03 \x01(\bR\n" +
-	"executable\"\xd7\x04\n" +
+	"executable\"\xe9\x04\n" +
 	"\rCreateRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -2515,7 +2533,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\ttimeout_s\x18\v \x01(\x01R\btimeoutS\x12(\n" +
 	"\x10max_result_bytes\x18\f \x01(\rR\x0emaxResultBytes\x12\x12\n" +
 	"\x04root\x18\r \x01(\tR\x04root\x12#\n" +
-	"\rwritable_root\x18\x0e \x01(\bR\fwritableRoot\x1a6\n" +
+	"\rwritable_root\x18\x0e \x01(\bR\fwritableRoot\x12\x10\n" +
+	"\x03tag\x18\x14 \x01(\fR\x03tag\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
@@ -2555,7 +2574,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"4\n" +
 	"\vWaitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x15\n" +
-	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xcc\x03\n" +
+	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xde\x03\n" +
 	"\x06Result\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12+\n" +
@@ -2572,7 +2591,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"acceptedUs\x12\x1d\n" +
 	"\n" +
 	"started_us\x18\f \x01(\x03R\tstartedUs\x12\x19\n" +
-	"\bended_us\x18\r \x01(\x03R\aendedUs\x1a9\n" +
+	"\bended_us\x18\r \x01(\x03R\aendedUs\x12\x10\n" +
+	"\x03tag\x18\x14 \x01(\fR\x03tag\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe9\x01\n" +

@@ -45,3 +45,17 @@ async def test_two_rounds(
     await lookup.run()
     assert [lost.cause for lost in tracker.ready if isinstance(lost, Lost)] == causes
     assert transport.call.call_count == reads
+
+
+@pytest.mark.anyio
+async def test_a_sandbox_that_expires_unheard_of_is_not_waited_for() -> None:
+    transport = AsyncMock()
+    expired = pb.Answer(error=pb.Error(code=pb.Error.expired))
+    transport.call.return_value = pb.Answers(answers=[expired])
+    tracker = Tracker(0, lambda _: None)
+    tracker.add(pb.CreateRequest(key="k"))
+    tracker.accepted("k", "a")
+    lookup = Lookup(transport, tracker)
+    lookup.add("a", behind_cursor=True)
+    await lookup.run()
+    assert [job.key for job in tracker.expired] == ["k"]

@@ -2,7 +2,7 @@
 
 import pytest
 
-from swarmbox import Conflict, Lost, Result
+from swarmbox import Conflict, Expired, Lost, Result
 from swarmbox._proto import api_pb2 as pb
 from swarmbox._tracker import Tracker
 
@@ -56,3 +56,16 @@ def test_two_jobs_cannot_share_a_key() -> None:
     tracker.add(pb.CreateRequest(key="k"))
     assert [type(error) for error in tracker.ready] == [Conflict]
     assert tracker.open_jobs == 1
+
+
+def test_an_expired_key_is_tried_again_only_if_the_feed_has_no_result() -> None:
+    sent: list[str] = []
+    tracker = Tracker(0, lambda request: sent.append(request.key))
+    for key in "stored", "killed":
+        tracker.add(pb.CreateRequest(key=key, tag=key.encode()))
+        tracker.rejected(key, Expired("long ago"))
+    tracker.result(pb.Result(id="a", key="stored~rerun3", tag=b"stored", reason=pb.completed))
+    tracker.result(pb.Result(id="b", key="killed", tag=b"another program", reason=pb.completed))
+    tracker.retry_expired()
+    assert [(o.id, o.key) for o in tracker.ready if isinstance(o, Result)] == [("a", "stored")]
+    assert sent == ["stored", "killed", "killed~rerun1"]

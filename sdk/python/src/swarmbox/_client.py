@@ -54,6 +54,7 @@ class AsyncClient:
             name: Give one to resume, or so that cancelling also kills what others put in the run.
             cursor: A saved `run.cursor`, to resume from.
             max_reruns: How often a job whose sandbox was lost is run again before it is `Lost`.
+                A trainer's own crashes do not count.
         """
         return AsyncRun(self._transport, name, cursor, max_reruns)
 

@@ -1,7 +1,8 @@
 """Finds by ID the outcomes that a run's feed will not give, so that a run never hangs on them.
 
-There are two kinds. A resumed run may be given a job whose outcome lies behind its cursor. And a
-sandbox that was lost before its worker published it reaches the feed only once a witness is back.
+A resumed run may be given a job whose outcome lies behind its cursor, or a sandbox that is just
+expiring. And one that was lost before its worker published it reaches the feed only once a witness
+is back.
 """
 
 import asyncio
@@ -9,6 +10,7 @@ import itertools
 import time
 from typing import NamedTuple
 
+from ._errors import Expired
 from ._proto import api_pb2 as pb
 from ._tracker import Tracker
 from ._transport import Transport
@@ -18,6 +20,8 @@ _MAX_FETCHES_IN_FLIGHT = 32
 # The platform's promises.
 _LOST_WITHIN_S = 15.0
 _STORED_WITHIN_S = 60.0
+# A trainer that was suspended for long enough finds that its results have left the feed.
+_LOOK_AGAIN_S = 300.0
 
 
 class _Doubt(NamedTuple):
@@ -52,18 +56,26 @@ class Lookup:
         sandbox = answer.sandbox
         if answer.error.retryable or sandbox.state == pb.accepted:
             return
-        if sandbox.result_stored:
-            async with self._fetches:
-                request = pb.WaitRequest(id=sandbox_id)
-                self._tracker.result(await self._transport.call("GetResult", request, pb.Result))
-        elif sandbox.state == pb.lost:
-            self._tracker.loss(sandbox_id, "lost")
+        if answer.error.code == pb.Error.expired:
+            self._tracker.expire(sandbox_id)
+        elif sandbox.result_stored:
+            await self._fetch(sandbox_id)
+        elif sandbox.state == pb.lost or sandbox.result_lost:
+            self._tracker.loss(sandbox_id, "lost" if sandbox.state == pb.lost else "result_lost")
         elif doubt.behind_cursor and sandbox.state != pb.running:
-            # Only the feed tells a lost result from one on its way, so all that is left is to wait.
+            # A store that is down for longer than it should be is the platform's fault too.
             if time.monotonic() - doubt.due_at < _STORED_WITHIN_S:
                 return
             self._tracker.loss(sandbox_id, "result_lost")
-        self._doubts.pop(sandbox_id, None)
+        self._doubts[sandbox_id] = _Doubt(time.monotonic() + _LOOK_AGAIN_S, behind_cursor=False)
+
+    async def _fetch(self, sandbox_id: str) -> None:
+        async with self._fetches:
+            try:
+                request = pb.WaitRequest(id=sandbox_id)
+                self._tracker.result(await self._transport.call("GetResult", request, pb.Result))
+            except Expired:
+                self._tracker.expire(sandbox_id)
 
     def _forget_finished(self) -> None:
         self._doubts = {i: doubt for i, doubt in self._doubts.items() if i in self._tracker.live}

@@ -6,6 +6,7 @@ from typing import Self
 from tqdm.auto import tqdm
 
 from ._errors import SwarmboxError
+from ._shelf import Shelved
 from ._submitter import Submitter
 from ._tracker import Tracker
 from ._types import Outcome
@@ -34,7 +35,7 @@ class Progress:
             self._bar.update()
             if isinstance(outcome, SwarmboxError):
                 raise outcome
-            yield outcome
+            yield outcome.load() if isinstance(outcome, Shelved) else outcome
 
     def __enter__(self) -> Self:
         return self

@@ -11,13 +11,14 @@ from ._errors import SwarmboxError
 from ._lookup import Lookup
 from ._progress import Progress
 from ._proto import api_pb2 as pb
+from ._reader import FEED_WAIT_S, Reader
 from ._submitter import MAX_BATCH_JOBS, Submitter
+from ._tags import stamp
 from ._tracker import Tracker
-from ._transport import CALL_TIMEOUT_S, Transport
+from ._transport import Transport
 from ._types import Job, Outcome, to_request
 
 MAX_UNANSWERED_JOBS = 100_000  # submit waits above this
-_FEED_WAIT_S = 1.0
 
 
 class AsyncRun:
@@ -35,9 +36,10 @@ class AsyncRun:
         self._tracker = Tracker(max_reruns, self._submitter.send)
         self._lookup = Lookup(transport, self._tracker)
         self._resumed = bool(cursor)
-        self._read_up_to = cursor
-        self._next_page: asyncio.Task[pb.ReadFeedResponse] | None = None
+        self._life = secrets.token_bytes(8)
         self._changed = asyncio.Event()
+        self._reader = Reader(transport, self._tracker, self.name, cursor, self._changed.set)
+        self._looked_back = False
         self._cancelled = False
 
     @property
@@ -74,9 +76,7 @@ class AsyncRun:
         """Drop the jobs that have not started, and kill every live sandbox of the run."""
         self._cancelled = True
         self._changed.set()
-        if page := self._next_page:
-            page.cancel()
-            await asyncio.gather(page, return_exceptions=True)
+        self._reader.stop()
         await self._submitter.stop()
         # Killing a run waits to hear from every worker, which would add a second to each batch.
         if self._private and not self._tracker.live and not self._submitter.unanswered:
@@ -94,16 +94,34 @@ class AsyncRun:
         remaining, mint_key = iter(jobs), self._tracker.mint_key
         while batch := list(itertools.islice(remaining, MAX_BATCH_JOBS)):
             requests = [to_request(job, self.name, job.key or mint_key()) for job in batch]
+            for job, request in zip(batch, requests, strict=True):
+                if job.key and not self._private:  # so it may be submitted again after a crash
+                    stamp(request, self._life)
             keys.extend(request.key for request in requests)
             yield requests
 
     async def _add(self, requests: list[pb.CreateRequest]) -> None:
+        if not self._looked_back and any(request.tag for request in requests):
+            self._looked_back = True
+            await self._look_back()
         await self._until_unanswered(MAX_UNANSWERED_JOBS - len(requests))
         if self._cancelled:
             raise RuntimeError(f"run {self.name} was cancelled")
         for request in requests:
             self._tracker.add(request)
         await asyncio.sleep(0)  # let these leave while the next are encoded
+
+    async def _look_back(self) -> None:
+        """Read what an earlier trainer left, so that no job which has a result is started again.
+
+        Creates must not depend on the feed, so this gives up on one that is slow or failing. A job
+        still gets its result, and at worst a sandbox is wasted.
+        """
+        with contextlib.suppress(TimeoutError, SwarmboxError):
+            while not (self._reader.caught_up or self._tracker.shelf.full or self._cancelled):
+                async with asyncio.timeout(FEED_WAIT_S):
+                    while not self._cancelled and not self._reader.take_page():
+                        await self._change()
 
     def _answered(self, key: str, answer: str | SwarmboxError) -> None:
         if isinstance(answer, SwarmboxError):
@@ -121,43 +139,26 @@ class AsyncRun:
     async def _change(self) -> None:
         self._changed.clear()
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_FEED_WAIT_S):
+            async with asyncio.timeout(FEED_WAIT_S):
                 await self._changed.wait()
 
     async def _advance(self) -> bool:
         """Wait briefly for more outcomes to be ready. Return False if there will be no more."""
         if self._tracker.ready:
             return True
-        self.cursor = self._read_up_to
+        if not self._tracker.shelf:  # whose results the next trainer would have to find again
+            self.cursor = self._reader.cursor
         if self._cancelled or not self._tracker.open_jobs:
             return False
         if not self._tracker.live:  # or else the run's own sandboxes will make room
             self._submitter.raise_if_stalled()
 
-        page = self._next_page or self._read_ahead()
-        if not page.done():
+        if self._tracker.expired and not self._reader.from_start:
+            self._reader.rewind()
+        elif self._reader.caught_up:
+            self._tracker.retry_expired()
+        if not self._reader.take_page():
             await self._change()
-        if page.done() and page is self._next_page and not self._cancelled:
-            self._next_page = None
-            await self._take(page.result())
-        return True
-
-    async def _take(self, page: pb.ReadFeedResponse) -> None:
-        self._read_up_to = page.cursor
-        self._read_ahead()
-        for result in page.results:
-            self._tracker.result(result)
-        for sandbox_id in page.lost:
-            self._tracker.loss(sandbox_id, "lost")
-        for sandbox_id in page.result_lost:
-            self._tracker.loss(sandbox_id, "result_lost")
-        if not (page.results or page.lost or page.result_lost):
+        elif self._reader.dry:
             await self._lookup.run()
-
-    def _read_ahead(self) -> asyncio.Task[pb.ReadFeedResponse]:
-        request = pb.ReadFeedRequest(run=self.name, cursor=self._read_up_to, wait_s=_FEED_WAIT_S)
-        timeout_s = _FEED_WAIT_S + CALL_TIMEOUT_S
-        call = self._transport.call("ReadFeed", request, pb.ReadFeedResponse, timeout_s)
-        self._next_page = asyncio.create_task(call)
-        self._next_page.add_done_callback(lambda _: self._changed.set())
-        return self._next_page
+        return True

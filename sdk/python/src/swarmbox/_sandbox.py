@@ -103,8 +103,7 @@ class AsyncSandbox:
             await self._transport.call("WriteFile", request, pb.Empty, _FILE_TIMEOUT_S)
 
     async def state(self) -> State:
-        sandbox = await self._transport.call("Get", pb.SandboxRequest(id=self.id), pb.Sandbox)
-        return State(pb.State.Name(sandbox.state))
+        return State(pb.State.Name((await self._get()).state))
 
     async def result(self) -> Result:
         """Wait for the sandbox's own command to end, and for its result to be stored."""
@@ -115,10 +114,10 @@ class AsyncSandbox:
             with contextlib.suppress(NotFound):
                 result = await self._transport.call("GetResult", request, pb.Result, timeout_s)
                 return from_result(result, result.key)
-            state = await self.state()
-            if state is State.LOST:
+            sandbox = await self._get()
+            if not sandbox.result_stored and (sandbox.state == pb.lost or sandbox.result_lost):
                 raise SandboxLost(f"sandbox {self.id} was lost")
-            if state is State.EXITED:
+            if sandbox.state == pb.exited:
                 exited_at = exited_at or time.monotonic()
                 if time.monotonic() - exited_at > self._transport.patience_s:
                     raise Unavailable(f"sandbox {self.id} exited, but its result is not stored")
@@ -132,6 +131,9 @@ class AsyncSandbox:
 
     async def __aexit__(self, *_: object) -> None:
         await self.kill()
+
+    async def _get(self) -> pb.Sandbox:
+        return await self._transport.call("Get", pb.SandboxRequest(id=self.id), pb.Sandbox)
 
     @contextlib.asynccontextmanager
     async def _telling_loss(self) -> AsyncIterator[None]:

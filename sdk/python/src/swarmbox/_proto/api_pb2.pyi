@@ -79,7 +79,7 @@ class File(_message.Message):
     def __init__(self, path: _Optional[str] = ..., content: _Optional[bytes] = ..., executable: bool = ...) -> None: ...
 
 class CreateRequest(_message.Message):
-    __slots__ = ("run", "key", "command", "env", "stdin", "files", "output_files", "cpu_millis", "memory_mib", "labels", "timeout_s", "max_result_bytes", "root", "writable_root")
+    __slots__ = ("run", "key", "command", "env", "stdin", "files", "output_files", "cpu_millis", "memory_mib", "labels", "timeout_s", "max_result_bytes", "root", "writable_root", "tag")
     class EnvEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -108,6 +108,7 @@ class CreateRequest(_message.Message):
     MAX_RESULT_BYTES_FIELD_NUMBER: _ClassVar[int]
     ROOT_FIELD_NUMBER: _ClassVar[int]
     WRITABLE_ROOT_FIELD_NUMBER: _ClassVar[int]
+    TAG_FIELD_NUMBER: _ClassVar[int]
     run: str
     key: str
     command: _containers.RepeatedScalarFieldContainer[str]
@@ -122,7 +123,8 @@ class CreateRequest(_message.Message):
     max_result_bytes: int
     root: str
     writable_root: bool
-    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., output_files: _Optional[_Iterable[str]] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ..., timeout_s: _Optional[float] = ..., max_result_bytes: _Optional[int] = ..., root: _Optional[str] = ..., writable_root: bool = ...) -> None: ...
+    tag: bytes
+    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., output_files: _Optional[_Iterable[str]] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ..., timeout_s: _Optional[float] = ..., max_result_bytes: _Optional[int] = ..., root: _Optional[str] = ..., writable_root: bool = ..., tag: _Optional[bytes] = ...) -> None: ...
 
 class Sandbox(_message.Message):
     __slots__ = ("id", "worker", "state", "stale", "run", "exit_code", "reason", "result_stored", "result_lost", "labels")
@@ -206,7 +208,7 @@ class WaitRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ..., wait_s: _Optional[float] = ...) -> None: ...
 
 class Result(_message.Message):
-    __slots__ = ("id", "exit_code", "reason", "stdout", "stderr", "files", "truncated", "run", "key", "labels", "accepted_us", "started_us", "ended_us")
+    __slots__ = ("id", "exit_code", "reason", "stdout", "stderr", "files", "truncated", "run", "key", "labels", "accepted_us", "started_us", "ended_us", "tag")
     class LabelsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -227,6 +229,7 @@ class Result(_message.Message):
     ACCEPTED_US_FIELD_NUMBER: _ClassVar[int]
     STARTED_US_FIELD_NUMBER: _ClassVar[int]
     ENDED_US_FIELD_NUMBER: _ClassVar[int]
+    TAG_FIELD_NUMBER: _ClassVar[int]
     id: str
     exit_code: int
     reason: Reason
@@ -240,7 +243,8 @@ class Result(_message.Message):
     accepted_us: int
     started_us: int
     ended_us: int
-    def __init__(self, id: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., stdout: _Optional[bytes] = ..., stderr: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., truncated: bool = ..., run: _Optional[str] = ..., key: _Optional[str] = ..., labels: _Optional[_Mapping[str, str]] = ..., accepted_us: _Optional[int] = ..., started_us: _Optional[int] = ..., ended_us: _Optional[int] = ...) -> None: ...
+    tag: bytes
+    def __init__(self, id: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., stdout: _Optional[bytes] = ..., stderr: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., truncated: bool = ..., run: _Optional[str] = ..., key: _Optional[str] = ..., labels: _Optional[_Mapping[str, str]] = ..., accepted_us: _Optional[int] = ..., started_us: _Optional[int] = ..., ended_us: _Optional[int] = ..., tag: _Optional[bytes] = ...) -> None: ...
 
 class ExecRequest(_message.Message):
     __slots__ = ("id", "command", "env", "stdin", "cwd", "timeout_s")
