@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -20,8 +20,6 @@ import (
 const (
 	maxBodyBytes = rpc.MaxMessageBytes
 	bodyTimeout  = time.Minute
-	// retryAfterSeconds is the shortest wait that the header can express.
-	retryAfterSeconds = "1"
 )
 
 var httpStatuses = map[apiv1.Error_Code]int{
@@ -114,7 +112,7 @@ func writeError(w http.ResponseWriter, err error) {
 	}
 	switch status {
 	case http.StatusTooManyRequests:
-		w.Header().Set("Retry-After", retryAfterSeconds)
+		w.Header().Set("Retry-After", fmt.Sprint(max(1, math.Ceil(e.RetryAfterS)))) // in whole seconds
 	case http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}
@@ -123,9 +121,8 @@ func writeError(w http.ResponseWriter, err error) {
 	_, _ = w.Write(append(errorJSON(e), '\n'))
 }
 
+// errorJSON leaves out when to retry, which HTTP has a header for.
 func errorJSON(e *apiv1.Error) []byte {
-	// A message may quote bad input, and only invalid UTF-8 can make encoding fail.
-	message := strings.ToValidUTF8(e.Message, "\uFFFD")
-	data, _ := jsonFormat.Marshal(&apiv1.Error{Code: e.Code, Message: message, Retryable: e.Retryable})
+	data, _ := json.Marshal(map[string]any{"code": e.Code.String(), "message": e.Message, "retryable": e.Retryable}) // it cannot fail
 	return data
 }

@@ -155,7 +155,7 @@ const (
 	Error_conflict Error_Code = 3
 	// 410: it was kept for its retention, and is gone.
 	Error_expired Error_Code = 4
-	// 429: there is no room. Nothing was started.
+	// 429: there is no room, or more is offered than can be started. Nothing was started.
 	Error_refused Error_Code = 5
 	// 503: the outcome is unknown. Retry, with the same key.
 	Error_unavailable Error_Code = 6
@@ -256,10 +256,13 @@ func (*Empty) Descriptor() ([]byte, []int) {
 
 // Error is the body of every HTTP error, and a detail of every gRPC error.
 type Error struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          Error_Code             `protobuf:"varint,1,opt,name=code,proto3,enum=swarmbox.v1.Error_Code" json:"code,omitempty"`
-	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Retryable     bool                   `protobuf:"varint,3,opt,name=retryable,proto3" json:"retryable,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Code      Error_Code             `protobuf:"varint,1,opt,name=code,proto3,enum=swarmbox.v1.Error_Code" json:"code,omitempty"`
+	Message   string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Retryable bool                   `protobuf:"varint,3,opt,name=retryable,proto3" json:"retryable,omitempty"`
+	// About how long to wait before sending it again, or 0 for no advice. It grows with the crowd that is
+	// waiting, so a client needs no backoff of its own, only jitter.
+	RetryAfterS   float64 `protobuf:"fixed64,4,opt,name=retry_after_s,json=retryAfterS,proto3" json:"retry_after_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +316,13 @@ func (x *Error) GetRetryable() bool {
 		return x.Retryable
 	}
 	return false
+}
+
+func (x *Error) GetRetryAfterS() float64 {
+	if x != nil {
+		return x.RetryAfterS
+	}
+	return 0
 }
 
 type File struct {
@@ -2495,11 +2505,12 @@ var File_api_v1_api_proto protoreflect.FileDescriptor
 const file_api_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/v1/api.proto\x12\vswarmbox.v1\"\a\n" +
-	"\x05Empty\"\x88\x02\n" +
+	"\x05Empty\"\xac\x02\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.swarmbox.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
-	"\tretryable\x18\x03 \x01(\bR\tretryable\"\x99\x01\n" +
+	"\tretryable\x18\x03 \x01(\bR\tretryable\x12\"\n" +
+	"\rretry_after_s\x18\x04 \x01(\x01R\vretryAfterS\"\x99\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10code_unspecified\x10\x00\x12\x0f\n" +
 	"\vbad_request\x10\x01\x12\r\n" +
