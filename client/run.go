@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"iter"
 	"time"
 
@@ -114,8 +115,8 @@ func (c *Client) Runs(ctx context.Context) ([]*apiv1.Run, error) {
 	return resp.GetRuns(), err
 }
 
-// KillRun kills every live sandbox of a run.
+// KillRun kills every sandbox of a run. Once it has returned nil, the run's name is safe to use again.
 func (c *Client) KillRun(ctx context.Context, run string) error {
-	_, err := call(ctx, c, (*scheduler).KillRun, &apiv1.KillRunRequest{Run: run}, 0)
+	_, err := call(ctx, c, (*scheduler).KillRun, &apiv1.KillRunRequest{Run: run, Key: rand.Text()}, 0)
 	return err
 }

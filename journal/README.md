@@ -16,6 +16,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [state-streams.md](state-streams.md) | Digests against every update, and why cells should be few and large |
 | [ledger-state.md](ledger-state.md) | What a ledger keeps, which clocks it trusts, and how often it writes |
 | [reads-after-a-restart.md](reads-after-a-restart.md) | A restarted ledger can say neither running nor lost for 10.5 s, so the last reads wait |
+| [killing-a-run.md](killing-a-run.md) | KillRun waits for every worker, so that it spares the run's next use |
 | [ledger-log.md](ledger-log.md) | Raft believes its disk, so a replica compares disks before etcd starts |
 | [result-segments.md](result-segments.md) | Results travel in segments that many workers share, not in an object each |
 | [catching-up.md](catching-up.md) | Readers, and not the store, were slow after an outage, so pages come in a stream |

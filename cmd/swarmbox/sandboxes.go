@@ -166,7 +166,7 @@ func killCommand() *cobra.Command {
 		}
 		err := s.KillRun(ctx, *run)
 		if err == nil {
-			s.show.Note("the live sandboxes of %s are being killed", *run)
+			s.show.Note("the live sandboxes of %s have been killed", *run)
 		}
 		return err
 	})

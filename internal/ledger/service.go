@@ -74,13 +74,20 @@ func (l *ledger) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*api
 	return read(ctx, l, func(s *state.State) *apiv1.ListRunsResponse { return s.ListRuns(req) })
 }
 
+func (l *ledger) Now(ctx context.Context, _ *apiv1.Empty) (*nodev1.Moment, error) {
+	return read(ctx, l, func(s *state.State) *nodev1.Moment { return s.Now(time.Now()) })
+}
+
 func (l *ledger) CancelRun(ctx context.Context, req *nodev1.CancelRunRequest) (*apiv1.Empty, error) {
-	cancels, err := write(ctx, l, l.urgent, &ledgerv1.Command{CancelRun: req}, (*state.State).Cancels)
+	number, err := write(ctx, l, l.urgent, &ledgerv1.Command{CancelRun: req}, func(s *state.State) uint64 { return s.CancelNumber(req) })
 	if err != nil {
 		return nil, err
 	}
+	if number == 0 {
+		return nil, sandbox.Conflict("the request was held up on its way to the ledger of cell %d", l.cfg.Cell)
+	}
 	for range ctxtime.Ticks(ctx, 20*time.Millisecond) {
-		if peek(l, func(s *state.State) bool { return s.CarriedOut(cancels, time.Now()) }) {
+		if peek(l, func(s *state.State) bool { return s.CarriedOut(req.Run, number) }) {
 			return &apiv1.Empty{}, nil
 		}
 	}

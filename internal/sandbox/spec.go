@@ -52,8 +52,6 @@ func Normalize(spec *Spec) error {
 	}
 
 	switch {
-	case len(spec.Key) > MaxKeyBytes || !isText(spec.Key):
-		return BadRequest("key must be text of at most %d bytes", MaxKeyBytes)
 	case len(spec.Tag) > MaxTagBytes:
 		return BadRequest("tag must be at most %d bytes", MaxTagBytes)
 	case spec.CpuMillis < MinCPUMillis:
@@ -67,7 +65,7 @@ func Normalize(spec *Spec) error {
 	case spec.Root != "" && !isName(spec.Root):
 		return BadRequest("root %s", nameRule)
 	}
-	return cmp.Or(CheckRun(spec.Run), CheckTimeout(spec.TimeoutS),
+	return cmp.Or(CheckRun(spec.Run), CheckKey(spec.Key), CheckTimeout(spec.TimeoutS),
 		CheckCommand(spec.Command, spec.Env), checkLabels(spec.Labels), checkFiles(spec))
 }
 
@@ -77,6 +75,14 @@ const nameRule = "must be 1 to 128 letters, digits or any of - _ . : @ + =, and 
 func CheckRun(run string) error {
 	if !isName(run) {
 		return BadRequest("run %s", nameRule)
+	}
+	return nil
+}
+
+// CheckKey checks an idempotency key.
+func CheckKey(key string) error {
+	if len(key) > MaxKeyBytes || !isText(key) {
+		return BadRequest("key must be text of at most %d bytes", MaxKeyBytes)
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -15,11 +14,7 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-const (
-	defaultListLimit, maxListLimit = 1000, 10_000
-	// A cancellation waits for every worker's next publish.
-	cancelPatience, cancelTimeout = 2 * time.Second, 10 * time.Second
-)
+const defaultListLimit, maxListLimit = 1000, 10_000
 
 // askAll makes a call on every cell. One that fails does not stop the others.
 func askAll[Req, Resp any](ctx context.Context, s *Scheduler, patience time.Duration, method ledgerclient.Method[Req, Resp], req Req) ([]Resp, error) {
@@ -86,16 +81,6 @@ func (s *Scheduler) List(ctx context.Context, req *apiv1.ListRequest) (*apiv1.Li
 		after = sandbox.ID{}
 	}
 	return resp, nil
-}
-
-func (s *Scheduler) KillRun(ctx context.Context, req *apiv1.KillRunRequest) (*apiv1.Empty, error) {
-	if err := sandbox.CheckRun(req.Run); err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, cancelTimeout)
-	defer cancel()
-	_, err := askAll(ctx, s, cancelPatience, nodev1.LedgerClient.CancelRun, &nodev1.CancelRunRequest{Run: req.Run, Nonce: rand.Uint64()})
-	return &apiv1.Empty{}, err
 }
 
 func (s *Scheduler) ReadFeed(ctx context.Context, req *apiv1.ReadFeedRequest) (*apiv1.ReadFeedResponse, error) {

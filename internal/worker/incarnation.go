@@ -32,15 +32,13 @@ var (
 
 // An incarnation is one unbroken lease, and the sandboxes that live under it.
 type incarnation struct {
-	number     uint32
-	ctx        context.Context // ends with it
-	lease      *lease.Lease
-	enclosure  runtime.Enclosure // nil until the first renewal
-	boxes      map[uint64]*box
-	toKill     []*box             // of cancelled runs
-	dying      map[*box]time.Time // those that have been killed, and when
-	extraKills int                // how many more than one may be in progress
-	unacked    *nodev1.PublishRequest
+	number    uint32
+	ctx       context.Context // ends with it
+	lease     *lease.Lease
+	enclosure runtime.Enclosure // nil until the first renewal
+	boxes     map[uint64]*box
+	kills     kills
+	unacked   *nodev1.PublishRequest
 }
 
 // live runs one incarnation after another, until ctx ends or the worker has drained.
@@ -55,7 +53,7 @@ func (w *worker) live(ctx context.Context) error {
 		w.cfg.Logger.Info("joined", "incarnation", previous)
 
 		incCtx, end := context.WithCancel(ctx)
-		inc := &incarnation{number: previous, ctx: incCtx, lease: lease.New(w.cfg.Name, joined), boxes: map[uint64]*box{}, dying: map[*box]time.Time{}}
+		inc := &incarnation{number: previous, ctx: incCtx, lease: lease.New(w.cfg.Name, joined), boxes: map[uint64]*box{}, kills: newKills()}
 		err = w.keepLease(inc)
 		end()
 		if closeErr := w.fence(inc); closeErr != nil {
@@ -135,8 +133,8 @@ func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
 	default:
 	}
 	req := inc.lease.Next(time.Now())
-	req.Free, req.Draining, req.Killing = w.freeSoon(inc).Proto(), w.draining, len(inc.dying) > 0
-	stalled = stalled || inc.killIsStuck()
+	req.Free, req.Draining, req.KillingRuns = w.freeSoon(inc).Proto(), w.draining, inc.kills.runs()
+	stalled = stalled || inc.kills.dyingFor(stuckKill) > 0
 	req.Wanted = w.wanted.recent(time.Now())
 	if inc.lease.Waiting() {
 		w.tell()

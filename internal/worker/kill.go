@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 const (
 	maxKillsAtOnce = 32
 	quickKill      = 200 * time.Millisecond
+	// One that takes longer than this no longer counts among the few, so it cannot hold up the rest.
+	slowKill = 500 * time.Millisecond
 	// A sandbox that was killed this long ago may be dead, with the kernel yet to say so.
 	stuckKill = 2 * time.Second
 )
@@ -34,36 +37,65 @@ func (w *worker) Kill(_ context.Context, req *apiv1.SandboxRequest) (*apiv1.Empt
 	return &apiv1.Empty{}, nil
 }
 
-// cancelRuns kills the runs' present sandboxes. Publishes say that it is at work until they are dead.
+// kills are the sandboxes of cancelled runs that have yet to end. They are guarded by the worker's mu.
+type kills struct {
+	left    map[string]int     // by run
+	waiting []*box             // not yet killed
+	dying   map[*box]time.Time // killed, and when
+	extra   int                // how many more than one may be in progress
+}
+
+func newKills() kills { return kills{left: map[string]int{}, dying: map[*box]time.Time{}} }
+
+// runs lists those that are still being killed.
+func (k *kills) runs() []string { return slices.Collect(maps.Keys(k.left)) }
+
+// dyingFor counts the sandboxes that were killed at least this long ago.
+func (k *kills) dyingFor(d time.Duration) (n int) {
+	for _, killedAt := range k.dying {
+		if time.Since(killedAt) >= d {
+			n++
+		}
+	}
+	return n
+}
+
+// cancelRuns kills the runs' present sandboxes. Publishes name each run until its own are dead.
 func (w *worker) cancelRuns(inc *incarnation, runs []string) {
 	if len(runs) == 0 {
 		return
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	var started []*box
+	k := &inc.kills
 	for _, b := range inc.boxes {
-		if slices.Contains(runs, b.run) {
-			if b.killed = true; b.process != nil {
-				started = append(started, b)
-			}
+		if !slices.Contains(runs, b.run) {
+			continue
+		}
+		if b.killed = true; b.process != nil && !b.cancelled && !b.ended {
+			b.cancelled = true
+			k.left[b.run]++
+			k.waiting = append(k.waiting, b)
 		}
 	}
-	inc.toKill = append(inc.toKill, started...)
-	w.killMore(inc)
+	w.killMore(k)
 	w.tell() // the caller is waiting to hear
 }
 
 // killMore is called with mu held.
-func (w *worker) killMore(inc *incarnation) {
-	for len(inc.toKill) > 0 && len(inc.dying) <= inc.extraKills {
-		b := inc.toKill[0]
-		inc.toKill[0], inc.toKill = nil, inc.toKill[1:]
-		if _, dying := inc.dying[b]; dying || b.ended {
+func (w *worker) killMore(k *kills) {
+	for len(k.waiting) > 0 && len(k.dying)-k.dyingFor(slowKill) <= k.extra {
+		b := k.waiting[0]
+		if k.waiting[0], k.waiting = nil, k.waiting[1:]; b.ended {
 			continue
 		}
-		inc.dying[b] = time.Now()
+		k.dying[b] = time.Now()
 		go b.process.Kill()
+		time.AfterFunc(slowKill, func() {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.killMore(k)
+		})
 	}
 }
 
@@ -71,29 +103,25 @@ func (w *worker) killMore(inc *incarnation) {
 func (w *worker) noteEnd(inc *incarnation, b *box) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	b.ended = true
-	killedAt, dying := inc.dying[b]
+	if b.ended = true; !b.cancelled {
+		return
+	}
+	k := &inc.kills
+	if k.left[b.run]--; k.left[b.run] == 0 {
+		delete(k.left, b.run)
+		w.tell()
+	}
+	killedAt, dying := k.dying[b]
 	if !dying {
 		return
 	}
-	delete(inc.dying, b)
+	delete(k.dying, b)
 	if time.Since(killedAt) < quickKill {
-		inc.extraKills = min(inc.extraKills+1, maxKillsAtOnce-1)
+		k.extra = min(k.extra+1, maxKillsAtOnce-1)
 	} else {
-		inc.extraKills /= 2
+		k.extra /= 2
 	}
-	if w.killMore(inc); len(inc.dying) == 0 {
-		inc.extraKills = 0
-		w.tell()
+	if w.killMore(k); len(k.dying) == k.dyingFor(slowKill) {
+		k.extra = 0
 	}
-}
-
-// killIsStuck is called with mu held.
-func (inc *incarnation) killIsStuck() bool {
-	for _, killedAt := range inc.dying {
-		if time.Since(killedAt) > stuckKill {
-			return true
-		}
-	}
-	return false
 }

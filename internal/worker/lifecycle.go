@@ -33,6 +33,7 @@ type box struct {
 	started      chan struct{} // made by a call that waits for the start
 	undecided    bool          // its key may yet go to another candidate
 	killed       bool
+	cancelled    bool // it is among its incarnation's kills
 	ended        bool
 	released     bool
 }

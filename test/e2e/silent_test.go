@@ -17,3 +17,18 @@ func TestAnExecOnASilentWorkerEndsWhenItsSandboxIsLost(t *testing.T) {
 	failed := a.fails(503, "POST", "/v1/sandboxes/"+sb.ID+"/exec", object{"command": []string{"sleep", "600"}, "timeout_s": 600})
 	require.Contains(t, failed.Message, "was lost")
 }
+
+func TestKillRunSparesWhatIsCreatedAfterItReturned(t *testing.T) {
+	c, a := start(t, cluster.Plan{Workers: workers(1, 8)})
+	s := newSleepers()
+	old := a.waitForState(a.create(s.request("r", 0)).ID, "running")
+	c.Node(old.Worker).Pause()
+	defer time.AfterFunc(4500*time.Millisecond, c.Node(old.Worker).Resume).Stop()
+	time.Sleep(3500 * time.Millisecond) // until the ledger takes the worker for silent
+	ok[object](a, "DELETE", "/v1/runs/r?key=k", nil)
+	require.Empty(t, s.scan(), "it returned before the worker had heard")
+
+	next := a.create(object{"run": "r", "key": "next", "command": []string{"sleep", "3"}})
+	ok[object](a, "DELETE", "/v1/runs/r?key=k", nil) // an attempt that was held up on its way
+	require.Equal(t, "completed", a.result(next.ID).Reason)
+}

@@ -34,7 +34,7 @@ func (s *State) expire(e *ledgerv1.Expire) {
 		}
 	}
 	s.expireResults(max(retention, time.Duration(e.ResultRetentionMs)*time.Millisecond))
-	s.expireCancels()
+	s.expireCancels(retention)
 }
 
 func (s *State) expireResults(retention time.Duration) {

@@ -47,7 +47,7 @@ func readAll(s *State, source *protofuzz.Source, now time.Time) {
 	publish := protofuzz.Fill(source, &nodev1.PublishRequest{})
 	s.Publish(publish, now)
 	s.Published(publish)
-	s.CarriedOut(s.Cancels(), now)
+	s.CarriedOut("a", s.CancelNumber(protofuzz.Fill(source, &nodev1.CancelRunRequest{})))
 	s.Digest()
 }
 

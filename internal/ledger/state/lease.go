@@ -15,8 +15,6 @@ const (
 	// A cell takes about one publish in this time, until its workers are down to one a second each.
 	lingerPerWorker = time.Millisecond
 	maxLinger       = timing.PublishEvery
-	// cancelMemory is how long a cancellation is remembered in case its request is repeated.
-	cancelMemory = time.Minute
 )
 
 type incarnation struct {
@@ -130,11 +128,7 @@ func (s *State) Published(req *nodev1.PublishRequest) *nodev1.PublishResponse {
 	}
 	resp.LingerMs = s.lingerMs()
 	resp.Renewed = inc.Renewed >= req.Number
-	for i, cancel := range s.head.Cancels {
-		if s.head.CancelsDropped+uint64(i) >= req.Cancels {
-			resp.CancelledRuns = append(resp.CancelledRuns, cancel.Request.Run)
-		}
-	}
+	resp.CancelledRuns = s.cancelledSince(req.Cancels)
 	return resp
 }
 
@@ -207,32 +201,4 @@ func (s *State) heardSinceCatchUp(inc *incarnation) bool {
 // caught up. Until then, another replica can answer for more of them.
 func (s *State) warm(now time.Time) bool {
 	return !s.caughtUpAt.IsZero() && now.Sub(s.caughtUpAt) > timing.LogPause
-}
-
-// Cancels counts the run cancellations so far.
-func (s *State) Cancels() uint64 { return s.head.CancelsDropped + uint64(len(s.head.Cancels)) }
-
-func (s *State) cancelRun(req *nodev1.CancelRunRequest) {
-	if !slices.ContainsFunc(s.head.Cancels, func(c *ledgerv1.Cancel) bool { return c.Request.Nonce == req.Nonce }) {
-		s.head.Cancels = append(s.head.Cancels, &ledgerv1.Cancel{Request: req, AtMs: s.steadyMs()})
-	}
-}
-
-// CarriedOut reports whether every worker that is in touch has carried out that many cancellations.
-// One that is silent will do so when it is back, or be fenced.
-func (s *State) CarriedOut(cancels uint64, now time.Time) bool {
-	return !slices.ContainsFunc(s.live, func(inc *incarnation) bool {
-		return (inc.Last.Cancels < cancels || inc.Last.Killing) && now.Sub(inc.renewedAt) < timing.QuietAfter
-	})
-}
-
-func (s *State) expireCancels() {
-	needed := s.Cancels()
-	for _, inc := range s.live {
-		needed = min(needed, inc.Last.Cancels)
-	}
-	for s.head.CancelsDropped < needed && s.age(s.head.Cancels[0].AtMs) > cancelMemory {
-		s.head.Cancels = s.head.Cancels[1:]
-		s.head.CancelsDropped++
-	}
 }

@@ -40,6 +40,7 @@ var callers = map[string][]credentials.Role{
 	nodev1.Ledger_Status_FullMethodName:        {scheduler},
 	nodev1.Ledger_List_FullMethodName:          {scheduler},
 	nodev1.Ledger_ListRuns_FullMethodName:      {scheduler},
+	nodev1.Ledger_Now_FullMethodName:           {scheduler},
 	nodev1.Ledger_CancelRun_FullMethodName:     {scheduler},
 	nodev1.Ledger_Decide_FullMethodName:        {worker, scheduler},
 	nodev1.Ledger_Bindings_FullMethodName:      {worker},

@@ -1756,8 +1756,11 @@ func (x *ListResponse) GetCursor() string {
 }
 
 type KillRunRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// Makes a retry part of the same call, so that an attempt which was given up on cannot kill what
+	// is created after another has succeeded. Each new call needs a new key, or none.
+	Key           string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1795,6 +1798,13 @@ func (*KillRunRequest) Descriptor() ([]byte, []int) {
 func (x *KillRunRequest) GetRun() string {
 	if x != nil {
 		return x.Run
+	}
+	return ""
+}
+
+func (x *KillRunRequest) GetKey() string {
+	if x != nil {
+		return x.Key
 	}
 	return ""
 }
@@ -2649,9 +2659,10 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"Z\n" +
 	"\fListResponse\x122\n" +
 	"\tsandboxes\x18\x01 \x03(\v2\x14.swarmbox.v1.SandboxR\tsandboxes\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\"\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"4\n" +
 	"\x0eKillRunRequest\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\tR\x03run\"\x90\x01\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\x90\x01\n" +
 	"\x0fReadFeedRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1c\n" +

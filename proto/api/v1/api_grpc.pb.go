@@ -74,7 +74,8 @@ type SwarmboxClient interface {
 	ListRuns(ctx context.Context, in *ListRunsRequest, opts ...grpc.CallOption) (*ListRunsResponse, error)
 	// List pages through the sandboxes of a run that have started and not expired.
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
-	// KillRun kills every live sandbox of a run. The run's name can be used again afterwards.
+	// KillRun kills every sandbox of a run that was created before the call, and none that is created
+	// after it has returned. It waits for a silent worker to come back or be lost, which can take 15 s.
 	KillRun(ctx context.Context, in *KillRunRequest, opts ...grpc.CallOption) (*Empty, error)
 	// ReadFeed returns a run's next results and losses. Following its cursor gives each once. A page is
 	// about 8 MiB, or more with large results, so raise gRPC's limit on a received message to 128 MiB.
@@ -349,7 +350,8 @@ type SwarmboxServer interface {
 	ListRuns(context.Context, *ListRunsRequest) (*ListRunsResponse, error)
 	// List pages through the sandboxes of a run that have started and not expired.
 	List(context.Context, *ListRequest) (*ListResponse, error)
-	// KillRun kills every live sandbox of a run. The run's name can be used again afterwards.
+	// KillRun kills every sandbox of a run that was created before the call, and none that is created
+	// after it has returned. It waits for a silent worker to come back or be lost, which can take 15 s.
 	KillRun(context.Context, *KillRunRequest) (*Empty, error)
 	// ReadFeed returns a run's next results and losses. Following its cursor gives each once. A page is
 	// about 8 MiB, or more with large results, so raise gRPC's limit on a received message to 128 MiB.

@@ -692,9 +692,11 @@ func (x *Header) GetFeedExpired() uint64 {
 }
 
 type Cancel struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Request       *v1.CancelRunRequest   `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	AtMs          int64                  `protobuf:"varint,2,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Request *v1.CancelRunRequest   `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	AtMs    int64                  `protobuf:"varint,2,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	// Another has done its work since it began, so workers are not told of it.
+	Overtaken     bool `protobuf:"varint,3,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,6 +743,13 @@ func (x *Cancel) GetAtMs() int64 {
 		return x.AtMs
 	}
 	return 0
+}
+
+func (x *Cancel) GetOvertaken() bool {
+	if x != nil {
+		return x.Overtaken
+	}
+	return false
 }
 
 type StoredSegment struct {
@@ -1212,10 +1221,11 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bsegments\x18\r \x03(\v2!.swarmbox.ledger.v1.StoredSegmentR\bsegments\x12)\n" +
 	"\x10segments_dropped\x18\x0e \x01(\rR\x0fsegmentsDropped\x12\x1b\n" +
 	"\tfeed_head\x18\x0f \x01(\x04R\bfeedHead\x12!\n" +
-	"\ffeed_expired\x18\x10 \x01(\x04R\vfeedExpired\"[\n" +
+	"\ffeed_expired\x18\x10 \x01(\x04R\vfeedExpired\"y\n" +
 	"\x06Cancel\x12<\n" +
 	"\arequest\x18\x01 \x01(\v2\".swarmbox.node.v1.CancelRunRequestR\arequest\x12\x13\n" +
-	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\"q\n" +
+	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x1c\n" +
+	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"q\n" +
 	"\rStoredSegment\x12-\n" +
 	"\x04name\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\x04name\x12\x1c\n" +
 	"\tcollector\x18\x02 \x01(\tR\tcollector\x12\x13\n" +

@@ -474,6 +474,7 @@ const (
 	Ledger_Status_FullMethodName        = "/swarmbox.node.v1.Ledger/Status"
 	Ledger_List_FullMethodName          = "/swarmbox.node.v1.Ledger/List"
 	Ledger_ListRuns_FullMethodName      = "/swarmbox.node.v1.Ledger/ListRuns"
+	Ledger_Now_FullMethodName           = "/swarmbox.node.v1.Ledger/Now"
 	Ledger_CancelRun_FullMethodName     = "/swarmbox.node.v1.Ledger/CancelRun"
 	Ledger_Decide_FullMethodName        = "/swarmbox.node.v1.Ledger/Decide"
 	Ledger_Bindings_FullMethodName      = "/swarmbox.node.v1.Ledger/Bindings"
@@ -499,7 +500,10 @@ type LedgerClient interface {
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 	ListRuns(ctx context.Context, in *v1.ListRunsRequest, opts ...grpc.CallOption) (*v1.ListRunsResponse, error)
-	// CancelRun returns once every worker that is in touch has killed the run's sandboxes.
+	// Now is read before a CancelRun, to date it.
+	Now(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*Moment, error)
+	// CancelRun returns once every worker has killed the run's sandboxes, or been given up. It gives
+	// conflict if the request came too late, and will never take effect.
 	CancelRun(ctx context.Context, in *CancelRunRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 	// Decide is the key protocol's slow path.
 	Decide(ctx context.Context, in *DecideRequest, opts ...grpc.CallOption) (*DecideResponse, error)
@@ -590,6 +594,16 @@ func (c *ledgerClient) ListRuns(ctx context.Context, in *v1.ListRunsRequest, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(v1.ListRunsResponse)
 	err := c.cc.Invoke(ctx, Ledger_ListRuns_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) Now(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*Moment, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Moment)
+	err := c.cc.Invoke(ctx, Ledger_Now_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -718,7 +732,10 @@ type LedgerServer interface {
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	ListRuns(context.Context, *v1.ListRunsRequest) (*v1.ListRunsResponse, error)
-	// CancelRun returns once every worker that is in touch has killed the run's sandboxes.
+	// Now is read before a CancelRun, to date it.
+	Now(context.Context, *v1.Empty) (*Moment, error)
+	// CancelRun returns once every worker has killed the run's sandboxes, or been given up. It gives
+	// conflict if the request came too late, and will never take effect.
 	CancelRun(context.Context, *CancelRunRequest) (*v1.Empty, error)
 	// Decide is the key protocol's slow path.
 	Decide(context.Context, *DecideRequest) (*DecideResponse, error)
@@ -763,6 +780,9 @@ func (UnimplementedLedgerServer) List(context.Context, *ListRequest) (*ListRespo
 }
 func (UnimplementedLedgerServer) ListRuns(context.Context, *v1.ListRunsRequest) (*v1.ListRunsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRuns not implemented")
+}
+func (UnimplementedLedgerServer) Now(context.Context, *v1.Empty) (*Moment, error) {
+	return nil, status.Error(codes.Unimplemented, "method Now not implemented")
 }
 func (UnimplementedLedgerServer) CancelRun(context.Context, *CancelRunRequest) (*v1.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method CancelRun not implemented")
@@ -912,6 +932,24 @@ func _Ledger_ListRuns_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).ListRuns(ctx, req.(*v1.ListRunsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_Now_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Now(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Now_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Now(ctx, req.(*v1.Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1115,6 +1153,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListRuns",
 			Handler:    _Ledger_ListRuns_Handler,
+		},
+		{
+			MethodName: "Now",
+			Handler:    _Ledger_Now_Handler,
 		},
 		{
 			MethodName: "CancelRun",

@@ -81,7 +81,8 @@ class AsyncRun:
         # Killing a run waits to hear from every worker, which would add a second to each batch.
         if self._private and not self._tracker.live and not self._submitter.unanswered:
             return
-        await self._transport.call("KillRun", pb.KillRunRequest(run=self.name), pb.Empty)
+        request = pb.KillRunRequest(run=self.name, key=secrets.token_hex(16))
+        await self._transport.call("KillRun", request, pb.Empty)
 
     async def __aenter__(self) -> Self:
         return self

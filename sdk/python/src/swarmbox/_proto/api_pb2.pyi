@@ -357,10 +357,12 @@ class ListResponse(_message.Message):
     def __init__(self, sandboxes: _Optional[_Iterable[_Union[Sandbox, _Mapping]]] = ..., cursor: _Optional[str] = ...) -> None: ...
 
 class KillRunRequest(_message.Message):
-    __slots__ = ("run",)
+    __slots__ = ("run", "key")
     RUN_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
     run: str
-    def __init__(self, run: _Optional[str] = ...) -> None: ...
+    key: str
+    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ...) -> None: ...
 
 class ReadFeedRequest(_message.Message):
     __slots__ = ("run", "cursor", "partition", "partitions", "wait_s")

@@ -1,0 +1,83 @@
+package state
+
+import (
+	"slices"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/timing"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// A worker kills what it holds of a run at the moment that it hears of the cancellation. Creates do
+// not pass through the ledger, so nothing else can tell it which sandboxes came first. A cancellation
+// therefore spares later ones only because its caller waits until every worker has heard or is gone,
+// and because no copy of its request can take effect after that. See journal/killing-a-run.md.
+
+const (
+	// cancelWindow is how long after it began a request can take effect. Its caller waits longer than
+	// this and a lease together, so even one that is told of no success leaves nothing pending.
+	cancelWindow = timing.HarmlessCut
+	// cancelMemory is the least that a cancellation is remembered, in case its call is retried.
+	cancelMemory = time.Minute
+)
+
+// Cancels counts the run cancellations so far.
+func (s *State) Cancels() uint64 { return s.head.CancelsDropped + uint64(len(s.head.Cancels)) }
+
+// Now dates a cancellation that is about to be asked for.
+func (s *State) Now(now time.Time) *nodev1.Moment {
+	return &nodev1.Moment{ClockMs: s.ClockMs(now), Cancels: s.Cancels()}
+}
+
+// cancelsAfter returns the cancellations that follow the first so many.
+func (s *State) cancelsAfter(count uint64) []*ledgerv1.Cancel {
+	return s.head.Cancels[min(max(count, s.head.CancelsDropped), s.Cancels())-s.head.CancelsDropped:]
+}
+
+func (s *State) cancelRun(req *nodev1.CancelRunRequest) {
+	if s.CancelNumber(req) != 0 || s.head.ClockMs-req.Began.GetClockMs() > cancelWindow.Milliseconds() {
+		return
+	}
+	// One that was logged since this began kills all that this must. Its caller may have moved on.
+	overtaken := slices.Contains(s.cancelledSince(req.Began.GetCancels()), req.Run)
+	s.head.Cancels = append(s.head.Cancels, &ledgerv1.Cancel{Request: req, AtMs: s.steadyMs(), Overtaken: overtaken})
+}
+
+func (s *State) cancelledSince(count uint64) (runs []string) {
+	for _, c := range s.cancelsAfter(count) {
+		if !c.Overtaken {
+			runs = append(runs, c.Request.Run)
+		}
+	}
+	return runs
+}
+
+// CancelNumber answers a cancellation that has been applied. They count from 1, and 0 means too late.
+func (s *State) CancelNumber(req *nodev1.CancelRunRequest) uint64 {
+	for i, c := range slices.Backward(s.head.Cancels) {
+		if c.Request.Nonce == req.Nonce && c.Request.Run == req.Run {
+			return s.head.CancelsDropped + uint64(i) + 1
+		}
+	}
+	return 0
+}
+
+// CarriedOut reports whether every worker has heard of a run's cancellation and done its killing.
+// A silent worker counts until its verdict, since it may still be accepting sandboxes.
+func (s *State) CarriedOut(run string, number uint64) bool {
+	return !slices.ContainsFunc(s.live, func(inc *incarnation) bool {
+		return inc.Last.Cancels < number || slices.Contains(inc.Last.KillingRuns, run)
+	})
+}
+
+func (s *State) expireCancels(retention time.Duration) {
+	needed := s.Cancels()
+	for _, inc := range s.live {
+		needed = min(needed, inc.Last.Cancels)
+	}
+	for s.head.CancelsDropped < needed && s.age(s.head.Cancels[0].AtMs) > max(cancelMemory, retention) {
+		s.head.Cancels[0], s.head.Cancels = nil, s.head.Cancels[1:]
+		s.head.CancelsDropped++
+	}
+}

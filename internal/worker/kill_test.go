@@ -1,0 +1,37 @@
+package worker
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+)
+
+type killable struct {
+	runtime.Process
+	kill func()
+}
+
+func (k killable) Kill() { k.kill() }
+
+func TestAStuckSandboxHoldsUpNoOtherKill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, inc := &worker{}, &incarnation{boxes: map[uint64]*box{}, kills: newKills()}
+		inc.boxes[0] = &box{run: "stuck", process: killable{kill: func() {}}}
+		for seq := range uint64(100) {
+			b := &box{run: "other"}
+			b.process, inc.boxes[seq+1] = killable{kill: func() { w.noteEnd(inc, b) }}, b
+		}
+		w.cancelRuns(inc, []string{"stuck"})
+		w.cancelRuns(inc, []string{"other", "stuck"})
+		time.Sleep(slowKill)
+		synctest.Wait()
+		require.Equal(t, []string{"stuck"}, inc.kills.runs())
+
+		w.noteEnd(inc, inc.boxes[0])
+		require.Empty(t, inc.kills.runs())
+	})
+}
