@@ -1,0 +1,146 @@
+// Package budget shares something scarce, such as memory or connections, among callers.
+//
+// Two rules keep a well-behaved caller served whatever the others do. The large and the long-lived
+// cannot take the last of a budget. And when it is short, it is taken back from those who keep us
+// waiting: a peer that stalls costs nothing until somebody else needs its room.
+package budget
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// sweepEvery bounds how often a budget that is short looks through its holds.
+	sweepEvery = 50 * time.Millisecond
+	// A sweep frees this part of the budget beyond what is needed, to last until the next.
+	sweepSpare = 16
+	// Those who wait for room look again and again, so that the small get ahead of the large.
+	firstPoll, lastPoll = time.Millisecond, 100 * time.Millisecond
+)
+
+// A Share is how full, in eighths, a draw may leave its budget.
+type Share int64
+
+// What each kind of draw may fill. The rest is kept for those above it.
+const (
+	All  Share = 8
+	Most Share = 7
+	Some Share = 6
+)
+
+// A Budget is safe for concurrent use, and so are its holds.
+type Budget struct {
+	capacity int64
+
+	mu       sync.Mutex
+	used     int64
+	holds    []*Hold
+	sweptAt  time.Time
+	watching bool // a sweep is to come, since it is overdrawn
+}
+
+// New returns a budget of so many bytes, or of anything else.
+func New(capacity int64) *Budget { return &Budget{capacity: capacity} }
+
+// Used is the sum of the holds.
+func (b *Budget) Used() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.used
+}
+
+// Open returns a hold on amount, or nil if there is no room. If the hold is ever taken back, evict
+// is called, and must make its owner let go of what it stood for.
+func (b *Budget) Open(amount int64, share Share, evict func()) *Hold {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.makeRoom(amount, share) {
+		return nil
+	}
+	h := &Hold{budget: b, evict: evict, index: len(b.holds), amount: amount}
+	b.holds, b.used = append(b.holds, h), b.used+amount
+	return h
+}
+
+// OpenWhenFree is Open, but waits for room until ctx ends.
+func (b *Budget) OpenWhenFree(ctx context.Context, amount int64, evict func()) (h *Hold) {
+	poll(ctx, func() bool { h = b.Open(amount, All, evict); return h != nil })
+	return h
+}
+
+func poll(ctx context.Context, try func() bool) bool {
+	for pause := firstPoll; !try(); pause = min(2*pause, lastPoll) {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(pause):
+		}
+	}
+	return true
+}
+
+func (b *Budget) ceiling(share Share) int64 { return b.capacity * int64(share) / int64(All) }
+
+// makeRoom is called with mu held, as are the methods below.
+func (b *Budget) makeRoom(amount int64, share Share) bool {
+	short := b.used + amount - b.ceiling(share)
+	return short <= 0 || b.sweep(short, short)
+}
+
+// sweep takes back overdue holds, the largest and then the oldest first, until it has what is
+// wanted. If they come to less than what is needed, they are not to blame, and it takes none.
+func (b *Budget) sweep(needed, wanted int64) bool {
+	if time.Since(b.sweptAt) < sweepEvery {
+		return false
+	}
+	b.sweptAt = time.Now()
+	type debt struct {
+		hold *Hold
+		due  int64
+	}
+	var overdue []debt
+	now := clock()
+	for _, h := range b.holds {
+		if due := h.due.Load(); due != 0 && due <= now {
+			overdue, needed = append(overdue, debt{h, due}), needed-h.amount
+		}
+	}
+	if needed > 0 {
+		return false
+	}
+	slices.SortFunc(overdue, func(x, y debt) int {
+		return cmp.Or(cmp.Compare(y.hold.amount, x.hold.amount), cmp.Compare(x.due, y.due))
+	})
+	for goal := b.used - wanted - b.capacity/sweepSpare; len(overdue) > 0 && b.used > goal; overdue = overdue[1:] {
+		b.remove(overdue[0].hold)
+		go overdue[0].hold.evict()
+	}
+	return true
+}
+
+// payBack sweeps for as long as the budget is overdrawn, whether or not anybody asks for room.
+func (b *Budget) payBack() {
+	if b.watching || b.used <= b.capacity {
+		return
+	}
+	b.watching = true
+	time.AfterFunc(sweepEvery, func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if b.watching = false; b.used > b.capacity {
+			b.sweep(0, b.used-b.capacity)
+			b.payBack()
+		}
+	})
+}
+
+func (b *Budget) remove(h *Hold) {
+	last := len(b.holds) - 1
+	b.holds[h.index], b.holds[last].index = b.holds[last], h.index
+	b.holds[last], b.holds = nil, b.holds[:last]
+	b.used, h.amount, h.index = b.used-h.amount, 0, closed
+}
