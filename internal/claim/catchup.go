@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/swarmbox/swarmbox/internal/claim/witness"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -31,7 +32,7 @@ func (c *catchUp) try(ctx context.Context, epoch uint32) error {
 	k := c.keeper
 	panel := k.panel.Load() // its sources' addresses can change within an epoch
 	if panel.Epoch != epoch {
-		return errOvertaken
+		return witness.ErrOvertaken
 	}
 	if !k.witness.Has(panel) {
 		merge, err := c.findBase(ctx, panel)
@@ -48,11 +49,11 @@ func (c *catchUp) try(ctx context.Context, epoch uint32) error {
 	return k.witness.Settle(epoch, logged)
 }
 
-func (c *catchUp) findBase(ctx context.Context, panel *nodev1.Panel) (*Merge, error) {
+func (c *catchUp) findBase(ctx context.Context, panel *nodev1.Panel) (*witness.Merge, error) {
 	if panel.Rebuild {
 		return c.readPublished(ctx, panel)
 	}
-	merge := NewMerge(panel)
+	merge := witness.NewMerge(panel)
 	if c.copySources(ctx, merge); merge.Complete() {
 		return merge, nil
 	}
@@ -67,7 +68,7 @@ func (c *catchUp) findBase(ctx context.Context, panel *nodev1.Panel) (*Merge, er
 }
 
 // copySources asks every source at once what it has, and reads their maps until it has enough.
-func (c *catchUp) copySources(ctx context.Context, merge *Merge) {
+func (c *catchUp) copySources(ctx context.Context, merge *witness.Merge) {
 	if merge.Complete() {
 		return
 	}
@@ -100,8 +101,8 @@ func (c *catchUp) copySources(ctx context.Context, merge *Merge) {
 	}
 }
 
-func (c *catchUp) readPublished(ctx context.Context, panel *nodev1.Panel) (*Merge, error) {
-	merge := NewMerge(panel)
+func (c *catchUp) readPublished(ctx context.Context, panel *nodev1.Panel) (*witness.Merge, error) {
+	merge := witness.NewMerge(panel)
 	for cell := range c.keeper.claimant.ledgers {
 		if err := c.readLedger(ctx, uint32(cell), &nodev1.BindingsRequest{Published: true, Home: panel.Cell}, merge.Add); err != nil {
 			return nil, err

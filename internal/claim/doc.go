@@ -1,22 +1,26 @@
 // Package claim gives each idempotency key one sandbox, with only workers on the usual path.
 //
 // A key has a home cell, whose ledger seats a panel of three workers as its witnesses. A witness
-// holds the first candidate that it sees for each key. A worker that wants to start a sandbox
-// sends its candidate to all three:
+// holds the first candidate that it sees for each key. A candidate is put to all three in a round:
 //
 //   - If all three hold the same candidate, that is the key's sandbox. This is the fast path.
-//   - Otherwise it asks the ledger to log a candidate that some witness of the present epoch holds,
+//   - Otherwise the ledger is asked to log a candidate that some witness of the present epoch holds,
 //     and the first logged wins. This is the slow path.
 //
 // The two agree because a fast winner is held by every witness, so nothing else can be logged; and
 // a logged winner is held by one, so nothing else can be unanimous.
 //
-// Any change to a panel is a new epoch, which has no fast path until every seat has settled. To
-// settle, a witness gets the map of the last fast epoch (the base), if it lacks it, and lays the
-// logged winners over it. Expired keys are dropped only as an epoch begins, so that within an epoch
-// a witness never changes its vote for any but the logged winner, and not at all once the fast path
-// is open. From then on the ledger refuses the votes that came before.
+// Anyone may run a round, but workers leave it to one witness, the relay, which runs one for all
+// the claims that reach it together. They try the seats in order, so raced keys meet at the first.
 //
-// Witness, Ballot and Merge are the protocol, and do no network I/O. Keeper and Claimant drive them.
+// Any change of seats is a new epoch, which has no fast path until every seat has settled. To
+// settle, a witness gets the map of the last fast epoch (the base), if it lacks it, and lays the
+// logged winners over it. Once the fast path is open, the ledger refuses the votes that came before.
+//
+// Time passes in terms, which close nothing. A ballot is good in its own term and the next. A
+// witness that finds a candidate expired says so in its votes, and nobody proposes it on those. Two
+// terms later its earlier votes are void, and it drops the candidate unless the ledger has logged it.
+//
+// Packages round and witness are the protocol, and do no network I/O. Claimant and Keeper drive them.
 // models/claim.pml is the same protocol for a model checker.
 package claim

@@ -3,13 +3,15 @@ package claim
 import (
 	"context"
 	"log/slog"
-	"slices"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 
+	"github.com/swarmbox/swarmbox/internal/claim/round"
+	"github.com/swarmbox/swarmbox/internal/claim/witness"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -25,7 +27,8 @@ const (
 // A Keeper serves a worker's Witness, and does the chores that come with a seat.
 type Keeper struct {
 	nodev1.UnimplementedWitnessServer
-	witness  *Witness
+	witness  *witness.Witness
+	relay    *round.Relay // guarded by the claimant
 	claimant *Claimant
 	cell     uint32
 	logger   *slog.Logger
@@ -38,15 +41,33 @@ type Keeper struct {
 }
 
 // NewKeeper returns a keeper that calls news when it has something to publish.
-func NewKeeper(witness *Witness, claimant *Claimant, cell uint32, logger *slog.Logger, news func()) *Keeper {
-	return &Keeper{witness: witness, claimant: claimant, cell: cell, logger: logger, news: news, changed: make(chan struct{}, 1)}
+func NewKeeper(w *witness.Witness, claimant *Claimant, cell uint32, logger *slog.Logger, news func()) *Keeper {
+	k := &Keeper{witness: w, claimant: claimant, cell: cell, logger: logger, news: news, changed: make(chan struct{}, 1)}
+	k.relay = round.NewRelay(claimant.machine, w.Boot(), func(req *nodev1.ClaimRequest) *nodev1.ClaimResponse { return w.Claim(req, time.Now()) })
+	claimant.keeper = k
+	return k
+}
+
+// Relay implements nodev1.WitnessServer.
+func (k *Keeper) Relay(ctx context.Context, req *nodev1.RelayRequest) (*nodev1.RelayResponse, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err // it waited too long, perhaps while this process was paused
+	}
+	reply := make(chan *nodev1.RelayResponse, 1)
+	k.claimant.locked(func() { k.relay.Take(req, func(resp *nodev1.RelayResponse) { reply <- resp }) })
+	select {
+	case resp := <-reply:
+		return resp, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // Claim implements nodev1.WitnessServer.
 func (k *Keeper) Claim(_ context.Context, req *nodev1.ClaimRequest) (*nodev1.ClaimResponse, error) {
 	resp := k.witness.Claim(req, time.Now())
 	panel := k.panel.Load()
-	if Later(panel, &nodev1.Panel{Epoch: req.Epoch, Fast: req.Base == req.Epoch}) {
+	if round.Later(panel, &nodev1.Panel{Epoch: req.Epoch, Fast: req.Base == req.Epoch, Term: req.Term}) {
 		resp.Panel = panel
 	} else if req.Epoch > panel.GetEpoch() {
 		k.news() // the acknowledgement will bring the new panel
@@ -72,14 +93,14 @@ func (k *Keeper) Copy(req *nodev1.CopyRequest, stream grpc.ServerStreamingServer
 // Hear takes the panel from a ledger's acknowledgement.
 func (k *Keeper) Hear(panel *nodev1.Panel) {
 	old := k.panel.Load()
-	if panel == nil || Later(old, panel) {
+	if panel == nil || round.Later(old, panel) {
 		return
 	}
 	k.witness.Hear(panel, time.Now())
 	k.panel.Store(panel)
 	k.claimant.Learn(panel)
-	if Later(panel, old) {
-		k.claimant.Connect(panel)
+	if round.Later(panel, old) {
+		k.connect(panel)
 		select {
 		case k.changed <- struct{}{}:
 		default:
@@ -87,10 +108,18 @@ func (k *Keeper) Hear(panel *nodev1.Panel) {
 	}
 }
 
+// connect dials ahead of the first claim: the relay, and the other seats if this is one.
+func (k *Keeper) connect(panel *nodev1.Panel) {
+	for i, seat := range panel.Seats {
+		if seat.Boot != k.witness.Boot() && (i == 0 || k.seated(panel)) {
+			k.claimant.peers.Conn(seat.Address).Connect()
+		}
+	}
+}
+
 // Report fills in the witness's part of a publish.
 func (k *Keeper) Report(req *nodev1.PublishRequest) {
 	req.SettledEpoch, req.HandedOverEpoch = k.settled.Load(), k.handedOver.Load()
-	req.WantsEpoch = k.witness.WantsEpoch(time.Now())
 }
 
 // Needed reports whether the worker must stay, for its seat or for its map.
@@ -99,9 +128,7 @@ func (k *Keeper) Needed() bool {
 	return panel == nil || k.seated(panel) || k.witness.Needed(panel)
 }
 
-func (k *Keeper) seated(panel *nodev1.Panel) bool {
-	return slices.ContainsFunc(panel.GetSeats(), func(seat *nodev1.Seat) bool { return seat.Boot == k.witness.boot })
-}
+func (k *Keeper) seated(panel *nodev1.Panel) bool { return round.Seated(panel, k.witness.Boot()) }
 
 // Run follows the panel until ctx ends. A worker with no seat does nothing here.
 func (k *Keeper) Run(ctx context.Context) {
@@ -149,6 +176,7 @@ func (k *Keeper) serve(ctx context.Context, panel *nodev1.Panel) {
 	}
 	for ctxtime.Sleep(ctx, auditEvery) {
 		k.audit(ctx)
+		k.sweep(ctx, panel.Epoch)
 	}
 }
 
@@ -173,13 +201,14 @@ func (k *Keeper) persist(ctx context.Context, what string, chore func() error) b
 // handOver logs the whole map with the ledger, so that the cell's last worker can leave.
 func (k *Keeper) handOver(ctx context.Context, panel *nodev1.Panel) error {
 	for chunk := range k.witness.Copy(&nodev1.CopyRequest{CellUid: panel.CellUid}) {
-		req := &nodev1.DecideRequest{Epoch: panel.Epoch, Candidates: chunk.Bindings}
+		// A closing epoch has no fast path for a late request to contradict, so any term will do.
+		req := &nodev1.DecideRequest{Epoch: panel.Epoch, Term: math.MaxInt32, Candidates: chunk.Bindings}
 		resp, err := ledgerclient.Call(ctx, k.claimant.ledgers[k.cell], nodev1.LedgerClient.Decide, req)
 		if err != nil {
 			return err
 		}
 		if resp.Panel.GetEpoch() != panel.Epoch {
-			return errOvertaken
+			return witness.ErrOvertaken
 		}
 	}
 	return nil
@@ -192,6 +221,21 @@ func (k *Keeper) audit(ctx context.Context) {
 		fates, retention := auditor.Fates(ctx, audit.Bindings)
 		k.adopt(ctx, auditor, audit.Bindings, fates)
 		k.witness.Audited(audit, fates, retention, time.Now())
+	}
+}
+
+// sweep frees the keys that audits have found expired. Whatever fails is left to the next.
+func (k *Keeper) sweep(ctx context.Context, epoch uint32) {
+	if panel := k.panel.Load(); panel.Epoch == epoch {
+		k.witness.Sweep(panel, func(req *nodev1.DecideRequest) *nodev1.DecideResponse {
+			ctx, cancel := context.WithTimeout(ctx, auditTimeout)
+			defer cancel()
+			resp, _ := ledgerclient.Call(ctx, k.claimant.ledgers[k.cell], nodev1.LedgerClient.Decide, req)
+			return resp
+		})
+	}
+	if err := k.witness.Compact(epoch); err != nil {
+		k.logger.Warn("witness cannot compact its log", "error", err)
 	}
 }
 
@@ -212,7 +256,7 @@ func (k *Keeper) adopt(ctx context.Context, auditor *ledgerclient.Auditor, bindi
 	defer cancel()
 	_ = k.claimant.Resolve(resolveCtx, k.cell, lookups, func(j int, winner *nodev1.Binding) { // the rest are audited again
 		switch i := orphans[j]; {
-		case same(winner, bindings[i]):
+		case round.Same(winner, bindings[i]):
 			winners = append(winners, bindings[i])
 		case winner.Id != nil:
 			fates[i] = nodev1.AuditResponse_EXPIRED // it lost, so nobody was told of it

@@ -123,7 +123,7 @@ func (l *ledger) Apply(entry []byte) {
 		close(l.feedGrew)
 		l.feedGrew = make(chan struct{})
 	}
-	if now := l.state.Panel(); now != panel {
+	if now := l.state.Panel(); now.Epoch != panel.Epoch || now.Fast != panel.Fast {
 		l.cfg.Logger.Info("panel changed", "epoch", now.Epoch, "fast", now.Fast, "seats", now.SeatNames())
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swarmbox/swarmbox/internal/claim"
+	"github.com/swarmbox/swarmbox/internal/claim/witness"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/platform/rpc"
 	"github.com/swarmbox/swarmbox/internal/platform/topology"
@@ -106,17 +107,17 @@ func Run(ctx context.Context, cfg Config) error {
 		Capacity: cfg.Capacity.Proto(), Roots: w.runtime.Roots(), Runtime: w.runtime.Name(), PreferredWitness: cfg.PreferredWitness,
 		Pid: uint32(os.Getpid()),
 	}
-	witness, err := claim.OpenWitness(wal.OS, filepath.Join(cfg.Dir, "witness"), cfg.Name, w.info.Boot)
+	keys, err := witness.Open(wal.OS, filepath.Join(cfg.Dir, "witness"), cfg.Name, w.info.Boot)
 	if err != nil {
 		return fmt.Errorf("opening the witness's map: %w", err)
 	}
-	defer witness.Close()
+	defer keys.Close()
 
 	ledgers, peers := ledgerclient.New(cfg.Network, cfg.Ledgers), rpc.NewPeers(cfg.Network)
 	defer ledgers.Close()
 	defer peers.Close()
 	w.ledger, w.claimant = ledgers[cfg.Cell], claim.NewClaimant(ledgers, peers)
-	w.keeper = claim.NewKeeper(witness, w.claimant, uint32(cfg.Cell), cfg.Logger, w.tell)
+	w.keeper = claim.NewKeeper(keys, w.claimant, uint32(cfg.Cell), cfg.Logger, w.tell)
 	return w.serve(ctx, peers)
 }
 

@@ -67,14 +67,14 @@ func (c *client) createOrLookUp() {
 		return
 	}
 	sentAt := c.now
-	if winner := c.resolve(&nodev1.Binding{Key: req.key[:]}, func() bool { return c.now < sentAt+roundTimeout }); winner != nil {
+	if winner := c.resolve(&nodev1.Binding{Key: req.key[:]}, func() bool { return c.now < sentAt+time.Second }); winner != nil {
 		c.told(req.key, sandbox.IDOf(winner.Id), sentAt)
 	}
 }
 
 // create offers a key to one worker, or to several at once as hedges and retries do.
 func (c *client) create(req request, answered func(sandbox.ID)) {
-	sentAt, panel := c.now, c.panels[req.key.Home(len(c.cells))]
+	sentAt, panel := c.now, c.rounds.Panel(req.key.Home(len(c.cells)))
 	for again := true; again; again = c.chance(0.35) {
 		ask(c.process, pick(c.world, c.hosts).address, func(w *worker) *nodev1.Binding { return w.place(req.key, req.run, panel) },
 			func(winner *nodev1.Binding) {

@@ -1,92 +1,95 @@
 package simulation
 
 import (
+	"bytes"
+	"math"
 	"slices"
 	"time"
 
-	"github.com/swarmbox/swarmbox/internal/claim"
+	"github.com/swarmbox/swarmbox/internal/claim/round"
+	"github.com/swarmbox/swarmbox/internal/claim/witness"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// This file stands in for claim.Claimant and claim.Keeper. Its waits are random, since no answer
-// may depend on them.
+// This file runs package round on the simulated network, and stands in for claim.Keeper's chores.
 
 const (
-	roundTimeout = time.Second
-	auditEvery   = 2 * time.Second
-	retryAfter   = 250 * time.Millisecond
+	auditEvery = 2 * time.Second
+	retryAfter = 250 * time.Millisecond
 )
 
 type claimant struct {
 	*process
-	panels []*nodev1.Panel
+	rounds *round.Claimant
 }
 
 func newClaimant(p *process) *claimant {
-	return &claimant{process: p, panels: make([]*nodev1.Panel, len(p.cells))}
-}
-
-func (c *claimant) learn(panel *nodev1.Panel) {
-	if panel != nil && claim.Later(panel, c.panels[panel.Cell]) {
-		c.panels[panel.Cell] = panel
-	}
+	return &claimant{p, round.NewClaimant(claimWorld{p}, len(p.cells))}
 }
 
 // resolve returns the winner of a claim's key, or nil once that is no longer wanted.
-func (c *claimant) resolve(b *nodev1.Binding, wanted func() bool) *nodev1.Binding {
-	home := sandbox.KeyFrom(b.Key).Home(len(c.cells))
-	for backoff := 5 * time.Millisecond; wanted(); backoff = min(2*backoff, 2*time.Second) {
-		if panel := c.panels[home]; panel == nil {
-			c.askLedger(home, &nodev1.DecideRequest{})
-		} else if winner := c.round(panel, b); winner != nil {
-			return winner
-		}
-		c.sleep(backoff)
+func (c *claimant) resolve(b *nodev1.Binding, wanted func() bool) (winner *nodev1.Binding) {
+	home, caller := c.cells[sandbox.KeyFrom(b.Key).Home(len(c.cells))], c.running
+	defer c.rounds.Resolve(home.number, []*nodev1.Binding{b}, func(_ int, found *nodev1.Binding) {
+		winner = found
+		c.note(home.pathOf(b.Key), "%s finds %s", sandbox.IDOf(b.Id), sandbox.IDOf(winner.Id))
+		caller.wake(0)
+	})()
+	for winner == nil && wanted() {
+		c.await(time.Second, func() bool { return winner != nil })
 	}
-	return nil
+	return winner
 }
 
-func (c *claimant) round(panel *nodev1.Panel, b *nodev1.Binding) *nodev1.Binding {
-	if c.Plant == Majority && len(panel.Seats) == 3 {
-		panel = panel.CloneVT()
-		i := c.random.IntN(3)
-		panel.Seats = slices.Delete(panel.Seats, i, i+1)
+func (c *cell) pathOf(key []byte) string {
+	if slices.ContainsFunc(c.latest.Logged(), func(b *nodev1.Binding) bool { return bytes.Equal(b.Key, key) }) {
+		return "slow path"
 	}
-	ballot, silent := claim.NewBallot(panel, []*nodev1.Binding{b}), len(panel.Seats)
-	for _, seat := range panel.Seats {
-		req := ballot.Request(seat)
-		ask(c.process, seat.Address, func(w *worker) *nodev1.ClaimResponse { return w.keeper.vote(req) }, func(resp *nodev1.ClaimResponse) {
-			silent--
-			c.learn(resp.GetPanel())
-			ballot.Count(resp)
-		})
-	}
-	over := func() bool { return silent == 0 || ballot.Winner(0) != nil }
-	c.await(roundTimeout, func() bool { return over() || ballot.CanPropose() })
-	c.await(c.between(0, 50*time.Millisecond), over)
-
-	if ballot.Winner(0) == nil {
-		req := &nodev1.DecideRequest{Epoch: panel.Epoch, Fast: panel.Fast}
-		if ballot.CanPropose() {
-			req.Candidates = append(req.Candidates, ballot.Proposal(0))
-		}
-		if winners := c.askLedger(panel.Cell, req).GetWinners(); len(winners) == 1 {
-			c.note("slow path", "%s finds %s in epoch %d", sandbox.IDOf(b.Id), sandbox.IDOf(winners[0].Id), panel.Epoch)
-			return winners[0]
-		}
-	}
-	if winner := ballot.Winner(0); winner != nil {
-		c.note("fast path", "%s finds %s in epoch %d", sandbox.IDOf(b.Id), sandbox.IDOf(winner.Id), panel.Epoch)
-	}
-	return ballot.Winner(0)
+	return "fast path"
 }
 
-func (c *claimant) askLedger(home uint32, req *nodev1.DecideRequest) *nodev1.DecideResponse {
-	resp := callLedger(c.process, home, roundTimeout, func(r *replica) *nodev1.DecideResponse {
-		if c.Plant == NoEpochCheck {
-			req = &nodev1.DecideRequest{Epoch: r.state.Panel().Epoch, Fast: r.state.Panel().Fast, Candidates: req.Candidates}
+// claimWorld implements round.World.
+type claimWorld struct{ *process }
+
+func (w claimWorld) Now() time.Time { return w.clock() }
+
+func (w claimWorld) Jitter(d time.Duration) time.Duration { return w.between(0, d) }
+
+func (w claimWorld) After(d time.Duration, then func()) (stop func()) {
+	stopped := false
+	w.after(max(d, 0), func() {
+		if !stopped {
+			then()
+		}
+	})
+	return func() { stopped = true }
+}
+
+func (w claimWorld) Relay(seat *nodev1.Seat, req *nodev1.RelayRequest, timeout time.Duration, then func(*nodev1.RelayResponse)) {
+	w.spawn(func() {
+		then(call(w.process, seat.Address, timeout, func(to *worker) *nodev1.RelayResponse { return to.keeper.takeToRelay(req) }))
+	})
+}
+
+func (w claimWorld) Vote(seat *nodev1.Seat, req *nodev1.ClaimRequest, timeout time.Duration, then func(*nodev1.ClaimResponse)) {
+	if self, ok := w.serves.(*worker); ok && w.Plant == Majority && seat.Boot != self.info.Boot && w.chance(0.3) {
+		seat, req.Boot = &nodev1.Seat{Address: w.address}, self.info.Boot // its own vote counts twice
+	}
+	w.spawn(func() {
+		then(call(w.process, seat.Address, timeout, func(to *worker) *nodev1.ClaimResponse { return to.keeper.vote(req) }))
+	})
+}
+
+func (w claimWorld) Decide(home uint32, req *nodev1.DecideRequest, timeout time.Duration, then func(*nodev1.DecideResponse)) {
+	w.spawn(func() { then(w.decide(home, req, timeout)) })
+}
+
+func (p *process) decide(home uint32, req *nodev1.DecideRequest, timeout time.Duration) *nodev1.DecideResponse {
+	return callLedger(p, home, timeout, func(r *replica) *nodev1.DecideResponse {
+		if panel := r.state.Panel(); p.Plant == NoEpochCheck {
+			req = &nodev1.DecideRequest{Epoch: panel.Epoch, Fast: panel.Fast, Term: panel.Term, Candidates: req.Candidates}
 		}
 		var commands []*ledgerv1.Command
 		if slices.ContainsFunc(req.Candidates, func(b *nodev1.Binding) bool { return b.Id != nil }) {
@@ -97,22 +100,36 @@ func (c *claimant) askLedger(home uint32, req *nodev1.DecideRequest) *nodev1.Dec
 		}
 		return r.state.Decided(req)
 	})
-	c.learn(resp.GetPanel())
-	return resp
 }
 
 type keeper struct {
 	*worker
-	witness             *claim.Witness
+	witness             *witness.Witness
+	relay               *round.Relay
 	writing             mutex // the log's own lock would block the whole simulation
 	panel               *nodev1.Panel
 	settled, handedOver uint32
 	duty                *task
 }
 
+func newKeeper(w *worker, keys *witness.Witness) *keeper {
+	hold := func(req *nodev1.ClaimRequest) *nodev1.ClaimResponse { return keys.Claim(req, w.clock()) }
+	return &keeper{worker: w, witness: keys, relay: round.NewRelay(w.claimant.rounds, w.info.Boot, hold)}
+}
+
+func (k *keeper) takeToRelay(req *nodev1.RelayRequest) (resp *nodev1.RelayResponse) {
+	caller := k.running
+	k.relay.Take(req, func(r *nodev1.RelayResponse) {
+		resp = r
+		caller.wake(0)
+	})
+	k.await(time.Minute, func() bool { return resp != nil })
+	return resp
+}
+
 func (k *keeper) vote(req *nodev1.ClaimRequest) *nodev1.ClaimResponse {
 	resp := k.witness.Claim(req, k.clock())
-	if claim.Later(k.panel, &nodev1.Panel{Epoch: req.Epoch, Fast: req.Base == req.Epoch}) {
+	if round.Later(k.panel, &nodev1.Panel{Epoch: req.Epoch, Fast: req.Base == req.Epoch, Term: req.Term}) {
 		resp.Panel = k.panel
 	}
 	if resp.Standing == nodev1.ClaimResponse_VOTES && k.Plant != NoVoteSync && k.holding(&k.writing, k.witness.Sync) != nil {
@@ -122,21 +139,19 @@ func (k *keeper) vote(req *nodev1.ClaimRequest) *nodev1.ClaimResponse {
 }
 
 func (k *keeper) hear(panel *nodev1.Panel) {
-	if !claim.Later(k.panel, panel) {
+	if !round.Later(k.panel, panel) {
 		k.witness.Hear(panel, k.clock())
 		k.panel = panel
-		k.claimant.learn(panel)
+		k.claimant.rounds.Learn(panel)
 		k.duty.wake(0)
 	}
 }
 
 func (k *keeper) report(req *nodev1.PublishRequest) {
-	req.SettledEpoch, req.HandedOverEpoch, req.WantsEpoch = k.settled, k.handedOver, k.witness.WantsEpoch(k.clock())
+	req.SettledEpoch, req.HandedOverEpoch = k.settled, k.handedOver
 }
 
-func (k *keeper) seated() bool {
-	return slices.ContainsFunc(k.panel.GetSeats(), func(seat *nodev1.Seat) bool { return seat.Boot == k.info.Boot })
-}
+func (k *keeper) seated() bool { return round.Seated(k.panel, k.info.Boot) }
 
 func (k *keeper) needed() bool { return k.panel == nil || k.seated() || k.witness.Needed(k.panel) }
 
@@ -155,9 +170,10 @@ func (k *keeper) run() {
 			k.handOver(panel)
 		default:
 			k.audit()
+			k.sweep(panel)
 			pause = auditEvery
 		}
-		k.await(pause, func() bool { return claim.Later(k.panel, panel) })
+		k.await(pause, func() bool { return round.Later(k.panel, panel) })
 	}
 }
 
@@ -182,7 +198,7 @@ func (k *keeper) settle(panel *nodev1.Panel) {
 	}
 }
 
-func (k *keeper) findBase(panel *nodev1.Panel) *claim.Merge {
+func (k *keeper) findBase(panel *nodev1.Panel) *witness.Merge {
 	if panel.Rebuild {
 		return k.readPublished(panel)
 	}
@@ -193,12 +209,12 @@ func (k *keeper) findBase(panel *nodev1.Panel) *claim.Merge {
 		k.note("answers from published", "%s in epoch %d", k.name, panel.Epoch)
 		k.witness.AnswerFrom(published)
 	}
-	k.await(k.upTo(10*time.Second), func() bool { return claim.Later(k.panel, panel) })
+	k.await(k.upTo(10*time.Second), func() bool { return round.Later(k.panel, panel) })
 	return nil
 }
 
-func (k *keeper) copySources(panel *nodev1.Panel) *claim.Merge {
-	merge := claim.NewMerge(panel)
+func (k *keeper) copySources(panel *nodev1.Panel) *witness.Merge {
+	merge := witness.NewMerge(panel)
 	req := merge.Request()
 	if k.Plant == NoSeal {
 		req.Epoch = 0
@@ -218,7 +234,7 @@ func (k *keeper) copySources(panel *nodev1.Panel) *claim.Merge {
 	return merge
 }
 
-func (k *keeper) take(merge *claim.Merge, chunks []*nodev1.CopyChunk) {
+func (k *keeper) take(merge *witness.Merge, chunks []*nodev1.CopyChunk) {
 	header := chunks[0]
 	for _, chunk := range chunks {
 		merge.Add(chunk.Bindings)
@@ -232,8 +248,8 @@ func (k *keeper) take(merge *claim.Merge, chunks []*nodev1.CopyChunk) {
 	merge.Finish(header)
 }
 
-func (k *keeper) readPublished(panel *nodev1.Panel) *claim.Merge {
-	merge := claim.NewMerge(panel)
+func (k *keeper) readPublished(panel *nodev1.Panel) *witness.Merge {
+	merge := witness.NewMerge(panel)
 	for _, c := range k.cells {
 		published := query(k.process, c.number, func(r *replica) *nodev1.CopyChunk {
 			chunk := &nodev1.CopyChunk{}
@@ -252,14 +268,21 @@ func (k *keeper) readPublished(panel *nodev1.Panel) *claim.Merge {
 
 func (k *keeper) handOver(panel *nodev1.Panel) {
 	for _, chunk := range slices.Collect(k.witness.Copy(&nodev1.CopyRequest{CellUid: panel.CellUid})) {
-		req := &nodev1.DecideRequest{Epoch: panel.Epoch, Candidates: chunk.Bindings}
-		if k.Plant != NoHandOver && k.claimant.askLedger(panel.Cell, req).GetPanel().GetEpoch() != panel.Epoch {
+		req := &nodev1.DecideRequest{Epoch: panel.Epoch, Term: math.MaxInt32, Candidates: chunk.Bindings}
+		if k.Plant != NoHandOver && k.decide(panel.Cell, req, ledgerTimeout).GetPanel().GetEpoch() != panel.Epoch {
 			return
 		}
 	}
 	k.note("handed over", "%s in epoch %d", k.name, panel.Epoch)
 	k.handedOver = panel.Epoch
 	k.tell()
+}
+
+func (k *keeper) sweep(panel *nodev1.Panel) {
+	k.witness.Sweep(panel, func(req *nodev1.DecideRequest) *nodev1.DecideResponse {
+		return k.decide(panel.Cell, req, ledgerTimeout)
+	})
+	_ = k.holding(&k.writing, func() error { return k.witness.Compact(panel.Epoch) }) // the next sweep tries again
 }
 
 func (k *keeper) audit() {

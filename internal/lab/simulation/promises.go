@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/claim/round"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -280,11 +281,13 @@ func (w *world) unfreed() string {
 		if !k.seated() {
 			continue
 		}
-		for chunk := range k.witness.Copy(&nodev1.CopyRequest{CellUid: k.panel.CellUid}) {
-			for _, b := range chunk.Bindings {
-				if w.truth.boxes[sandbox.IDOf(b.Id)].results > 0 && w.cells[b.Id.Cell].latest.Status(sandbox.IDOf(b.Id), time.Time{}).Error.GetCode() == apiv1.Error_expired {
-					return fmt.Sprintf("%s still holds key %x for %s", h.name, b.Key[:4], sandbox.IDOf(b.Id))
-				}
+		var lookups []*nodev1.Binding
+		for _, req := range w.client.keys {
+			lookups = append(lookups, &nodev1.Binding{Key: req.key[:]})
+		}
+		for _, b := range k.witness.Claim(round.NewBallot(k.panel, lookups).Request(&nodev1.Seat{Boot: k.info.Boot}), k.clock()).Held {
+			if b.Id != nil && w.truth.boxes[sandbox.IDOf(b.Id)].results > 0 && w.cells[b.Id.Cell].latest.Status(sandbox.IDOf(b.Id), time.Time{}).Error.GetCode() == apiv1.Error_expired {
+				return fmt.Sprintf("%s still holds key %x for %s", h.name, b.Key[:4], sandbox.IDOf(b.Id))
 			}
 		}
 	}

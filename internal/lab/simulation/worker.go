@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/swarmbox/swarmbox/internal/claim"
+	"github.com/swarmbox/swarmbox/internal/claim/witness"
 	"github.com/swarmbox/swarmbox/internal/platform/wal"
 	"github.com/swarmbox/swarmbox/internal/platform/wal/waltest"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -77,14 +77,14 @@ func (h *host) runWorker(p *process) {
 	w := &worker{process: p, host: h, claimant: newClaimant(p), publisher: p.running}
 	w.info = &nodev1.WorkerInfo{Name: h.name, Host: h.name, Address: h.address, Boot: p.random.Uint64()}
 	h.disk.Delay = h.fsyncDelay
-	witness, err := claim.OpenWitness(h.disk, "/witness", h.name, w.info.Boot)
+	keys, err := witness.Open(h.disk, "/witness", h.name, w.info.Boot)
 	log, spoolErr := wal.Open(h.disk, "/spool", func([]byte) {})
 	if err != nil || spoolErr != nil {
 		h.process = nil
 		h.schedule(time.Second, h.start)
 		return
 	}
-	w.keeper, w.spool = &keeper{worker: w, witness: witness}, newSpool(w, log)
+	w.keeper, w.spool = newKeeper(w, keys), newSpool(w, log)
 	p.serves = w
 	p.spawn(w.keeper.run)
 	p.spawn(w.spool.ship)
@@ -183,7 +183,7 @@ func (w *worker) leave(inc *incarnation) {
 
 // place returns the key's sandbox, or nil for a refusal or an unknown outcome.
 func (w *worker) place(key sandbox.Key, run string, panel *nodev1.Panel) *nodev1.Binding {
-	w.claimant.learn(panel)
+	w.claimant.rounds.Learn(panel)
 	inc := w.current
 	if inc == nil || !inc.lease.Accepting(w.clock()) || w.draining || w.used == slots {
 		return nil

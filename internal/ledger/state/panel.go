@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/timing"
@@ -12,6 +13,10 @@ import (
 )
 
 // This file is the ledger's part in the key protocol, which package claim describes.
+
+// minTerm leaves a ballot time to reach the ledger, however short the retention. A term usually
+// lasts from one expiry to the next.
+const minTerm = 3 * time.Second
 
 // Panel returns the cell's witnesses.
 func (s *State) Panel() *nodev1.Panel { return s.head.Panel }
@@ -25,6 +30,14 @@ func (s *State) nextEpoch(edit func(*nodev1.Panel)) {
 	panel.Epoch, panel.Fast, panel.Closing = panel.Epoch+1, false, false
 	edit(panel)
 	s.head.Panel, s.head.EpochBeganMs = panel, s.steadyMs()
+}
+
+// nextTerm leaves the fast path as it is: creates need not even hear of it.
+func (s *State) nextTerm() {
+	if s.age(s.head.TermBeganMs) >= minTerm {
+		s.head.Panel, s.head.TermBeganMs = s.head.Panel.CloneVT(), s.steadyMs()
+		s.head.Panel.Term++
+	}
 }
 
 func (s *State) reseat(r *ledgerv1.Reseat) {
@@ -53,7 +66,7 @@ func (s *State) hearWitness(inc *incarnation) {
 		s.nextEpoch(func(p *nodev1.Panel) { p.Base, p.Seats, p.Sources, p.Rebuild = p.Epoch, nil, nil, false })
 	case !panel.Closing && s.settledSeats() == len(panel.Seats):
 		s.head.Panel = &nodev1.Panel{
-			Cell: panel.Cell, CellUid: panel.CellUid, Epoch: panel.Epoch, Seats: panel.Seats,
+			Cell: panel.Cell, CellUid: panel.CellUid, Epoch: panel.Epoch, Term: panel.Term, Seats: panel.Seats,
 			Base: panel.Epoch, Sources: panel.Seats, Fast: true,
 		}
 	}
@@ -104,8 +117,9 @@ func (s *State) abandonBase(base uint32) {
 
 // current reports whether the witnesses must still hold a request's candidates. A vote from before
 // they had all settled may have been overlaid since, with a winner that has then been forgotten.
+// One from two terms ago may have expired and been dropped.
 func (s *State) current(req *nodev1.DecideRequest) bool {
-	return req.Epoch == s.head.Panel.Epoch && req.Fast == s.head.Panel.Fast
+	return req.Epoch == s.head.Panel.Epoch && req.Fast == s.head.Panel.Fast && req.Term+1 >= s.head.Panel.Term
 }
 
 func (s *State) decide(req *nodev1.DecideRequest) {

@@ -36,7 +36,7 @@ func (s *State) panelChore(now time.Time, random uint64) *ledgerv1.Command {
 	changed := closing != panel.Closing || len(chosen) != len(panel.Seats)
 	for _, inc := range chosen {
 		reseat.Seats = append(reseat.Seats, &nodev1.Seat{Name: inc.Worker.Name, Address: inc.Worker.Address, Boot: inc.Worker.Boot})
-		changed = changed || !seated(panel.Seats, inc) || panel.Fast && inc.Last.WantsEpoch
+		changed = changed || !seated(panel.Seats, inc)
 	}
 	switch {
 	case len(chosen) == 0 || closing && len(panel.Seats) == 0:

@@ -99,6 +99,7 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 			s.forget(c.Forget)
 		case c.Expire != nil:
 			s.expire(c.Expire)
+			s.nextTerm()
 			s.expiredAt = now
 		}
 	}

@@ -31,7 +31,8 @@ var callers = map[string][]credentials.Role{
 	nodev1.Worker_WriteFile_FullMethodName: {scheduler},
 	nodev1.Worker_Drain_FullMethodName:     {scheduler},
 
-	nodev1.Witness_Claim_FullMethodName: {worker, scheduler},
+	nodev1.Witness_Relay_FullMethodName: {worker, scheduler},
+	nodev1.Witness_Claim_FullMethodName: {worker},
 	nodev1.Witness_Copy_FullMethodName:  {worker},
 
 	nodev1.Ledger_Join_FullMethodName:          {worker},

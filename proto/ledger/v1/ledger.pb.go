@@ -529,6 +529,7 @@ type Header struct {
 	EpochBeganMs int64     `protobuf:"varint,9,opt,name=epoch_began_ms,json=epochBeganMs,proto3" json:"epoch_began_ms,omitempty"`
 	// When the fast path last closed.
 	SlowSinceMs int64 `protobuf:"varint,10,opt,name=slow_since_ms,json=slowSinceMs,proto3" json:"slow_since_ms,omitempty"`
+	TermBeganMs int64 `protobuf:"varint,30,opt,name=term_began_ms,json=termBeganMs,proto3" json:"term_began_ms,omitempty"`
 	// The cancellations that some worker may yet need, after the dropped ones.
 	Cancels        []*Cancel `protobuf:"bytes,11,rep,name=cancels,proto3" json:"cancels,omitempty"`
 	CancelsDropped uint64    `protobuf:"varint,12,opt,name=cancels_dropped,json=cancelsDropped,proto3" json:"cancels_dropped,omitempty"`
@@ -645,6 +646,13 @@ func (x *Header) GetEpochBeganMs() int64 {
 func (x *Header) GetSlowSinceMs() int64 {
 	if x != nil {
 		return x.SlowSinceMs
+	}
+	return 0
+}
+
+func (x *Header) GetTermBeganMs() int64 {
+	if x != nil {
+		return x.TermBeganMs
 	}
 	return 0
 }
@@ -1202,7 +1210,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x1a.swarmbox.ledger.v1.HeaderR\x06header\x12M\n" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
-	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\"\x8c\x05\n" +
+	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\"\xb0\x05\n" +
 	"\x06Header\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\x06R\x03uid\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x19\n" +
@@ -1215,7 +1223,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05panel\x18\b \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12$\n" +
 	"\x0eepoch_began_ms\x18\t \x01(\x03R\fepochBeganMs\x12\"\n" +
 	"\rslow_since_ms\x18\n" +
-	" \x01(\x03R\vslowSinceMs\x124\n" +
+	" \x01(\x03R\vslowSinceMs\x12\"\n" +
+	"\rterm_began_ms\x18\x1e \x01(\x03R\vtermBeganMs\x124\n" +
 	"\acancels\x18\v \x03(\v2\x1a.swarmbox.ledger.v1.CancelR\acancels\x12'\n" +
 	"\x0fcancels_dropped\x18\f \x01(\x04R\x0ecancelsDropped\x12=\n" +
 	"\bsegments\x18\r \x03(\v2!.swarmbox.ledger.v1.StoredSegmentR\bsegments\x12)\n" +

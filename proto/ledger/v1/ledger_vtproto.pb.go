@@ -261,6 +261,7 @@ func (m *Header) CloneVT() *Header {
 	r.Backlog = m.Backlog
 	r.EpochBeganMs = m.EpochBeganMs
 	r.SlowSinceMs = m.SlowSinceMs
+	r.TermBeganMs = m.TermBeganMs
 	r.CancelsDropped = m.CancelsDropped
 	r.SegmentsDropped = m.SegmentsDropped
 	r.FeedHead = m.FeedHead
@@ -1116,6 +1117,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TermBeganMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermBeganMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.LeaptMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaptMs))
@@ -2092,6 +2100,9 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if m.LeaptMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaptMs))
+	}
+	if m.TermBeganMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TermBeganMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3959,6 +3970,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeaptMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermBeganMs", wireType)
+			}
+			m.TermBeganMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TermBeganMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6906,6 +6936,25 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeaptMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermBeganMs", wireType)
+			}
+			m.TermBeganMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TermBeganMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

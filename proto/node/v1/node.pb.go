@@ -122,7 +122,7 @@ func (x ClaimResponse_Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ClaimResponse_Standing.Descriptor instead.
 func (ClaimResponse_Standing) EnumDescriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{8, 0}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type AuditResponse_Fate int32
@@ -177,7 +177,7 @@ func (x AuditResponse_Fate) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AuditResponse_Fate.Descriptor instead.
 func (AuditResponse_Fate) EnumDescriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{30, 0}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // ID is a sandbox ID; see package sandbox.
@@ -445,8 +445,10 @@ type Binding struct {
 	SpecHash uint64                 `protobuf:"fixed64,3,opt,name=spec_hash,json=specHash,proto3" json:"spec_hash,omitempty"`
 	Run      string                 `protobuf:"bytes,4,opt,name=run,proto3" json:"run,omitempty"`
 	Worker   string                 `protobuf:"bytes,5,opt,name=worker,proto3" json:"worker,omitempty"`
-	// The epoch in which a witness first held it.
-	Epoch         uint32 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The latest term in which a witness voted for it.
+	Term uint32 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	// Its sandbox has expired. The witness still holds it, but it may not be proposed to the ledger.
+	Expired       bool `protobuf:"varint,7,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,11 +518,18 @@ func (x *Binding) GetWorker() string {
 	return ""
 }
 
-func (x *Binding) GetEpoch() uint32 {
+func (x *Binding) GetTerm() uint32 {
 	if x != nil {
-		return x.Epoch
+		return x.Term
 	}
 	return 0
+}
+
+func (x *Binding) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
 }
 
 // Seat is one run of one worker process.
@@ -601,7 +610,9 @@ type Panel struct {
 	// Unanimous witnesses decide a key without the ledger.
 	Fast bool `protobuf:"varint,8,opt,name=fast,proto3" json:"fast,omitempty"`
 	// Random for each cell ever made. A seat's address may since have gone to a worker of another.
-	CellUid       uint64 `protobuf:"fixed64,9,opt,name=cell_uid,json=cellUid,proto3" json:"cell_uid,omitempty"`
+	CellUid uint64 `protobuf:"fixed64,9,opt,name=cell_uid,json=cellUid,proto3" json:"cell_uid,omitempty"`
+	// Counts up as time passes, whatever the epoch. A ballot is good in its own term and the next.
+	Term          uint32 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -699,6 +710,192 @@ func (x *Panel) GetCellUid() uint64 {
 	return 0
 }
 
+func (x *Panel) GetTerm() uint32 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+type RelayRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As the claimant knows it.
+	Panel *Panel `protobuf:"bytes,1,opt,name=panel,proto3" json:"panel,omitempty"`
+	// The seat that is being asked.
+	Boot          uint64     `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`
+	Claims        []*Binding `protobuf:"bytes,3,rep,name=claims,proto3" json:"claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayRequest) Reset() {
+	*x = RelayRequest{}
+	mi := &file_node_v1_node_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayRequest) ProtoMessage() {}
+
+func (x *RelayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_node_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
+func (*RelayRequest) Descriptor() ([]byte, []int) {
+	return file_node_v1_node_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RelayRequest) GetPanel() *Panel {
+	if x != nil {
+		return x.Panel
+	}
+	return nil
+}
+
+func (x *RelayRequest) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *RelayRequest) GetClaims() []*Binding {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+// Outcome is the decision on one claim.
+type Outcome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// The key's sandbox, unless that is the claim's own candidate, or a look-up found none.
+	Other         *Binding `protobuf:"bytes,2,opt,name=other,proto3" json:"other,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outcome) Reset() {
+	*x = Outcome{}
+	mi := &file_node_v1_node_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outcome) ProtoMessage() {}
+
+func (x *Outcome) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_node_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
+func (*Outcome) Descriptor() ([]byte, []int) {
+	return file_node_v1_node_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Outcome) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Outcome) GetOther() *Binding {
+	if x != nil {
+		return x.Other
+	}
+	return nil
+}
+
+type RelayResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Claims that have none are still undecided.
+	Outcomes []*Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// Some witness voted.
+	Voted bool `protobuf:"varint,2,opt,name=voted,proto3" json:"voted,omitempty"`
+	// A later panel than the claimant's, if the relay knows one.
+	Panel         *Panel `protobuf:"bytes,3,opt,name=panel,proto3" json:"panel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayResponse) Reset() {
+	*x = RelayResponse{}
+	mi := &file_node_v1_node_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayResponse) ProtoMessage() {}
+
+func (x *RelayResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_node_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayResponse.ProtoReflect.Descriptor instead.
+func (*RelayResponse) Descriptor() ([]byte, []int) {
+	return file_node_v1_node_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RelayResponse) GetOutcomes() []*Outcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *RelayResponse) GetVoted() bool {
+	if x != nil {
+		return x.Voted
+	}
+	return false
+}
+
+func (x *RelayResponse) GetPanel() *Panel {
+	if x != nil {
+		return x.Panel
+	}
+	return nil
+}
+
 type ClaimRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -706,13 +903,14 @@ type ClaimRequest struct {
 	// The seat that is being asked.
 	Boot          uint64     `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`
 	Claims        []*Binding `protobuf:"bytes,4,rep,name=claims,proto3" json:"claims,omitempty"`
+	Term          uint32     `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimRequest) Reset() {
 	*x = ClaimRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[7]
+	mi := &file_node_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +922,7 @@ func (x *ClaimRequest) String() string {
 func (*ClaimRequest) ProtoMessage() {}
 
 func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[7]
+	mi := &file_node_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +935,7 @@ func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClaimRequest) GetEpoch() uint32 {
@@ -768,6 +966,13 @@ func (x *ClaimRequest) GetClaims() []*Binding {
 	return nil
 }
 
+func (x *ClaimRequest) GetTerm() uint32 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type ClaimResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Standing ClaimResponse_Standing `protobuf:"varint,1,opt,name=standing,proto3,enum=swarmbox.node.v1.ClaimResponse_Standing" json:"standing,omitempty"`
@@ -781,7 +986,7 @@ type ClaimResponse struct {
 
 func (x *ClaimResponse) Reset() {
 	*x = ClaimResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[8]
+	mi := &file_node_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +998,7 @@ func (x *ClaimResponse) String() string {
 func (*ClaimResponse) ProtoMessage() {}
 
 func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[8]
+	mi := &file_node_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +1011,7 @@ func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResponse.ProtoReflect.Descriptor instead.
 func (*ClaimResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClaimResponse) GetStanding() ClaimResponse_Standing {
@@ -842,7 +1047,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[9]
+	mi := &file_node_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +1059,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[9]
+	mi := &file_node_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +1072,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CopyRequest) GetEpoch() uint32 {
@@ -907,7 +1112,7 @@ type CopyChunk struct {
 
 func (x *CopyChunk) Reset() {
 	*x = CopyChunk{}
-	mi := &file_node_v1_node_proto_msgTypes[10]
+	mi := &file_node_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1124,7 @@ func (x *CopyChunk) String() string {
 func (*CopyChunk) ProtoMessage() {}
 
 func (x *CopyChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[10]
+	mi := &file_node_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1137,7 @@ func (x *CopyChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyChunk.ProtoReflect.Descriptor instead.
 func (*CopyChunk) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CopyChunk) GetBindings() []*Binding {
@@ -983,7 +1188,7 @@ type WorkerInfo struct {
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_node_v1_node_proto_msgTypes[11]
+	mi := &file_node_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1200,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[11]
+	mi := &file_node_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1213,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WorkerInfo) GetName() string {
@@ -1096,7 +1301,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[12]
+	mi := &file_node_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1313,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[12]
+	mi := &file_node_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1326,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *JoinRequest) GetWorker() *WorkerInfo {
@@ -1170,7 +1375,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[13]
+	mi := &file_node_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1387,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[13]
+	mi := &file_node_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1400,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JoinResponse) GetIncarnation() uint32 {
@@ -1231,7 +1436,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_node_v1_node_proto_msgTypes[14]
+	mi := &file_node_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1448,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[14]
+	mi := &file_node_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1461,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Change) GetSeq() uint64 {
@@ -1344,8 +1549,6 @@ type PublishRequest struct {
 	SettledEpoch uint32 `protobuf:"varint,11,opt,name=settled_epoch,json=settledEpoch,proto3" json:"settled_epoch,omitempty"`
 	// The closing epoch whose map it has logged with the ledger.
 	HandedOverEpoch uint32 `protobuf:"varint,12,opt,name=handed_over_epoch,json=handedOverEpoch,proto3" json:"handed_over_epoch,omitempty"`
-	// Its witness has expired keys, which it can drop only under a new epoch.
-	WantsEpoch bool `protobuf:"varint,13,opt,name=wants_epoch,json=wantsEpoch,proto3" json:"wants_epoch,omitempty"`
 	// How many run cancellations it has heard of, and the runs that it is still killing.
 	Cancels     uint64   `protobuf:"varint,14,opt,name=cancels,proto3" json:"cancels,omitempty"`
 	KillingRuns []string `protobuf:"bytes,20,rep,name=killing_runs,json=killingRuns,proto3" json:"killing_runs,omitempty"`
@@ -1357,7 +1560,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[15]
+	mi := &file_node_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1572,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[15]
+	mi := &file_node_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1585,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PublishRequest) GetIncarnation() uint32 {
@@ -1469,13 +1672,6 @@ func (x *PublishRequest) GetHandedOverEpoch() uint32 {
 	return 0
 }
 
-func (x *PublishRequest) GetWantsEpoch() bool {
-	if x != nil {
-		return x.WantsEpoch
-	}
-	return false
-}
-
 func (x *PublishRequest) GetCancels() uint64 {
 	if x != nil {
 		return x.Cancels
@@ -1515,7 +1711,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[16]
+	mi := &file_node_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1723,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[16]
+	mi := &file_node_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1736,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PublishResponse) GetEnded() bool {
@@ -1602,7 +1798,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[17]
+	mi := &file_node_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1810,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[17]
+	mi := &file_node_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1823,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchRequest) GetCell() uint32 {
@@ -1671,7 +1867,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_node_v1_node_proto_msgTypes[18]
+	mi := &file_node_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1879,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[18]
+	mi := &file_node_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1892,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Digest) GetJoined() []*WorkerInfo {
@@ -1799,7 +1995,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[19]
+	mi := &file_node_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +2007,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[19]
+	mi := &file_node_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +2020,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StatusRequest) GetIds() []*ID {
@@ -1849,7 +2045,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_node_v1_node_proto_msgTypes[20]
+	mi := &file_node_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +2057,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[20]
+	mi := &file_node_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +2070,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Status) GetSandbox() *v1.Sandbox {
@@ -1916,7 +2112,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[21]
+	mi := &file_node_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2124,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[21]
+	mi := &file_node_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2137,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StatusResponse) GetStatuses() []*Status {
@@ -1970,7 +2166,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[22]
+	mi := &file_node_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2178,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[22]
+	mi := &file_node_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2191,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListRequest) GetRun() string {
@@ -2035,7 +2231,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[23]
+	mi := &file_node_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2243,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[23]
+	mi := &file_node_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2256,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListResponse) GetSandboxes() []*v1.Sandbox {
@@ -2082,7 +2278,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_node_v1_node_proto_msgTypes[24]
+	mi := &file_node_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2290,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[24]
+	mi := &file_node_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2303,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Moment) GetClockMs() int64 {
@@ -2137,7 +2333,7 @@ type CancelRunRequest struct {
 
 func (x *CancelRunRequest) Reset() {
 	*x = CancelRunRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[25]
+	mi := &file_node_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2345,7 @@ func (x *CancelRunRequest) String() string {
 func (*CancelRunRequest) ProtoMessage() {}
 
 func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[25]
+	mi := &file_node_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2358,7 @@ func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunRequest.ProtoReflect.Descriptor instead.
 func (*CancelRunRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CancelRunRequest) GetRun() string {
@@ -2192,14 +2388,16 @@ type DecideRequest struct {
 	// Candidates that a witness of the epoch holds. One with no ID only reads the logged winner.
 	Candidates []*Binding `protobuf:"bytes,2,rep,name=candidates,proto3" json:"candidates,omitempty"`
 	// The witnesses were asked after the epoch's fast path had opened.
-	Fast          bool `protobuf:"varint,3,opt,name=fast,proto3" json:"fast,omitempty"`
+	Fast bool `protobuf:"varint,3,opt,name=fast,proto3" json:"fast,omitempty"`
+	// The term that the claimant knew of before it asked them.
+	Term          uint32 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[26]
+	mi := &file_node_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2409,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[26]
+	mi := &file_node_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2422,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DecideRequest) GetEpoch() uint32 {
@@ -2248,6 +2446,13 @@ func (x *DecideRequest) GetFast() bool {
 	return false
 }
 
+func (x *DecideRequest) GetTerm() uint32 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type DecideResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each candidate, or none at all if the request is of an earlier panel.
@@ -2259,7 +2464,7 @@ type DecideResponse struct {
 
 func (x *DecideResponse) Reset() {
 	*x = DecideResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[27]
+	mi := &file_node_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2476,7 @@ func (x *DecideResponse) String() string {
 func (*DecideResponse) ProtoMessage() {}
 
 func (x *DecideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[27]
+	mi := &file_node_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2489,7 @@ func (x *DecideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideResponse.ProtoReflect.Descriptor instead.
 func (*DecideResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DecideResponse) GetWinners() []*Binding {
@@ -2312,7 +2517,7 @@ type BindingsRequest struct {
 
 func (x *BindingsRequest) Reset() {
 	*x = BindingsRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[28]
+	mi := &file_node_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2529,7 @@ func (x *BindingsRequest) String() string {
 func (*BindingsRequest) ProtoMessage() {}
 
 func (x *BindingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[28]
+	mi := &file_node_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2542,7 @@ func (x *BindingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindingsRequest.ProtoReflect.Descriptor instead.
 func (*BindingsRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BindingsRequest) GetPublished() bool {
@@ -2363,7 +2568,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[29]
+	mi := &file_node_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2580,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[29]
+	mi := &file_node_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2593,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AuditRequest) GetIds() []*ID {
@@ -2409,7 +2614,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[30]
+	mi := &file_node_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2626,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[30]
+	mi := &file_node_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2639,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AuditResponse) GetFates() []AuditResponse_Fate {
@@ -2460,7 +2665,7 @@ type AdoptRequest struct {
 
 func (x *AdoptRequest) Reset() {
 	*x = AdoptRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[31]
+	mi := &file_node_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2677,7 @@ func (x *AdoptRequest) String() string {
 func (*AdoptRequest) ProtoMessage() {}
 
 func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[31]
+	mi := &file_node_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2690,7 @@ func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptRequest.ProtoReflect.Descriptor instead.
 func (*AdoptRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AdoptRequest) GetWinners() []*Binding {
@@ -2508,7 +2713,7 @@ type Shipment struct {
 
 func (x *Shipment) Reset() {
 	*x = Shipment{}
-	mi := &file_node_v1_node_proto_msgTypes[32]
+	mi := &file_node_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2725,7 @@ func (x *Shipment) String() string {
 func (*Shipment) ProtoMessage() {}
 
 func (x *Shipment) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[32]
+	mi := &file_node_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2738,7 @@ func (x *Shipment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipment.ProtoReflect.Descriptor instead.
 func (*Shipment) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Shipment) GetIncarnation() uint32 {
@@ -2567,7 +2772,7 @@ type ShipRequest struct {
 
 func (x *ShipRequest) Reset() {
 	*x = ShipRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[33]
+	mi := &file_node_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2784,7 @@ func (x *ShipRequest) String() string {
 func (*ShipRequest) ProtoMessage() {}
 
 func (x *ShipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[33]
+	mi := &file_node_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2797,7 @@ func (x *ShipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShipRequest.ProtoReflect.Descriptor instead.
 func (*ShipRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ShipRequest) GetWorker() string {
@@ -2621,7 +2826,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_node_v1_node_proto_msgTypes[34]
+	mi := &file_node_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2838,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[34]
+	mi := &file_node_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2851,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Segment) GetBornMs() int64 {
@@ -2672,7 +2877,7 @@ type Segments struct {
 
 func (x *Segments) Reset() {
 	*x = Segments{}
-	mi := &file_node_v1_node_proto_msgTypes[35]
+	mi := &file_node_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2889,7 @@ func (x *Segments) String() string {
 func (*Segments) ProtoMessage() {}
 
 func (x *Segments) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[35]
+	mi := &file_node_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2902,7 @@ func (x *Segments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segments.ProtoReflect.Descriptor instead.
 func (*Segments) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Segments) GetSegments() []*Segment {
@@ -2721,7 +2926,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_node_v1_node_proto_msgTypes[36]
+	mi := &file_node_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2938,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[36]
+	mi := &file_node_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2951,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Extent) GetSegment() *Segment {
@@ -2786,7 +2991,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[37]
+	mi := &file_node_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2798,7 +3003,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[37]
+	mi := &file_node_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2811,7 +3016,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReadResponse) GetData() []byte {
@@ -2832,7 +3037,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[38]
+	mi := &file_node_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2844,7 +3049,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[38]
+	mi := &file_node_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2857,7 +3062,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AnnounceRequest) GetAddress() string {
@@ -2895,7 +3100,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[39]
+	mi := &file_node_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +3112,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[39]
+	mi := &file_node_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +3125,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AnnounceResponse) GetClockMs() int64 {
@@ -2956,7 +3161,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[40]
+	mi := &file_node_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3173,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[40]
+	mi := &file_node_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3186,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CommitRequest) GetSegment() *Segment {
@@ -3015,7 +3220,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[41]
+	mi := &file_node_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3027,7 +3232,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[41]
+	mi := &file_node_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3040,7 +3245,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CommitResponse) GetTooOld() bool {
@@ -3067,7 +3272,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[42]
+	mi := &file_node_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3284,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[42]
+	mi := &file_node_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3297,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FeedRequest) GetRun() string {
@@ -3150,7 +3355,7 @@ type FeedEntry struct {
 
 func (x *FeedEntry) Reset() {
 	*x = FeedEntry{}
-	mi := &file_node_v1_node_proto_msgTypes[43]
+	mi := &file_node_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3162,7 +3367,7 @@ func (x *FeedEntry) String() string {
 func (*FeedEntry) ProtoMessage() {}
 
 func (x *FeedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[43]
+	mi := &file_node_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3175,7 +3380,7 @@ func (x *FeedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEntry.ProtoReflect.Descriptor instead.
 func (*FeedEntry) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FeedEntry) GetPosition() uint64 {
@@ -3219,7 +3424,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[44]
+	mi := &file_node_v1_node_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3436,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[44]
+	mi := &file_node_v1_node_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3449,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FeedResponse) GetEntries() []*FeedEntry {
@@ -3279,7 +3484,7 @@ type Digest_Column struct {
 
 func (x *Digest_Column) Reset() {
 	*x = Digest_Column{}
-	mi := &file_node_v1_node_proto_msgTypes[46]
+	mi := &file_node_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3291,7 +3496,7 @@ func (x *Digest_Column) String() string {
 func (*Digest_Column) ProtoMessage() {}
 
 func (x *Digest_Column) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[46]
+	mi := &file_node_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3509,7 @@ func (x *Digest_Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest_Column.ProtoReflect.Descriptor instead.
 func (*Digest_Column) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{18, 0}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *Digest_Column) GetUnit() int64 {
@@ -3332,7 +3537,7 @@ type Digest_Want struct {
 
 func (x *Digest_Want) Reset() {
 	*x = Digest_Want{}
-	mi := &file_node_v1_node_proto_msgTypes[47]
+	mi := &file_node_v1_node_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3549,7 @@ func (x *Digest_Want) String() string {
 func (*Digest_Want) ProtoMessage() {}
 
 func (x *Digest_Want) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[47]
+	mi := &file_node_v1_node_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3562,7 @@ func (x *Digest_Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest_Want.ProtoReflect.Descriptor instead.
 func (*Digest_Want) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{18, 1}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{21, 1}
 }
 
 func (x *Digest_Want) GetShape() *v1.Resources {
@@ -3388,7 +3593,7 @@ type CommitRequest_Entry struct {
 
 func (x *CommitRequest_Entry) Reset() {
 	*x = CommitRequest_Entry{}
-	mi := &file_node_v1_node_proto_msgTypes[48]
+	mi := &file_node_v1_node_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3605,7 @@ func (x *CommitRequest_Entry) String() string {
 func (*CommitRequest_Entry) ProtoMessage() {}
 
 func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[48]
+	mi := &file_node_v1_node_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3618,7 @@ func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Entry.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Entry) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{40, 0}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{43, 0}
 }
 
 func (x *CommitRequest_Entry) GetIncarnation() uint32 {
@@ -3481,18 +3686,19 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"\x06STARTS\x10\x01\x12\n" +
 	"\n" +
-	"\x06CLAIMS\x10\x02\"\x9e\x01\n" +
+	"\x06CLAIMS\x10\x02\"\xb6\x01\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12$\n" +
 	"\x02id\x18\x02 \x01(\v2\x14.swarmbox.node.v1.IDR\x02id\x12\x1b\n" +
 	"\tspec_hash\x18\x03 \x01(\x06R\bspecHash\x12\x10\n" +
 	"\x03run\x18\x04 \x01(\tR\x03run\x12\x16\n" +
-	"\x06worker\x18\x05 \x01(\tR\x06worker\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\rR\x05epoch\"H\n" +
+	"\x06worker\x18\x05 \x01(\tR\x06worker\x12\x12\n" +
+	"\x04term\x18\x06 \x01(\rR\x04term\x12\x18\n" +
+	"\aexpired\x18\a \x01(\bR\aexpired\"H\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\x88\x02\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\x9c\x02\n" +
 	"\x05Panel\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12,\n" +
@@ -3502,12 +3708,26 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\arebuild\x18\x06 \x01(\bR\arebuild\x12\x18\n" +
 	"\aclosing\x18\a \x01(\bR\aclosing\x12\x12\n" +
 	"\x04fast\x18\b \x01(\bR\x04fast\x12\x19\n" +
-	"\bcell_uid\x18\t \x01(\x06R\acellUid\"\x7f\n" +
+	"\bcell_uid\x18\t \x01(\x06R\acellUid\x12\x12\n" +
+	"\x04term\x18\n" +
+	" \x01(\rR\x04term\"\x84\x01\n" +
+	"\fRelayRequest\x12-\n" +
+	"\x05panel\x18\x01 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x12\n" +
+	"\x04boot\x18\x02 \x01(\x06R\x04boot\x121\n" +
+	"\x06claims\x18\x03 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06claims\"P\n" +
+	"\aOutcome\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12/\n" +
+	"\x05other\x18\x02 \x01(\v2\x19.swarmbox.node.v1.BindingR\x05other\"\x8b\x01\n" +
+	"\rRelayResponse\x125\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x19.swarmbox.node.v1.OutcomeR\boutcomes\x12\x14\n" +
+	"\x05voted\x18\x02 \x01(\bR\x05voted\x12-\n" +
+	"\x05panel\x18\x03 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\"\x93\x01\n" +
 	"\fClaimRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\rR\x04base\x12\x12\n" +
 	"\x04boot\x18\x03 \x01(\x06R\x04boot\x121\n" +
-	"\x06claims\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06claims\"\xec\x01\n" +
+	"\x06claims\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06claims\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\rR\x04term\"\xec\x01\n" +
 	"\rClaimResponse\x12D\n" +
 	"\bstanding\x18\x01 \x01(\x0e2(.swarmbox.node.v1.ClaimResponse.StandingR\bstanding\x12-\n" +
 	"\x04held\x18\x02 \x03(\v2\x19.swarmbox.node.v1.BindingR\x04held\x12-\n" +
@@ -3560,7 +3780,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"resultLost\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa1\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x86\x04\n" +
 	"\x0ePublishRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -3574,12 +3794,10 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\aleaving\x18\n" +
 	" \x01(\bR\aleaving\x12#\n" +
 	"\rsettled_epoch\x18\v \x01(\rR\fsettledEpoch\x12*\n" +
-	"\x11handed_over_epoch\x18\f \x01(\rR\x0fhandedOverEpoch\x12\x1f\n" +
-	"\vwants_epoch\x18\r \x01(\bR\n" +
-	"wantsEpoch\x12\x18\n" +
+	"\x11handed_over_epoch\x18\f \x01(\rR\x0fhandedOverEpoch\x12\x18\n" +
 	"\acancels\x18\x0e \x01(\x04R\acancels\x12!\n" +
 	"\fkilling_runs\x18\x14 \x03(\tR\vkillingRuns\x12.\n" +
-	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wantedJ\x04\b\x0f\x10\x10\"\xee\x01\n" +
+	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wantedJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10\"\xee\x01\n" +
 	"\x0fPublishResponse\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\bR\arenewed\x12-\n" +
@@ -3641,13 +3859,14 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x10CancelRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12.\n" +
-	"\x05began\x18\x03 \x01(\v2\x18.swarmbox.node.v1.MomentR\x05began\"t\n" +
+	"\x05began\x18\x03 \x01(\v2\x18.swarmbox.node.v1.MomentR\x05began\"\x88\x01\n" +
 	"\rDecideRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x129\n" +
 	"\n" +
 	"candidates\x18\x02 \x03(\v2\x19.swarmbox.node.v1.BindingR\n" +
 	"candidates\x12\x12\n" +
-	"\x04fast\x18\x03 \x01(\bR\x04fast\"t\n" +
+	"\x04fast\x18\x03 \x01(\bR\x04fast\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\rR\x04term\"t\n" +
 	"\x0eDecideResponse\x123\n" +
 	"\awinners\x18\x01 \x03(\v2\x19.swarmbox.node.v1.BindingR\awinners\x12-\n" +
 	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\"C\n" +
@@ -3728,8 +3947,9 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04Exec\x12\x18.swarmbox.v1.ExecRequest\x1a\x16.swarmbox.v1.ExecEvent0\x01\x12;\n" +
 	"\bReadFile\x12\x1c.swarmbox.v1.ReadFileRequest\x1a\x11.swarmbox.v1.File\x12>\n" +
 	"\tWriteFile\x12\x1d.swarmbox.v1.WriteFileRequest\x1a\x12.swarmbox.v1.Empty\x126\n" +
-	"\x05Drain\x12\x19.swarmbox.v1.DrainRequest\x1a\x12.swarmbox.v1.Empty2\x99\x01\n" +
+	"\x05Drain\x12\x19.swarmbox.v1.DrainRequest\x1a\x12.swarmbox.v1.Empty2\xe3\x01\n" +
 	"\aWitness\x12H\n" +
+	"\x05Relay\x12\x1e.swarmbox.node.v1.RelayRequest\x1a\x1f.swarmbox.node.v1.RelayResponse\x12H\n" +
 	"\x05Claim\x12\x1e.swarmbox.node.v1.ClaimRequest\x1a\x1f.swarmbox.node.v1.ClaimResponse\x12D\n" +
 	"\x04Copy\x12\x1d.swarmbox.node.v1.CopyRequest\x1a\x1b.swarmbox.node.v1.CopyChunk0\x012\xc0\t\n" +
 	"\x06Ledger\x12E\n" +
@@ -3767,7 +3987,7 @@ func file_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_node_v1_node_proto_goTypes = []any{
 	(PlaceResponse_Behind)(0),   // 0: swarmbox.node.v1.PlaceResponse.Behind
 	(ClaimResponse_Standing)(0), // 1: swarmbox.node.v1.ClaimResponse.Standing
@@ -3779,185 +3999,195 @@ var file_node_v1_node_proto_goTypes = []any{
 	(*Binding)(nil),             // 7: swarmbox.node.v1.Binding
 	(*Seat)(nil),                // 8: swarmbox.node.v1.Seat
 	(*Panel)(nil),               // 9: swarmbox.node.v1.Panel
-	(*ClaimRequest)(nil),        // 10: swarmbox.node.v1.ClaimRequest
-	(*ClaimResponse)(nil),       // 11: swarmbox.node.v1.ClaimResponse
-	(*CopyRequest)(nil),         // 12: swarmbox.node.v1.CopyRequest
-	(*CopyChunk)(nil),           // 13: swarmbox.node.v1.CopyChunk
-	(*WorkerInfo)(nil),          // 14: swarmbox.node.v1.WorkerInfo
-	(*JoinRequest)(nil),         // 15: swarmbox.node.v1.JoinRequest
-	(*JoinResponse)(nil),        // 16: swarmbox.node.v1.JoinResponse
-	(*Change)(nil),              // 17: swarmbox.node.v1.Change
-	(*PublishRequest)(nil),      // 18: swarmbox.node.v1.PublishRequest
-	(*PublishResponse)(nil),     // 19: swarmbox.node.v1.PublishResponse
-	(*WatchRequest)(nil),        // 20: swarmbox.node.v1.WatchRequest
-	(*Digest)(nil),              // 21: swarmbox.node.v1.Digest
-	(*StatusRequest)(nil),       // 22: swarmbox.node.v1.StatusRequest
-	(*Status)(nil),              // 23: swarmbox.node.v1.Status
-	(*StatusResponse)(nil),      // 24: swarmbox.node.v1.StatusResponse
-	(*ListRequest)(nil),         // 25: swarmbox.node.v1.ListRequest
-	(*ListResponse)(nil),        // 26: swarmbox.node.v1.ListResponse
-	(*Moment)(nil),              // 27: swarmbox.node.v1.Moment
-	(*CancelRunRequest)(nil),    // 28: swarmbox.node.v1.CancelRunRequest
-	(*DecideRequest)(nil),       // 29: swarmbox.node.v1.DecideRequest
-	(*DecideResponse)(nil),      // 30: swarmbox.node.v1.DecideResponse
-	(*BindingsRequest)(nil),     // 31: swarmbox.node.v1.BindingsRequest
-	(*AuditRequest)(nil),        // 32: swarmbox.node.v1.AuditRequest
-	(*AuditResponse)(nil),       // 33: swarmbox.node.v1.AuditResponse
-	(*AdoptRequest)(nil),        // 34: swarmbox.node.v1.AdoptRequest
-	(*Shipment)(nil),            // 35: swarmbox.node.v1.Shipment
-	(*ShipRequest)(nil),         // 36: swarmbox.node.v1.ShipRequest
-	(*Segment)(nil),             // 37: swarmbox.node.v1.Segment
-	(*Segments)(nil),            // 38: swarmbox.node.v1.Segments
-	(*Extent)(nil),              // 39: swarmbox.node.v1.Extent
-	(*ReadResponse)(nil),        // 40: swarmbox.node.v1.ReadResponse
-	(*AnnounceRequest)(nil),     // 41: swarmbox.node.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),    // 42: swarmbox.node.v1.AnnounceResponse
-	(*CommitRequest)(nil),       // 43: swarmbox.node.v1.CommitRequest
-	(*CommitResponse)(nil),      // 44: swarmbox.node.v1.CommitResponse
-	(*FeedRequest)(nil),         // 45: swarmbox.node.v1.FeedRequest
-	(*FeedEntry)(nil),           // 46: swarmbox.node.v1.FeedEntry
-	(*FeedResponse)(nil),        // 47: swarmbox.node.v1.FeedResponse
-	nil,                         // 48: swarmbox.node.v1.Change.LabelsEntry
-	(*Digest_Column)(nil),       // 49: swarmbox.node.v1.Digest.Column
-	(*Digest_Want)(nil),         // 50: swarmbox.node.v1.Digest.Want
-	(*CommitRequest_Entry)(nil), // 51: swarmbox.node.v1.CommitRequest.Entry
-	(*v1.CreateRequest)(nil),    // 52: swarmbox.v1.CreateRequest
-	(*v1.Resources)(nil),        // 53: swarmbox.v1.Resources
-	(v1.State)(0),               // 54: swarmbox.v1.State
-	(v1.Reason)(0),              // 55: swarmbox.v1.Reason
-	(*v1.Counts)(nil),           // 56: swarmbox.v1.Counts
-	(*v1.Sandbox)(nil),          // 57: swarmbox.v1.Sandbox
-	(*v1.Error)(nil),            // 58: swarmbox.v1.Error
-	(*v1.SandboxRequest)(nil),   // 59: swarmbox.v1.SandboxRequest
-	(*v1.ExecRequest)(nil),      // 60: swarmbox.v1.ExecRequest
-	(*v1.ReadFileRequest)(nil),  // 61: swarmbox.v1.ReadFileRequest
-	(*v1.WriteFileRequest)(nil), // 62: swarmbox.v1.WriteFileRequest
-	(*v1.DrainRequest)(nil),     // 63: swarmbox.v1.DrainRequest
-	(*v1.ListRunsRequest)(nil),  // 64: swarmbox.v1.ListRunsRequest
-	(*v1.Empty)(nil),            // 65: swarmbox.v1.Empty
-	(*v1.ExecEvent)(nil),        // 66: swarmbox.v1.ExecEvent
-	(*v1.File)(nil),             // 67: swarmbox.v1.File
-	(*v1.ListRunsResponse)(nil), // 68: swarmbox.v1.ListRunsResponse
+	(*RelayRequest)(nil),        // 10: swarmbox.node.v1.RelayRequest
+	(*Outcome)(nil),             // 11: swarmbox.node.v1.Outcome
+	(*RelayResponse)(nil),       // 12: swarmbox.node.v1.RelayResponse
+	(*ClaimRequest)(nil),        // 13: swarmbox.node.v1.ClaimRequest
+	(*ClaimResponse)(nil),       // 14: swarmbox.node.v1.ClaimResponse
+	(*CopyRequest)(nil),         // 15: swarmbox.node.v1.CopyRequest
+	(*CopyChunk)(nil),           // 16: swarmbox.node.v1.CopyChunk
+	(*WorkerInfo)(nil),          // 17: swarmbox.node.v1.WorkerInfo
+	(*JoinRequest)(nil),         // 18: swarmbox.node.v1.JoinRequest
+	(*JoinResponse)(nil),        // 19: swarmbox.node.v1.JoinResponse
+	(*Change)(nil),              // 20: swarmbox.node.v1.Change
+	(*PublishRequest)(nil),      // 21: swarmbox.node.v1.PublishRequest
+	(*PublishResponse)(nil),     // 22: swarmbox.node.v1.PublishResponse
+	(*WatchRequest)(nil),        // 23: swarmbox.node.v1.WatchRequest
+	(*Digest)(nil),              // 24: swarmbox.node.v1.Digest
+	(*StatusRequest)(nil),       // 25: swarmbox.node.v1.StatusRequest
+	(*Status)(nil),              // 26: swarmbox.node.v1.Status
+	(*StatusResponse)(nil),      // 27: swarmbox.node.v1.StatusResponse
+	(*ListRequest)(nil),         // 28: swarmbox.node.v1.ListRequest
+	(*ListResponse)(nil),        // 29: swarmbox.node.v1.ListResponse
+	(*Moment)(nil),              // 30: swarmbox.node.v1.Moment
+	(*CancelRunRequest)(nil),    // 31: swarmbox.node.v1.CancelRunRequest
+	(*DecideRequest)(nil),       // 32: swarmbox.node.v1.DecideRequest
+	(*DecideResponse)(nil),      // 33: swarmbox.node.v1.DecideResponse
+	(*BindingsRequest)(nil),     // 34: swarmbox.node.v1.BindingsRequest
+	(*AuditRequest)(nil),        // 35: swarmbox.node.v1.AuditRequest
+	(*AuditResponse)(nil),       // 36: swarmbox.node.v1.AuditResponse
+	(*AdoptRequest)(nil),        // 37: swarmbox.node.v1.AdoptRequest
+	(*Shipment)(nil),            // 38: swarmbox.node.v1.Shipment
+	(*ShipRequest)(nil),         // 39: swarmbox.node.v1.ShipRequest
+	(*Segment)(nil),             // 40: swarmbox.node.v1.Segment
+	(*Segments)(nil),            // 41: swarmbox.node.v1.Segments
+	(*Extent)(nil),              // 42: swarmbox.node.v1.Extent
+	(*ReadResponse)(nil),        // 43: swarmbox.node.v1.ReadResponse
+	(*AnnounceRequest)(nil),     // 44: swarmbox.node.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),    // 45: swarmbox.node.v1.AnnounceResponse
+	(*CommitRequest)(nil),       // 46: swarmbox.node.v1.CommitRequest
+	(*CommitResponse)(nil),      // 47: swarmbox.node.v1.CommitResponse
+	(*FeedRequest)(nil),         // 48: swarmbox.node.v1.FeedRequest
+	(*FeedEntry)(nil),           // 49: swarmbox.node.v1.FeedEntry
+	(*FeedResponse)(nil),        // 50: swarmbox.node.v1.FeedResponse
+	nil,                         // 51: swarmbox.node.v1.Change.LabelsEntry
+	(*Digest_Column)(nil),       // 52: swarmbox.node.v1.Digest.Column
+	(*Digest_Want)(nil),         // 53: swarmbox.node.v1.Digest.Want
+	(*CommitRequest_Entry)(nil), // 54: swarmbox.node.v1.CommitRequest.Entry
+	(*v1.CreateRequest)(nil),    // 55: swarmbox.v1.CreateRequest
+	(*v1.Resources)(nil),        // 56: swarmbox.v1.Resources
+	(v1.State)(0),               // 57: swarmbox.v1.State
+	(v1.Reason)(0),              // 58: swarmbox.v1.Reason
+	(*v1.Counts)(nil),           // 59: swarmbox.v1.Counts
+	(*v1.Sandbox)(nil),          // 60: swarmbox.v1.Sandbox
+	(*v1.Error)(nil),            // 61: swarmbox.v1.Error
+	(*v1.SandboxRequest)(nil),   // 62: swarmbox.v1.SandboxRequest
+	(*v1.ExecRequest)(nil),      // 63: swarmbox.v1.ExecRequest
+	(*v1.ReadFileRequest)(nil),  // 64: swarmbox.v1.ReadFileRequest
+	(*v1.WriteFileRequest)(nil), // 65: swarmbox.v1.WriteFileRequest
+	(*v1.DrainRequest)(nil),     // 66: swarmbox.v1.DrainRequest
+	(*v1.ListRunsRequest)(nil),  // 67: swarmbox.v1.ListRunsRequest
+	(*v1.Empty)(nil),            // 68: swarmbox.v1.Empty
+	(*v1.ExecEvent)(nil),        // 69: swarmbox.v1.ExecEvent
+	(*v1.File)(nil),             // 70: swarmbox.v1.File
+	(*v1.ListRunsResponse)(nil), // 71: swarmbox.v1.ListRunsResponse
 }
 var file_node_v1_node_proto_depIdxs = []int32{
-	52, // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
+	55, // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
 	9,  // 1: swarmbox.node.v1.PlaceRequest.panel:type_name -> swarmbox.node.v1.Panel
 	7,  // 2: swarmbox.node.v1.Placement.winner:type_name -> swarmbox.node.v1.Binding
 	5,  // 3: swarmbox.node.v1.PlaceResponse.placements:type_name -> swarmbox.node.v1.Placement
-	53, // 4: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
+	56, // 4: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
 	0,  // 5: swarmbox.node.v1.PlaceResponse.behind:type_name -> swarmbox.node.v1.PlaceResponse.Behind
-	53, // 6: swarmbox.node.v1.PlaceResponse.undecided:type_name -> swarmbox.v1.Resources
+	56, // 6: swarmbox.node.v1.PlaceResponse.undecided:type_name -> swarmbox.v1.Resources
 	3,  // 7: swarmbox.node.v1.Binding.id:type_name -> swarmbox.node.v1.ID
 	8,  // 8: swarmbox.node.v1.Panel.seats:type_name -> swarmbox.node.v1.Seat
 	8,  // 9: swarmbox.node.v1.Panel.sources:type_name -> swarmbox.node.v1.Seat
-	7,  // 10: swarmbox.node.v1.ClaimRequest.claims:type_name -> swarmbox.node.v1.Binding
-	1,  // 11: swarmbox.node.v1.ClaimResponse.standing:type_name -> swarmbox.node.v1.ClaimResponse.Standing
-	7,  // 12: swarmbox.node.v1.ClaimResponse.held:type_name -> swarmbox.node.v1.Binding
-	9,  // 13: swarmbox.node.v1.ClaimResponse.panel:type_name -> swarmbox.node.v1.Panel
-	7,  // 14: swarmbox.node.v1.CopyChunk.bindings:type_name -> swarmbox.node.v1.Binding
-	53, // 15: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
-	14, // 16: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	54, // 17: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
-	55, // 18: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
-	48, // 19: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
-	17, // 20: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	53, // 21: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	53, // 22: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
-	9,  // 23: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
-	14, // 24: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	49, // 25: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	49, // 26: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	49, // 27: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
-	9,  // 28: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	56, // 29: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	50, // 30: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
-	14, // 31: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
-	3,  // 32: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	57, // 33: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	58, // 34: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	39, // 35: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
-	23, // 36: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	54, // 37: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	3,  // 38: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	57, // 39: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	27, // 40: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
-	7,  // 41: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	7,  // 42: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	9,  // 43: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	3,  // 44: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
-	2,  // 45: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	7,  // 46: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	17, // 47: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
-	35, // 48: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
-	37, // 49: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
-	37, // 50: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
-	37, // 51: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	51, // 52: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	39, // 53: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	3,  // 54: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	3,  // 55: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	46, // 56: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	53, // 57: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	17, // 58: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	4,  // 59: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
-	59, // 60: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	60, // 61: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	61, // 62: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	62, // 63: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	63, // 64: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	10, // 65: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
-	12, // 66: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
-	15, // 67: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	18, // 68: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	20, // 69: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	22, // 70: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	25, // 71: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	64, // 72: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	65, // 73: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	28, // 74: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	29, // 75: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	31, // 76: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	32, // 77: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	34, // 78: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	65, // 79: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	41, // 80: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	43, // 81: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	45, // 82: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	38, // 83: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	36, // 84: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	39, // 85: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	6,  // 86: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	65, // 87: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	66, // 88: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	67, // 89: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.v1.File
-	65, // 90: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	65, // 91: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	11, // 92: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	13, // 93: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	16, // 94: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	19, // 95: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	21, // 96: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	24, // 97: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	26, // 98: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	68, // 99: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	27, // 100: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	65, // 101: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	30, // 102: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	13, // 103: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	33, // 104: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	65, // 105: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	65, // 106: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	42, // 107: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	44, // 108: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	47, // 109: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	38, // 110: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	65, // 111: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.v1.Empty
-	40, // 112: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	86, // [86:113] is the sub-list for method output_type
-	59, // [59:86] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	9,  // 10: swarmbox.node.v1.RelayRequest.panel:type_name -> swarmbox.node.v1.Panel
+	7,  // 11: swarmbox.node.v1.RelayRequest.claims:type_name -> swarmbox.node.v1.Binding
+	7,  // 12: swarmbox.node.v1.Outcome.other:type_name -> swarmbox.node.v1.Binding
+	11, // 13: swarmbox.node.v1.RelayResponse.outcomes:type_name -> swarmbox.node.v1.Outcome
+	9,  // 14: swarmbox.node.v1.RelayResponse.panel:type_name -> swarmbox.node.v1.Panel
+	7,  // 15: swarmbox.node.v1.ClaimRequest.claims:type_name -> swarmbox.node.v1.Binding
+	1,  // 16: swarmbox.node.v1.ClaimResponse.standing:type_name -> swarmbox.node.v1.ClaimResponse.Standing
+	7,  // 17: swarmbox.node.v1.ClaimResponse.held:type_name -> swarmbox.node.v1.Binding
+	9,  // 18: swarmbox.node.v1.ClaimResponse.panel:type_name -> swarmbox.node.v1.Panel
+	7,  // 19: swarmbox.node.v1.CopyChunk.bindings:type_name -> swarmbox.node.v1.Binding
+	56, // 20: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	17, // 21: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	57, // 22: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
+	58, // 23: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
+	51, // 24: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
+	20, // 25: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
+	56, // 26: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	56, // 27: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	9,  // 28: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
+	17, // 29: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
+	52, // 30: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	52, // 31: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	52, // 32: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	9,  // 33: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
+	59, // 34: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	53, // 35: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	17, // 36: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
+	3,  // 37: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	60, // 38: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	61, // 39: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	42, // 40: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	26, // 41: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
+	57, // 42: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	3,  // 43: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	60, // 44: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	30, // 45: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
+	7,  // 46: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	7,  // 47: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	9,  // 48: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	3,  // 49: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	2,  // 50: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
+	7,  // 51: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	20, // 52: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
+	38, // 53: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
+	40, // 54: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
+	40, // 55: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
+	40, // 56: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	54, // 57: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	42, // 58: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	3,  // 59: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	3,  // 60: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	49, // 61: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	56, // 62: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	20, // 63: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	4,  // 64: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
+	62, // 65: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
+	63, // 66: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	64, // 67: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	65, // 68: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	66, // 69: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	10, // 70: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
+	13, // 71: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
+	15, // 72: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
+	18, // 73: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	21, // 74: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	23, // 75: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	25, // 76: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	28, // 77: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	67, // 78: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	68, // 79: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	31, // 80: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	32, // 81: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	34, // 82: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	35, // 83: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	37, // 84: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	68, // 85: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	44, // 86: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	46, // 87: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	48, // 88: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	41, // 89: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	39, // 90: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	42, // 91: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	6,  // 92: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	68, // 93: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	69, // 94: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	70, // 95: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.v1.File
+	68, // 96: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	68, // 97: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	12, // 98: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
+	14, // 99: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	16, // 100: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	19, // 101: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	22, // 102: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	24, // 103: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	27, // 104: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	29, // 105: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	71, // 106: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	30, // 107: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	68, // 108: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	33, // 109: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	16, // 110: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	36, // 111: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	68, // 112: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	68, // 113: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	45, // 114: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	47, // 115: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	50, // 116: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	41, // 117: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	68, // 118: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.v1.Empty
+	43, // 119: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	92, // [92:120] is the sub-list for method output_type
+	64, // [64:92] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_node_proto_init() }
@@ -3971,7 +4201,7 @@ func file_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_node_proto_rawDesc), len(file_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   49,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

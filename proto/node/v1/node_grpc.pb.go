@@ -320,6 +320,7 @@ var Worker_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
+	Witness_Relay_FullMethodName = "/swarmbox.node.v1.Witness/Relay"
 	Witness_Claim_FullMethodName = "/swarmbox.node.v1.Witness/Claim"
 	Witness_Copy_FullMethodName  = "/swarmbox.node.v1.Witness/Copy"
 )
@@ -328,6 +329,8 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type WitnessClient interface {
+	// Relay runs one round for some claims, together with whatever others arrive.
+	Relay(ctx context.Context, in *RelayRequest, opts ...grpc.CallOption) (*RelayResponse, error)
 	// Claim returns what the witness holds for each key, which is the first candidate it saw.
 	Claim(ctx context.Context, in *ClaimRequest, opts ...grpc.CallOption) (*ClaimResponse, error)
 	// Copy seals the witness against earlier epochs and streams its map.
@@ -340,6 +343,16 @@ type witnessClient struct {
 
 func NewWitnessClient(cc grpc.ClientConnInterface) WitnessClient {
 	return &witnessClient{cc}
+}
+
+func (c *witnessClient) Relay(ctx context.Context, in *RelayRequest, opts ...grpc.CallOption) (*RelayResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RelayResponse)
+	err := c.cc.Invoke(ctx, Witness_Relay_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *witnessClient) Claim(ctx context.Context, in *ClaimRequest, opts ...grpc.CallOption) (*ClaimResponse, error) {
@@ -375,6 +388,8 @@ type Witness_CopyClient = grpc.ServerStreamingClient[CopyChunk]
 // All implementations must embed UnimplementedWitnessServer
 // for forward compatibility.
 type WitnessServer interface {
+	// Relay runs one round for some claims, together with whatever others arrive.
+	Relay(context.Context, *RelayRequest) (*RelayResponse, error)
 	// Claim returns what the witness holds for each key, which is the first candidate it saw.
 	Claim(context.Context, *ClaimRequest) (*ClaimResponse, error)
 	// Copy seals the witness against earlier epochs and streams its map.
@@ -389,6 +404,9 @@ type WitnessServer interface {
 // pointer dereference when methods are called.
 type UnimplementedWitnessServer struct{}
 
+func (UnimplementedWitnessServer) Relay(context.Context, *RelayRequest) (*RelayResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Relay not implemented")
+}
 func (UnimplementedWitnessServer) Claim(context.Context, *ClaimRequest) (*ClaimResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Claim not implemented")
 }
@@ -414,6 +432,24 @@ func RegisterWitnessServer(s grpc.ServiceRegistrar, srv WitnessServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Witness_ServiceDesc, srv)
+}
+
+func _Witness_Relay_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RelayRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WitnessServer).Relay(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Witness_Relay_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WitnessServer).Relay(ctx, req.(*RelayRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _Witness_Claim_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -452,6 +488,10 @@ var Witness_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "swarmbox.node.v1.Witness",
 	HandlerType: (*WitnessServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Relay",
+			Handler:    _Witness_Relay_Handler,
+		},
 		{
 			MethodName: "Claim",
 			Handler:    _Witness_Claim_Handler,

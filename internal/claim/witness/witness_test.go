@@ -1,4 +1,4 @@
-package claim
+package witness
 
 import (
 	"fmt"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/claim/round"
 	"github.com/swarmbox/swarmbox/internal/platform/wal/waltest"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -15,7 +16,7 @@ import (
 var now = time.Unix(1000, 0)
 
 func open(t *testing.T, disk *waltest.Disk, boot uint64) *Witness {
-	w, err := OpenWitness(disk, "/witness", fmt.Sprint("w", boot%10), boot)
+	w, err := Open(disk, "/witness", fmt.Sprint("w", boot%10), boot)
 	require.NoError(t, err)
 	return w
 }
@@ -76,14 +77,16 @@ func candidate(seq uint64) *nodev1.Binding {
 }
 
 // vote claims the key for a candidate, or looks it up if seq is zero.
-func vote(t *testing.T, panel *nodev1.Panel, seq uint64, voters ...*Witness) *Ballot {
-	ballot := NewBallot(panel, []*nodev1.Binding{candidate(seq)})
+func vote(t *testing.T, panel *nodev1.Panel, seq uint64, voters ...*Witness) *round.Ballot {
+	ballot := round.NewBallot(panel, []*nodev1.Binding{candidate(seq)})
 	for _, w := range voters {
 		ballot.Count(w.Claim(ballot.Request(&nodev1.Seat{Boot: w.boot}), now))
 		require.NoError(t, w.Sync())
 	}
 	return ballot
 }
+
+func proposal(b *round.Ballot) *nodev1.Binding { return b.Propose([]int{0}).Candidates[0] }
 
 func TestOnlyAUnanimousPanelDecidesAlone(t *testing.T) {
 	ws, _, panel := seatThree(t)
@@ -92,8 +95,8 @@ func TestOnlyAUnanimousPanelDecidesAlone(t *testing.T) {
 
 	split := vote(t, panel, 2, ws...)
 	require.Nil(t, split.Winner(0))
-	require.EqualValues(t, 2, split.Proposal(0).Id.Seq)
-	require.EqualValues(t, 1, vote(t, panel, 3, ws[0]).Proposal(0).Id.Seq, "only what a witness holds may be logged")
+	require.EqualValues(t, 2, proposal(split).Id.Seq)
+	require.EqualValues(t, 1, proposal(vote(t, panel, 3, ws[0])).Id.Seq, "only what a witness holds may be logged")
 }
 
 func TestCopyingSealsTheOldEpoch(t *testing.T) {
@@ -138,34 +141,4 @@ func TestAfterAPowerLossItTakesTwoDisks(t *testing.T) {
 		settle(t, w, next, nil, ws[0], ws[1])
 	}
 	require.EqualValues(t, 1, vote(t, fast(next), 2, ws...).Winner(0).Id.Seq)
-}
-
-func TestAKeyThatOneWitnessHasDroppedIsNotHandedBackByTheFirstVote(t *testing.T) {
-	ws, _, old := seatThree(t)
-	vote(t, old, 1, ws[:2]...)
-	next := panelOf(3, old, ws...)
-	require.False(t, vote(t, next, 2, ws[0]).NeedsNoMoreVotes())
-	require.True(t, vote(t, next, 0, ws[0]).NeedsNoMoreVotes(), "a look-up has no candidate to wait for")
-	ballot := vote(t, next, 2, ws[0], ws[2])
-	require.True(t, ballot.NeedsNoMoreVotes())
-	require.EqualValues(t, 2, ballot.Proposal(0).Id.Seq)
-}
-
-func TestAnExpiredKeyIsFreedOnlyInTheNextEpoch(t *testing.T) {
-	ws, _, old := seatThree(t)
-	vote(t, old, 1, ws...)
-	next := panelOf(3, old, ws...)
-	for _, w := range ws {
-		for i, fate := range []nodev1.AuditResponse_Fate{nodev1.AuditResponse_KEPT, nodev1.AuditResponse_EXPIRED} {
-			at := now.Add(time.Duration(i) * time.Minute)
-			w.Audited(w.Due(at)(), []nodev1.AuditResponse_Fate{fate}, time.Minute, at)
-		}
-		require.True(t, w.WantsEpoch(now.Add(2*time.Minute)))
-	}
-	require.EqualValues(t, 1, vote(t, old, 2, ws...).Winner(0).Id.Seq)
-	for _, w := range ws {
-		settle(t, w, next, nil)
-		require.Empty(t, w.held)
-	}
-	require.EqualValues(t, 3, vote(t, fast(next), 3, ws...).Winner(0).Id.Seq)
 }

@@ -1,4 +1,4 @@
-package claim
+package witness
 
 import (
 	"slices"
@@ -63,26 +63,15 @@ func FuzzWitness(f *testing.F) {
 				if audit := w.Due(at)(); audit != nil {
 					w.Audited(audit, slices.Repeat([]nodev1.AuditResponse_Fate{nodev1.AuditResponse_Fate(source.Below(5))}, len(audit.Bindings)), 0, at)
 				}
+				w.Sweep(panel, func(*nodev1.DecideRequest) *nodev1.DecideResponse {
+					return protofuzz.Fill(source, &nodev1.DecideResponse{})
+				})
 			default:
-				resp := w.Claim(&nodev1.ClaimRequest{Epoch: panel.Epoch, Base: panel.Base, Boot: 1, Claims: bindings}, at)
+				resp := w.Claim(&nodev1.ClaimRequest{Epoch: panel.Epoch, Base: panel.Base, Term: panel.Term, Boot: 1, Claims: bindings}, at)
 				require.True(t, resp.Standing == nodev1.ClaimResponse_ABSTAINS || len(resp.Held) == len(bindings))
 			}
 		}
 		require.NoError(t, w.Close())
 		require.False(t, open(t, disk.PowerLoss(), 2).log.Damaged())
-	})
-}
-
-func FuzzBallot(f *testing.F) {
-	protofuzz.Fuzz(f, 100, func(t *testing.T, source *protofuzz.Source) {
-		claims := protofuzz.Fill(source, &nodev1.ClaimRequest{}).Claims
-		ballot := NewBallot(protofuzz.Fill(source, &nodev1.Panel{}), claims)
-		for source.More() {
-			ballot.Count(protofuzz.Fill(source, &nodev1.ClaimResponse{}))
-			for i := range claims {
-				ballot.Winner(i)
-				require.NotNil(t, ballot.Proposal(i))
-			}
-		}
 	})
 }

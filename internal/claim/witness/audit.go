@@ -1,4 +1,4 @@
-package claim
+package witness
 
 import (
 	"bytes"
@@ -11,15 +11,14 @@ import (
 )
 
 // This file is how a witness learns what became of the sandboxes that it holds: soon, in case their
-// worker died before it published them, and again after the retention, to free their keys.
+// worker died before it published them, and again after the retention, to see that they have expired.
 
 type audits struct {
-	fresh   []sandbox.Key // not yet known to be published
-	aging   []agingKeys
-	expired []sandbox.Key // to be dropped in the next epoch
-	// When a new epoch may next be asked for, so that one serves many keys.
-	nextEpochAt time.Time
-	retention   time.Duration
+	fresh []sandbox.Key // not yet known to be published
+	aging []agingKeys
+	// expiries have the keys that are on their way out, oldest first.
+	expiries   []*expiry
+	lastExpiry uint32
 }
 
 type agingKeys struct {
@@ -67,7 +66,7 @@ func (w *Witness) Due(now time.Time) (next func() *Audit) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		for _, key := range (*keys)[:n] {
-			if e, ok := w.held[key]; ok && e.expiredIn == 0 {
+			if e, ok := w.held[key]; ok && e.expiry == 0 {
 				audit.Bindings = append(audit.Bindings, e.binding(key))
 			}
 		}
@@ -81,7 +80,7 @@ func (w *Witness) Audited(audit *Audit, fates []nodev1.AuditResponse_Fate, reten
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	a := &w.audits
-	a.retention = max(a.retention, retention)
+	expired := &expiry{number: a.lastExpiry + 1}
 	later := agingKeys{due: now.Add(retention)}
 	if audit.aged {
 		later.due = now.Add(retention / 4)
@@ -91,9 +90,8 @@ func (w *Witness) Audited(audit *Audit, fates []nodev1.AuditResponse_Fate, reten
 		switch e := w.held[key]; {
 		case e.id != sandbox.IDOf(b.Id): // replaced meanwhile, and so listed again
 		case fates[i] == nodev1.AuditResponse_EXPIRED && audit.aged:
-			e.expiredIn = w.seen
-			w.held[key] = e
-			a.expired = append(a.expired, key)
+			e.expiry = expired.number
+			w.held[key], expired.keys = e, append(expired.keys, key)
 		case fates[i] == nodev1.AuditResponse_EXPIRED || fates[i] == nodev1.AuditResponse_KEPT:
 			later.keys = append(later.keys, key)
 		default:
@@ -103,34 +101,7 @@ func (w *Witness) Audited(audit *Audit, fates []nodev1.AuditResponse_Fate, reten
 	if len(later.keys) > 0 {
 		a.aging = append(a.aging, later)
 	}
-	if a.nextEpochAt.IsZero() && len(a.expired) > 0 {
-		a.nextEpochAt = now.Add(a.retention / 4)
-	}
-}
-
-// WantsEpoch reports whether expired keys have waited long enough for a new epoch to drop them.
-func (w *Witness) WantsEpoch(now time.Time) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return !w.audits.nextEpochAt.IsZero() && now.After(w.audits.nextEpochAt)
-}
-
-// dropExpired frees the entries that a new epoch has already hidden.
-func (w *Witness) dropExpired() {
-	w.mu.Lock()
-	expired, due := w.audits.expired, w.audits.nextEpochAt
-	w.audits.expired, w.audits.nextEpochAt = nil, time.Time{}
-	w.mu.Unlock()
-
-	for chunk := range slices.Chunk(expired, chunkKeys) {
-		w.mu.Lock()
-		for _, key := range chunk {
-			if e := w.held[key]; w.gone(e) {
-				delete(w.held, key)
-			} else if e.expiredIn != 0 { // marked in this very epoch, so it needs one more
-				w.audits.expired, w.audits.nextEpochAt = append(w.audits.expired, key), due
-			}
-		}
-		w.mu.Unlock()
+	if len(expired.keys) > 0 {
+		a.expiries, a.lastExpiry = append(a.expiries, expired), expired.number
 	}
 }

@@ -1,4 +1,4 @@
-package claim
+package witness
 
 import (
 	"errors"
@@ -10,8 +10,8 @@ import (
 
 // This file is how a witness catches up with a new epoch. Its methods are called one at a time.
 
-// errOvertaken means that a later epoch began before the witness had settled.
-var errOvertaken = errors.New("a later epoch has begun")
+// ErrOvertaken means that a later epoch began before the witness had settled.
+var ErrOvertaken = errors.New("a later epoch has begun")
 
 // A Merge gathers the map of a panel's base epoch. One live witness is enough. Failing that it takes
 // two disks, since any one may be old.
@@ -50,8 +50,8 @@ func (m *Merge) Useful(header *nodev1.CopyChunk) bool { return header.Stamp >= m
 func (m *Merge) Add(bindings []*nodev1.Binding) {
 	for _, b := range bindings {
 		key := sandbox.KeyFrom(b.Key)
-		if e, ok := m.held[key]; !ok || b.Epoch > e.epoch {
-			m.held[key] = entryOf(b, b.Epoch)
+		if e, ok := m.held[key]; !ok || b.Term > e.term {
+			m.held[key] = entryOf(b, b.Term)
 		}
 	}
 }
@@ -109,28 +109,38 @@ func (w *Witness) Settle(epoch uint32, logged []*nodev1.Binding) error {
 			return err
 		}
 	}
-	w.dropExpired()
-
-	w.mu.Lock()
-	rewrite := w.logged < 0 || w.logged > 2*len(w.held)+chunkKeys
-	w.mu.Unlock()
-	if rewrite {
+	if w.needsRewrite() {
 		return w.rewrite(epoch)
 	}
 	return w.stampWith(epoch)
+}
+
+// Compact takes dropped keys off the disk, once they are half of what is there. It is for a
+// witness that has settled in this epoch.
+func (w *Witness) Compact(epoch uint32) error {
+	if w.needsRewrite() {
+		return w.rewrite(epoch)
+	}
+	return nil
+}
+
+func (w *Witness) needsRewrite() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.logged < 0 || w.logged > 2*len(w.held)+chunkKeys
 }
 
 func (w *Witness) overlay(epoch uint32, logged []*nodev1.Binding) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.seen != epoch {
-		return errOvertaken
+		return ErrOvertaken
 	}
 	var changed []*nodev1.Binding
 	for _, b := range logged {
 		key := sandbox.KeyFrom(b.Key)
-		if e := w.held[key]; e.id != sandbox.IDOf(b.Id) || w.gone(e) {
-			changed = append(changed, w.hold(key, b))
+		if w.held[key].id != sandbox.IDOf(b.Id) {
+			changed = append(changed, w.hold(key, b, w.term))
 		}
 	}
 	w.append(changed, 0)

@@ -1,4 +1,6 @@
-package claim
+// Package witness is one worker's map of keys: how it votes, catches up and frees what has expired.
+// It does no network I/O and reads no clock. Package claim describes the protocol.
+package witness
 
 import (
 	"bytes"
@@ -26,20 +28,20 @@ type entry struct {
 	id       sandbox.ID
 	specHash uint64
 	names    unique.Handle[names]
-	epoch    uint32
-	// The epoch in which its sandbox was found to have expired. It is gone in any later one.
-	expiredIn uint32
+	term     uint32 // the latest in which it was voted for
+	// The number of the expiry that it is part of, once its sandbox has expired.
+	expiry uint32
 }
 
 type names struct{ run, worker string }
 
-func entryOf(b *nodev1.Binding, epoch uint32) entry {
-	return entry{id: sandbox.IDOf(b.Id), specHash: b.SpecHash, names: unique.Make(names{b.Run, b.Worker}), epoch: epoch}
+func entryOf(b *nodev1.Binding, term uint32) entry {
+	return entry{id: sandbox.IDOf(b.Id), specHash: b.SpecHash, names: unique.Make(names{b.Run, b.Worker}), term: term}
 }
 
 func (e entry) binding(key sandbox.Key) *nodev1.Binding {
 	n := e.names.Value()
-	return &nodev1.Binding{Key: key[:], Id: e.id.Proto(), SpecHash: e.specHash, Run: n.run, Worker: n.worker, Epoch: e.epoch}
+	return &nodev1.Binding{Key: key[:], Id: e.id.Proto(), SpecHash: e.specHash, Run: n.run, Worker: n.worker, Term: e.term, Expired: e.expiry != 0}
 }
 
 // A Witness is one worker's map of keys, and the log that makes it durable. Every worker has one,
@@ -55,6 +57,8 @@ type Witness struct {
 	cellUID uint64
 	// seen is the latest epoch that it has heard of. It votes in no earlier one.
 	seen uint32
+	// term is the latest that its ledger has told it of.
+	term uint32
 	// stamp is the epoch in which held last settled; it has every fast winner up to then.
 	stamp uint32
 	// live is false while held is as it was read from a disk, which may be an old one.
@@ -67,15 +71,15 @@ type Witness struct {
 	audits audits
 }
 
-// OpenWitness reads the map that an earlier run left in dir. The boot names this run of the process.
-func OpenWitness(fs wal.FS, dir, name string, boot uint64) (*Witness, error) {
+// Open reads the map that an earlier run left in dir. The boot names this run of the process.
+func Open(fs wal.FS, dir, name string, boot uint64) (*Witness, error) {
 	w := &Witness{name: name, boot: boot, held: map[sandbox.Key]entry{}}
 	intact := true
 	log, err := wal.Open(fs, dir, func(record []byte) {
 		var chunk nodev1.CopyChunk
 		intact = chunk.UnmarshalVT(record) == nil && intact
 		for _, b := range chunk.Bindings {
-			w.held[sandbox.KeyFrom(b.Key)] = entryOf(b, b.Epoch)
+			w.held[sandbox.KeyFrom(b.Key)] = entryOf(b, b.Term)
 		}
 		w.stamp = max(w.stamp, chunk.Stamp)
 	})
@@ -89,6 +93,9 @@ func OpenWitness(fs wal.FS, dir, name string, boot uint64) (*Witness, error) {
 	return w, nil
 }
 
+// Boot names the run of the process that the witness belongs to.
+func (w *Witness) Boot() uint64 { return w.boot }
+
 // Close closes the log.
 func (w *Witness) Close() error { return w.log.Close() }
 
@@ -99,7 +106,7 @@ func (w *Witness) Sync() error { return w.log.Sync() }
 func (w *Witness) Hear(panel *nodev1.Panel, now time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.cellUID, w.seen, w.heardAt = panel.CellUid, max(w.seen, panel.Epoch), now
+	w.cellUID, w.seen, w.term, w.heardAt = panel.CellUid, max(w.seen, panel.Epoch), max(w.term, panel.Term), now
 }
 
 // Claim votes: it holds each candidate whose key is free, and says what it holds.
@@ -107,7 +114,7 @@ func (w *Witness) Claim(req *nodev1.ClaimRequest, now time.Time) *nodev1.ClaimRe
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	resp := &nodev1.ClaimResponse{}
-	if req.Boot != w.boot || req.Epoch < w.seen || now.Sub(w.heardAt) > deafAfter {
+	if req.Boot != w.boot || req.Epoch < w.seen || req.Term+1 < w.term || now.Sub(w.heardAt) > deafAfter {
 		return resp
 	}
 	w.seen = req.Epoch
@@ -126,13 +133,17 @@ func (w *Witness) Claim(req *nodev1.ClaimRequest, now time.Time) *nodev1.ClaimRe
 	resp.Held = make([]*nodev1.Binding, len(req.Claims))
 	for i, claim := range req.Claims {
 		key := sandbox.KeyFrom(claim.Key)
-		if e, ok := from[key]; ok && !w.gone(e) {
+		if e, ok := from[key]; ok {
+			if e.term < req.Term && e.expiry == 0 && resp.Standing == nodev1.ClaimResponse_VOTES {
+				e.term = req.Term // Merge goes by this
+				w.held[key], taken = e, append(taken, e.binding(key))
+			}
 			resp.Held[i] = e.binding(key)
 			continue
 		}
 		resp.Held[i] = &nodev1.Binding{}
 		if claim.Id != nil && resp.Standing == nodev1.ClaimResponse_VOTES {
-			taken = append(taken, w.hold(key, claim))
+			taken = append(taken, w.hold(key, claim, req.Term))
 			resp.Held[i].Id = claim.Id // the claimant knows the rest
 		}
 	}
@@ -143,10 +154,8 @@ func (w *Witness) Claim(req *nodev1.ClaimRequest, now time.Time) *nodev1.ClaimRe
 // has reports whether the map in memory has every fast winner of the base epoch.
 func (w *Witness) has(base uint32) bool { return w.live && w.stamp >= base }
 
-func (w *Witness) gone(e entry) bool { return e.expiredIn != 0 && e.expiredIn < w.seen }
-
-func (w *Witness) hold(key sandbox.Key, b *nodev1.Binding) *nodev1.Binding {
-	e := entryOf(b, w.seen)
+func (w *Witness) hold(key sandbox.Key, b *nodev1.Binding, term uint32) *nodev1.Binding {
+	e := entryOf(b, term)
 	w.held[key] = e
 	w.audits.fresh = append(w.audits.fresh, key)
 	return e.binding(key)
@@ -181,7 +190,7 @@ func (w *Witness) Copy(req *nodev1.CopyRequest) iter.Seq[*nodev1.CopyChunk] {
 	}
 }
 
-// walk goes through a map a chunk at a time, letting votes in between. Each chunk goes to locked
+// walk goes through a map's unexpired keys, letting votes in between. Each chunk goes to locked
 // while it is still current, and then to unlocked, which returns whether to go on.
 func (w *Witness) walk(held map[sandbox.Key]entry, locked func([]*nodev1.Binding), unlocked func([]*nodev1.Binding) bool) bool {
 	var chunk []*nodev1.Binding
@@ -196,7 +205,7 @@ func (w *Witness) walk(held map[sandbox.Key]entry, locked func([]*nodev1.Binding
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for key, e := range held {
-		if !w.gone(e) {
+		if e.expiry == 0 {
 			chunk = append(chunk, e.binding(key))
 		}
 		if len(chunk) == chunkKeys {

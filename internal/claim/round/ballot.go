@@ -1,0 +1,126 @@
+package round
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// A Ballot is one round of asking one panel about some keys. A claim with no ID is a look-up.
+type Ballot struct {
+	panel     *nodev1.Panel
+	claims    []*nodev1.Binding
+	votes     [][]*nodev1.Binding // of each seat that has voted
+	published []*nodev1.Binding
+}
+
+// NewBallot starts a round.
+func NewBallot(panel *nodev1.Panel, claims []*nodev1.Binding) *Ballot {
+	return &Ballot{panel: panel, claims: claims}
+}
+
+// Request returns what to send to a seat.
+func (b *Ballot) Request(seat *nodev1.Seat) *nodev1.ClaimRequest {
+	return &nodev1.ClaimRequest{Epoch: b.panel.Epoch, Base: b.panel.Base, Term: b.panel.Term, Boot: seat.Boot, Claims: b.claims}
+}
+
+// Count takes a seat's reply. Each seat may be counted only once.
+func (b *Ballot) Count(resp *nodev1.ClaimResponse) {
+	if len(resp.GetHeld()) != len(b.claims) {
+		return
+	}
+	switch resp.Standing {
+	case nodev1.ClaimResponse_VOTES:
+		b.votes = append(b.votes, resp.Held)
+	case nodev1.ClaimResponse_PUBLISHED_ONLY:
+		b.published = resp.Held
+	}
+}
+
+// Winner returns a claim's outcome if the witnesses alone decide it, and otherwise nil. The outcome
+// of a look-up has no ID if the key is not bound.
+func (b *Ballot) Winner(i int) *nodev1.Binding {
+	if b.published != nil && b.published[i].Id != nil {
+		return b.published[i] // only winners are ever published
+	}
+	if !b.panel.Fast || len(b.votes) == 0 || len(b.votes) < len(b.panel.Seats) {
+		return nil
+	}
+	first := b.votes[0][i]
+	for _, vote := range b.votes[1:] {
+		if !Same(vote[i], first) {
+			return nil
+		}
+	}
+	if Same(first, b.claims[i]) {
+		return b.claims[i]
+	}
+	return first
+}
+
+// CanPropose reports whether the slow path is open: a witness has voted, or the cell has none.
+func (b *Ballot) CanPropose() bool { return len(b.votes) > 0 || len(b.panel.Seats) == 0 }
+
+// Propose returns what to ask the ledger about some claims, once CanPropose.
+func (b *Ballot) Propose(indexes []int) *nodev1.DecideRequest {
+	req := &nodev1.DecideRequest{Epoch: b.panel.Epoch, Fast: b.panel.Fast, Term: b.panel.Term}
+	for _, i := range indexes {
+		req.Candidates = append(req.Candidates, b.proposal(i))
+	}
+	return req
+}
+
+// proposal is a candidate that some witness holds and has not seen expire, and the claimant's own by
+// preference, since that one's worker is known to be alive. Failing that it only names the key.
+func (b *Ballot) proposal(i int) *nodev1.Binding {
+	claim := b.claims[i]
+	if len(b.panel.Seats) == 0 {
+		return claim
+	}
+	var other *nodev1.Binding
+	for _, vote := range b.votes {
+		switch held := vote[i]; {
+		case held.Id == nil || held.Expired:
+		case Same(held, claim):
+			return claim
+		default:
+			other = held
+		}
+	}
+	return cmp.Or(other, &nodev1.Binding{Key: claim.Key})
+}
+
+// Logged returns a claim's outcome, given the ledger's answer to its proposal. A key that the ledger
+// does not have is not free while a witness holds an expired candidate for it.
+func (b *Ballot) Logged(i int, winner *nodev1.Binding) *nodev1.Binding {
+	for _, vote := range b.votes {
+		if winner.Id == nil && vote[i].Expired {
+			return vote[i]
+		}
+	}
+	if winner.Id == nil && b.claims[i].Id != nil {
+		return nil
+	}
+	return winner
+}
+
+// Same reports whether two bindings name one sandbox, or both name none.
+func Same(a, b *nodev1.Binding) bool { return sandbox.IDOf(a.Id) == sandbox.IDOf(b.Id) }
+
+// Later reports whether panel a comes after panel b, which may be nil.
+func Later(a, b *nodev1.Panel) bool {
+	if a.GetEpoch() != b.GetEpoch() {
+		return a.GetEpoch() > b.GetEpoch()
+	}
+	if a.GetFast() != b.GetFast() {
+		return a.GetFast()
+	}
+	return a.GetTerm() > b.GetTerm()
+}
+
+// Seated reports whether a run of a process is one of a panel's witnesses.
+func Seated(panel *nodev1.Panel, boot uint64) bool {
+	return slices.ContainsFunc(panel.GetSeats(), func(seat *nodev1.Seat) bool { return seat.Boot == boot })
+}

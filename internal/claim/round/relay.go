@@ -1,0 +1,151 @@
+package round
+
+import (
+	"time"
+
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	// batchEvery is how often a busy relay starts a round. A quiet one starts it at once.
+	batchEvery = 4 * time.Millisecond
+	// batchClaims is as many as are worth waiting for.
+	batchClaims = 512
+)
+
+// A Relay is a witness's duty to those who claim: it puts all that reach it into shared rounds, so
+// that a claim costs its worker one call, and the other witnesses a part of one. Since claims pass
+// through it in one order, keys that are raced do not split the votes.
+type Relay struct {
+	*Claimant
+	boot uint64
+	hold func(*nodev1.ClaimRequest) *nodev1.ClaimResponse
+
+	batch   []*parcel
+	claims  int       // in the batch
+	rounds  int       // under way
+	crowded bool      // the last batch had more than one parcel
+	nextAt  time.Time // when the next is due, if it is busy
+	stop    func()    // the timer for that, while it is set
+}
+
+// A parcel is one request's claims.
+type parcel struct {
+	req   *nodev1.RelayRequest
+	resp  nodev1.RelayResponse
+	reply func(*nodev1.RelayResponse) // nil once it has been called
+}
+
+// NewRelay returns the relay of the witness with this boot. Hold is that witness's vote, which need
+// not be durable.
+func NewRelay(c *Claimant, boot uint64, hold func(*nodev1.ClaimRequest) *nodev1.ClaimResponse) *Relay {
+	return &Relay{Claimant: c, boot: boot, hold: hold}
+}
+
+// Take replies once, with what one round has decided. Its caller asks again for the rest.
+func (r *Relay) Take(req *nodev1.RelayRequest, reply func(*nodev1.RelayResponse)) {
+	if req.Boot != r.boot || !r.seatedIn(req.Panel) || len(req.Claims) == 0 {
+		reply(&nodev1.RelayResponse{})
+		return
+	}
+	r.Learn(req.Panel)
+	r.batch, r.claims = append(r.batch, &parcel{req: req, reply: reply}), r.claims+len(req.Claims)
+	switch wait := r.nextAt.Sub(r.world.Now()); {
+	case wait <= 0 || r.claims >= batchClaims || r.rounds == 0 && !r.crowded && r.stop == nil:
+		r.send()
+	case r.stop == nil:
+		r.stop = r.world.After(wait, r.send)
+	}
+}
+
+// seatedIn also holds a batch to one cell, since a boot is only ever seated in its own.
+func (r *Relay) seatedIn(panel *nodev1.Panel) bool {
+	return Seated(panel, r.boot) && int(panel.Cell) < len(r.cells)
+}
+
+func (r *Relay) send() {
+	if r.stop != nil {
+		r.stop()
+	}
+	batch := r.batch
+	r.batch, r.claims, r.stop = nil, 0, nil
+	r.crowded, r.nextAt = len(batch) > 1, r.world.Now().Add(batchEvery)
+	r.rounds++
+
+	type place struct {
+		*parcel
+		index int
+	}
+	var places []place
+	var claims []*nodev1.Binding
+	for _, p := range batch {
+		for i, claim := range p.req.Claims {
+			places, claims = append(places, place{p, i}), append(claims, claim)
+		}
+	}
+	panel := r.Panel(batch[0].req.Panel.Cell)
+	r.putHeldFirst(panel, claims)
+
+	var stopStragglers func()
+	r.round(panel, claims, func(i int, winner *nodev1.Binding) {
+		p := places[i]
+		if p.decide(p.index, winner); len(p.resp.Outcomes) == len(p.req.Claims) {
+			r.answer(p.parcel, true)
+		} else if stopStragglers == nil { // a key that waits for a frozen ledger must not hold up the rest
+			stopStragglers = r.world.After(votePatience, func() { r.answerBegun(batch) })
+		}
+	}, func(voted bool) {
+		if r.rounds--; stopStragglers != nil {
+			stopStragglers()
+		}
+		for _, p := range batch {
+			r.answer(p, voted)
+		}
+	})
+}
+
+// putHeldFirst replaces each claim with the candidate that this witness holds for its key.
+func (r *Relay) putHeldFirst(panel *nodev1.Panel, claims []*nodev1.Binding) {
+	resp := r.hold(NewBallot(panel, claims).Request(&nodev1.Seat{Boot: r.boot}))
+	if resp.Standing != nodev1.ClaimResponse_VOTES {
+		return
+	}
+	for i, held := range resp.Held {
+		switch {
+		case held.Expired: // the others may have dropped it
+			claims[i] = &nodev1.Binding{Key: claims[i].Key}
+		case !Same(held, claims[i]):
+			claims[i] = held
+		}
+	}
+}
+
+func (p *parcel) decide(i int, winner *nodev1.Binding) {
+	switch own := p.req.Claims[i]; {
+	case p.reply == nil:
+	case Same(winner, own):
+		p.resp.Outcomes = append(p.resp.Outcomes, &nodev1.Outcome{Index: uint32(i)})
+	case winner.Id != nil: // or else the key was freed while it was being looked up
+		p.resp.Outcomes = append(p.resp.Outcomes, &nodev1.Outcome{Index: uint32(i), Other: winner})
+	}
+}
+
+func (r *Relay) answerBegun(batch []*parcel) {
+	for _, p := range batch {
+		if len(p.resp.Outcomes) > 0 {
+			r.answer(p, true)
+		}
+	}
+}
+
+func (r *Relay) answer(p *parcel, voted bool) {
+	reply := p.reply
+	if reply == nil {
+		return
+	}
+	if panel := r.Panel(p.req.Panel.Cell); Later(panel, p.req.Panel) {
+		p.resp.Panel = panel
+	}
+	p.resp.Voted, p.reply = voted, nil
+	reply(&p.resp)
+}

@@ -1,0 +1,193 @@
+package round
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const hop = time.Millisecond
+
+// A script is a World with three witnesses and a ledger, in which a call takes two hops.
+type script struct {
+	now    time.Duration
+	events []*event
+	calls  map[string]int
+
+	panel        *nodev1.Panel
+	held         [3]map[string]*nodev1.Binding
+	relays       [3]*Relay
+	paused       [3]bool
+	logged       map[string]*nodev1.Binding
+	ledgerFrozen bool
+	minted       uint64
+}
+
+type event struct {
+	at  time.Duration
+	run func()
+}
+
+func newScript() *script {
+	s := &script{calls: map[string]int{}, logged: map[string]*nodev1.Binding{}, panel: &nodev1.Panel{Epoch: 2, Base: 2, Fast: true}}
+	for boot := range uint64(3) {
+		s.panel.Seats, s.held[boot] = append(s.panel.Seats, &nodev1.Seat{Boot: boot}), map[string]*nodev1.Binding{}
+		s.relays[boot] = NewRelay(NewClaimant(s, 1), boot, s.vote)
+	}
+	return s
+}
+
+func first(held map[string]*nodev1.Binding, claims []*nodev1.Binding) (kept []*nodev1.Binding) {
+	for _, claim := range claims {
+		if held[string(claim.Key)].GetId() == nil {
+			held[string(claim.Key)] = claim
+		}
+		kept = append(kept, held[string(claim.Key)])
+	}
+	return kept
+}
+
+func (s *script) vote(req *nodev1.ClaimRequest) *nodev1.ClaimResponse {
+	return &nodev1.ClaimResponse{Standing: nodev1.ClaimResponse_VOTES, Held: first(s.held[req.Boot], req.Claims)}
+}
+
+func (s *script) Now() time.Time { return time.Unix(0, int64(s.now)) }
+
+func (s *script) Jitter(d time.Duration) time.Duration { return d / 2 }
+
+func (s *script) After(d time.Duration, then func()) (stop func()) {
+	e := &event{s.now + max(d, 0), then}
+	s.events = append(s.events, e)
+	return func() { e.run = func() {} }
+}
+
+func (s *script) run(d time.Duration) {
+	for end := s.now + d; ; {
+		slices.SortStableFunc(s.events, func(a, b *event) int { return int(a.at - b.at) })
+		if len(s.events) == 0 || s.events[0].at > end {
+			s.now = end
+			return
+		}
+		e := s.events[0]
+		s.events, s.now = s.events[1:], e.at
+		e.run()
+	}
+}
+
+func call[Resp any](s *script, name string, silent bool, timeout time.Duration, then func(*Resp), serve func(reply func(*Resp))) {
+	if s.calls[name]++; silent {
+		s.After(timeout, func() { then(nil) })
+		return
+	}
+	s.After(hop, func() { serve(func(resp *Resp) { s.After(hop, func() { then(resp) }) }) })
+}
+
+func (s *script) Relay(seat *nodev1.Seat, req *nodev1.RelayRequest, timeout time.Duration, then func(*nodev1.RelayResponse)) {
+	call(s, "relay", s.paused[seat.Boot], timeout, then, func(reply func(*nodev1.RelayResponse)) { s.relays[seat.Boot].Take(req, reply) })
+}
+
+func (s *script) Vote(seat *nodev1.Seat, req *nodev1.ClaimRequest, timeout time.Duration, then func(*nodev1.ClaimResponse)) {
+	call(s, "vote", s.paused[seat.Boot], timeout, then, func(reply func(*nodev1.ClaimResponse)) { reply(s.vote(req)) })
+}
+
+func (s *script) Decide(_ uint32, req *nodev1.DecideRequest, timeout time.Duration, then func(*nodev1.DecideResponse)) {
+	call(s, "decide", s.ledgerFrozen, timeout, then, func(reply func(*nodev1.DecideResponse)) {
+		reply(&nodev1.DecideResponse{Panel: s.panel, Winners: first(s.logged, req.Candidates)})
+	})
+}
+
+func (s *script) worker() *Claimant {
+	c := NewClaimant(s, 1)
+	c.Learn(s.panel)
+	return c
+}
+
+// claim returns the winners' sequence numbers, which are zero until they are decided.
+func (s *script) claim(c *Claimant, keys ...string) []uint64 {
+	var claims []*nodev1.Binding
+	for _, key := range keys {
+		s.minted++
+		claims = append(claims, &nodev1.Binding{Key: []byte(key), Id: &nodev1.ID{Seq: s.minted}})
+	}
+	winners := make([]uint64, len(keys))
+	c.Resolve(0, claims, func(i int, winner *nodev1.Binding) { winners[i] = winner.Id.Seq })
+	return winners
+}
+
+func TestAQuietRelayAddsNoWait(t *testing.T) {
+	s := newScript()
+	for i := range 10 {
+		winners := s.claim(s.worker(), fmt.Sprint(i))
+		s.run(4 * hop)
+		require.EqualValues(t, i+1, winners[0])
+	}
+}
+
+func TestABusyRelaySharesItsRounds(t *testing.T) {
+	s := newScript()
+	var all [][]uint64
+	for i := range 2000 {
+		all = append(all, s.claim(s.worker(), fmt.Sprint(i)))
+		s.run(time.Second / 2000)
+	}
+	s.run(batchEvery + 4*hop)
+	require.NotContains(t, slices.Concat(all...), uint64(0))
+	require.Equal(t, 2000, s.calls["relay"])
+	require.Less(t, s.calls["vote"], 3*260)
+	require.Zero(t, s.calls["decide"])
+}
+
+func TestARacedKeyNeedsNoLedger(t *testing.T) {
+	s := newScript()
+	s.ledgerFrozen = true
+	a, b := s.claim(s.worker(), "key"), s.claim(s.worker(), "key")
+	s.run(batchEvery + 4*hop)
+	require.Equal(t, []uint64{1, 1}, slices.Concat(a, b))
+}
+
+func TestAKeyThatWaitsForTheLedgerDoesNotHoldUpItsBatch(t *testing.T) {
+	s := newScript()
+	s.ledgerFrozen, s.held[1]["split"] = true, &nodev1.Binding{Key: []byte("split"), Id: &nodev1.ID{Seq: 99}}
+	winners := s.claim(s.worker(), "split", "other")
+	s.run(votePatience + 4*hop)
+	require.Equal(t, []uint64{0, 2}, winners)
+	s.ledgerFrozen = false
+	s.run(callTimeout)
+	require.Equal(t, []uint64{1, 2}, winners)
+}
+
+func TestASilentSeatIsWaitedForOnlyOnce(t *testing.T) {
+	for seat := range 3 {
+		s := newScript()
+		s.paused[seat] = true
+		c := s.worker()
+		winners := s.claim(c, "first")
+		s.run(relayPatience + votePatience + 6*hop)
+		require.EqualValues(t, 1, winners[0], seat)
+
+		s.run(time.Second)
+		winners = s.claim(c, "second")
+		s.run(6 * hop)
+		require.EqualValues(t, 2, winners[0], seat)
+	}
+}
+
+func TestACellIsStuckOnlyWhileNoWitnessVotes(t *testing.T) {
+	s := newScript()
+	s.paused = [3]bool{true, true, true}
+	c := s.worker()
+	winners := s.claim(c, "key")
+	s.run(2 * stuckAfter)
+	require.True(t, c.Stuck(0))
+	require.Less(t, s.calls["relay"], 8)
+
+	s.paused[2] = false
+	s.run(3 * maxPatience)
+	require.EqualValues(t, 1, winners[0])
+	require.False(t, c.Stuck(0))
+}

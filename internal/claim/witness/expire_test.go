@@ -1,0 +1,87 @@
+package witness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+func inTerm(panel *nodev1.Panel, term uint32) *nodev1.Panel {
+	panel = panel.CloneVT()
+	panel.Term = term
+	return panel
+}
+
+// expire has each witness find that its sandbox is kept, and a retention later that it is not.
+func expire(ws ...*Witness) {
+	for _, w := range ws {
+		for i, fate := range []nodev1.AuditResponse_Fate{nodev1.AuditResponse_KEPT, nodev1.AuditResponse_EXPIRED} {
+			at := now.Add(time.Duration(i) * time.Minute)
+			w.Audited(w.Due(at)(), []nodev1.AuditResponse_Fate{fate}, time.Minute, at)
+		}
+	}
+}
+
+// sweep is each witness's chore in some terms, beside a ledger that has logged this winner.
+func sweep(panel *nodev1.Panel, from, to uint32, logged *nodev1.Binding, ws ...*Witness) {
+	for term := from; term <= to; term++ {
+		for _, w := range ws {
+			w.Hear(inTerm(panel, term), now)
+			w.Sweep(inTerm(panel, term), func(*nodev1.DecideRequest) *nodev1.DecideResponse {
+				return &nodev1.DecideResponse{Panel: inTerm(panel, term), Winners: []*nodev1.Binding{logged}}
+			})
+		}
+	}
+}
+
+func TestAnExpiredKeyIsFreedTwoTermsLaterInTheSameEpoch(t *testing.T) {
+	ws, _, panel := seatThree(t)
+	vote(t, panel, 1, ws...)
+	expire(ws...)
+	sweep(panel, 5, 6, &nodev1.Binding{}, ws...)
+	require.EqualValues(t, 1, vote(t, inTerm(panel, 6), 2, ws...).Winner(0).Id.Seq)
+
+	sweep(panel, 7, 7, &nodev1.Binding{}, ws...)
+	require.Empty(t, ws[0].held)
+	require.False(t, vote(t, inTerm(panel, 5), 2, ws...).CanPropose(), "a ballot from before it expired")
+	require.EqualValues(t, 3, vote(t, inTerm(panel, 6), 3, ws...).Winner(0).Id.Seq)
+}
+
+func TestAnExpiredKeyIsKeptWhileTheLedgerHasIt(t *testing.T) {
+	ws, _, panel := seatThree(t)
+	vote(t, panel, 1, ws[0])
+	expire(ws[0])
+	sweep(panel, 1, 9, candidate(1), ws[0])
+	require.Len(t, ws[0].held, 1)
+	sweep(panel, 10, 13, &nodev1.Binding{}, ws[0])
+	require.Empty(t, ws[0].held)
+}
+
+func TestAnExpiredCandidateIsNeverHandedBackToTheLedger(t *testing.T) {
+	ws, _, panel := seatThree(t)
+	vote(t, panel, 1, ws[:2]...)
+	expire(ws[:2]...)
+	ballot := vote(t, panel, 2, ws[0])
+	require.Nil(t, proposal(ballot).Id)
+	require.True(t, ballot.Logged(0, &nodev1.Binding{}).Expired, "the key is not free yet")
+	require.EqualValues(t, 2, proposal(vote(t, panel, 2, ws[0], ws[2])).Id.Seq)
+}
+
+// The second sandbox reached one witness before the first reached another, whose old disk has that.
+func TestAnOldDiskDoesNotBringBackAKeysEarlierSandbox(t *testing.T) {
+	ws, disks, panel := seatThree(t)
+	vote(t, inTerm(panel, 1), 2, ws[1])
+	vote(t, inTerm(panel, 2), 1, ws[0])
+	old := disks[0].PowerLoss()
+	expire(ws[0])
+	sweep(panel, 2, 4, &nodev1.Binding{}, ws[0])
+	require.EqualValues(t, 2, vote(t, inTerm(panel, 4), 2, ws...).Winner(0).Id.Seq)
+
+	ws = []*Witness{open(t, old, 10), open(t, disks[1].PowerLoss(), 11)}
+	next := panelOf(3, panel, ws...)
+	settle(t, ws[0], next, nil, ws...)
+	require.EqualValues(t, 2, proposal(vote(t, next, 0, ws[0])).Id.Seq)
+}
