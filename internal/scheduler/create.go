@@ -139,6 +139,8 @@ func (s *Scheduler) answer(ctx context.Context, creates []*create) {
 		switch {
 		case c.winner == nil:
 			c.answer.Error = s.whyNot(c)
+		case c.winner.Expired:
+			c.answer.Error = sandbox.Expired("the sandbox of key %.64q has expired, and the key will soon be free", c.spec.Key)
 		case c.winner.SpecHash != sandbox.SpecHash(c.spec):
 			c.answer.Error = sandbox.Conflict("key %.64q of run %s was used for a different request, which made sandbox %s",
 				c.spec.Key, c.spec.Run, sandbox.IDOf(c.winner.Id))

@@ -48,7 +48,7 @@ func (w *Witness) Sweep(panel *nodev1.Panel, decide func(*nodev1.DecideRequest) 
 	}
 }
 
-// drop leaves in the expiry only the keys that have a logged winner.
+// drop leaves in the expiry only the keys whose candidates the ledger still has.
 func (w *Witness) drop(e *expiry, panel *nodev1.Panel, logged []*nodev1.Binding) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -59,10 +59,12 @@ func (w *Witness) drop(e *expiry, panel *nodev1.Panel, logged []*nodev1.Binding)
 	for i, key := range e.keys {
 		switch {
 		case w.held[key].expiry != e.number: // replaced meanwhile
-		case logged[i].Id != nil:
-			kept = append(kept, key)
-		default:
+		case logged[i].Id == nil:
 			delete(w.held, key)
+		case sandbox.IDOf(logged[i].Id) == w.held[key].id:
+			kept = append(kept, key)
+		default: // it had lost, and with the winner in its place a retry needs no ledger
+			w.append([]*nodev1.Binding{w.hold(key, logged[i], w.term)}, 0)
 		}
 	}
 	e.keys = kept

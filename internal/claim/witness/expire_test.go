@@ -60,6 +60,15 @@ func TestAnExpiredKeyIsKeptWhileTheLedgerHasIt(t *testing.T) {
 	require.Empty(t, ws[0].held)
 }
 
+func TestAnExpiredLoserGivesWayToTheLoggedWinner(t *testing.T) {
+	ws, _, panel := seatThree(t)
+	vote(t, panel, 1, ws[0])
+	vote(t, panel, 2, ws[1:]...)
+	expire(ws[0])
+	sweep(panel, 1, 3, candidate(2), ws[0])
+	require.EqualValues(t, 2, vote(t, inTerm(panel, 3), 3, ws...).Winner(0).Id.Seq)
+}
+
 func TestAnExpiredCandidateIsNeverHandedBackToTheLedger(t *testing.T) {
 	ws, _, panel := seatThree(t)
 	vote(t, panel, 1, ws[:2]...)
