@@ -137,7 +137,8 @@ func (w *worker) start(inc *incarnation, b *box) {
 
 	switch {
 	case errors.Is(err, runtime.ErrFenced):
-		w.finish(inc, b, nil)
+		w.noteEnd(inc, b)
+		w.release(inc, b, nil)
 	case err != nil:
 		w.finish(inc, b, neverRan(apiv1.Reason_failed_to_start, exitFailedToStart, err.Error()+"\n"))
 	case process == nil:
@@ -152,11 +153,11 @@ func neverRan(reason apiv1.Reason, code int32, stderr string) *apiv1.Result {
 }
 
 // finish records a result, and only then publishes the exit and frees the room. A sandbox that the
-// fence killed has no result, and reads as lost.
+// fence or its host killed has no result, and reads as lost.
 func (w *worker) finish(inc *incarnation, b *box, result *apiv1.Result) {
 	w.noteEnd(inc, b)
 	if result == nil {
-		w.release(inc, b, nil)
+		w.release(inc, b, b.change(apiv1.State_lost))
 		return
 	}
 	result.Id, result.Run, result.Key, result.Labels, result.Tag = b.id.String(), b.run, b.rawKey, b.labels, b.tag

@@ -91,7 +91,7 @@ func (s *State) move(r *record, to apiv1.State) bool {
 // step applies what a worker says of one sandbox. An incarnation that has ended can no longer say
 // how its sandboxes ended, since they have already read lost.
 func (s *State) step(inc *incarnation, c *nodev1.Change) *record {
-	if c.GetState() != apiv1.State_running && c.GetState() != apiv1.State_exited {
+	if c.GetState() < apiv1.State_running || c.GetState() > apiv1.State_lost {
 		return nil
 	}
 	r := s.recordFor(inc, c)
@@ -99,6 +99,8 @@ func (s *State) step(inc *incarnation, c *nodev1.Change) *record {
 	case r == nil:
 	case inc.Ended:
 		s.move(r, apiv1.State_lost)
+	case c.State == apiv1.State_lost:
+		s.lose(inc, r)
 	case s.move(r, c.State) && c.State == apiv1.State_exited:
 		r.exitCode, r.reason = c.ExitCode, uint8(c.Reason)
 		s.head.Backlog++

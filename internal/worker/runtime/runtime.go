@@ -48,8 +48,8 @@ type Enclosure interface {
 	//
 	// If Start succeeds, done is called exactly once, from another goroutine, when every process
 	// of the sandbox is gone; it does not block. Its result has the exit code, reason, output and
-	// the times of start and end, and is nil if the fence killed the sandbox. The runtime enforces
-	// the spec's timeout and max_result_bytes.
+	// the times of start and end, and is nil if the fence or the host killed the sandbox. The runtime
+	// enforces the spec's timeout and max_result_bytes.
 	Start(id sandbox.ID, spec *sandbox.Spec, done func(*apiv1.Result)) (Process, error)
 	// Close kills what is left as the fence would, and returns once every done has been called.
 	Close() error

@@ -244,16 +244,17 @@ func (c *cgroups) timesThrottled() (int64, error) {
 	return readNumber(c.cpuDir()+"/cpu.stat", "\nnr_throttled ")
 }
 
-// entrances are the paths by which a process joins.
-func (c *cgroups) entrances() []string {
+// openEntrance opens that by which a process joins one of the cgroups.
+func (c *cgroups) openEntrance(dir string) (*os.File, error) {
+	path, mode := dir+"/tasks", unix.O_WRONLY
 	if c.v2 {
-		return c.dirs
+		path, mode = dir, unix.O_RDONLY
 	}
-	var paths []string
-	for _, dir := range c.dirs {
-		paths = append(paths, dir+"/tasks")
+	fd, err := unix.Open(path, mode|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, &os.PathError{Op: "open", Path: path, Err: err}
 	}
-	return paths
+	return os.NewFile(uintptr(fd), path), nil
 }
 
 func (c *cgroups) memoryUsedBytes() (int64, error) {

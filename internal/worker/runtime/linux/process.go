@@ -40,7 +40,8 @@ type process struct {
 	init        channel
 	startedUs   int64
 	visits      atomic.Int32
-	ended       atomic.Bool
+	ended       atomic.Bool // or it is being killed
+	lost        atomic.Bool // it ended with no report
 }
 
 func (e *enclosure) Start(id sandbox.ID, spec *sandbox.Spec, done func(*apiv1.Result)) (runtime.Process, error) {
@@ -101,13 +102,6 @@ func (p *process) launch(spec *sandbox.Spec, root *root) (err error) {
 	q.number(MaxProcesses)
 	q.number(int64(spec.MemoryMib) << 20 / scratchFraction)
 	q.number(int64(spec.MaxResultBytes))
-	if c := p.slot.cgroups; c != nil {
-		q.flag(c.v2)
-		q.texts(c.entrances())
-	} else {
-		q.flag(false)
-		q.texts(nil)
-	}
 	if spec.WritableRoot {
 		q.number(writableRoot)
 		q.recipe(root.writable)
@@ -115,6 +109,7 @@ func (p *process) launch(spec *sandbox.Spec, root *root) (err error) {
 		q.number(int64(root.number))
 	}
 	q.texts(spec.OutputFiles)
+	q.flag(len(spec.Files) > 0)
 	command := &apiv1.ExecRequest{Command: spec.Command, Stdin: spec.Stdin, TimeoutS: spec.TimeoutS}
 	if err := p.describe(q, command, spec.Files); err != nil {
 		return err
@@ -145,6 +140,9 @@ func (p *process) describe(q *request, command *apiv1.ExecRequest, files []*apiv
 	} else {
 		return err
 	}
+	if err := q.cgroups(p.slot.cgroups); err != nil {
+		return err
+	}
 	q.number(int64(len(files)))
 	for _, file := range files {
 		q.fileToWrite(file)
@@ -167,6 +165,24 @@ func (p *process) describe(q *request, command *apiv1.ExecRequest, files []*apiv
 	return nil
 }
 
+// cgroups writes what spawn reads, in helper/src/confine.c. They are passed for each new process, so
+// that no helper keeps a way into the host's files.
+func (q *request) cgroups(c *cgroups) error {
+	if c == nil {
+		c = &cgroups{}
+	}
+	q.flag(c.v2)
+	q.number(int64(len(c.dirs)))
+	for _, dir := range c.dirs {
+		entrance, err := c.openEntrance(dir)
+		if err != nil {
+			return err
+		}
+		q.file(entrance)
+	}
+	return nil
+}
+
 func (q *request) fileToWrite(file *apiv1.File) {
 	q.text(file.GetPath())
 	q.flag(file.GetExecutable())
@@ -175,7 +191,8 @@ func (q *request) fileToWrite(file *apiv1.File) {
 
 func (p *process) Kill() { p.init.hangUp() }
 
-// finish waits for the sandbox's end, and gives back its slot. It returns nil if the end was the fence.
+// finish waits for the sandbox's end, and gives back its slot. It returns nil if the init did not
+// live to report: the fence has killed it, or the host has, for want of memory. No sandbox can.
 func (p *process) finish() *apiv1.Result {
 	defer p.enclosure.slots.give(p.slot)
 	result, err := p.collect()
@@ -189,14 +206,11 @@ func (p *process) finish() *apiv1.Result {
 	case p.enclosure.fenceExplains():
 		p.awaitFence()
 		p.slot.unchecked = true
-		return nil
+	default:
+		p.slot.awaitVacant()
+		p.slot.spoil()
 	}
-	p.slot.spoil() // replacing its cgroups waits until they are empty
-	return &apiv1.Result{
-		ExitCode: runtime.KilledExitCode, Reason: apiv1.Reason_killed, Truncated: true,
-		Stderr:    fmt.Appendf(nil, "swarmbox: the sandbox's init died, and its output with it (%v)\n", err),
-		StartedUs: p.startedUs, EndedUs: time.Now().UnixMicro(),
-	}
+	return nil
 }
 
 // collect waits for the init's report.
@@ -205,7 +219,9 @@ func (p *process) collect() (*apiv1.Result, error) {
 	defer p.ended.Store(true)
 	// Hearing of a fence's deaths one by one would take half as much CPU again as the killing does.
 	defer context.AfterFunc(p.enclosure.broken, p.init.stopListening)()
-	return p.readResult()
+	result, err := p.readResult()
+	p.lost.Store(err != nil)
+	return result, err
 }
 
 // awaitFence returns when the whole enclosure is gone.
@@ -243,6 +259,7 @@ func (p *process) readResult() (*apiv1.Result, error) {
 			}
 			files = append(files, &apiv1.File{Path: p.outputFiles[f.value>>1], Executable: f.value&1 == 1, Content: f.body})
 		case frameSlowToDie:
+			p.ended.Store(true)
 			p.slot.unthrottle()
 		case frameEnded:
 			p.enclosure.giveNetwork(f.file)

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
@@ -125,6 +127,14 @@ func (s *slot) prepare(l limits) error {
 	}
 	s.limits = l
 	return nil
+}
+
+// awaitVacant is for a sandbox whose init has died, which kills the rest.
+func (s *slot) awaitVacant() {
+	if s.cgroups != nil && checkVacant(s.cgroups.memoryDir()) != nil {
+		s.unthrottle()
+		_ = retryWhile(unix.EBUSY, func() error { return checkVacant(s.cgroups.memoryDir()) }) // none can run again
+	}
 }
 
 // spoil has the cgroups made anew before they are used again.

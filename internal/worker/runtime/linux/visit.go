@@ -24,6 +24,12 @@ const (
 // maxVisits bounds the calls in progress in one sandbox, each of which is a process outside its limits.
 const maxVisits = 128
 
+// fileTime is how long a sandbox can hold up a file call, by its locks or by using up the CPU that a
+// write shares with it. A scheduler waits longer, or the delay would read as the platform's.
+const fileTime = time.Minute
+
+var errHeldUp = sandbox.Conflict("the sandbox's own programs held up the call for %v", fileTime)
+
 // visit sends a request to a new visitor, and passes on its frames until handle says that one is the last.
 func (p *process) visit(ctx context.Context, q *request, handle func(frame) (last bool, err error)) error {
 	defer q.close()
@@ -46,7 +52,7 @@ func (p *process) visit(ctx context.Context, q *request, handle func(frame) (las
 		if _, failed := errors.AsType[*failure](err); failed {
 			return err
 		} else if ctx.Err() != nil {
-			return ctx.Err()
+			return context.Cause(ctx)
 		} else if err != nil {
 			return p.explain(err)
 		}
@@ -59,9 +65,12 @@ func (p *process) visit(ctx context.Context, q *request, handle func(frame) (las
 // explain says why a visitor cannot be reached. Its death is heard of a little before the sandbox's end.
 func (p *process) explain(err error) error {
 	for deadline := time.Now().Add(2 * time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		if p.ended.Load() {
-			return runtime.ErrEnded
+		if !p.ended.Load() {
+			continue
+		} else if p.lost.Load() {
+			return sandbox.Unavailable("sandbox %s was lost", p.id)
 		}
+		return runtime.ErrEnded
 	}
 	return sandbox.Unavailable("the call was cut short inside the sandbox: %v", err)
 }
@@ -70,7 +79,8 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest, emit func(*a
 	q := newRequest()
 	q.number(visitExec)
 	if err := p.describe(q, req, nil); err != nil {
-		return err
+		q.close()
+		return p.explain(err)
 	}
 	exit := func(code int32, reason apiv1.Reason) error {
 		return emit(&apiv1.ExecEvent{Exit: &apiv1.ExecEvent_Exit{ExitCode: code, Reason: reason}})
@@ -116,12 +126,12 @@ func (p *process) ReadFile(ctx context.Context, path string) (*apiv1.File, error
 	q.text(path)
 	q.number(sandbox.MaxFileBytes)
 	file := &apiv1.File{Path: path}
-	err := p.visit(ctx, q, func(f frame) (bool, error) {
+	err := p.visitFile(ctx, q, func(f frame) (bool, error) {
 		file.Content, file.Executable = append(file.Content, f.body...), f.value == 1
 		return f.kind == frameOK, nil
 	})
 	if err != nil {
-		return nil, fileError(err)
+		return nil, err
 	}
 	return file, nil
 }
@@ -129,11 +139,18 @@ func (p *process) ReadFile(ctx context.Context, path string) (*apiv1.File, error
 func (p *process) WriteFile(ctx context.Context, file *apiv1.File) error {
 	q := newRequest()
 	q.number(visitWriteFile)
+	if err := q.cgroups(p.slot.cgroups); err != nil {
+		q.close()
+		return p.explain(err)
+	}
 	q.fileToWrite(file)
-	return fileError(p.visit(ctx, q, func(frame) (bool, error) { return true, nil }))
+	return p.visitFile(ctx, q, func(frame) (bool, error) { return true, nil })
 }
 
-func fileError(err error) error {
+func (p *process) visitFile(ctx context.Context, q *request, handle func(frame) (last bool, err error)) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, fileTime, errHeldUp)
+	defer cancel()
+	err := p.visit(ctx, q, handle)
 	failed, ok := errors.AsType[*failure](err)
 	if !ok {
 		return err

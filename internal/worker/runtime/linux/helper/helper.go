@@ -9,6 +9,14 @@
 //	         ├─ the sandbox's program, with its own uid and cgroups           program.c
 //	         └─ visitor: one Exec, ReadFile or WriteFile                      visitor.c
 //
+// Once a program is running, helpers keep three rules:
+//
+//   - One with privileges follows no path that the sandbox can change, and keeps nothing of the
+//     host's open. Files are read and written by a clerk, who has none (confine.c).
+//   - Whoever keeps a deadline waits on nothing that the sandbox can hold (output.c).
+//   - Whoever reports to the worker cannot be signalled by the sandbox, and speaks for any child
+//     that can.
+//
 // `make` compiles it into the binary. A binary from a plain `go build` compiles it on first use.
 package helper
 
@@ -32,7 +40,7 @@ var (
 	built embed.FS
 )
 
-var flags = []string{"-static", "-O2", "-s", "-Wall", "-Wextra", "-fstack-protector-strong", "-Wl,--gc-sections"}
+var flags = []string{"-static", "-pthread", "-O2", "-s", "-Wall", "-Wextra", "-fstack-protector-strong", "-Wl,--gc-sections"}
 
 // Program returns the executable. If it was not built in, it is compiled and kept in cacheDir.
 func Program(cacheDir string) ([]byte, error) {

@@ -24,4 +24,4 @@ for name in NUMBERS.keys() - {"clone"}:
         syscall(name)
         raise AssertionError(name + " worked")
     except OSError as e:
-        assert e.errno == (errno.ENOSYS if name in ("clone3", "listmount") else errno.EPERM), (name, e)
+        assert e.errno == (errno.ENOSYS if name in ("clone3", "listmount", "io_setup") else errno.EPERM), (name, e)

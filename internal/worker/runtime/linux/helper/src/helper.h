@@ -1,8 +1,11 @@
-// The processes between a worker and its sandboxes. ../helper.go draws the tree.
+// The processes between a worker and its sandboxes. ../helper.go draws the tree, and has the three
+// rules that they keep once a program is running.
 #pragma once
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <poll.h>
+#include <pthread.h>
 #include <sched.h>
 #include <signal.h>
 #include <stdbool.h>
@@ -21,16 +24,15 @@
 #define COUNT(array) (sizeof(array) / sizeof *(array))
 #define WORK_DIR "/work"
 
-// The sockets that the worker passes. Its lock files follow, and stay open until the last init
-// ends.
-enum { LEASE_FD = 3, SPAWN_FD = 4 };
+// What the worker passes: two sockets, and two lock files that stay open while a program can start.
+enum { LEASE_FD = 3, SPAWN_FD, FIRST_LOCK_FD, LAST_LOCK_FD, EXECUTABLE_FD };
 
 // ---- wire.c: talking to the worker. ../../wire.go is the other side. ----
 
 // The socket of this process: each of the spawner, an init and a visitor has its own.
 extern int channel;
 
-enum { MAX_PASSED_FDS = 2 };
+enum { MAX_PASSED_FDS = 4 };
 
 // A request is a sequence of numbers and strings, and the descriptors that came with it.
 struct request {
@@ -76,24 +78,21 @@ extern bool lean;         // sandboxes have no /proc, and may use no sockets or 
 extern int child_signals; // readable when a child of whichever process reads it has ended
 _Noreturn void run_spawner(void);
 void enter_template(int root);
+void close_templates(void);
 void empty_bounding_set(void);
 
 // ---- seccomp.c ----
 
 void install_filter(void);
-// Makes a system call that the filter refuses to sandboxes.
-long privileged(long number, long a, long b, long c, long d, long e);
-int new_namespaces(int flags);
-int enter_namespace(int fd);
-int mount_on(const char *target, const char *source, const char *type, long flags,
-             const char *data);
+void install_seal(void);
 
 // ---- rootfs.c ----
 
 void build_root(struct request *recipe, bool writable);
+int mount_proc(void);
 void mount_private_directories(void);
-void enter_user_namespace(void);
-void write_text(const char *path, const char *text);
+void enter_user_namespace(int self);
+void write_text(int directory, const char *path, const char *text);
 
 // ---- network.c ----
 
@@ -106,38 +105,61 @@ bool network_is_unused(void);
 extern struct sandbox {
     uid_t uid;
     int64_t max_processes, scratch_bytes;
-    bool cgroup_v2;
-    int cgroups[2], cgroup_count; // the tasks files of v1, or the directory of v2
+    int proc; // its /proc, or -1
 } sandbox;
 _Noreturn void run_init(void);
+
+// ---- confine.c: coming under the sandbox's limits, and giving up privileges ----
+
+// What a new process shares with its parent until it calls exec.
+enum birth { FORKED, PARENT_WAITS, BORROWS_MEMORY };
+// Runs task in a child, within the cgroups that come next in the request.
+pid_t spawn(enum birth, const int stdio[3], void (*task)(struct request *), struct request *);
+void close_all_but_channel(void);
+void become_program(void);
+void become_clerk(void);
 
 // ---- program.c: running something as the sandbox's user, and watching it ----
 
 // The values are those of Reason in api.proto.
 enum reason { COMPLETED = 1, TIMEOUT = 2, KILLED = 4 };
-enum { PIPE_BYTES = 64 << 10 };
 
 struct program {
     pid_t pid;
-    int pipes[2]; // stdout and stderr; -1 once closed
     int64_t deadline_us;
     bool reaped;
     int exit_code;
-    // Reads from a pipe without blocking, and returns what read(2) did.
-    ssize_t (*read_output)(int stream, int pipe);
-    // Output goes straight to the worker, so it is read only while the channel has room.
-    bool streams;
+    struct output *output; // NULL if it has none
 };
-void run_confined(void (*task)(struct request *), struct request *);
-void start_program(struct program *, struct request *);
+void start_program(struct program *, enum birth, struct request *);
 enum reason watch_program(struct program *);
 void kill_program(struct program *);
 bool reap_children(struct program *);
 bool await_child(int wait_ms);
-void read_remaining_output(struct program *);
-ssize_t discard_output(int stream, int pipe);
 void send_ending(struct program *, enum reason, bool truncated, const struct iovec output[2],
                  int fd);
+
+// ---- output.c: reading a program's stdout and stderr ----
+
+// After a small write the pipes are left alone for OUTPUT_REST_US, so that a program cannot use
+// more of our CPU than of its own by writing a byte at a time.
+enum { PIPE_BYTES = 64 << 10, OUTPUT_REST_US = 2000 };
+
+struct output {
+    // Reads from a pipe, and returns what read(2) did.
+    ssize_t (*read)(int stream, int pipe);
+    int pipes[2], write_ends[2];
+    bool has_reader;
+    pthread_t reader;
+    int stop; // an eventfd
+};
+void open_output(struct output *);
+void start_reader(struct output *);
+// Has the reader end, once it has read what is in the pipes now.
+void stop_reader(struct output *);
+void read_remaining_output(struct output *);
+ssize_t discard_output(int stream, int pipe);
+void discard_until_closed(struct output *);
 
 // ---- visitor.c ----
 

@@ -5,6 +5,7 @@
 
 int main(void) {
     channel = LEASE_FD;
+    close(EXECUTABLE_FD);
     prctl(PR_SET_NAME, "swarmbox-helper");
     prctl(PR_SET_TIMERSLACK, 50000); // the usual, whatever the worker's thread had
     signal(SIGCHLD, SIG_IGN);        // the spawner leaves no zombie

@@ -8,7 +8,7 @@ enum { WRITABLE_ROOT = -1, LOW_PIDS = 64, KILL_ALL_MS = 25, SLOW_DEATH_MS = 200 
 
 struct sandbox sandbox;
 
-static struct iovec output[2];
+static struct iovec kept[2]; // stdout and stderr
 static size_t budget_bytes; // what is left of the result's limit
 static bool truncated;
 
@@ -23,30 +23,26 @@ static size_t spend(size_t bytes) {
 
 static ssize_t keep_output(int stream, int pipe) {
     if (truncated) return discard_output(stream, pipe);
-    struct iovec *kept = &output[stream];
-    kept->iov_base = grow(kept->iov_base, kept->iov_len + PIPE_BYTES);
-    ssize_t size = read(pipe, (char *)kept->iov_base + kept->iov_len, PIPE_BYTES);
-    if (size > 0) kept->iov_len += spend(size);
+    struct iovec *text = &kept[stream];
+    text->iov_base = grow(text->iov_base, text->iov_len + PIPE_BYTES);
+    ssize_t size = read(pipe, (char *)text->iov_base + text->iov_len, PIPE_BYTES);
+    if (size > 0) text->iov_len += spend(size);
     return size;
 }
 
-// Must run before the host's mounts are left behind.
-static void open_cgroups(struct request *request) {
-    sandbox.cgroup_v2 = take_number(request);
-    sandbox.cgroup_count = take_number(request);
-    for (int i = 0; i < sandbox.cgroup_count; i++) {
-        const char *path = take_string(request);
-        sandbox.cgroups[i] =
-            must(open(path, O_CLOEXEC | (sandbox.cgroup_v2 ? O_RDONLY : O_WRONLY)), path);
-    }
-}
-
 static void enter_root(struct request *request) {
+    int self = rootless ? must(open("/proc/self", O_PATH | O_CLOEXEC), "/proc/self") : -1;
     int root = take_number(request);
     if (root != WRITABLE_ROOT) enter_template(root);
-    must(new_namespaces(CLONE_NEWNS | CLONE_NEWUTS | (lean ? 0 : CLONE_NEWIPC)), "make namespaces");
+    close_templates();
+    must(unshare(CLONE_NEWNS | CLONE_NEWUTS | (lean ? 0 : CLONE_NEWIPC)), "make namespaces");
     if (root == WRITABLE_ROOT) build_root(request, true);
+    sandbox.proc = mount_proc();
     mount_private_directories();
+    if (rootless) enter_user_namespace(self);
+    // The empty stdin of every program. This is the last moment at which its path can be trusted.
+    close(STDIN_FILENO);
+    must(open("/dev/null", O_RDONLY), "/dev/null");
 }
 
 // kill(-1) walks every process of the host, and holds up every fork and exit meanwhile. What a
@@ -57,7 +53,7 @@ static void end_every_process(struct program *program) {
     int64_t complain_at_ms = SLOW_DEATH_MS;
     for (bool killed_low = false, killed_all = false; reap_children(program);) {
         int64_t waited_ms = (now_us(CLOCK_MONOTONIC) - began_us) / 1000;
-        if (!killed_low && program->reaped) {
+        if (!killed_low && (program->reaped || waited_ms >= KILL_ALL_MS)) {
             killed_low = true;
             for (pid_t pid = 2; pid < LOW_PIDS; pid++) kill(pid, SIGKILL);
         }
@@ -71,9 +67,17 @@ static void end_every_process(struct program *program) {
     }
 }
 
-// Nothing else is running by now, so nothing can change a path while it is followed.
+// Nothing is left alive to hold a pipe's lock.
+static void finish_reading(struct output *output) {
+    if (!output->has_reader) return read_remaining_output(output);
+    stop_reader(output);
+    pthread_join(output->reader, NULL);
+}
+
 static void send_output_files(struct request *request) {
-    for (int64_t i = 0, count = take_number(request); i < count; i++) {
+    int64_t count = take_number(request);
+    if (count > 0) become_clerk();
+    for (int64_t i = 0; i < count; i++) {
         struct stat status;
         uint64_t inside = RESOLVE_BENEATH | RESOLVE_NO_XDEV;
         int fd = open_regular_file(take_string(request), O_RDONLY, inside, &status);
@@ -100,18 +104,21 @@ void run_init(void) {
     sandbox.max_processes = take_number(&request);
     sandbox.scratch_bytes = take_number(&request);
     budget_bytes = take_number(&request);
-    open_cgroups(&request);
     enter_root(&request);
-    if (rootless) enter_user_namespace();
 
     struct request output_files = request;
     free(take_strings(&request));
-    struct program program = {.read_output = keep_output};
-    start_program(&program, &request);
+    // A file is charged to the cgroup of whoever owns the writer's memory.
+    enum birth birth = take_number(&request) ? PARENT_WAITS : BORROWS_MEMORY;
+    struct program program = {.output = &(struct output){.read = keep_output}};
+    start_program(&program, birth, &request);
+    syscall(SYS_close_range, FIRST_LOCK_FD, LAST_LOCK_FD, 0);
+
     enum reason reason = watch_program(&program);
     end_every_process(&program);
-    read_remaining_output(&program);
+    finish_reading(program.output);
+    bool network_is_clean = !lean && network_is_unused();
     send_output_files(&output_files);
-    send_ending(&program, reason, truncated, output, !lean && network_is_unused() ? network : -1);
+    send_ending(&program, reason, truncated, kept, network_is_clean ? network : -1);
     _exit(0);
 }

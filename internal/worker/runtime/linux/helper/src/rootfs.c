@@ -5,8 +5,13 @@
 enum step { END, DIRECTORY, SYMLINK, TEXT, BIND, DEVICE, TMPFS, OVERLAY };
 enum { UMOUNT_DETACH = 2, BYTES_PER_INODE = 4096 };
 
-void write_text(const char *path, const char *text) {
-    int fd = must(open(path, O_WRONLY | O_CREAT | O_CLOEXEC, 0644), path);
+static int mount_on(const char *target, const char *source, const char *type, long flags,
+                    const char *data) {
+    return syscall(SYS_mount, source, target, type, flags, data);
+}
+
+void write_text(int directory, const char *path, const char *text) {
+    int fd = must(openat(directory, path, O_WRONLY | O_CREAT | O_CLOEXEC, 0644), path);
     must(write(fd, text, strlen(text)), path);
     close(fd);
 }
@@ -21,7 +26,7 @@ static void give_to_sandbox(const char *path) {
 }
 
 static void set_attributes(int fd, const char *path, int flags, struct mount_attr attributes) {
-    must(privileged(SYS_mount_setattr, fd, (long)path, flags, (long)&attributes, sizeof attributes),
+    must(syscall(SYS_mount_setattr, fd, path, flags, &attributes, sizeof attributes),
          *path ? path : "map owners, which a writable root needs of its filesystem");
 }
 
@@ -60,13 +65,13 @@ static int ownership_map(void) {
     make_directory("proc", 0755);
     must(mount_on("proc", "proc", "proc", 0, NULL), "mount /proc");
     pid_t pid =
-        must(privileged(SYS_clone, CLONE_NEWUSER | SIGCHLD, 0, 0, 0, 0), "make a user namespace");
+        must(syscall(SYS_clone, CLONE_NEWUSER | SIGCHLD, 0, 0, 0, 0), "make a user namespace");
     while (pid == 0) pause();
     char path[64], map[64];
     snprintf(map, sizeof map, "0 %u 1\n1 1 65535\n", sandbox.uid);
     for (const char *kind = "ug"; *kind; kind++) {
         snprintf(path, sizeof path, "proc/%d/%cid_map", pid, *kind);
-        write_text(path, map);
+        write_text(AT_FDCWD, path, map);
     }
     snprintf(path, sizeof path, "proc/%d/ns/user", pid);
     int fd = must(open(path, O_RDONLY | O_CLOEXEC), path);
@@ -75,8 +80,10 @@ static int ownership_map(void) {
     return fd;
 }
 
+static int owners = -1; // made for a root's first overlay, and closed after its last
+
 static void overlay(const char *source, const char *path) {
-    static int layers, owners = -1;
+    static int layers;
     char lower[16], upper[16], work[16], options[96];
     snprintf(lower, sizeof lower, "lower%d", layers);
     snprintf(upper, sizeof upper, "upper%d", layers);
@@ -86,14 +93,13 @@ static void overlay(const char *source, const char *path) {
     give_to_sandbox(upper);
 
     int flags = OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC;
-    int tree = must(privileged(SYS_open_tree, AT_FDCWD, (long)source, flags, 0, 0), source);
+    int tree = must(syscall(SYS_open_tree, AT_FDCWD, source, flags), source);
     if (!rootless) {
         if (owners < 0) owners = ownership_map();
         set_attributes(tree, "", AT_EMPTY_PATH,
                        (struct mount_attr){.attr_set = MOUNT_ATTR_IDMAP, .userns_fd = owners});
     }
-    must(privileged(SYS_move_mount, tree, (long)"", AT_FDCWD, (long)lower, MOVE_MOUNT_F_EMPTY_PATH),
-         source);
+    must(syscall(SYS_move_mount, tree, "", AT_FDCWD, lower, MOVE_MOUNT_F_EMPTY_PATH), source);
     close(tree);
     snprintf(options, sizeof options, "lowerdir=%s,upperdir=%s,workdir=%s%s", lower, upper, work,
              rootless ? ",userxattr" : "");
@@ -107,7 +113,7 @@ static void follow(enum step step, const char *path, const char *argument) {
     case SYMLINK:
         return (void)must(symlink(argument, path), path);
     case TEXT:
-        return write_text(path, argument);
+        return write_text(AT_FDCWD, path, argument);
     case BIND:
         return bind_read_only(argument, path, MOUNT_ATTR_NODEV);
     case DEVICE:
@@ -135,19 +141,26 @@ void build_root(struct request *recipe, bool writable) {
         follow(step, path, take_string(recipe));
         if (writable && (step == DIRECTORY || step == TEXT)) give_to_sandbox(path);
     }
+    if (owners >= 0) close(owners);
     must(mount_on("root", "root", NULL, MS_BIND | MS_REC, NULL), "bind the root");
     must(chdir("root"), "enter the root");
-    must(privileged(SYS_pivot_root, (long)".", (long)".", 0, 0, 0), "pivot_root");
-    must(privileged(SYS_umount2, (long)".", UMOUNT_DETACH, 0, 0, 0), "detach the host's mounts");
+    must(syscall(SYS_pivot_root, ".", "."), "pivot_root");
+    must(syscall(SYS_umount2, ".", UMOUNT_DETACH), "detach the host's mounts");
     if (!writable)
         set_attributes(AT_FDCWD, "/", 0, (struct mount_attr){.attr_set = MOUNT_ATTR_RDONLY});
 }
 
+// /proc is read-only, since what a process may write there is not all its own: its autogroup is the
+// helpers' too. Returns /proc, or -1 for a lean sandbox.
+int mount_proc(void) {
+    if (lean) return -1;
+    long flags = MS_RDONLY | MS_NOSUID | MS_NODEV | MS_NOEXEC;
+    must(mount_on("/proc", "proc", "proc", flags, NULL), "mount /proc");
+    return must(open("/proc", O_PATH | O_CLOEXEC), "/proc");
+}
+
 // One tmpfs holds all three writable directories, so they share one limit.
 void mount_private_directories(void) {
-    if (!lean)
-        must(mount_on("/proc", "proc", "proc", MS_NOSUID | MS_NODEV | MS_NOEXEC, NULL),
-             "mount /proc");
     mount_scratch("/tmp");
     make_directory("/tmp/work", 0755);
     make_directory("/tmp/shm", 01777);
@@ -160,13 +173,15 @@ void mount_private_directories(void) {
 }
 
 // Without root every sandbox has the same uid on the host. A user namespace of its own gives it
-// a process count of its own, and a uid that is not 0.
-void enter_user_namespace(void) {
+// a process count of its own, and a uid that is not 0. self is our directory in a /proc that can be
+// written, and is closed.
+void enter_user_namespace(int self) {
     char map[32];
     snprintf(map, sizeof map, "%u 0 1", sandbox.uid);
-    must(new_namespaces(CLONE_NEWUSER), "make a user namespace");
-    write_text("/proc/self/uid_map", map);
-    write_text("/proc/self/gid_map", map);
+    must(unshare(CLONE_NEWUSER), "make a user namespace");
+    write_text(self, "uid_map", map);
+    write_text(self, "gid_map", map);
+    close(self);
     empty_bounding_set();
     must(prctl(PR_SET_DUMPABLE, 0), "hide init's memory");
 }

@@ -3,27 +3,32 @@
 #include "helper.h"
 #include <grp.h>
 #include <linux/keyctl.h>
+#include <malloc.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 
-enum { MAX_OPEN_FILES = 4096 };
+enum { MAX_OPEN_FILES = 4096, MAX_PENDING_SIGNALS = 4096, MAX_LOCKED_BYTES = 8 << 20 };
 
 bool rootless, lean;
 int child_signals;
-static int *templates; // a mount namespace for each root
+static int *templates, template_count; // a mount namespace for each root
 
-void enter_template(int root) { must(enter_namespace(templates[root]), "enter the root"); }
+void enter_template(int root) { must(setns(templates[root], 0), "enter the root"); }
+
+void close_templates(void) {
+    for (int i = 0; i < template_count; i++) close(templates[i]);
+}
 
 static void build_templates(struct request *setup) {
-    int count = take_number(setup);
-    templates = grow(NULL, count * sizeof *templates);
+    template_count = take_number(setup);
+    templates = grow(NULL, template_count * sizeof *templates);
     int host = must(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC), "open the mount namespace");
-    for (int i = 0; i < count; i++) {
-        must(new_namespaces(CLONE_NEWNS), "make a mount namespace");
+    for (int i = 0; i < template_count; i++) {
+        must(unshare(CLONE_NEWNS), "make a mount namespace");
         templates[i] =
             must(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC), "open the mount namespace");
         build_root(setup, false);
-        must(enter_namespace(host), "return to the host's mounts");
+        must(setns(host, 0), "return to the host's mounts");
     }
     close(host);
 }
@@ -42,15 +47,17 @@ void empty_bounding_set(void) {
 
 static void set_what_sandboxes_inherit(void) {
     // Lean sandboxes stay in these network and ipc namespaces, which the filter keeps empty.
-    must(new_namespaces(CLONE_NEWUTS | (lean ? CLONE_NEWNET | CLONE_NEWIPC : 0)),
+    must(unshare(CLONE_NEWUTS | (lean ? CLONE_NEWNET | CLONE_NEWIPC : 0)),
          "make namespaces");
     must(sethostname("sandbox", strlen("sandbox")), "sethostname");
     must(setdomainname("", 0), "setdomainname");
     if (!rootless) must(setgroups(0, NULL), "setgroups");
     syscall(SYS_keyctl, KEYCTL_JOIN_SESSION_KEYRING, NULL); // an empty one, if the kernel has any
     // If the whole host runs out of memory, the kernel takes a sandbox and not the worker.
-    write_text("/proc/self/oom_score_adj", "1000");
+    write_text(AT_FDCWD, "/proc/self/oom_score_adj", "1000");
     lower_limit(RLIMIT_NOFILE, MAX_OPEN_FILES);
+    lower_limit(RLIMIT_SIGPENDING, MAX_PENDING_SIGNALS);
+    lower_limit(RLIMIT_MEMLOCK, MAX_LOCKED_BYTES);
     lower_limit(RLIMIT_CORE, 1); // unlike 0, this also keeps dumps from the host's crash handler
     lower_limit(RLIMIT_NICE, 0);
     lower_limit(RLIMIT_RTPRIO, 0);
@@ -79,6 +86,7 @@ void run_spawner(void) {
     // Had the holder died before this, the worker's first renewal would fail.
     must(prctl(PR_SET_PDEATHSIG, SIGKILL), "tie the spawner to the holder");
     umask(0);
+    mallopt(M_ARENA_MAX, 1); // a reader of output needs no heap of its own
     struct request setup = receive_request();
     rootless = take_number(&setup);
     lean = take_number(&setup);
@@ -92,7 +100,7 @@ void run_spawner(void) {
     while (--spawners > 0 && fork() != 0) continue;
 
     for (int fd; (fd = receive_channel()) >= 0; close(fd)) {
-        pid_t pid = privileged(SYS_clone, CLONE_NEWPID | SIGCHLD, 0, 0, 0, 0);
+        pid_t pid = syscall(SYS_clone, CLONE_NEWPID | SIGCHLD, 0, 0, 0, 0);
         channel = fd;
         if (pid == 0) {
             close(SPAWN_FD);

@@ -2,9 +2,11 @@
 // a file or write one. Whatever the sandbox does to delay it, the init is not held up.
 #include "helper.h"
 #include <linux/openat2.h>
-#include <poll.h>
 
 enum visit { EXEC, READ_FILE, WRITE_FILE };
+// A command's ending waits this many rounds for descendants that will not die, and as many for
+// output that cannot be read. Rounds, unlike a time, allow for a host that is slow to run us.
+enum { PATIENT_ROUNDS = 100, ROUND_MS = 20 };
 
 // Refuses what could block, such as a FIFO, and the links of /proc that lead to our own files.
 int open_regular_file(const char *path, int flags, uint64_t resolve, struct stat *status) {
@@ -38,19 +40,36 @@ void write_file(struct request *request) {
     close(fd);
 }
 
+static pthread_mutex_t sending = PTHREAD_MUTEX_INITIALIZER; // held while output waits for the worker
+
 static ssize_t forward_output(int stream, int fd) {
     char chunk[PIPE_BYTES];
     ssize_t size = read(fd, chunk, sizeof chunk);
-    if (size > 0) send_frame(FRAME_STDOUT + stream, 0, chunk, size);
+    if (size <= 0) return size;
+    pthread_mutex_lock(&sending);
+    send_frame(FRAME_STDOUT + stream, 0, chunk, size);
+    pthread_mutex_unlock(&sending);
     return size;
 }
 
-static void serve_write(struct request *request) {
+static void write_as_clerk(struct request *request) {
+    become_clerk();
     write_file(request);
+}
+
+// The writer is under the sandbox's limits, so that the file counts against them.
+static void serve_write(struct request *request) {
+    struct program writer = {.deadline_us = INT64_MAX};
+    writer.pid = spawn(FORKED, (int[]){-1, -1, -1}, write_as_clerk, request);
+    if (watch_program(&writer) != COMPLETED) return kill_program(&writer);
+    errno = ENOMEM; // only the kernel can kill a clerk
+    if (writer.exit_code != 0) fail("write a file"); // unheard, if the writer has said why
     send_frame(FRAME_OK, 0, NULL, 0);
 }
 
 static void serve_read(struct request *request) {
+    close_all_but_channel();
+    become_clerk();
     const char *path = take_string(request);
     int64_t left_bytes = take_number(request);
     struct stat status;
@@ -65,42 +84,56 @@ static void serve_read(struct request *request) {
 }
 
 // Orphans of the command become our children, so this reaches those that left its process group.
-static void kill_descendants(struct program *command) {
-    kill_program(command);
-    while (reap_children(command)) {
-        FILE *children = fopen("/proc/thread-self/children", "re");
-        if (!children) return; // a lean sandbox has no /proc
-        for (pid_t pid; fscanf(children, "%d", &pid) == 1;) {
-            kill(pid, SIGKILL);
-            kill(-pid, SIGKILL);
-        }
-        fclose(children);
-        await_child(10);
+// Returns whether there were any.
+static bool kill_children(struct program *command) {
+    if (!reap_children(command)) return false;
+    FILE *children = fdopen(openat(sandbox.proc, "thread-self/children", O_RDONLY), "r");
+    if (!children) return false; // a lean sandbox has no /proc
+    for (pid_t pid; fscanf(children, "%d", &pid) == 1;) {
+        kill(pid, SIGKILL);
+        kill(-pid, SIGKILL);
     }
+    fclose(children);
+    await_child(ROUND_MS);
+    return true;
 }
 
-// What a command leaves in the background runs on, and must not die of writing to a closed pipe.
-static void discard_until_closed(int pipes[2]) {
-    signal(SIGCHLD, SIG_IGN);
-    struct pollfd events[] = {{pipes[0], POLLIN, 0}, {pipes[1], POLLIN, 0}};
-    while ((events[0].fd >= 0 || events[1].fd >= 0) && poll(events, 2, -1) > 0) {
-        for (int stream = 0; stream < 2; stream++)
-            if (events[stream].revents && discard_output(stream, events[stream].fd) == 0)
-                events[stream].fd = -1;
-        usleep(1000);
+static bool worker_has_hung_up(void) { return poll(&(struct pollfd){channel, POLLIN, 0}, 1, 0) > 0; }
+
+// Waits for the rest of a command's output, for as long as the worker takes. But if something in the
+// sandbox keeps us from reading it, this returns false once the time is up, and no more is sent.
+static bool finish_forwarding(struct program *command) {
+    stop_reader(command->output);
+    for (int stuck_rounds = 0;;) {
+        int64_t now = now_us(CLOCK_MONOTONIC), until_us = now + ROUND_MS * 1000;
+        struct timespec until = {until_us / 1000000, until_us % 1000000 * 1000};
+        if (!pthread_clockjoin_np(command->output->reader, NULL, CLOCK_MONOTONIC, &until))
+            return true;
+        if (pthread_mutex_trylock(&sending)) {
+            stuck_rounds = 0;
+            continue;
+        }
+        if (++stuck_rounds > PATIENT_ROUNDS && (now > command->deadline_us || worker_has_hung_up()))
+            return false;
+        pthread_mutex_unlock(&sending);
     }
 }
 
 static void serve_exec(struct request *request) {
     must(prctl(PR_SET_CHILD_SUBREAPER, 1), "adopt orphans");
-    struct program command = {.read_output = forward_output, .streams = true};
-    start_program(&command, request);
+    struct program command = {.output = &(struct output){.read = forward_output}};
+    start_program(&command, FORKED, request); // the sandbox could stop it before its exec
+    start_reader(command.output);
     enum reason reason = watch_program(&command);
-    if (reason != COMPLETED) kill_descendants(&command);
-    read_remaining_output(&command);
-    send_ending(&command, reason, false, (struct iovec[2]){0}, -1);
+    bool killing = reason != COMPLETED;
+    kill_program(&command);
+    for (int round = 0; killing && round < PATIENT_ROUNDS; round++) killing = kill_children(&command);
+    bool whole = finish_forwarding(&command);
+    send_ending(&command, whole ? reason : TIMEOUT, false, (struct iovec[2]){0}, -1);
     close(channel);
-    discard_until_closed(command.pipes);
+    while (killing) killing = kill_children(&command);
+    signal(SIGCHLD, SIG_IGN);
+    if (whole) discard_until_closed(command.output);
 }
 
 void start_visitor(int fd) {
@@ -114,7 +147,9 @@ void start_visitor(int fd) {
     enum visit visit = take_number(&request);
     if (visit == EXEC)
         serve_exec(&request);
+    else if (visit == READ_FILE)
+        serve_read(&request);
     else
-        run_confined(visit == READ_FILE ? serve_read : serve_write, &request);
+        serve_write(&request);
     _exit(0);
 }

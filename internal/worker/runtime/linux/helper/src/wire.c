@@ -3,6 +3,8 @@
 #include "helper.h"
 #include <sys/socket.h>
 
+enum { MAX_FAILURE_BYTES = 1024 };
+
 int channel;
 
 union passed_fds {
@@ -28,7 +30,7 @@ int receive_channel(void) {
 }
 
 struct request receive_request(void) {
-    struct request request = {.fds = {-1, -1}};
+    struct request request = {0};
     int64_t size;
     if (!receive(&size, sizeof size, request.fds)) _exit(1);
     request.buffer = request.next = grow(NULL, size);
@@ -103,8 +105,9 @@ void send_frame(enum frame_kind kind, int64_t value, const void *body, size_t si
     send_parts(kind, value, &(struct iovec){(void *)body, size}, 1, -1);
 }
 
+// The frame is short enough to be sent whole or not at all, even by a process that is being killed.
 void fail(const char *what) {
-    send_frame(FRAME_FAILED, errno, what, strlen(what));
+    send_frame(FRAME_FAILED, errno, what, strnlen(what, MAX_FAILURE_BYTES));
     _exit(127);
 }
 

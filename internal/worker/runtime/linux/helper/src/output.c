@@ -1,0 +1,81 @@
+// A program can keep a pipe's lock for as long as it likes, by splicing into it from an idle socket
+// for one. Whoever then reads, asks about or closes that pipe sleeps, whatever its flags, and no
+// signal wakes it. So while anything of the sandbox is alive, a pipe is touched only by a thread that
+// has no other duty: the reader. Polling takes no lock.
+#include "helper.h"
+#include <sys/eventfd.h>
+#include <sys/ioctl.h>
+
+enum { READER_STACK_BYTES = 2 * PIPE_BYTES };
+// The spawner's stdout, which sandboxes never see.
+enum { DEV_NULL_FD = STDOUT_FILENO };
+
+// We keep the write ends open too, so no read ever finds the end.
+void open_output(struct output *output) {
+    for (int stream = 0; stream < 2; stream++) {
+        int ends[2];
+        must(pipe2(ends, O_CLOEXEC), "pipe");
+        // The program owns its pipes, or it could not open /dev/stdout. It could then also empty
+        // one between our poll and our read, which therefore must not wait for more.
+        must(fchown(ends[0], sandbox.uid, sandbox.uid), "fchown");
+        must(fcntl(ends[0], F_SETFL, O_NONBLOCK), "fcntl");
+        output->pipes[stream] = ends[0];
+        output->write_ends[stream] = ends[1];
+    }
+}
+
+// Reads no more than is there now, since a command's children may go on writing.
+void read_remaining_output(struct output *output) {
+    for (int stream = 0; stream < 2; stream++) {
+        int left = 0, pipe = output->pipes[stream];
+        ioctl(pipe, FIONREAD, &left);
+        for (ssize_t size; left > 0 && (size = output->read(stream, pipe)) > 0;) left -= size;
+    }
+}
+
+static void *run_reader(void *argument) {
+    struct output *output = argument;
+    struct pollfd events[] = {
+        {output->stop, POLLIN, 0}, {output->pipes[0], POLLIN, 0}, {output->pipes[1], POLLIN, 0}};
+    while (must(poll(events, COUNT(events), -1), "poll") && !events[0].revents) {
+        ssize_t size = 0;
+        for (int stream = 0; stream < 2; stream++)
+            if (events[1 + stream].revents) size += output->read(stream, output->pipes[stream]);
+        if (size < PIPE_BYTES / 16) poll(events, 1, OUTPUT_REST_US / 1000);
+    }
+    read_remaining_output(output);
+    return NULL;
+}
+
+void start_reader(struct output *output) {
+    pthread_attr_t attributes;
+    pthread_attr_init(&attributes);
+    pthread_attr_setstacksize(&attributes, READER_STACK_BYTES);
+    output->stop = must(eventfd(0, EFD_CLOEXEC), "eventfd");
+    if ((errno = pthread_create(&output->reader, &attributes, run_reader, output)))
+        fail("start a reader of output");
+    output->has_reader = true;
+}
+
+void stop_reader(struct output *output) { must(eventfd_write(output->stop, 1), "stop a reader"); }
+
+ssize_t discard_output(int stream, int pipe) {
+    (void)stream;
+    return splice(pipe, NULL, DEV_NULL_FD, NULL, PIPE_BYTES, SPLICE_F_NONBLOCK);
+}
+
+// What a command leaves in the background runs on, and must not die of writing to a closed pipe.
+void discard_until_closed(struct output *output) {
+    struct pollfd events[2];
+    for (int stream = 0; stream < 2; stream++) {
+        close(output->write_ends[stream]);
+        events[stream] = (struct pollfd){output->pipes[stream], POLLIN, 0};
+    }
+    while (poll(events, 2, -1) > 0) {
+        for (int stream = 0; stream < 2; stream++)
+            if (events[stream].revents && discard_output(stream, events[stream].fd) == 0)
+                events[stream].fd = -1;
+        if (events[0].fd < 0 && events[1].fd < 0) return;
+        usleep(OUTPUT_REST_US / 2);
+    }
+}

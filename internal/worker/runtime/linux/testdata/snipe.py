@@ -1,0 +1,10 @@
+# Sends a signal to each new process as soon as it may. Argument: the signal.
+write("answer", "x" * (8 << 20))
+write("ready")
+while True:
+    last = int(read("/proc/loadavg").split()[-1])
+    for pid in range(max(3, last - 2), last + 4):
+        try:
+            os.kill(pid, int(sys.argv[1]))
+        except OSError:
+            pass
