@@ -24,21 +24,20 @@ func withNeighbour(t *testing.T) *runtimetest.Harness {
 
 func TestForkBomb(t *testing.T) {
 	t.Parallel()
-	h := enclose(t, linux.Config{})
+	h, mark := enclose(t, linux.Config{}), marker()
 	full := h.Begin(runtimetest.Command("python3", "-c", `
 import os, time
 count = 1
 try:
     while os.posix_spawn("/bin/sleep", ["sleep", "1000"], {}): count += 1
 except BlockingIOError:
-    print(count, flush=True), open("full", "w"), time.sleep(1000)`))
-	require.Eventually(t, func() bool {
-		_, err := full.ReadFile(t.Context(), "full")
-		return err == nil
-	}, runtimetest.Patience, pollInterval)
+    print(count, flush=True), open("full", "w"), os.execvp("sleep", ["sleep", "`+mark+`"])`))
+	awaitSleepers(t, mark, 1)
+	_, err := full.ReadFile(t.Context(), "full")
+	require.NoError(t, err)
 	h.Output(runtimetest.Shell("true | true | true"))
 	full.Kill()
-	// Without root its init and our reads count too.
+	// Without root its init counts too.
 	require.InDelta(t, linux.MaxProcesses-1, number(t, string(full.Wait().Stdout)), 1)
 
 	needRoot(t) // an endless one is safe only with a limit on CPU
