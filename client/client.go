@@ -1,24 +1,24 @@
 // Package client is the Go client of Swarmbox. It gives every create a key, batches, retries with
-// jitter, and moves on from a scheduler that is down or hung. Requests and answers are the
-// messages of package apiv1.
+// jitter, and within a tenth of a second moves on from a scheduler that is down or hung. Requests and
+// answers are the messages of package apiv1.
 package client
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/url"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
-	"google.golang.org/grpc"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/swarmbox/swarmbox/internal/platform/credentials"
 	"github.com/swarmbox/swarmbox/internal/platform/rpc"
-	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
 // What a Config gets when it does not say.
@@ -26,10 +26,9 @@ const (
 	DefaultAttemptTimeout  = 5 * time.Second
 	DefaultRetryFor        = 30 * time.Second
 	DefaultRetryRefusedFor = 10 * time.Second
+	DefaultSilentAfter     = 60 * time.Millisecond
+	DefaultMaxFailovers    = 10_000
 )
-
-// avoidFor is how long a scheduler that failed is used only if all the others have too.
-const avoidFor = 10 * time.Second
 
 // Config says where the schedulers are, and how patient to be.
 type Config struct {
@@ -43,19 +42,19 @@ type Config struct {
 	RetryFor time.Duration
 	// RetryRefusedFor is how long to retry a create for which there is no room. Negative means never.
 	RetryRefusedFor time.Duration
+	// SilentAfter is how long a scheduler with a slow call has to answer a probe, beyond the network's
+	// own delay. After that its calls are sent to another too.
+	SilentAfter time.Duration
+	// MaxFailovers bounds the creates of unknown outcome that are being sent again at once, which
+	// spares a cluster in trouble a storm of retries. It is at least one whole batch.
+	MaxFailovers int
 }
 
 // A Client is safe to use from many goroutines at once. It spreads calls over the schedulers.
 type Client struct {
-	config     Config
-	schedulers []*scheduler
-	turn       atomic.Uint32
-}
-
-type scheduler struct {
-	apiv1.SwarmboxClient
-	conn     *grpc.ClientConn
-	failedAt atomic.Pointer[time.Time]
+	*pool
+	config    Config
+	preferred *scheduler
 }
 
 // New returns a client. It connects on first use.
@@ -70,7 +69,10 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{config: config}
+	failovers := max(cmp.Or(config.MaxFailovers, DefaultMaxFailovers), maxBatchCreates)
+	c := &Client{config: config, pool: &pool{failovers: semaphore.NewWeighted(int64(failovers))}}
+	c.silentAfter = cmp.Or(config.SilentAfter, DefaultSilentAfter)
+	c.open, c.close = context.WithCancel(context.Background())
 	for _, u := range config.URLs {
 		address, err := addressOf(u)
 		if secrets == nil && strings.HasPrefix(u, "https://") {
@@ -80,17 +82,56 @@ func New(config Config) (*Client, error) {
 			c.Close()
 			return nil, err
 		}
-		conn := rpc.Network{Client: secrets}.Dial(address)
-		c.schedulers = append(c.schedulers, &scheduler{SwarmboxClient: apiv1.NewSwarmboxClient(conn), conn: conn})
+		c.schedulers = append(c.schedulers, c.dial(rpc.Network{Client: secrets}, u, address))
 	}
-	c.turn.Store(rand.Uint32N(uint32(len(c.schedulers))))
+	// Neighbours in the list may share a machine, and other clients have the same list.
+	rand.Shuffle(len(c.schedulers), func(i, j int) { c.schedulers[i], c.schedulers[j] = c.schedulers[j], c.schedulers[i] })
 	return c, nil
+}
+
+// Connect connects to every scheduler now, so that no call has to. It fails only if none answers.
+func (c *Client) Connect(ctx context.Context) error {
+	errs := make([]error, len(c.schedulers))
+	var dialing sync.WaitGroup
+	for i, s := range c.schedulers {
+		dialing.Go(func() { errs[i] = s.ping(ctx, c.config.AttemptTimeout) })
+	}
+	dialing.Wait()
+	for _, err := range errs {
+		if err == nil {
+			return nil
+		}
+	}
+	return errorOf(errs[0])
+}
+
+// WithPatience returns a client that shares c's connections, with another RetryFor and
+// RetryRefusedFor. Zero keeps c's.
+func (c *Client) WithPatience(retryFor, retryRefusedFor time.Duration) *Client {
+	other := *c
+	other.config.RetryFor = cmp.Or(retryFor, c.config.RetryFor)
+	other.config.RetryRefusedFor = cmp.Or(retryRefusedFor, c.config.RetryRefusedFor)
+	return &other
+}
+
+// Preferring returns a client that shares c's connections, and tries this one of its URLs first.
+func (c *Client) Preferring(url string) *Client {
+	other := *c
+	for _, s := range c.schedulers {
+		if s.url == url {
+			other.preferred = s
+		}
+	}
+	return &other
 }
 
 // Close ends the client's connections. Sandboxes go on running.
 func (c *Client) Close() {
+	c.close()
 	for _, s := range c.schedulers {
-		_ = s.conn.Close()
+		for _, conn := range s.conns {
+			_ = conn.Close()
+		}
 	}
 }
 
@@ -104,16 +145,4 @@ func addressOf(text string) (string, error) {
 		return "", fmt.Errorf("scheduler %q must be http://HOST:PORT", text)
 	}
 	return net.JoinHostPort(u.Hostname(), u.Port()), nil
-}
-
-// next takes the schedulers in turn, passing over those that failed lately.
-func (c *Client) next() (s *scheduler) {
-	count := uint32(len(c.schedulers))
-	for range count {
-		s = c.schedulers[c.turn.Add(1)%count]
-		if at := s.failedAt.Load(); at == nil || time.Since(*at) > avoidFor {
-			return s
-		}
-	}
-	return c.schedulers[c.turn.Add(1)%count]
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,9 +10,11 @@ import (
 	"net"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
@@ -49,6 +52,18 @@ func (s *scripted) CreateBatch(ctx context.Context, req *apiv1.CreateBatchReques
 		resp.Answers = append(resp.Answers, answer)
 	}
 	return resp, nil
+}
+
+// CreateStream answers in the order of the requests, each as soon as it can.
+func (s *scripted) CreateStream(req *apiv1.CreateBatchRequest, stream apiv1.Swarmbox_CreateStreamServer) error {
+	s.mu.Lock()
+	s.largest = max(s.largest, len(req.Requests))
+	s.mu.Unlock()
+	for i := range req.Requests {
+		one, _ := s.CreateBatch(stream.Context(), &apiv1.CreateBatchRequest{Requests: req.Requests[i : i+1]})
+		_ = stream.Send(&apiv1.SomeAnswers{Indexes: []uint32{uint32(i)}, Answers: one.Answers})
+	}
+	return nil
 }
 
 func (s *scripted) Get(_ context.Context, req *apiv1.SandboxRequest) (*apiv1.Sandbox, error) {
@@ -111,19 +126,23 @@ func (s *scripted) ReadFeedStream(req *apiv1.ReadFeedRequest, stream apiv1.Swarm
 	return sandbox.Unavailable("no longer")
 }
 
+func serve(t *testing.T, s *scripted, options ...grpc.ServerOption) (url string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.arrivals = map[string]int{}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := rpc.Network{}.NewPublicServer(append(options, grpc.WaitForHandlers(true))...)
+	apiv1.RegisterSwarmboxServer(server, s)
+	go server.Serve(listener)
+	t.Cleanup(server.Stop)
+	return "http://" + listener.Addr().String()
+}
+
 // connect serves s twice, beside a scheduler that is down.
 func connect(t *testing.T, s *scripted, config client.Config) *client.Client {
-	s.arrivals = map[string]int{}
-	config.URLs = []string{"127.0.0.1:1"}
-	for range 2 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		server := rpc.Network{}.NewServer(grpc.WaitForHandlers(true))
-		apiv1.RegisterSwarmboxServer(server, s)
-		go server.Serve(listener)
-		t.Cleanup(server.Stop)
-		config.URLs = append(config.URLs, "http://"+listener.Addr().String())
-	}
+	config.URLs = append([]string{"127.0.0.1:1", serve(t, s), serve(t, s)}, config.URLs...)
+	config.SilentAfter = cmp.Or(config.SilentAfter, time.Minute) // a busy machine must not add attempts
 	c, err := client.New(config)
 	require.NoError(t, err)
 	t.Cleanup(c.Close)
@@ -266,4 +285,72 @@ func TestBadURLs(t *testing.T) {
 		_, err := client.New(client.Config{URLs: urls})
 		require.Error(t, err, urls)
 	}
+}
+
+func TestNoAnswerWaitsForASlowerOne(t *testing.T) {
+	heard := make(chan struct{})
+	s := &scripted{fail: func(_ context.Context, key string, _ int) *apiv1.Error {
+		if key == "slow" {
+			<-heard
+		}
+		return nil
+	}}
+	var order []string
+	requests := []*apiv1.CreateRequest{{Key: "quick"}, {Key: "slow"}}
+	connect(t, s, client.Config{}).CreateEach(t.Context(), requests, func(i int, answer client.Answer) {
+		if order = append(order, answer.Sandbox.GetId()); i == 0 {
+			close(heard)
+		}
+	})
+	require.Equal(t, []string{"for-quick", "for-slow"}, order)
+}
+
+// frozen is a scheduler that holds every call until it is thawed.
+func frozen(t *testing.T, s *scripted, thaw <-chan struct{}) (url string) {
+	hold := func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+		select {
+		case <-thaw:
+		case <-ctx.Done():
+		}
+		return next(ctx, req)
+	}
+	return serve(t, s, grpc.UnaryInterceptor(hold))
+}
+
+func TestASilentSchedulerIsLeftAtOnceAndItsLateAnswerIsSeen(t *testing.T) {
+	s, thaw := &scripted{fail: func(context.Context, string, int) *apiv1.Error { return nil }}, make(chan struct{})
+	silent := frozen(t, s, thaw)
+	config := client.Config{URLs: []string{silent}, AttemptTimeout: time.Hour, SilentAfter: time.Second}
+	_, err := connect(t, s, config).Preferring(silent).Get(t.Context(), "any")
+	require.NoError(t, err)
+
+	var fromSilent []*apiv1.Answer
+	ctx := client.Observing(t.Context(), func(try client.Attempt) {
+		if try.URL == silent && !try.Again {
+			fromSilent = try.Reply.(*apiv1.SomeAnswers).Answers
+		}
+	})
+	connect(t, s, config).Preferring(silent).CreateEach(ctx, []*apiv1.CreateRequest{{Key: "k"}}, func(_ int, answer client.Answer) {
+		assert.NoError(t, answer.Err)
+		close(thaw)
+	})
+	require.Len(t, fromSilent, 1)
+	require.Equal(t, "for-k", fromSilent[0].Sandbox.GetId())
+}
+
+func TestARefusalIsLeftAloneForAsLongAsItAsks(t *testing.T) {
+	const retryAfter = 300 * time.Millisecond
+	var refusedAt atomic.Pointer[time.Time]
+	s := &scripted{fail: func(context.Context, string, int) *apiv1.Error {
+		if at := refusedAt.Swap(new(time.Now())); at != nil {
+			assert.GreaterOrEqual(t, time.Since(*at), retryAfter)
+			return nil
+		}
+		return &apiv1.Error{Code: apiv1.Error_refused, Retryable: true, RetryAfterS: retryAfter.Seconds()}
+	}}
+	c, err := client.New(client.Config{URLs: []string{serve(t, s)}})
+	require.NoError(t, err)
+	defer c.Close()
+	_, err = c.Create(t.Context(), &apiv1.CreateRequest{})
+	require.NoError(t, err)
 }

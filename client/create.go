@@ -3,17 +3,20 @@ package client
 import (
 	"context"
 	"crypto/rand"
-	"fmt"
+	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// One call carries at most this much. A single larger request goes alone.
 const (
+	// One call carries at most this much. A single larger request goes alone.
 	maxBatchCreates = 1000
 	maxBatchBytes   = 16 << 20
+	// A longer list is sent this many batches at a time.
+	maxBatchesAtOnce = 16
 )
 
 // An Answer holds a sandbox or an error.
@@ -32,87 +35,51 @@ func (c *Client) Create(ctx context.Context, req *apiv1.CreateRequest) (*apiv1.S
 // CreateBatch is Create for any number of requests. Answers are in the order of the requests.
 func (c *Client) CreateBatch(ctx context.Context, requests []*apiv1.CreateRequest) []Answer {
 	answers := make([]Answer, len(requests))
-	pending := make([]*creation, len(requests))
-	for i, req := range requests {
-		pending[i] = &creation{request: withKey(req), answer: &answers[i]}
-	}
-	var p patience
-	for {
-		if pending = c.offerAll(ctx, pending, &p); len(pending) == 0 || !p.pause(ctx) {
-			return answers
-		}
-	}
+	var unanswered, calls sync.WaitGroup
+	unanswered.Add(len(requests))
+	ctx, cancel := context.WithCancel(ctx)
+	defer calls.Wait()
+	defer cancel()
+	calls.Go(func() {
+		c.CreateEach(ctx, requests, func(i int, answer Answer) {
+			answers[i] = answer
+			unanswered.Done()
+		})
+	})
+	unanswered.Wait()
+	return answers
 }
 
-// offerAll sends each creation once, and returns those that should be sent again.
-func (c *Client) offerAll(ctx context.Context, pending []*creation, p *patience) (again []*creation) {
-	for len(pending) > 0 {
-		count, bytes := nextBatch(pending)
-		for i, e := range c.offer(ctx, pending[:count], bytes) {
-			if e == nil {
-				continue
-			}
-			pending[i].fail(e, ctx.Err())
-			if p.allows(&c.config, e) {
-				again = append(again, pending[i])
-			}
-		}
-		pending = pending[count:]
-	}
-	return again
-}
-
-// A creation is one request on its way to an answer.
-type creation struct {
-	request *apiv1.CreateRequest
-	answer  *Answer
-	// mayStart is set once an attempt has gone unanswered.
-	mayStart bool
-}
-
-func (cr *creation) fail(e *Error, cause error) {
-	cr.mayStart = cr.mayStart || e.Kind == ErrUnavailable
-	failure := &Error{Kind: e.Kind, Message: e.Message, Key: cr.request.Key, cause: cause}
-	if e.Kind == ErrRefused && cr.mayStart {
-		// A refusal speaks only for its own attempt. The earlier one may still be on its way.
-		failure.Kind, failure.Message = ErrUnavailable, "an attempt went unanswered, and a later one was refused: "+e.Message
-	}
-	cr.answer.Err = failure
-}
-
-// offer sends one batch once. It records each success, and returns each failure.
-func (c *Client) offer(ctx context.Context, batch []*creation, bytes int) []*Error {
-	req := &apiv1.CreateBatchRequest{Requests: make([]*apiv1.CreateRequest, len(batch))}
-	for i, cr := range batch {
-		req.Requests[i] = cr.request
-	}
-	resp, e := attempt(ctx, c, (*scheduler).CreateBatch, req, timeToSend(bytes))
-	if e == nil && len(resp.Answers) != len(batch) {
-		e = errorOf(fmt.Errorf("%d requests got %d answers", len(batch), len(resp.Answers)))
-	}
-	failures := make([]*Error, len(batch))
-	for i, cr := range batch {
-		switch {
-		case e != nil:
-			failures[i] = e
-		case resp.Answers[i].Error != nil:
-			failures[i] = errorOf(resp.Answers[i].Error)
-		default:
-			*cr.answer = Answer{Sandbox: resp.Answers[i].Sandbox}
-		}
-	}
-	return failures
-}
-
-func nextBatch(pending []*creation) (count, bytes int) {
-	for _, cr := range pending[:min(len(pending), maxBatchCreates)] {
-		size := cr.request.SizeVT()
-		if count > 0 && bytes+size > maxBatchBytes {
+// CreateEach is CreateBatch, but no answer waits for a slower one. It calls answered once for each
+// request, with its index, and perhaps from several goroutines at once. It returns when no call is
+// open, so after the last answer it may still be waiting for a silent scheduler, until ctx ends.
+func (c *Client) CreateEach(ctx context.Context, requests []*apiv1.CreateRequest, answered func(int, Answer)) {
+	var batches errgroup.Group
+	for first := 0; first < len(requests); {
+		b := &batch{client: c, answered: answered}
+		if first = b.fill(requests, first); first == len(requests) {
+			b.settle(ctx)
 			break
 		}
-		count, bytes = count+1, bytes+size
+		if b.creations[0].index == 0 {
+			batches.SetLimit(maxBatchesAtOnce - 1)
+		}
+		batches.Go(func() error { b.settle(ctx); return nil })
 	}
-	return count, bytes
+	_ = batches.Wait() // the errors are in the answers
+}
+
+// fill takes as many requests as fit from the first on, and returns the index of the next.
+func (b *batch) fill(requests []*apiv1.CreateRequest, first int) (next int) {
+	b.creations = make([]creation, 0, min(len(requests)-first, maxBatchCreates))
+	for next = first; len(b.creations) < cap(b.creations); next++ {
+		size := requests[next].SizeVT()
+		if next > first && b.bytes+size > maxBatchBytes {
+			break
+		}
+		b.creations, b.bytes = append(b.creations, creation{index: next, request: withKey(requests[next])}), b.bytes+size
+	}
+	return next
 }
 
 func withKey(req *apiv1.CreateRequest) *apiv1.CreateRequest {

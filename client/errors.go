@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"errors"
+	"time"
 
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -28,6 +30,8 @@ var (
 	ErrLost = errors.New("lost")
 )
 
+var errNoAnswer = apiv1.Errorf(apiv1.Error_unavailable, "the scheduler gave no answer")
+
 var kinds = map[apiv1.Error_Code]error{
 	apiv1.Error_bad_request:     ErrBadRequest,
 	apiv1.Error_not_found:       ErrNotFound,
@@ -43,6 +47,10 @@ type Error struct {
 	// Kind is one of this package's Err variables.
 	Kind    error
 	Message string
+	// Code is the API's, of the last attempt.
+	Code apiv1.Error_Code
+	// RetryAfter is how long the cluster asked to be left alone, if it did.
+	RetryAfter time.Duration
 	// Key is set for a create. It is the request's, or the one that the client made up.
 	Key string
 
@@ -62,8 +70,6 @@ func (e *Error) Retryable() bool { return e.Kind == ErrRefused || e.Kind == ErrU
 
 func errorOf(err error) *Error {
 	e := apiv1.ErrorOf(err)
-	if kind, ok := kinds[e.Code]; ok {
-		return &Error{Kind: kind, Message: e.Message}
-	}
-	return &Error{Kind: ErrUnavailable, Message: e.Message}
+	retryAfter := time.Duration(e.RetryAfterS * float64(time.Second))
+	return &Error{Kind: cmp.Or(kinds[e.Code], ErrUnavailable), Message: e.Message, Code: e.Code, RetryAfter: retryAfter}
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -20,14 +21,17 @@ const (
 
 // Get reads a sandbox's state.
 func (c *Client) Get(ctx context.Context, id string) (*apiv1.Sandbox, error) {
-	return call(ctx, c, (*scheduler).Get, &apiv1.SandboxRequest{Id: id}, 0)
+	return call(ctx, c, (*scheduler).Get, &apiv1.SandboxRequest{Id: id}, manner{})
 }
 
 // GetBatch reads any number of states. Answers are in the order of the IDs.
 func (c *Client) GetBatch(ctx context.Context, ids []string) ([]Answer, error) {
 	answers := make([]Answer, 0, len(ids))
 	for batch := range slices.Chunk(ids, maxBatchGets) {
-		resp, err := call(ctx, c, (*scheduler).GetBatch, &apiv1.GetBatchRequest{Ids: batch}, 0)
+		resp, err := call(ctx, c, (*scheduler).GetBatch, &apiv1.GetBatchRequest{Ids: batch}, manner{})
+		if err == nil && len(resp.Answers) != len(batch) {
+			err = errorOf(fmt.Errorf("%d IDs got %d answers", len(batch), len(resp.Answers)))
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -44,13 +48,13 @@ func (c *Client) GetBatch(ctx context.Context, ids []string) ([]Answer, error) {
 
 // Kill ends a sandbox as exited, with the reason killed. One that has ended is left as it is.
 func (c *Client) Kill(ctx context.Context, id string) (*apiv1.Sandbox, error) {
-	return call(ctx, c, (*scheduler).Kill, &apiv1.SandboxRequest{Id: id}, 0)
+	return call(ctx, c, (*scheduler).Kill, &apiv1.SandboxRequest{Id: id}, manner{})
 }
 
 // Wait returns when the sandbox has exited or is lost.
 func (c *Client) Wait(ctx context.Context, id string) (*apiv1.Sandbox, error) {
 	for {
-		sb, err := call(ctx, c, (*scheduler).Wait, &apiv1.WaitRequest{Id: id, WaitS: longPoll.Seconds()}, longPoll)
+		sb, err := call(ctx, c, (*scheduler).Wait, &apiv1.WaitRequest{Id: id, WaitS: longPoll.Seconds()}, manner{wait: longPoll})
 		if err != nil || sb.State == apiv1.State_exited || sb.State == apiv1.State_lost {
 			return sb, err
 		}
@@ -81,19 +85,19 @@ func (c *Client) WaitResult(ctx context.Context, id string) (*apiv1.Result, erro
 
 func (c *Client) result(ctx context.Context, id string, wait time.Duration) (*apiv1.Result, error) {
 	req := &apiv1.WaitRequest{Id: id, WaitS: wait.Seconds()}
-	return call(ctx, c, (*scheduler).GetResult, req, wait)
+	return call(ctx, c, bulk(apiv1.SwarmboxClient.GetResult), req, manner{wait: wait})
 }
 
 // Exec runs one more command in a live sandbox, and copies its output as it comes. It is never
 // retried, since the command may have run.
 func (c *Client) Exec(ctx context.Context, req *apiv1.ExecRequest, stdout, stderr io.Writer) (*apiv1.ExecEvent_Exit, error) {
-	s, err := call(ctx, c, (*scheduler).knowing, req.GetId(), 0)
+	s, err := call(ctx, c, (*scheduler).knowing, req.GetId(), manner{})
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := s.Exec(ctx, req)
+	stream, err := s.bulk.Exec(ctx, req)
 	for err == nil {
 		var event *apiv1.ExecEvent
 		if event, err = stream.Recv(); err != nil {
@@ -127,11 +131,11 @@ func write(w io.Writer, b []byte) (err error) {
 
 // ReadFile reads a file of a live sandbox.
 func (c *Client) ReadFile(ctx context.Context, id, path string) (*apiv1.File, error) {
-	return call(ctx, c, (*scheduler).ReadFile, &apiv1.ReadFileRequest{Id: id, Path: path}, 0)
+	return call(ctx, c, bulk(apiv1.SwarmboxClient.ReadFile), &apiv1.ReadFileRequest{Id: id, Path: path}, manner{})
 }
 
 // WriteFile writes a file in a live sandbox, making its parent directories.
 func (c *Client) WriteFile(ctx context.Context, id string, file *apiv1.File) error {
-	_, err := call(ctx, c, (*scheduler).WriteFile, &apiv1.WriteFileRequest{Id: id, File: file}, timeToSend(file.SizeVT()))
+	_, err := call(ctx, c, bulk(apiv1.SwarmboxClient.WriteFile), &apiv1.WriteFileRequest{Id: id, File: file}, manner{wait: timeToSend(file.SizeVT()), inTurn: true})
 	return err
 }

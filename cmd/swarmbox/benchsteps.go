@@ -12,7 +12,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/lab/bench"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/load"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/report"
-	"github.com/swarmbox/swarmbox/internal/platform/credentials"
 )
 
 const historyFlagHelp = "this machine's directory of history files"
@@ -82,9 +81,7 @@ func benchLoadCommand() *cobra.Command {
 			return err
 		}
 		if *ca != "" {
-			if shard.Network.Client, err = credentials.LoadClient(*ca, *token); err != nil {
-				return err
-			}
+			shard.CAFile, shard.Token = *ca, *token
 		}
 		for _, url := range *urls {
 			address := strings.TrimPrefix(strings.TrimPrefix(url, "http://"), "https://")

@@ -79,6 +79,8 @@ func (p *proxy) serve(ctx context.Context, request any, info *grpc.UnaryServerIn
 		return nil, err
 	}
 	switch r := request.(type) {
+	case *apiv1.CreateBatchRequest: // which is how the client sends a lone create
+		return &apiv1.Answers{Answers: []*apiv1.Answer{p.create(ctx, r.Requests[0])}}, nil
 	case *apiv1.SandboxRequest:
 		if p.aboutID(r.Id) == ignoresKills {
 			return &apiv1.Sandbox{Id: r.Id}, nil

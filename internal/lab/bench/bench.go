@@ -192,7 +192,7 @@ func (r *run) rolesByPID() map[int]string {
 // offer runs the load and the faults side by side.
 func (r *run) offer(ctx context.Context) error {
 	config := load.Config{
-		Workload: r.Workload, Network: r.rig.Network, History: r.history, Clock: r.clock,
+		Workload: r.Workload, History: r.history, Clock: r.clock,
 		Tag: strings.ToLower(rand.Text()[:6]), Shards: 1, Readers: r.Readers, Faulty: len(r.Workload.Faults) > 0,
 	}
 	for _, n := range r.rig.Role(cluster.Scheduler) {

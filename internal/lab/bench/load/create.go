@@ -2,17 +2,14 @@ package load
 
 import (
 	"context"
-	"io"
 	"math/rand/v2"
-	"slices"
 	"strconv"
-	"sync/atomic"
 	"time"
 
+	"github.com/swarmbox/swarmbox/client"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
 	"github.com/swarmbox/swarmbox/internal/lab/history"
 	"github.com/swarmbox/swarmbox/internal/lab/payload"
-	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -82,7 +79,6 @@ type create struct {
 	job
 	purpose history.Purpose
 	request apiv1.CreateRequest
-	settled atomic.Bool
 }
 
 func newCreate(j job, purpose history.Purpose) *create {
@@ -104,147 +100,48 @@ func (g *Generator) offerBatch(ctx context.Context, firstSeq, count int, intende
 			racers = append(racers, newCreate(j, history.Repeat))
 		}
 	}
-	s, silent := g.schedulers.pick(nil)
+	through := g.insistent
 	if len(racers) > 0 {
-		g.calls.Go(func() { g.settleElsewhere(ctx, s, racers, intended) })
+		first := rand.IntN(len(g.preferring))
+		through = g.preferring[first]
+		second := g.preferring[(first+1+rand.IntN(max(1, len(g.preferring)-1)))%len(g.preferring)]
+		g.calls.Go(func() { g.settle(ctx, second, racers, intended) })
 	}
 	g.meter.offered(count, g.Clock.Now().Sub(intended))
-	g.settle(ctx, s, silent, offers, intended)
+	g.settle(ctx, through, offers, intended)
 }
 
-func (g *Generator) settleElsewhere(ctx context.Context, avoid *scheduler, creates []*create, intended history.Time) {
-	s, silent := g.schedulers.pick(avoid)
-	g.settle(ctx, s, silent, creates, intended)
-}
-
-// settle sends creates until each has a definite answer. A refusal is one. A call to a scheduler
-// that falls silent is left running, as a real client's would be, and may yet answer first.
-func (g *Generator) settle(ctx context.Context, s *scheduler, silent <-chan struct{}, creates []*create, intended history.Time) {
-	try := func(again bool) {
-		returned, to, batch := make(chan struct{}), s, creates
-		g.calls.Go(func() {
-			defer close(returned)
-			g.send(ctx, to, batch, intended, again)
-		})
-		select {
-		case <-returned:
-		case <-silent:
-		}
-		creates = slices.DeleteFunc(slices.Clone(creates), func(c *create) bool { return c.settled.Load() })
-	}
-	try(false)
-	for failures := 0; len(creates) > 0 && ctxtime.Sleep(ctx, backoff(failures)); failures++ {
-		count := int64(len(creates))
-		if g.failovers.Acquire(ctx, count) != nil {
-			return
-		}
-		s, silent = g.schedulers.pick(s)
-		try(true)
-		g.failovers.Release(count)
-	}
-}
-
-// send makes one call, and records each answer as it comes.
-func (g *Generator) send(ctx context.Context, s *scheduler, creates []*create, intended history.Time, again bool) {
-	request := &apiv1.CreateBatchRequest{Requests: make([]*apiv1.CreateRequest, len(creates))}
+// settle has the client send creates until each has a definite answer, and records every try. A
+// refusal is definite, unless the workload says otherwise.
+func (g *Generator) settle(ctx context.Context, through *client.Client, creates []*create, intended history.Time) {
+	requests := make([]*apiv1.CreateRequest, len(creates))
 	for i, c := range creates {
-		request.Requests[i] = &c.request
+		requests[i] = &c.request
 	}
-	call := createCall{Generator: g, again: again, waiting: slices.Clone(creates)}
-	call.common = history.Create{Scheduler: s.name, Intended: intended, Sent: g.Clock.Now()}
-	err := s.call(ctx, 0, func(ctx context.Context) error {
-		stream, err := s.api.CreateStream(ctx, request)
-		for err == nil {
-			var some *apiv1.SomeAnswers
-			if some, err = stream.Recv(); err == nil {
-				s.answers.Add(1)
-				err = call.take(some)
+	ctx = client.Observing(ctx, func(try client.Attempt) {
+		common := history.Create{Scheduler: g.names[try.URL], Intended: intended, Sent: g.Clock.At(try.Sent), Returned: g.Clock.Now()}
+		some := try.Reply.(*apiv1.SomeAnswers)
+		for n, i := range some.Indexes {
+			g.History.Add(creates[i].record(common, try.Again).Answered(some.Answers[n]))
+		}
+	})
+	through.CreateEach(ctx, requests, func(i int, answer client.Answer) {
+		if c, now := creates[i], g.Clock.Now(); c.purpose == history.Offer {
+			if g.meter.answered(answer.Err, now.Sub(intended)); answer.Err == nil {
+				g.noteAccepted(c.job, answer.Sandbox.GetId(), now)
 			}
 		}
-		if err == io.EOF {
-			return nil
-		}
-		return err
 	})
-	call.failRest(err)
 }
 
-// A createCall is one batch whose answers are arriving.
-type createCall struct {
-	*Generator
-	common  history.Create
-	again   bool
-	waiting []*create // nil once answered
-}
-
-func (call *createCall) take(some *apiv1.SomeAnswers) error {
-	returned := call.Clock.Now()
-	var accepted, refused, failed int
-	defer func() { call.meter.answered(accepted, refused, failed, returned.Sub(call.common.Intended)) }()
-	for n, i := range some.Indexes {
-		if n >= len(some.Answers) || int(i) >= len(call.waiting) || call.waiting[i] == nil {
-			return apiv1.Errorf(apiv1.Error_unavailable, "an answer to no open request")
-		}
-		c := call.waiting[i]
-		call.waiting[i] = nil
-		record := call.record(c, some.Answers[n], returned)
-		if record.Code == apiv1.Error_unavailable || c.settled.Swap(true) || c.purpose != history.Offer {
-			continue
-		}
-		switch record.Code {
-		case history.OK:
-			accepted++
-			call.noteAccepted(c.job, record.ID, returned)
-		case apiv1.Error_refused:
-			refused++
-		default:
-			failed++
-			call.meter.sawError(some.Answers[n].Error)
-		}
-	}
-	return nil
-}
-
-// failRest answers every request that the scheduler did not, with the error that ended the call.
-func (call *createCall) failRest(err error) {
-	if err == nil {
-		err = apiv1.Errorf(apiv1.Error_unavailable, "the call ended without an answer")
-	}
-	rest := &apiv1.SomeAnswers{}
-	for i, c := range call.waiting {
-		if c != nil {
-			rest.Indexes, rest.Answers = append(rest.Indexes, uint32(i)), append(rest.Answers, &apiv1.Answer{Error: apiv1.ErrorOf(err)})
-		}
-	}
-	_ = call.take(rest) // they are all open
-}
-
-func (call *createCall) record(c *create, answer *apiv1.Answer, returned history.Time) *history.Create {
-	record := call.common
-	record.Run, record.Key, record.Purpose, record.Returned = c.run, c.spec.Key, c.purpose, returned
+func (c *create) record(record history.Create, again bool) *history.Create {
+	record.Run, record.Key, record.Purpose = c.run, c.spec.Key, c.purpose
 	record.CPUMillis, record.MemoryMiB = c.shape.CPUMillis, c.shape.MemoryMiB
 	record.Lifetime, record.ResultBytes, record.ExitCode = c.spec.Lifetime, uint32(c.spec.ResultBytes), int32(c.spec.ExitCode)
-	if call.again && c.purpose == history.Offer {
+	if again && c.purpose == history.Offer {
 		record.Purpose = history.Failover
 	}
-	call.History.Add(record.Answered(answer))
 	return &record
-}
-
-// ask returns an answer for each item of a batch, also when the whole call fails.
-func (s *scheduler) ask(ctx context.Context, items int, request func(context.Context) (*apiv1.Answers, error)) []*apiv1.Answer {
-	var reply *apiv1.Answers
-	err := s.call(ctx, 0, func(ctx context.Context) (err error) {
-		reply, err = request(ctx)
-		return err
-	})
-	if err == nil && len(reply.Answers) != items {
-		err = apiv1.Errorf(apiv1.Error_unavailable, "%d answers to %d requests", len(reply.Answers), items)
-	}
-	if err != nil {
-		return slices.Repeat([]*apiv1.Answer{{Error: apiv1.ErrorOf(err)}}, items)
-	}
-	return reply.Answers
 }
 
 func (g *Generator) noteAccepted(j job, id string, at history.Time) {

@@ -2,12 +2,12 @@ package load
 
 import (
 	"context"
-	"io"
 	"math"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
+	"github.com/swarmbox/swarmbox/client"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
 	"github.com/swarmbox/swarmbox/internal/lab/history"
 	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
@@ -20,10 +20,6 @@ const (
 	readerResultsPerS = 5000
 
 	feedWait = 500 * time.Millisecond
-	// A reader moves on after this long, so that a few schedulers do not carry all the bytes.
-	feedStay = 5 * time.Second
-	// A page that is on its way is worth waiting for, in case its scheduler was only busy.
-	silentGrace = time.Second
 	// Each reader keeps a fair sample of this many results, for a second look at the end.
 	sampledResults = 32
 )
@@ -62,68 +58,27 @@ func (g *Generator) dealReaders() (mine []*reader) {
 
 // follow reads a partition until ctx ends.
 func (g *Generator) follow(ctx context.Context, r *reader) {
-	request := &apiv1.ReadFeedRequest{Run: r.run, Partition: r.partition, Partitions: r.partitions, WaitS: feedWait.Seconds()}
-	s, silent := g.schedulers.pick(nil)
+	feed := client.Feed{Run: r.run, Partition: r.partition, Partitions: r.partitions, Wait: feedWait}
 	caughtUp := g.Clock.Now()
-	for failures, since := 0, g.Clock.Now(); ctx.Err() == nil; {
-		sent := g.Clock.Now()
-		if sent.Sub(since) > feedStay {
-			s, silent = g.schedulers.pick(nil)
-			since = sent
-		}
-		err := s.readFeed(ctx, silent, request, func(page *apiv1.ReadFeedResponse) {
-			failures, request.Cursor = 0, page.Cursor
-			if len(page.Results)+len(page.Lost)+len(page.ResultLost) == 0 {
-				r.dryAt.Store(int64(sent))
-				caughtUp = sent
-			} else {
-				g.recordPage(r, page)
-			}
-		})
-		if err != nil {
-			if codeOf(err) != apiv1.Error_unavailable {
+	var sent history.Time
+	ctx = client.Observing(ctx, func(try client.Attempt) { sent = g.Clock.At(try.Sent) })
+	for {
+		for page, err := range g.insistent.Follow(ctx, feed) {
+			switch {
+			case ctx.Err() != nil && err != nil:
+				return
+			case err != nil:
 				g.meter.sawError(err)
 				g.History.Add(&history.Visit{Run: r.run, CaughtUp: caughtUp, At: g.Clock.Now(), Code: codeOf(err)})
-			}
-			ctxtime.Sleep(ctx, backoff(failures))
-			failures++
-			s, silent = g.schedulers.pick(s)
-		}
-	}
-}
-
-// readFeed takes each page of one stream. It gives up if the scheduler falls silent, which the
-// cursor makes safe.
-func (s *scheduler) readFeed(ctx context.Context, silent <-chan struct{}, request *apiv1.ReadFeedRequest, take func(*apiv1.ReadFeedResponse)) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		select {
-		case <-silent:
-			ctxtime.Sleep(ctx, silentGrace)
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
-	var stream apiv1.Swarmbox_ReadFeedStreamClient
-	var page *apiv1.ReadFeedResponse
-	receive := func(onePage context.Context) (err error) {
-		defer context.AfterFunc(onePage, cancel)()
-		if stream == nil {
-			if stream, err = s.feed.ReadFeedStream(ctx, request); err != nil {
-				return err
+			case len(page.Results)+len(page.Lost)+len(page.ResultLost) == 0:
+				r.dryAt.Store(int64(sent))
+				feed.Cursor, caughtUp = page.Cursor, sent
+			default:
+				feed.Cursor = page.Cursor
+				g.recordPage(r, page)
 			}
 		}
-		if page, err = stream.Recv(); err == io.EOF {
-			return nil
-		}
-		return err
-	}
-	for {
-		if err := s.call(ctx, feedWait, receive); err != nil || page == nil {
-			return err
-		}
-		take(page)
+		ctxtime.Sleep(ctx, feedWait)
 	}
 }
 
@@ -158,11 +113,7 @@ func (g *Generator) lookAgain(ctx context.Context, r *reader) {
 		if first == nil {
 			continue
 		}
-		var result *apiv1.Result
-		err := g.schedulers.insist(ctx, func(ctx context.Context, api apiv1.SwarmboxClient) (err error) {
-			result, err = api.GetResult(ctx, &apiv1.WaitRequest{Id: first.ID})
-			return err
-		})
+		result, err := g.insistent.Result(ctx, first.ID)
 		record := &history.Result{Run: r.run, Key: first.Key, ID: first.ID, At: g.Clock.Now(), Code: codeOf(err)}
 		if err == nil {
 			record = history.ResultOf(r.run, result, record.At)

@@ -95,18 +95,11 @@ func (g *Generator) drain(ctx context.Context) error {
 
 // askCluster says whether any sandbox of the runs is running, and whether all is known to be over.
 func (g *Generator) askCluster(ctx context.Context) (running, idle bool) {
-	s, _ := g.schedulers.pick(nil)
-	var runs *apiv1.ListRunsResponse
-	var fleet *apiv1.Fleet
-	err := s.call(ctx, 0, func(ctx context.Context) (err error) {
-		if runs, err = s.api.ListRuns(ctx, &apiv1.ListRunsRequest{}); err == nil {
-			fleet, err = s.api.GetFleet(ctx, &apiv1.GetFleetRequest{CellsOnly: true})
-		}
-		return err
-	})
-	running = slices.ContainsFunc(runs.GetRuns(), func(r *apiv1.Run) bool { return r.Counts.GetRunning() > 0 && slices.Contains(g.runs, r.Name) })
-	backlog := slices.ContainsFunc(fleet.GetCells(), func(c *apiv1.Fleet_Cell) bool { return c.Backlog > 0 })
-	return running, err == nil && !running && !backlog
+	runs, runsErr := g.once.Runs(ctx)
+	cells, cellsErr := g.once.Cells(ctx)
+	running = slices.ContainsFunc(runs, func(r *apiv1.Run) bool { return r.Counts.GetRunning() > 0 && slices.Contains(g.runs, r.Name) })
+	backlog := slices.ContainsFunc(cells, func(c *apiv1.Fleet_Cell) bool { return c.Backlog > 0 })
+	return running, runsErr == nil && cellsErr == nil && !running && !backlog
 }
 
 func (g *Generator) cancelRuns(ctx context.Context) {
@@ -137,7 +130,7 @@ func (g *Generator) repeatSome(ctx context.Context) {
 		}
 	}
 	for batch := range slices.Chunk(repeats, lastLookBatch) {
-		g.settleElsewhere(ctx, nil, batch, g.Clock.Now())
+		g.settle(ctx, g.insistent, batch, g.Clock.Now())
 	}
 	for batch := range slices.Chunk(reads, maxReadBatch) {
 		g.read(ctx, batch)

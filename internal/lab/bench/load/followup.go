@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/swarmbox/swarmbox/client"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
 	"github.com/swarmbox/swarmbox/internal/lab/history"
 	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
@@ -85,7 +87,7 @@ func (g *Generator) followUp(ctx context.Context, stop <-chan struct{}) {
 			}
 		}
 		for batch := range slices.Chunk(retries, maxCreateBatch) {
-			g.spawn(func() { g.settleElsewhere(ctx, nil, batch, now) })
+			g.spawn(func() { g.settle(ctx, g.insistent, batch, now) })
 		}
 		select {
 		case <-stop:
@@ -111,17 +113,16 @@ func (g *Generator) retryOf(d *dice, rng *rand.Rand, seq int) *create {
 
 // kill kills a sandbox, or a whole run if the record has no ID.
 func (g *Generator) kill(ctx context.Context, record history.Kill) {
-	_ = g.schedulers.insist(ctx, func(ctx context.Context, api apiv1.SwarmboxClient) (err error) {
-		record.Sent = g.Clock.Now()
-		if record.ID != "" {
-			_, err = api.Kill(ctx, &apiv1.SandboxRequest{Id: record.ID})
-		} else {
-			_, err = api.KillRun(ctx, &apiv1.KillRunRequest{Run: record.Run})
-		}
-		record.Returned, record.Code = g.Clock.Now(), codeOf(err)
+	ctx = client.Observing(ctx, func(try client.Attempt) {
+		record := record
+		record.Sent, record.Returned, record.Code = g.Clock.At(try.Sent), g.Clock.Now(), try.Err.GetCode()
 		g.History.Add(&record)
-		return err
 	})
+	if record.ID != "" {
+		_, _ = g.insistent.Kill(ctx, record.ID)
+	} else {
+		_ = g.insistent.KillRun(ctx, record.Run)
+	}
 }
 
 // readStatuses reads states at the workload's rate, until ctx ends.
@@ -151,17 +152,22 @@ func (g *Generator) drawReads(rng *rand.Rand, count int, zipf float64) (records 
 }
 
 func (g *Generator) read(ctx context.Context, records []history.Read) {
-	request := &apiv1.GetBatchRequest{Ids: make([]string, len(records))}
+	ids := make([]string, len(records))
 	for i := range records {
-		request.Ids[i] = records[i].ID
+		ids[i] = records[i].ID
 	}
-	s, _ := g.schedulers.pick(nil)
-	sent := g.Clock.Now()
-	answers := s.ask(ctx, len(records), func(ctx context.Context) (*apiv1.Answers, error) { return s.api.GetBatch(ctx, request) })
-	returned := g.Clock.Now()
-	for i := range records {
-		r := &records[i]
-		r.Scheduler, r.Sent, r.Returned = s.name, sent, returned
-		g.History.Add(r.Answered(answers[i]))
-	}
+	_, _ = g.once.GetBatch(client.Observing(ctx, func(try client.Attempt) {
+		returned := g.Clock.Now()
+		reply, _ := try.Reply.(*apiv1.Answers)
+		answers := reply.GetAnswers()
+		if len(answers) != len(records) {
+			err := cmp.Or(try.Err, apiv1.Errorf(apiv1.Error_unavailable, "%d answers to %d requests", len(answers), len(records)))
+			answers = slices.Repeat([]*apiv1.Answer{{Error: err}}, len(records))
+		}
+		for i := range records {
+			r := &records[i]
+			r.Scheduler, r.Sent, r.Returned = g.names[try.URL], g.Clock.At(try.Sent), returned
+			g.History.Add(r.Answered(answers[i]))
+		}
+	}), ids)
 }

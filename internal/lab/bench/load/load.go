@@ -1,4 +1,4 @@
-// Package load offers a workload to a cluster through its public API, and records every call and
+// Package load offers a workload to a cluster through the shipped Go client, and records every call and
 // every result in a history. It is open-loop: no call waits for an earlier one. It judges nothing.
 package load
 
@@ -10,30 +10,27 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
 	"github.com/swarmbox/swarmbox/internal/lab/history"
 	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
-	"github.com/swarmbox/swarmbox/internal/platform/rpc"
 )
 
 const (
 	// maxCallsInFlight bounds memory when the cluster stops answering. At the bound the generator
 	// falls behind and says so; latencies still count from the intended times.
 	maxCallsInFlight = 50_000
-	// The creates that are failing over at once are at most this much of the peak load. That is
-	// enough for a scheduler that falls silent, and spares a cluster in trouble a storm of retries.
-	failoverBudget = 250 * time.Millisecond
+	// maxIdleCallers bounds the goroutines that are kept between calls, with their grown stacks.
+	maxIdleCallers = 2000
 )
 
 // Config is the same for every shard of a load, but for Shard, History and Clock.
 type Config struct {
 	Workload   *workload.Workload
 	Schedulers []Scheduler
-	Network    rpc.Network
-	History    *history.Writer
-	Clock      history.Clock
+	// CAFile and Token are as in client.Config.
+	CAFile, Token string
+	History       *history.Writer
+	Clock         history.Clock
 
 	// Tag starts the names of runs and keys. It must be new to the cluster.
 	Tag string
@@ -52,17 +49,17 @@ type Scheduler struct{ Name, Address string }
 // A Generator is one shard of a load.
 type Generator struct {
 	Config
-	runs       []string
-	schedulers *schedulers
-	accepted   *recent
-	later      agenda
-	readers    []*reader
-	meter      meter
+	clients
+	runs     []string
+	accepted *recent
+	later    agenda
+	readers  []*reader
+	meter    meter
 	// lastExit is when, left alone, the longest-lived sandbox so far should end.
 	lastExit atomic.Int64
 
-	inFlight  chan struct{}
-	failovers *semaphore.Weighted
+	inFlight    chan struct{}
+	idleCallers chan chan func()
 	// calls are creates and kills, which must be settled before the end. helpers run until then.
 	calls, helpers sync.WaitGroup
 }
@@ -72,22 +69,15 @@ func New(ctx context.Context, config Config) (*Generator, error) {
 	if config.Shard < 0 || config.Shard >= config.Shards {
 		return nil, fmt.Errorf("there is no shard %d of %d", config.Shard, config.Shards)
 	}
-	g := &Generator{Config: config, inFlight: make(chan struct{}, maxCallsInFlight)}
+	g := &Generator{Config: config, inFlight: make(chan struct{}, maxCallsInFlight), idleCallers: make(chan chan func(), maxIdleCallers)}
 	for i := range g.Workload.Runs.Count {
 		g.runs = append(g.runs, fmt.Sprintf("%s-run%d", g.Tag, i))
 	}
-	peak, _ := g.Workload.PeakPhase()
-	g.failovers = semaphore.NewWeighted(max(maxCreateBatch, int64(peak.CreatesPerS*failoverBudget.Seconds())/int64(g.Shards)))
 	g.accepted = newRecent(g.Workload, g.Shards)
 	g.readers = g.dealReaders()
 	g.meter.init()
-	var err error
-	g.schedulers, err = dialSchedulers(ctx, g.Network, g.Schedulers)
-	return g, err
+	return g, g.connect(ctx)
 }
-
-// Close closes the connections.
-func (g *Generator) Close() { g.schedulers.close() }
 
 // Run offers the phases from start on. Once they are over and calm is closed, which says that no
 // fault is still to end, it waits for the sandboxes or cancels them, and reads the feeds dry.
@@ -118,6 +108,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time, calm <-chan struct
 	}
 	timer := time.AfterFunc(wait, giveUp)
 	g.calls.Wait()
+	g.dismissCallers()
 	var unsettled error
 	if !timer.Stop() {
 		unsettled = errors.New("some creates or kills never got a definite answer")
@@ -146,8 +137,31 @@ func (g *Generator) offer(ctx context.Context, start time.Time) {
 // spawn makes a call in the background, once there is room for it.
 func (g *Generator) spawn(call func()) {
 	g.inFlight <- struct{}{}
-	g.calls.Go(func() {
-		defer func() { <-g.inFlight }()
+	g.calls.Add(1)
+	select {
+	case caller := <-g.idleCallers:
+		caller <- call
+	default:
+		go g.keepCalling(call)
+	}
+}
+
+func (g *Generator) keepCalling(call func()) {
+	for next := make(chan func(), 1); call != nil; call = <-next {
 		call()
-	})
+		<-g.inFlight
+		select {
+		case g.idleCallers <- next:
+		default:
+			close(next)
+		}
+		g.calls.Done()
+	}
+}
+
+// dismissCallers is for when no call is open.
+func (g *Generator) dismissCallers() {
+	for len(g.idleCallers) > 0 {
+		close(<-g.idleCallers)
+	}
 }

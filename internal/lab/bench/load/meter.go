@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
 // Totals is the generator's own running count, for showing progress. The figures of a report come
@@ -49,13 +51,18 @@ func (m *meter) offered(creates int, late time.Duration) {
 	count(m.lateUs, late, creates)
 }
 
-func (m *meter) answered(accepted, refused, failed int, took time.Duration) {
+func (m *meter) answered(err error, took time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.totals.Accepted += int64(accepted)
-	m.totals.Refused += int64(refused)
-	m.totals.Failed += int64(failed)
-	count(m.acceptUs, took, accepted)
+	switch {
+	case err == nil:
+		m.totals.Accepted++
+		count(m.acceptUs, took, 1)
+	case codeOf(err) == apiv1.Error_refused:
+		m.totals.Refused++
+	case codeOf(err) != apiv1.Error_unavailable:
+		m.totals.Failed, m.totals.LastError = m.totals.Failed+1, err
+	}
 }
 
 func (m *meter) read(results, bytes, losses int) {

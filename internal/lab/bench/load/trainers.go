@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/swarmbox/swarmbox/client"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
 	"github.com/swarmbox/swarmbox/internal/lab/history"
 	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
@@ -92,10 +93,9 @@ func (t *trainers) resumeRegularly(ctx, away context.Context, run string, gap fu
 }
 
 func (t *trainers) readPage(ctx context.Context, run, cursor string) (page *apiv1.ReadFeedResponse, err error) {
-	err = t.schedulers.insist(ctx, func(ctx context.Context, api apiv1.SwarmboxClient) (err error) {
-		page, err = api.ReadFeed(ctx, &apiv1.ReadFeedRequest{Run: run, Cursor: cursor})
-		return err
-	})
+	for page, err = range t.insistent.Read(ctx, client.Feed{Run: run, Cursor: cursor}) {
+		break
+	}
 	return page, err
 }
 

@@ -104,6 +104,8 @@ type Retries struct {
 	ConcurrentFraction float64 `json:"concurrent_fraction"`
 	// Zipf, if not zero, makes a few keys far hotter than the rest.
 	Zipf float64 `json:"zipf"`
+	// RefusedForS, if set, is how long the client goes on offering a key that is refused.
+	RefusedForS Seconds `json:"refused_for_s,omitempty"`
 }
 
 // StatusReads says how often states are read, and how much more often for recent sandboxes.

@@ -1,0 +1,108 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"iter"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+const (
+	// A reader stays with one scheduler, which is cheapest for both, and moves on after this long so
+	// that a few do not carry all the bytes.
+	feedStay = 5 * time.Second
+	// A page that is on its way is worth waiting for, in case its scheduler was only busy.
+	silentGrace = time.Second
+)
+
+// A Feed names a run's feed, or one partition of it, and a place in it.
+type Feed struct {
+	Run string
+	// Cursor is that of the last page dealt with. Empty means from the start.
+	Cursor string
+	// Readers split a feed by each taking one Partition, from 0 to Partitions - 1.
+	Partition, Partitions uint32
+	// Wait is how long Follow waits for news before it yields an empty page. Default 5 s.
+	Wait time.Duration
+}
+
+// Read yields the feed's pages until there is nothing new, or an error. Save each page's cursor
+// together with its effects, and every result takes effect once.
+func (c *Client) Read(ctx context.Context, feed Feed) iter.Seq2[*apiv1.ReadFeedResponse, error] {
+	return c.pages(ctx, feed, 0)
+}
+
+// Follow is like Read, but waits for more until ctx ends.
+func (c *Client) Follow(ctx context.Context, feed Feed) iter.Seq2[*apiv1.ReadFeedResponse, error] {
+	return c.pages(ctx, feed, cmp.Or(feed.Wait, longPoll))
+}
+
+func (c *Client) pages(ctx context.Context, feed Feed, wait time.Duration) iter.Seq2[*apiv1.ReadFeedResponse, error] {
+	return func(yield func(*apiv1.ReadFeedResponse, error) bool) {
+		req := &apiv1.ReadFeedRequest{
+			Run: feed.Run, Cursor: feed.Cursor, Partition: feed.Partition, Partitions: feed.Partitions, WaitS: wait.Seconds(),
+		}
+		var p patience
+		timeout, more := c.config.AttemptTimeout, true
+		s, answering := c.pick(nil)
+		for since := time.Now(); ; {
+			err := s.readFeed(ctx, answering, req, wait, timeout, func(page *apiv1.ReadFeedResponse) bool {
+				p, timeout, req.Cursor = patience{}, c.config.AttemptTimeout, page.Cursor
+				more = yield(page, nil) && (wait > 0 || len(page.Results)+len(page.Lost)+len(page.ResultLost) > 0)
+				return more
+			})
+			if !more {
+				return
+			}
+			if err != nil {
+				if e := errorOf(err); !c.pause(ctx, &p, e) {
+					yield(nil, e)
+					return
+				}
+				timeout = c.longer(timeout)
+			}
+			if err != nil || answering.Err() != nil || time.Since(since) > feedStay {
+				s, answering = c.pick(s)
+				since = time.Now()
+			}
+		}
+	}
+}
+
+// readFeed takes each page of one stream. It gives up if the scheduler falls silent, which the
+// cursor makes safe.
+func (s *scheduler) readFeed(ctx, answering context.Context, req *apiv1.ReadFeedRequest, wait, timeout time.Duration, take func(*apiv1.ReadFeedResponse) bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(answering, func() {
+		ctxtime.Sleep(ctx, silentGrace)
+		cancel()
+	})()
+	var stream apiv1.Swarmbox_ReadFeedStreamClient
+	var page *apiv1.ReadFeedResponse
+	receive := func(onePage context.Context) (err error) {
+		defer context.AfterFunc(onePage, cancel)()
+		if stream == nil {
+			if stream, err = s.bulk.ReadFeedStream(ctx, req); err != nil {
+				return err
+			}
+		}
+		if page, err = stream.Recv(); err == io.EOF {
+			return nil
+		}
+		return err
+	}
+	for attempt := (Attempt{URL: s.url, Sent: time.Now()}); ; {
+		err := s.watch(ctx, wait, timeout, receive)
+		if err == nil && page == nil {
+			return nil
+		}
+		if attempt.report(ctx, page, err); err != nil || !take(page) {
+			return err
+		}
+	}
+}

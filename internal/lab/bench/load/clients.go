@@ -1,0 +1,75 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/swarmbox/swarmbox/client"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+const (
+	callTimeout    = 10 * time.Second
+	connectTimeout = 30 * time.Second
+	forEver        = time.Duration(math.MaxInt64)
+	// The creates that are failing over at once are at most this much of the peak load. That is
+	// enough for a scheduler that falls silent, and spares a cluster in trouble a storm of retries.
+	failoverBudget = 250 * time.Millisecond
+)
+
+// clients are the shipped client, in the ways that a load uses it.
+type clients struct {
+	// insistent repeats a call while its outcome is unknown, and once does not.
+	insistent, once *client.Client
+	// preferring has one for each scheduler, for a race between two.
+	preferring []*client.Client
+	names      map[string]string // by URL
+}
+
+// connect needs one scheduler to answer. The rest may be down.
+func (g *Generator) connect(ctx context.Context) (err error) {
+	peak, _ := g.Workload.PeakPhase()
+	config := client.Config{
+		CAFile: g.CAFile, Token: g.Token, AttemptTimeout: callTimeout,
+		RetryFor: forEver, RetryRefusedFor: cmp.Or(g.Workload.Retries.RefusedForS.Duration(), never),
+		MaxFailovers: 1 + int(peak.CreatesPerS*failoverBudget.Seconds())/g.Shards,
+	}
+	g.names = map[string]string{}
+	for _, s := range g.Schedulers {
+		config.URLs, g.names[s.Address] = append(config.URLs, s.Address), s.Name
+	}
+	if g.insistent, err = client.New(config); err != nil {
+		return err
+	}
+	g.once = g.insistent.WithPatience(never, never)
+	for _, url := range config.URLs {
+		g.preferring = append(g.preferring, g.insistent.Preferring(url))
+	}
+	if err := g.insistent.Connect(ctx); err != nil {
+		g.Close()
+		return fmt.Errorf("no scheduler answers: %w", err)
+	}
+	return nil
+}
+
+// Close closes the connections.
+func (g *Generator) Close() { g.insistent.Close() }
+
+// Fleet returns the cluster as some scheduler sees it.
+func (g *Generator) Fleet(ctx context.Context) (*apiv1.Fleet, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	return g.insistent.Fleet(ctx)
+}
+
+// codeOf returns the API's code for an error of the client.
+func codeOf(err error) apiv1.Error_Code {
+	if e, ok := errors.AsType[*client.Error](err); ok {
+		return e.Code
+	}
+	return apiv1.ErrorOf(err).GetCode()
+}
