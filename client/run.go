@@ -33,8 +33,17 @@ func (c *Client) List(ctx context.Context, req *apiv1.ListRequest) iter.Seq2[*ap
 
 // Runs counts the sandboxes of each run.
 func (c *Client) Runs(ctx context.Context) ([]*apiv1.Run, error) {
-	resp, err := call(ctx, c, (*scheduler).ListRuns, &apiv1.ListRunsRequest{}, manner{})
-	return resp.GetRuns(), err
+	var runs []*apiv1.Run
+	for req := new(apiv1.ListRunsRequest); ; {
+		page, err := call(ctx, c, (*scheduler).ListRuns, req, manner{})
+		if err != nil {
+			return nil, err
+		}
+		if runs = append(runs, page.Runs...); page.Cursor == nil {
+			return runs, nil
+		}
+		req = &apiv1.ListRunsRequest{Cursor: *page.Cursor}
+	}
 }
 
 // KillRun kills every sandbox of a run. Once it has returned nil, the run's name is safe to use again.

@@ -178,8 +178,8 @@ func ledgerCommand() *cobra.Command {
 		if cfg.Replica < 0 || cfg.Replica >= len(n.ledgers[n.cell]) {
 			return fmt.Errorf("there is no replica %d: cell %d has %d", cfg.Replica, n.cell, len(n.ledgers[n.cell]))
 		}
-		if cfg.Retention < time.Second || cfg.ResultRetention < cfg.Retention {
-			return errors.New("--retention must be at least 1s, and --result-retention at least as long")
+		if cfg.Retention < time.Second || cfg.ResultRetention < time.Second {
+			return errors.New("--retention and --result-retention must be at least 1s")
 		}
 		n.listen = cmp.Or(n.listen, n.ledgers[n.cell][cfg.Replica])
 		return nil

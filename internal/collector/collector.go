@@ -59,6 +59,7 @@ type collector struct {
 	folder   string // empty until the ledger has answered
 	clockMs  int64
 	inUse    bool // the folder has been written to, so if it is missing then the store is
+	latest   *nodev1.AnnounceResponse
 	packer   packer
 	due      *time.Timer // calls the packer again; nil if it asked for no call
 	storeErr error       // why the store is taken to be down
@@ -91,6 +92,7 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 		go func() { stop(c.announceLoop(replica)) }()
 	}
 	go c.sweepLoop()
+	go c.fileLoop()
 	server := config.Network.NewServer(grpc.InTapHandle(c.admit))
 	nodev1.RegisterCollectorServer(server, c)
 	if err := rpc.Serve(ctx, server, config.Listener); err != nil {
@@ -130,6 +132,7 @@ func (c *collector) heard(resp *nodev1.AnnounceResponse) {
 		c.folder, c.clockMs, c.inUse = folder, 0, false
 		c.storeDown(errNotTried)
 	}
+	c.latest = resp
 	// A replica that is cut off is behind the others.
 	c.clockMs, c.inUse = max(c.clockMs, resp.ClockMs), c.inUse || resp.HasSegments
 }

@@ -156,6 +156,29 @@ func TestAcknowledgedResultsAreReadableThroughAnyCollector(t *testing.T) {
 	require.Equal(t, []string{"a", "b"}, writer.read(c.committed()), "the writer has them in memory")
 }
 
+func TestAMissingOrShortSegmentIsToldApartFromAStoreThatIsDown(t *testing.T) {
+	c := newCell(t)
+	writer, other := c.start(t).await(true), c.start(t).await(true)
+	require.NoError(t, writer.ship("a"))
+	extent, path := c.committed()[0], c.stored()[0]
+	readable := func() int {
+		resp, err := other.Read(t.Context(), extent)
+		require.NoError(t, err)
+		return len(resp.Data)
+	}
+	require.NoError(t, os.Rename(c.dir, c.dir+".away"))
+	_, err := other.Read(t.Context(), extent)
+	require.True(t, apiv1.ErrorOf(err).GetRetryable())
+	require.NoError(t, os.Rename(c.dir+".away", c.dir))
+
+	require.NoError(t, os.Truncate(path, int64(extent.Offset)+3))
+	require.Equal(t, 3, readable())
+	require.NoError(t, os.Remove(path))
+	require.Zero(t, readable())
+	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(path), probeName)))
+	require.Zero(t, readable(), "from a folder that has been emptied")
+}
+
 func TestDeathBetweenWriteAndCommitLeavesOnlyGarbage(t *testing.T) {
 	c := newCell(t)
 	doomed, survivor := c.start(t).await(true), c.start(t).await(true)

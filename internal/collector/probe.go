@@ -53,6 +53,10 @@ func (c *collector) probe() error {
 			return err
 		}
 	}
+	return c.putProbe(folder)
+}
+
+func (c *collector) putProbe(folder string) error {
 	err := c.put(folder, probeName, []byte("Collectors write this to learn whether the store is up.\n"))
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w (bring the store back, or to give up its results make the folder %s in it)", err, folder)

@@ -2,10 +2,12 @@ package collector
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
 	"github.com/swarmbox/swarmbox/internal/collector/segment"
+	"github.com/swarmbox/swarmbox/internal/collector/store"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -36,11 +38,31 @@ func (c *collector) Read(ctx context.Context, extent *nodev1.Extent) (*nodev1.Re
 	case <-ctx.Done():
 		return nil, c.unavailable(ctx.Err())
 	}
-	name, data := segment.Name(extent.Segment), make([]byte, extent.Length)
-	if err := c.store.Get(ctx, folder, name, int64(extent.Offset), data); err != nil {
+	name := segment.Name(extent.Segment)
+	data, err := c.get(ctx, folder, name, int64(extent.Offset), make([]byte, extent.Length))
+	if err != nil {
 		return nil, c.unavailable(fmt.Errorf("reading %s: %w", name, err))
 	}
 	return &nodev1.ReadResponse{Data: data}, nil
+}
+
+// get returns as much of an object's range as there is. Its readers will give up on the rest, so it
+// believes that some is missing only if a store that has the cell's folder says so again.
+func (c *collector) get(ctx context.Context, folder, name string, offset int64, into []byte) ([]byte, error) {
+	err := c.store.Get(ctx, folder, name, offset, into)
+	if _, short := errors.AsType[store.Short](err); !short {
+		return into, err
+	}
+	if c.store.Get(ctx, folder, probeName, 0, make([]byte, 1)) != nil {
+		if err := c.putProbe(folder); err != nil {
+			return nil, err
+		}
+	}
+	err = c.store.Get(ctx, folder, name, offset, into)
+	if n, short := errors.AsType[store.Short](err); short {
+		return into[:n], nil
+	}
+	return into, err
 }
 
 // A cache holds the latest segments. Feeds are read in order, so the oldest is dropped first.

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/swarmbox/swarmbox/internal/ledger/etcdlog"
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
 	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -17,12 +16,9 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// This file implements nodev1.LedgerServer. node.proto says what each call is for.
+// This file and feed.go implement nodev1.LedgerServer. node.proto says what each call is for.
 
-const (
-	bindingsPerChunk = 4096
-	maxFeedWait      = time.Minute
-)
+const bindingsPerChunk = 4096
 
 var errStarting = sandbox.Unavailable("this ledger replica is still starting")
 
@@ -155,7 +151,9 @@ func (l *ledger) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*node
 	}
 	l.collectors.hear(req.Address)
 	resp := peek(l, func(s *state.State) *nodev1.AnnounceResponse {
-		return &nodev1.AnnounceResponse{ClockMs: s.ClockMs(time.Now()), CellUid: s.UID(), HasSegments: s.HasSegments()}
+		resp := &nodev1.AnnounceResponse{ClockMs: s.ClockMs(time.Now()), CellUid: s.UID(), HasSegments: s.HasSegments()}
+		resp.FileAfter, resp.FileThrough = s.DueForFiling()
+		return resp
 	})
 	if _, caughtUp := l.log.Leader(); !caughtUp || resp.CellUid == 0 {
 		return nil, errStarting
@@ -169,30 +167,4 @@ func (l *ledger) Commit(ctx context.Context, req *nodev1.CommitRequest) (*nodev1
 
 func (l *ledger) Garbage(ctx context.Context, req *nodev1.Segments) (*nodev1.Segments, error) {
 	return read(ctx, l, func(s *state.State) *nodev1.Segments { return s.Garbage(req) })
-}
-
-// Feed needs a round trip to the leader only to say that there is nothing more. Any entries that a
-// replica has are right, however far behind it is.
-func (l *ledger) Feed(ctx context.Context, req *nodev1.FeedRequest) (*nodev1.FeedResponse, error) {
-	var grew <-chan struct{}
-	feed := func(s *state.State) *nodev1.FeedResponse {
-		grew = l.feedGrew
-		return s.Feed(req)
-	}
-	timeUp := time.After(min(time.Duration(req.WaitMs)*time.Millisecond, maxFeedWait))
-	for {
-		if _, ok := l.log.Leader(); !ok {
-			return nil, etcdlog.ErrNoLeader
-		}
-		if resp := peek(l, feed); len(resp.Entries) > 0 || resp.Expired {
-			return resp, nil
-		}
-		select {
-		case <-grew:
-		case <-timeUp:
-			return read(ctx, l, feed)
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
 }

@@ -22,6 +22,11 @@ func Expired(format string, args ...any) *apiv1.Error {
 	return apiv1.Errorf(apiv1.Error_expired, format, args...)
 }
 
+// ResultLost is for what was stored, and cannot be read back from a store that is up.
+func ResultLost(format string, args ...any) *apiv1.Error {
+	return apiv1.Errorf(apiv1.Error_result_lost, format, args...)
+}
+
 // Refused promises that the call started nothing.
 func Refused(format string, args ...any) *apiv1.Error {
 	return apiv1.Errorf(apiv1.Error_refused, format, args...)

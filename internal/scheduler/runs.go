@@ -27,10 +27,19 @@ func askAll[Req, Resp any](ctx context.Context, s *Scheduler, patience time.Dura
 	return resps, cmp.Or(errs...)
 }
 
+// ListRuns goes in order of name, so its cursor is just the last name.
 func (s *Scheduler) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*apiv1.ListRunsResponse, error) {
+	limit := cmp.Or(req.Limit, defaultListLimit)
+	if limit > maxListLimit {
+		return nil, sandbox.BadRequest("limit must be at most %d", maxListLimit)
+	}
+	if req.Cursor != "" && sandbox.CheckRun(req.Cursor) != nil {
+		return nil, sandbox.BadRequest("%.64q is not a cursor of this list", req.Cursor)
+	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	cells, err := askAll(ctx, s, readPatience, nodev1.LedgerClient.ListRuns, req)
+	// The first names of all cells together are among the first of each. One more says whether there is another page.
+	cells, err := askAll(ctx, s, readPatience, nodev1.LedgerClient.ListRuns, &apiv1.ListRunsRequest{Run: req.Run, Cursor: req.Cursor, Limit: limit + 1})
 	if err != nil {
 		return nil, err
 	}
@@ -46,6 +55,10 @@ func (s *Scheduler) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*
 	}
 	resp := &apiv1.ListRunsResponse{}
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		if len(resp.Runs) == int(limit) {
+			resp.Cursor = &resp.Runs[limit-1].Name
+			break
+		}
 		resp.Runs = append(resp.Runs, &apiv1.Run{Name: name, Counts: totals[name]})
 	}
 	return resp, nil

@@ -123,14 +123,15 @@ func (s *Scheduler) Wait(ctx context.Context, req *apiv1.WaitRequest) (*apiv1.Sa
 }
 
 func (s *Scheduler) GetResult(ctx context.Context, req *apiv1.WaitRequest) (*apiv1.Result, error) {
-	status := s.poll(ctx, req.Id, req.WaitS, func(sb *apiv1.Sandbox) bool { return sb.ResultStored || sb.State == apiv1.State_lost })
+	status := s.poll(ctx, req.Id, req.WaitS, func(sb *apiv1.Sandbox) bool { return sb.ResultStored || sb.ResultLost || sb.State == apiv1.State_lost })
 	switch {
 	case status.Error != nil:
 		return nil, status.Error
-	case !status.Sandbox.ResultStored:
-		return nil, sandbox.NotFound("sandbox %s is %s, and has no stored result", req.Id, status.Sandbox.State)
-	case status.Result == nil:
+	case status.Result != nil:
+	case status.Sandbox.ResultStored:
 		return nil, sandbox.Expired("the result of sandbox %s has passed its retention", req.Id)
+	default:
+		return nil, sandbox.NotFound("sandbox %s is %s, and has no stored result", req.Id, status.Sandbox.State)
 	}
 	id, _ := sandbox.ParseID(req.Id) // it has a status
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

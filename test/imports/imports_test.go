@@ -21,7 +21,7 @@ var roles = map[string][]string{
 }
 
 // shared packages sit below a role's, but are for anyone: they only speak the wire protocol.
-var shared = []string{"internal/ledger/ledgerclient", "internal/collector/segment", "internal/collector/shipment"}
+var shared = []string{"internal/ledger/ledgerclient", "internal/collector/segment", "internal/collector/shipment", "internal/collector/volume"}
 
 // outsiders use a cluster as any other program would, so they depend on no role.
 var outsiders = []string{"client", "internal/cli", "internal/lab/history"}

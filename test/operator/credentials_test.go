@@ -205,7 +205,7 @@ func (c secured) testRoles(t *testing.T) {
 		cluster.Worker:    "Worker/Place Worker/Kill Worker/Exec Worker/ReadFile Worker/WriteFile Worker/Drain",
 		cluster.Collector: "Collector/Read",
 		cluster.Ledger: "Ledger/Watch Ledger/Status Ledger/List Ledger/ListRuns Ledger/CancelRun Ledger/AcceptKeyLoss " +
-			"Ledger/Announce Ledger/Commit Ledger/Feed Ledger/Garbage",
+			"Ledger/Announce Ledger/Commit Ledger/Feed Ledger/Tail Ledger/File Ledger/NoteDamage Ledger/Garbage",
 	} {
 		conn := dial(t, c.intruder, c.Role(role)[0].Address)
 		for method := range strings.FieldsSeq(methods) {

@@ -21,7 +21,7 @@ import (
 const (
 	magic       = "swarmbox segment 1\n"
 	headerBytes = 8
-	nameFormat  = "%012x-%016x.segment"
+	nameFormat  = "%012x-%016x.%s"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -30,12 +30,19 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 var ErrDamaged = errors.New("damaged segment")
 
 // Name returns the name of a segment's object. Names sort by age.
-func Name(s *nodev1.Segment) string { return fmt.Sprintf(nameFormat, s.GetBornMs(), s.GetNonce()) }
+func Name(s *nodev1.Segment) string {
+	kind := "segment"
+	if s.GetIndex() {
+		kind = "index"
+	}
+	return fmt.Sprintf(nameFormat, s.GetBornMs(), s.GetNonce(), kind)
+}
 
 // ParseName is the inverse of Name.
 func ParseName(name string) (*nodev1.Segment, bool) {
-	s := &nodev1.Segment{}
-	_, err := fmt.Sscanf(name, nameFormat, &s.BornMs, &s.Nonce)
+	s, kind := &nodev1.Segment{}, ""
+	_, err := fmt.Sscanf(name, nameFormat, &s.BornMs, &s.Nonce, &kind)
+	s.Index = kind == "index"
 	return s, err == nil && Name(s) == name
 }
 
@@ -56,9 +63,7 @@ func Pack(requests []*nodev1.ShipRequest) ([]byte, []*nodev1.CommitRequest_Entry
 	pieces, offset := [][]byte{[]byte(magic)}, uint32(len(magic))
 	entries := make([]*nodev1.CommitRequest_Entry, len(items))
 	for i, it := range items {
-		header := binary.LittleEndian.AppendUint32(make([]byte, 0, headerBytes), uint32(len(it.Result)))
-		header = binary.LittleEndian.AppendUint32(header, checksum(header, it.Result))
-		pieces = append(pieces, header, it.Result)
+		pieces = append(pieces, Header(it.Result), it.Result)
 		entries[i] = &nodev1.CommitRequest_Entry{
 			Incarnation: it.Incarnation, Exit: it.Exit, Worker: it.worker,
 			Offset: offset, Length: uint32(headerBytes + len(it.Result)),
@@ -68,27 +73,41 @@ func Pack(requests []*nodev1.ShipRequest) ([]byte, []*nodev1.CommitRequest_Entry
 	return bytes.Join(pieces, nil), entries
 }
 
-func checksum(length, result []byte) uint32 {
-	return crc32.Update(crc32.Checksum(length, castagnoli), castagnoli, result)
+// Header returns what makes a record of the body that follows it.
+func Header(body []byte) []byte {
+	header := binary.LittleEndian.AppendUint32(make([]byte, 0, headerBytes), uint32(len(body)))
+	return binary.LittleEndian.AppendUint32(header, checksum(header, body))
+}
+
+func checksum(length, body []byte) uint32 {
+	return crc32.Update(crc32.Checksum(length, castagnoli), castagnoli, body)
+}
+
+// Cut checks the record at the start of data, and returns its body and what follows.
+func Cut(data []byte) (body, rest []byte, err error) {
+	if len(data) < headerBytes || int(binary.LittleEndian.Uint32(data)) > len(data)-headerBytes {
+		return nil, nil, fmt.Errorf("%w: a record is cut short", ErrDamaged)
+	}
+	end := headerBytes + int(binary.LittleEndian.Uint32(data))
+	if binary.LittleEndian.Uint32(data[4:]) != checksum(data[:4], data[headerBytes:end]) {
+		return nil, nil, fmt.Errorf("%w: a record fails its checksum", ErrDamaged)
+	}
+	return data[headerBytes:end], data[end:], nil
 }
 
 // Results decodes a range of whole records. The results share data's memory.
 func Results(data []byte) ([]*apiv1.Result, error) {
 	var results []*apiv1.Result
 	for len(data) > 0 {
-		if len(data) < headerBytes || int(binary.LittleEndian.Uint32(data)) > len(data)-headerBytes {
-			return nil, fmt.Errorf("%w: record %d is cut short", ErrDamaged, len(results))
-		}
-		end := headerBytes + int(binary.LittleEndian.Uint32(data))
-		encoded := data[headerBytes:end]
-		if binary.LittleEndian.Uint32(data[4:]) != checksum(data[:4], encoded) {
-			return nil, fmt.Errorf("%w: record %d fails its checksum", ErrDamaged, len(results))
+		body, rest, err := Cut(data)
+		if err != nil {
+			return nil, err
 		}
 		result := &apiv1.Result{}
-		if err := result.UnmarshalVTUnsafe(encoded); err != nil {
-			return nil, fmt.Errorf("%w: record %d: %w", ErrDamaged, len(results), err)
+		if err := result.UnmarshalVTUnsafe(body); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
-		results, data = append(results, result), data[end:]
+		results, data = append(results, result), rest
 	}
 	return results, nil
 }

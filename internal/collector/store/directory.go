@@ -40,11 +40,17 @@ func (d directory) Put(_ context.Context, folder, name string, data []byte) erro
 
 func (d directory) Get(_ context.Context, folder, name string, offset int64, into []byte) error {
 	f, err := os.Open(d.path(folder, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return Short(0)
+	}
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	_, err = f.ReadAt(into, offset)
+	n, err := f.ReadAt(into, offset)
+	if errors.Is(err, io.EOF) {
+		return Short(n)
+	}
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -85,13 +86,23 @@ func (s *s3) Get(ctx context.Context, folder, name string, offset int64, into []
 	if err := options.SetRange(offset, offset+int64(len(into))-1); err != nil {
 		return err
 	}
-	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.key(folder, name), options)
+	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.key(folder, name), options)
+	if refusal := minio.ToErrorResponse(err); refusal.Code == minio.NoSuchKey || refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		return Short(0)
+	}
 	if err != nil {
 		return err
 	}
 	defer body.Close()
-	_, err = io.ReadFull(body, into)
-	return err
+	// Only the declared length says that the object is short. A body that breaks off is an outage.
+	if info.Size < 0 || info.Size >= int64(len(into)) {
+		_, err = io.ReadFull(body, into)
+		return err
+	}
+	if _, err = io.ReadFull(body, into[:info.Size]); err != nil {
+		return err
+	}
+	return Short(info.Size)
 }
 
 func (s *s3) List(ctx context.Context, folder string, visit func(names []string) error) error {

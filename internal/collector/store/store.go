@@ -19,13 +19,19 @@ type Store interface {
 	MakeFolder(ctx context.Context, folder string) error
 	// Put returns once the object is durable. If it fails, part of the object may exist.
 	Put(ctx context.Context, folder, name string, data []byte) error
-	// Get fills into with the object's bytes from an offset on.
+	// Get fills into with the object's bytes from an offset on. If the object is missing or
+	// ends too soon, the error is a Short.
 	Get(ctx context.Context, folder, name string, offset int64, into []byte) error
 	// List passes a folder's names to visit, a page at a time, in any order.
 	List(ctx context.Context, folder string, visit func(names []string) error) error
 	// Delete removes an object if it exists.
 	Delete(ctx context.Context, folder, name string) error
 }
+
+// Short is how many of the wanted bytes a store has. A store that has vanished may have none.
+type Short int
+
+func (n Short) Error() string { return fmt.Sprintf("the store has only %d of those bytes", int(n)) }
 
 // Open takes a directory, a file:// URL or s3://BUCKET/PREFIX?endpoint=http://HOST:PORT&region=R,
 // in which only the bucket is required. It does not touch the store, which may be down.

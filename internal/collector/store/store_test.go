@@ -46,6 +46,12 @@ func testContract(t *testing.T, s store.Store) {
 	}
 	require.Error(t, s.Get(ctx, "a", "large", int64(len(data)-1), make([]byte, 2)), "past the end")
 	require.Error(t, s.Get(ctx, "a", "missing", 0, make([]byte, 1)))
+	got := make([]byte, 10)
+	require.Equal(t, store.Short(3), s.Get(ctx, "a", "large", int64(len(data)-3), got))
+	require.Equal(t, data[len(data)-3:], got[:3])
+	require.Equal(t, store.Short(0), s.Get(ctx, "a", "large", int64(len(data)), got))
+	require.Equal(t, store.Short(0), s.Get(ctx, "a", "large", int64(len(data)+100), got))
+	require.Equal(t, store.Short(0), s.Get(ctx, "a", "missing", 5, got))
 
 	// More than a page, in a folder whose name starts with the other's.
 	require.NoError(t, s.MakeFolder(ctx, "ab"))

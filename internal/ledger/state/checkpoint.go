@@ -16,7 +16,7 @@ const recordBytes = 59
 
 // Checkpoint encodes the whole state.
 func (s *State) Checkpoint() []byte {
-	c := &ledgerv1.Checkpoint{Header: s.head, Logged: s.sortedLogged()}
+	c := &ledgerv1.Checkpoint{Header: s.head, Logged: s.sortedLogged(), Tail: encodeTail(s.tail)}
 	for _, number := range s.Incarnations() {
 		inc := s.incarnations[number]
 		records := make([]byte, 0, len(inc.records)*recordBytes)
@@ -26,7 +26,7 @@ func (s *State) Checkpoint() []byte {
 		c.Incarnations = append(c.Incarnations, &ledgerv1.IncarnationCheckpoint{Incarnation: inc.Incarnation, Records: records, Labels: inc.labels})
 	}
 	for _, number := range slices.Sorted(maps.Keys(s.runsByNumber)) {
-		c.Runs = append(c.Runs, s.runsByNumber[number])
+		c.Runs = append(c.Runs, s.runsByNumber[number].Run)
 	}
 	b, _ := c.MarshalVT() // it cannot fail
 	return b
@@ -48,7 +48,10 @@ func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
 		s.segments[nameOf(segment.Name)] = true
 	}
 	for _, run := range c.Runs {
-		s.runs[run.Name], s.runsByNumber[run.Number] = run, run
+		s.addRun(run)
+	}
+	if err := s.restoreTail(c.Tail); err != nil {
+		return nil, fmt.Errorf("reading a checkpoint: %w", err)
 	}
 	for _, b := range c.Logged {
 		s.logged[sandbox.KeyFrom(b.Key)] = b
@@ -95,8 +98,7 @@ func (s *State) check(runs []*ledgerv1.Run) error {
 		}
 	}
 	for _, run := range runs {
-		blank := slices.ContainsFunc(run.Feed, func(item *ledgerv1.FeedItem) bool { return item.Entry == nil })
-		if blank || run.Counts == nil || run.Records != records[run.Number] || s.runs[run.Name] != run || s.runsByNumber[run.Number] != run {
+		if run.Counts == nil || run.Records != records[run.Number] || s.runs[run.Name].Run != run || s.runsByNumber[run.Number].Run != run {
 			return fmt.Errorf("run %.64q is inconsistent", run.Name)
 		}
 	}

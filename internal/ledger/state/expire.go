@@ -2,14 +2,20 @@ package state
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 )
 
-// lateResultWindow is how long an incarnation is remembered after it ends, with those of its
-// sandboxes that have no result. Until then its worker can come back and ship what it recorded.
-const lateResultWindow = 7 * 24 * time.Hour
+const (
+	// lateResultWindow is how long an incarnation is remembered after it ends, with those of its
+	// sandboxes that have no result. Until then its worker can come back and ship what it recorded.
+	lateResultWindow = 7 * 24 * time.Hour
+	maxExpireEvery   = 30 * time.Second
+	// segmentGrace keeps a segment for a reader that listed it just before it expired.
+	segmentGrace = 10 * time.Second
+)
 
 // expire drops all that has outlived its retention, which is what makes memory and disk level off.
 func (s *State) expire(e *ledgerv1.Expire) {
@@ -33,26 +39,36 @@ func (s *State) expire(e *ledgerv1.Expire) {
 			delete(s.incarnations, number)
 		}
 	}
-	s.expireResults(max(retention, time.Duration(e.ResultRetentionMs)*time.Millisecond))
+	s.expireResults(time.Duration(e.ResultRetentionMs) * time.Millisecond)
+	s.expireRuns()
 	s.expireCancels(retention)
 }
 
 func (s *State) expireResults(retention time.Duration) {
-	for name, run := range s.runs {
-		for len(run.Feed) > 0 && s.age(run.Feed[0].AtMs) > retention {
-			run.Expired = run.Feed[0].Entry.Position
-			s.head.FeedExpired = max(s.head.FeedExpired, run.Expired)
-			run.Feed[0], run.Feed = nil, run.Feed[1:]
-		}
-		if run.Records == 0 && len(run.Feed) == 0 {
-			delete(s.runs, name)
-			delete(s.runsByNumber, run.Number)
-		}
+	h := s.head
+	h.Marks = append(h.Marks, &ledgerv1.Mark{AtMs: s.steadyMs(), FeedHead: h.FeedHead, Segments: s.segmentCount()})
+	h.CommitFromMs = max(h.CommitFromMs, h.ClockMs-min(max(retention, minCommitWindow), commitWindow).Milliseconds())
+
+	h.FeedExpired = max(h.FeedExpired, s.markOlderThan(retention).GetFeedHead())
+	s.dropTail(h.FeedExpired)
+	for len(h.Volumes) > 0 && h.Volumes[0].Through <= h.FeedExpired {
+		h.Volumes = h.Volumes[1:]
 	}
 	// A segment outlives its commit window, or a repeat of its commit could bring it back.
-	for len(s.head.Segments) > 0 && s.age(s.head.Segments[0].AtMs) > max(retention, commitWindow) {
-		delete(s.segments, nameOf(s.head.Segments[0].Name))
-		s.head.Segments[0], s.head.Segments = nil, s.head.Segments[1:]
-		s.head.SegmentsDropped++
+	old := s.markOlderThan(retention + segmentGrace)
+	for h.SegmentsDropped < old.GetSegments() && len(h.Segments) > 0 && s.tooOld(h.Segments[0].Name) {
+		delete(s.segments, nameOf(h.Segments[0].Name))
+		h.Segments = h.Segments[1:]
+		h.SegmentsDropped++
 	}
+	h.Marks = h.Marks[max(0, slices.Index(h.Marks, old)):]
+}
+
+// markOlderThan returns the latest such mark, or nil.
+func (s *State) markOlderThan(age time.Duration) *ledgerv1.Mark {
+	marks := s.head.Marks
+	if n := sort.Search(len(marks), func(i int) bool { return s.age(marks[i].GetAtMs()) <= age }); n > 0 {
+		return marks[n-1]
+	}
+	return nil
 }

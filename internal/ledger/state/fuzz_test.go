@@ -41,6 +41,8 @@ func readAll(s *State, source *protofuzz.Source, now time.Time) {
 	s.List(protofuzz.Fill(source, &nodev1.ListRequest{}), now)
 	s.ListRuns(protofuzz.Fill(source, &apiv1.ListRunsRequest{}))
 	s.Feed(protofuzz.Fill(source, &nodev1.FeedRequest{}))
+	s.Tail(&nodev1.TailRequest{Origin: nodev1.OriginOf(s.UID()), After: uint64(source.Below(8))})
+	s.DueForFiling()
 	s.Garbage(protofuzz.Fill(source, &nodev1.Segments{}))
 	s.Decided(protofuzz.Fill(source, &nodev1.DecideRequest{}))
 	s.Joined(protofuzz.Fill(source, &nodev1.JoinRequest{}))

@@ -113,7 +113,7 @@ func (s *State) step(inc *incarnation, c *nodev1.Change) *record {
 
 func (s *State) lose(inc *incarnation, r *record) {
 	if s.move(r, apiv1.State_lost) {
-		s.appendFeed(r, &nodev1.FeedEntry{Lost: []*nodev1.ID{s.id(inc, r).Proto()}})
+		s.appendFeed(inc.number(), r, itemLost)
 	}
 }
 
@@ -121,7 +121,7 @@ func (s *State) loseResult(inc *incarnation, r *record) {
 	if r.awaitsResult() {
 		r.resultLost, r.closedS = true, s.clockS()
 		s.head.Backlog--
-		s.appendFeed(r, &nodev1.FeedEntry{ResultLost: []*nodev1.ID{s.id(inc, r).Proto()}})
+		s.appendFeed(inc.number(), r, itemResultLost)
 	}
 }
 
@@ -190,7 +190,7 @@ func (s *State) Status(id sandbox.ID, now time.Time) *nodev1.Status {
 	if r.state() < apiv1.State_exited && s.publishedAge(inc, now) > timing.OverdueAfter {
 		return &nodev1.Status{Error: sandbox.Unavailable("the ledger has yet to hear from the worker of %s or give it up", id)}
 	}
-	status := &nodev1.Status{Sandbox: s.describe(inc, r, now), Result: s.extent(r)}
+	status := &nodev1.Status{Sandbox: s.describe(inc, r, now), Result: s.extent([]item{r.item(id.Incarnation, itemResult)})}
 	if !inc.Ended {
 		status.Address = inc.Worker.Address
 	}
@@ -219,11 +219,11 @@ func (s *State) describe(inc *incarnation, r *record, now time.Time) *apiv1.Sand
 		Worker:       inc.Worker.Name,
 		State:        r.state(),
 		Stale:        r.state() < apiv1.State_exited && (inc.Last.Stalled || s.publishedAge(inc, now) > timing.StaleAfter),
-		Run:          s.runsByNumber[r.run].GetName(),
+		Run:          s.runName(r.run),
 		ExitCode:     r.exitCode,
 		Reason:       apiv1.Reason(r.reason),
-		ResultStored: r.segment != 0,
-		ResultLost:   r.segment == 0 && r.resultLost,
+		ResultStored: r.segment != 0 && !r.resultLost,
+		ResultLost:   r.resultLost,
 		Labels:       inc.labels[r.seq].GetLabels(),
 	}
 }

@@ -1,11 +1,9 @@
 package state
 
 import (
-	"cmp"
-	"maps"
-	"slices"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -13,12 +11,10 @@ import (
 
 const (
 	// commitWindow is how long after its birth a segment can be committed. Past that, the log has
-	// promised never to commit it, and it is safe to delete.
-	commitWindow = 10 * time.Minute
+	// promised never to commit it, and it is safe to delete. A short result retention shortens it.
+	commitWindow, minCommitWindow = 10 * time.Minute, 30 * time.Second
 	// maxExtentBytes bounds a feed entry, unless one result is larger.
 	maxExtentBytes = 4 << 20
-	// maxFeedEntries bounds one page of a feed.
-	maxFeedEntries = 10_000
 )
 
 type segmentName struct {
@@ -28,65 +24,41 @@ type segmentName struct {
 
 func nameOf(s *nodev1.Segment) segmentName { return segmentName{s.GetBornMs(), s.GetNonce()} }
 
-func (s *State) runNamed(name string) *ledgerv1.Run {
-	run := s.runs[name]
-	if run == nil {
-		s.head.LastRun++
-		run = &ledgerv1.Run{Number: s.head.LastRun, Name: name, Counts: &apiv1.Counts{}, Expired: s.head.FeedExpired}
-		s.runs[name], s.runsByNumber[run.Number] = run, run
-	}
-	return run
-}
-
-// ListRuns counts the sandboxes of one run, or of all.
-func (s *State) ListRuns(req *apiv1.ListRunsRequest) *apiv1.ListRunsResponse {
-	names := []string{req.Run}
-	if req.Run == "" {
-		names = slices.Sorted(maps.Keys(s.runs))
-	}
-	resp := &apiv1.ListRunsResponse{}
-	for _, name := range names {
-		if run := s.runs[name]; run != nil {
-			resp.Runs = append(resp.Runs, &apiv1.Run{Name: name, Counts: run.Counts.CloneVT()})
-		}
-	}
-	return resp
-}
-
-func (s *State) appendFeed(r *record, entry *nodev1.FeedEntry) {
-	s.head.FeedHead++
-	entry.Position = s.head.FeedHead
-	run := s.runsByNumber[r.run]
-	run.Feed = append(run.Feed, &ledgerv1.FeedItem{Entry: entry, AtMs: s.steadyMs()})
-}
-
 // commit makes a segment's results visible. A sandbox's result counts only if no earlier commit
 // has one for it: that is the exactly-once.
 func (s *State) commit(req *nodev1.CommitRequest) {
-	if req.Segment == nil || s.segments[nameOf(req.Segment)] || s.tooOld(req.Segment) {
+	if !s.keepSegment(req.Segment, req.Collector) {
 		return
 	}
-	s.segments[nameOf(req.Segment)] = true
-	s.head.Segments = append(s.head.Segments, &ledgerv1.StoredSegment{Name: req.Segment, Collector: req.Collector, AtMs: s.steadyMs()})
-	number := s.head.SegmentsDropped + uint32(len(s.head.Segments))
-
-	var open *nodev1.Extent // the last feed entry, while adjacent results of its run can extend it
-	var openRun uint32
+	var run, from, to uint32 // the last feed entry, which adjacent results of its run extend
 	for _, e := range req.Entries {
-		r := s.store(e, number)
-		switch {
-		case r == nil:
-		case open != nil && openRun == r.run && open.Offset+open.Length == e.Offset && open.Length+e.Length <= maxExtentBytes:
-			open.Length += e.Length
-		default:
-			open, openRun = s.extent(r), r.run
-			s.appendFeed(r, &nodev1.FeedEntry{Results: open})
+		r := s.store(e, s.segmentCount())
+		if r == nil {
+			continue
 		}
+		kind := itemAdjacent
+		if r.run != run || e.Offset != to || e.Offset+e.Length-from > maxExtentBytes {
+			kind, run, from = itemResult, r.run, e.Offset
+		}
+		to = e.Offset + e.Length
+		s.appendFeed(e.Incarnation, r, kind)
 	}
 }
 
+// keepSegment gives a segment the next number, unless it has one or it is too late.
+func (s *State) keepSegment(segment *nodev1.Segment, collector string) bool {
+	if segment == nil || s.segments[nameOf(segment)] || s.tooOld(segment) {
+		return false
+	}
+	s.segments[nameOf(segment)] = true
+	s.head.Segments = append(s.head.Segments, &ledgerv1.StoredSegment{Name: segment, Collector: collector})
+	return true
+}
+
+func (s *State) segmentCount() uint32 { return s.head.SegmentsDropped + uint32(len(s.head.Segments)) }
+
 func (s *State) tooOld(segment *nodev1.Segment) bool {
-	return s.head.ClockMs-segment.GetBornMs() > commitWindow.Milliseconds()
+	return segment.GetBornMs() < max(s.head.CommitFromMs, s.head.ClockMs-commitWindow.Milliseconds())
 }
 
 // store notes where a result is, and returns nil if it does not count.
@@ -102,7 +74,7 @@ func (s *State) store(e *nodev1.CommitRequest_Entry, segment uint32) *record {
 	if r.awaitsResult() {
 		s.head.Backlog--
 	}
-	r.segment, r.offset, r.length, r.closedS = segment, e.Offset, e.Length, s.clockS()
+	r.segment, r.offset, r.length, r.closedS, r.resultLost = segment, e.Offset, e.Length, s.clockS(), false
 	s.head.Counts.Stored++
 	s.runsByNumber[r.run].Counts.Stored++
 	return r
@@ -113,12 +85,27 @@ func (s *State) Committed(req *nodev1.CommitRequest) *nodev1.CommitResponse {
 	return &nodev1.CommitResponse{TooOld: !s.segments[nameOf(req.Segment)]}
 }
 
-func (s *State) extent(r *record) *nodev1.Extent {
-	if r.segment <= s.head.SegmentsDropped {
+// noteDamage changes only what a status says. Reads still try the store, which may be repaired.
+func (s *State) noteDamage(damage *nodev1.Damage) {
+	for _, id := range damage.Ids {
+		if _, _, r := s.find(sandbox.IDOf(id)); r != nil && r.segment != 0 {
+			r.resultLost = true
+		}
+	}
+}
+
+// extent says where some adjacent results are, or returns nil if their segment is not kept.
+func (s *State) extent(items []item) *nodev1.Extent {
+	if items[0].segment <= s.head.SegmentsDropped {
 		return nil
 	}
-	segment := s.head.Segments[r.segment-s.head.SegmentsDropped-1]
-	return &nodev1.Extent{Segment: segment.Name, Collector: segment.Collector, Offset: r.offset, Length: r.length}
+	segment := s.head.Segments[items[0].segment-s.head.SegmentsDropped-1]
+	e := &nodev1.Extent{Segment: segment.Name, Collector: segment.Collector, Offset: items[0].offset}
+	for _, it := range items {
+		e.Incarnations, e.Seqs, e.Lengths = append(e.Incarnations, it.incarnation), append(e.Seqs, it.seq), append(e.Lengths, it.length)
+		e.Length += it.length
+	}
+	return e
 }
 
 // HasSegments reports whether any committed segment is still kept.
@@ -133,42 +120,4 @@ func (s *State) Garbage(req *nodev1.Segments) *nodev1.Segments {
 		}
 	}
 	return garbage
-}
-
-// FeedHead changes whenever any feed grows.
-func (s *State) FeedHead() uint64 { return s.head.FeedHead }
-
-// Feed returns a run's next entries.
-func (s *State) Feed(req *nodev1.FeedRequest) *nodev1.FeedResponse {
-	run, expired := s.runs[req.Run], s.head.FeedExpired
-	if run != nil {
-		expired = run.Expired
-	}
-	if req.After != 0 && req.After < expired {
-		return &nodev1.FeedResponse{Position: req.After, Expired: true}
-	}
-
-	resp := &nodev1.FeedResponse{Position: max(req.After, s.head.FeedHead)}
-	from, _ := slices.BinarySearchFunc(run.GetFeed(), req.After+1, func(item *ledgerv1.FeedItem, position uint64) int {
-		return cmp.Compare(item.Entry.Position, position)
-	})
-	var size uint64
-	for _, item := range run.GetFeed()[from:] {
-		entry := item.Entry
-		if req.Parts > 1 && part(entry.Position, req.Parts) != req.Part {
-			continue
-		}
-		size += uint64(entry.Results.GetLength())
-		if len(resp.Entries) == maxFeedEntries || len(resp.Entries) > 0 && size > uint64(req.MaxBytes) {
-			resp.Position = entry.Position - 1
-			break
-		}
-		resp.Entries = append(resp.Entries, entry)
-	}
-	return resp
-}
-
-// part scatters positions, since one run's often come at a regular stride.
-func part(position uint64, parts uint32) uint32 {
-	return uint32((position*0x9e3779b97f4a7c15)>>32) % parts
 }

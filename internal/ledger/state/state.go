@@ -9,6 +9,8 @@ package state
 import (
 	"time"
 
+	"github.com/tidwall/btree"
+
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/timing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -36,8 +38,10 @@ type State struct {
 	head         *ledgerv1.Header
 	incarnations map[uint32]*incarnation
 	live         []*incarnation // in order of number
-	runs         map[string]*ledgerv1.Run
-	runsByNumber map[uint32]*ledgerv1.Run
+	runs         map[string]*run
+	runsByNumber map[uint32]*run
+	runNames     btree.Set[string]
+	tail         []item // the end of the feed that is not in a volume
 	logged       map[sandbox.Key]*nodev1.Binding
 	segments     map[segmentName]bool
 
@@ -57,8 +61,8 @@ func New(cfg Config) *State {
 			Panel:  &nodev1.Panel{Cell: uint32(cfg.Cell), Epoch: 1, Base: 1},
 		},
 		incarnations: map[uint32]*incarnation{},
-		runs:         map[string]*ledgerv1.Run{},
-		runsByNumber: map[uint32]*ledgerv1.Run{},
+		runs:         map[string]*run{},
+		runsByNumber: map[uint32]*run{},
 		logged:       map[sandbox.Key]*nodev1.Binding{},
 		segments:     map[segmentName]bool{},
 	}
@@ -91,6 +95,10 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 			s.adopt(c.Adopt)
 		case c.Commit != nil:
 			s.commit(c.Commit)
+		case c.File != nil:
+			s.file(c.File)
+		case c.Damage != nil:
+			s.noteDamage(c.Damage)
 		case c.CancelRun != nil:
 			s.cancelRun(c.CancelRun)
 		case c.AbandonBase != 0:
@@ -125,7 +133,7 @@ func (s *State) Chores(now time.Time, leader bool, random uint64) []*ledgerv1.Co
 	if c := s.panelChore(now, random); c != nil {
 		commands = append(commands, c)
 	}
-	if now.Sub(s.expiredAt) >= min(s.cfg.Retention/8, 30*time.Second) {
+	if now.Sub(s.expiredAt) >= min(s.cfg.Retention/8, s.cfg.ResultRetention/8, maxExpireEvery) {
 		commands = append(commands, &ledgerv1.Command{Expire: &ledgerv1.Expire{
 			RetentionMs:       s.cfg.Retention.Milliseconds(),
 			ResultRetentionMs: s.cfg.ResultRetention.Milliseconds(),

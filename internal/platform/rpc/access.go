@@ -51,6 +51,9 @@ var callers = map[string][]credentials.Role{
 	nodev1.Ledger_Announce_FullMethodName:      {collector},
 	nodev1.Ledger_Commit_FullMethodName:        {collector},
 	nodev1.Ledger_Feed_FullMethodName:          {scheduler},
+	nodev1.Ledger_Tail_FullMethodName:          {scheduler, collector},
+	nodev1.Ledger_File_FullMethodName:          {collector},
+	nodev1.Ledger_NoteDamage_FullMethodName:    {scheduler},
 	nodev1.Ledger_Garbage_FullMethodName:       {collector},
 
 	nodev1.Collector_Ship_FullMethodName: {worker},

@@ -17,6 +17,7 @@ const MaxPartitions = 4096
 // part.
 type lane struct {
 	cell, part, parts uint32
+	origin            uint32 // of the cell that gave out the position; zero if none has yet
 	position          uint64
 }
 
@@ -55,7 +56,9 @@ func parseCursor(req *apiv1.ReadFeedRequest, cells int) (cursor, error) {
 	b, _ := base64.RawURLEncoding.DecodeString(req.Cursor)
 	for i := range c.lanes {
 		position, n := binary.Uvarint(b)
-		c.lanes[i].position, b = position, b[max(n, 0):]
+		if b = b[max(n, 0):]; len(b) >= 4 {
+			c.lanes[i].position, c.lanes[i].origin, b = position, binary.BigEndian.Uint32(b), b[4:]
+		}
 	}
 	if c.String() != req.Cursor {
 		return cursor{}, sandbox.BadRequest("the cursor is not one that partition %d of %d of run %q gave out", req.Partition, partitions, req.Run)
@@ -63,11 +66,11 @@ func parseCursor(req *apiv1.ReadFeedRequest, cells int) (cursor, error) {
 	return c, nil
 }
 
-// String returns each lane's position and a checksum, in a form that is safe in a URL.
+// String returns each lane's position and origin, and a checksum, in a form that is safe in a URL.
 func (c cursor) String() string {
 	var b []byte
 	for _, l := range c.lanes {
-		b = binary.AppendUvarint(b, l.position)
+		b = binary.BigEndian.AppendUint32(binary.AppendUvarint(b, l.position), l.origin)
 	}
 	sum := crc32.Update(crc32.ChecksumIEEE([]byte(c.scope)), crc32.IEEETable, b)
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, sum))

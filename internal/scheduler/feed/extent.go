@@ -1,12 +1,16 @@
 package feed
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/collector/segment"
+	"github.com/swarmbox/swarmbox/internal/collector/volume"
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -22,82 +26,144 @@ const (
 func (r *Reader) Result(ctx context.Context, cell uint32, extent *nodev1.Extent) (*apiv1.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	results, err := r.fetch(ctx, cell, extent)
-	if err != nil {
-		return nil, err
+	switch got := r.results(ctx, cell, extent); {
+	case got.err != nil:
+		return nil, got.err
+	case len(got.results) == 0:
+		return nil, sandbox.ResultLost("the store has damaged or lost this result, in %s of cell %d", segment.Name(extent.Segment), cell)
+	default:
+		return got.results[0], nil
 	}
-	if len(results) != 1 {
-		return nil, sandbox.Unavailable("the ledger's index points at %d results instead of one", len(results))
-	}
-	return results[0], nil
 }
 
 type fetched struct {
 	results []*apiv1.Result
+	damaged []*nodev1.ID
 	err     error
 }
 
-// startFetch is fetch in the background. An entry of nothing but losses has no extent.
+// startFetch is results in the background. An entry of nothing but losses has no extent.
 func (r *Reader) startFetch(ctx context.Context, cell uint32, extent *nodev1.Extent) <-chan fetched {
 	done := make(chan fetched, 1)
 	if extent == nil {
 		close(done)
 		return done
 	}
-	go func() {
-		results, err := r.fetch(ctx, cell, extent)
-		done <- fetched{results, err}
-	}()
+	go func() { done <- r.results(ctx, cell, extent) }()
 	return done
 }
 
-// fetch reads an extent through whichever of the cell's collectors first returns it intact.
-func (r *Reader) fetch(ctx context.Context, cell uint32, extent *nodev1.Extent) ([]*apiv1.Result, error) {
+// results reads an extent, and tells the ledger of those of its results that the store has spoiled.
+func (r *Reader) results(ctx context.Context, cell uint32, extent *nodev1.Extent) (best fetched) {
+	best.err = r.fetch(ctx, cell, extent, func(data []byte) bool {
+		if got := decode(cell, extent, data); best.damaged == nil || len(got.damaged) < len(best.damaged) {
+			best = got
+		}
+		return best.damaged == nil
+	})
+	if best.damaged != nil {
+		r.seldom.Do(func() {
+			slog.Error("the store has damaged or lost results", "cell", cell, "object", segment.Name(extent.Segment), "results", len(best.damaged))
+		})
+		ctx, cancel := context.WithTimeout(ctx, ledgerclient.Patience)
+		defer cancel()
+		// If this fails, so be it: the next read finds the damage again.
+		_, _ = ledgerclient.Call(ctx, r.cells[cell], nodev1.LedgerClient.NoteDamage, &nodev1.Damage{Ids: best.damaged})
+	}
+	return best
+}
+
+// decode finds each record by the index, so that not even a damaged length hides those after it.
+func decode(cell uint32, extent *nodev1.Extent, data []byte) (got fetched) {
+	for i := range min(len(extent.Lengths), len(extent.Incarnations), len(extent.Seqs)) {
+		id := sandbox.ID{Cell: cell, Incarnation: extent.Incarnations[i], Seq: extent.Seqs[i]}
+		length := min(int(extent.Lengths[i]), len(data))
+		if results, _ := segment.Results(data[:length]); len(results) == 1 && results[0].Id == id.String() {
+			got.results = append(got.results, results[0])
+		} else {
+			got.damaged = append(got.damaged, id.Proto())
+		}
+		data = data[length:]
+	}
+	return got
+}
+
+// filed returns a run's entries in a chunk of a volume, from whichever copy is intact.
+func (r *Reader) filed(ctx context.Context, cell uint32, chunk *nodev1.FeedResponse_Chunk, run string) (entries []*nodev1.FeedEntry, outage error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	var spoiled []string
+	for _, extent := range chunk.Copies {
+		var damage error
+		err := r.fetch(ctx, cell, extent, func(data []byte) bool {
+			entries, damage = volume.Entries(data, run)
+			return damage == nil
+		})
+		if err == nil && damage == nil {
+			return entries, nil
+		}
+		outage, spoiled = cmp.Or(outage, err), append(spoiled, segment.Name(extent.Segment))
+	}
+	if outage != nil {
+		return nil, outage
+	}
+	return nil, sandbox.ResultLost("the store has damaged or lost every copy of an index of cell %d (%v), so the results that it lists "+
+		"cannot be found", cell, spoiled)
+}
+
+// fetch passes an extent's bytes to intact, from one of the cell's collectors after another until it
+// accepts them, since one may have in memory what the store has spoiled. It fails if none answers.
+func (r *Reader) fetch(ctx context.Context, cell uint32, extent *nodev1.Extent, intact func(data []byte) bool) error {
+	type reply struct {
+		data []byte
+		err  error
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	addresses := inOrder(extent.GetCollector(), r.collectors(cell))
-	replies := make(chan fetched, len(addresses))
+	addresses := inOrder(extent.Collector, r.collectors(cell))
+	replies := make(chan reply, len(addresses))
 	var err error
-	for asked, failed := 0, 0; failed < len(addresses); {
-		var impatient <-chan time.Time
+	answered := false
+	for asked, ended := 0, 0; ended < len(addresses); {
 		if asked < len(addresses) {
 			go func(address string) {
-				results, err := r.fetchFrom(ctx, address, extent)
-				replies <- fetched{results, err}
+				data, err := r.readFrom(ctx, address, extent)
+				replies <- reply{data, err}
 			}(addresses[asked])
-			asked, impatient = asked+1, time.After(collectorPatience)
+			asked++
 		}
 		select {
 		case got := <-replies:
-			if got.err == nil {
-				return got.results, nil
+			if got.err == nil && intact(got.data) {
+				return nil
 			}
-			if failed++; err == nil || errors.Is(got.err, segment.ErrDamaged) {
-				err = got.err
+			ended, answered, err = ended+1, answered || got.err == nil, cmp.Or(err, got.err)
+		case <-time.After(collectorPatience):
+			if answered && asked == len(addresses) {
+				return nil
 			}
-		case <-impatient:
 		}
 	}
-	return nil, sandbox.Unavailable("cannot read the results in %s of cell %d: %s",
-		segment.Name(extent.GetSegment()), cell, apiv1.ErrorOf(err).Message)
+	if answered {
+		return nil
+	}
+	return sandbox.Unavailable("cannot read %s of cell %d: %s", segment.Name(extent.Segment), cell, cmp.Or(apiv1.ErrorOf(err).GetMessage(), "it has no collector"))
 }
 
 // inOrder puts the writer first, since it may have the extent in memory, or last if it has gone.
 func inOrder(writer string, live []string) []string {
 	others := slices.DeleteFunc(slices.Clone(live), func(address string) bool { return address == writer })
-	if len(others) == len(live) {
+	switch {
+	case writer == "":
+		rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		return others
+	case len(others) == len(live):
 		return append(others, writer)
 	}
 	return append([]string{writer}, others...)
 }
 
-func (r *Reader) fetchFrom(ctx context.Context, address string, extent *nodev1.Extent) ([]*apiv1.Result, error) {
-	resp, err := nodev1.NewCollectorClient(r.peers.Conn(address)).Read(ctx, extent)
-	if err != nil {
-		return nil, err
-	}
-	if len(resp.Data) != int(extent.GetLength()) {
-		return nil, segment.ErrDamaged
-	}
-	return segment.Results(resp.Data)
+func (r *Reader) readFrom(ctx context.Context, address string, extent *nodev1.Extent) ([]byte, error) {
+	resp, err := nodev1.NewCollectorClient(r.peers.Conn(address)).Read(ctx, &nodev1.Extent{Segment: extent.Segment, Offset: extent.Offset, Length: extent.Length})
+	return resp.GetData(), err
 }

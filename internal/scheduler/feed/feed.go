@@ -1,15 +1,18 @@
 // Package feed reads results for a scheduler: a run's feed from a cursor, or one result. Each
 // cell's ledger says where they are, and its collectors supply the bytes.
+//
+// A page (page.go) has a lane in each of its cells (lane.go). A lane that is behind asks its ledger for
+// entries, and one that keeps up gets them from a poll that all readers share (tail.go).
 package feed
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/platform/rpc"
@@ -21,9 +24,6 @@ const (
 	// pageBytes bounds a page, but for two entries, which are never split.
 	pageBytes = 8 << 20
 	maxWait   = time.Minute
-	// cellPatience is how long a page that has something waits for the other cells, or longer
-	// for one that is known to be slow.
-	cellPatience = 2 * time.Second
 )
 
 // A Reader is safe for concurrent use.
@@ -31,8 +31,10 @@ type Reader struct {
 	cells       ledgerclient.Cells
 	peers       *rpc.Peers
 	collectors  func(cell uint32) []string
+	tails       tails
 	health      []health
 	longStreams *semaphore.Weighted
+	seldom      rate.Sometimes
 }
 
 // health keeps a cell that is down from slowing every page.
@@ -45,7 +47,8 @@ type health struct {
 // New returns a Reader. The function gives the addresses of a cell's live collectors.
 func New(cells ledgerclient.Cells, peers *rpc.Peers, collectors func(cell uint32) []string) *Reader {
 	return &Reader{
-		cells: cells, peers: peers, collectors: collectors,
+		cells: cells, peers: peers, collectors: collectors, seldom: rate.Sometimes{Interval: 10 * time.Second},
+		tails:  tails{ledgers: cells, cells: make([]tail, len(cells)), watches: map[string]*watch{}},
 		health: make([]health, len(cells)), longStreams: semaphore.NewWeighted(maxLongStreams),
 	}
 }
@@ -67,71 +70,13 @@ func (r *Reader) Read(ctx context.Context, req *apiv1.ReadFeedRequest) (*apiv1.R
 
 	n := len(at.lanes)
 	p := &page{
-		reader: r, run: req.Run, until: time.Now().Add(sandbox.Seconds(req.WaitS)),
-		shareBytes: pageBytes / n, room: semaphore.NewWeighted(pageBytes), favoured: rand.N(n),
-		reports: make(chan report, 2*n),
+		reader: r, run: req.Run, shareBytes: pageBytes / n, room: semaphore.NewWeighted(pageBytes), favoured: rand.N(n),
+		reports: make(chan report, 2*n), at: at, began: time.Now(), sights: make([]sight, n), lanes: make([]progress, n),
 	}
-	awaited := map[int]bool{}
-	for i, l := range at.lanes {
-		if !r.health[l.cell].suspect.Load() {
-			awaited[i] = true
-		}
-		go p.follow(ctx, i, l)
+	if req.WaitS > 0 {
+		var leave func()
+		p.watch, leave = r.tails.watch(req.Run, at.lanes)
+		defer leave()
 	}
-	return p.gather(at, awaited)
-}
-
-// gather builds the page from its lanes' reports. It ends once every lane has, or once there is
-// something to return and every awaited lane has had its say.
-func (p *page) gather(at cursor, awaited map[int]bool) (*apiv1.ReadFeedResponse, error) {
-	resp := &apiv1.ReadFeedResponse{}
-	var failure error
-	var impatient <-chan time.Time
-	for running := len(at.lanes); running > 0 && (isEmpty(resp) || len(awaited) > 0 || len(p.reports) > 0); {
-		select {
-		case got := <-p.reports:
-			delete(awaited, got.lane)
-			if !got.final {
-				continue
-			}
-			if got.err != nil && !apiv1.ErrorOf(got.err).Retryable {
-				return nil, got.err
-			}
-			running, failure = running-1, cmp.Or(failure, got.err)
-			at.lanes[got.lane].position = got.position
-			if add(resp, got.found); impatient == nil && !isEmpty(resp) {
-				impatient = time.After(p.reader.patience(at, awaited))
-			}
-		case <-impatient:
-			for i := range awaited {
-				p.reader.health[at.lanes[i].cell].suspect.Store(true)
-			}
-			clear(awaited)
-		}
-	}
-	if failure != nil && isEmpty(resp) {
-		return nil, failure
-	}
-	resp.Cursor = at.String()
-	return resp, nil
-}
-
-// patience allows for the slowest of the awaited cells. One that always needed longer than it was
-// given would be left out of every page, for as long as another had news.
-func (r *Reader) patience(at cursor, awaited map[int]bool) time.Duration {
-	patience := cellPatience
-	for i := range awaited {
-		patience = max(patience, 2*time.Duration(r.health[at.lanes[i].cell].took.Load()))
-	}
-	return min(patience, fetchTimeout)
-}
-
-func add(to, from *apiv1.ReadFeedResponse) {
-	to.Results = append(to.Results, from.GetResults()...)
-	to.Lost = append(to.Lost, from.GetLost()...)
-	to.ResultLost = append(to.ResultLost, from.GetResultLost()...)
-}
-
-func isEmpty(resp *apiv1.ReadFeedResponse) bool {
-	return len(resp.GetResults())+len(resp.GetLost())+len(resp.GetResultLost()) == 0
+	return p.gather(ctx, sandbox.Seconds(req.WaitS))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/collector/segment"
+	"github.com/swarmbox/swarmbox/internal/collector/volume"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/platform/rpc"
 	"github.com/swarmbox/swarmbox/internal/platform/rpc/rpctest"
@@ -23,6 +24,8 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
+const origin = 7
+
 // A cell stands in for a ledger and a collector. Each result is a segment, and a feed entry.
 type cell struct {
 	nodev1.UnimplementedLedgerServer
@@ -31,11 +34,13 @@ type cell struct {
 	collector       string
 	hung, expired   atomic.Bool
 	damagedPosition atomic.Uint64
+	feeds           atomic.Int32
 	beforeRead      atomic.Pointer[func(context.Context)]
 
 	mu       sync.Mutex
 	entries  []*nodev1.FeedEntry
 	segments map[uint64][]byte
+	damage   []string
 }
 
 func newCells(t *testing.T, n int) (*Reader, []*cell) {
@@ -56,7 +61,7 @@ func newCells(t *testing.T, n int) (*Reader, []*cell) {
 func (c *cell) add(bytes int) string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	entry := &nodev1.FeedEntry{Position: uint64(len(c.entries) + 1)}
+	entry := &nodev1.FeedEntry{Position: uint64(len(c.entries) + 1), Run: "run"}
 	c.entries = append(c.entries, entry)
 	id := sandbox.ID{Cell: c.number, Incarnation: 1, Seq: entry.Position}
 	if bytes < 0 {
@@ -68,7 +73,15 @@ func (c *cell) add(bytes int) string {
 	c.segments[entry.Position] = data
 	// Its writer has died.
 	entry.Results = &nodev1.Extent{Segment: &nodev1.Segment{Nonce: entry.Position}, Offset: index[0].Offset, Length: index[0].Length, Collector: rpctest.Dead}
+	entry.Results.Incarnations, entry.Results.Seqs, entry.Results.Lengths = []uint32{1}, []uint64{id.Seq}, []uint32{index[0].Length}
 	return id.String()
+}
+
+// skip takes a position for another run.
+func (c *cell) skip() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.entries = append(c.entries, &nodev1.FeedEntry{Position: uint64(len(c.entries) + 1), Run: "other"})
 }
 
 func (c *cell) Feed(ctx context.Context, req *nodev1.FeedRequest) (*nodev1.FeedResponse, error) {
@@ -76,12 +89,12 @@ func (c *cell) Feed(ctx context.Context, req *nodev1.FeedRequest) (*nodev1.FeedR
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	time.Sleep(time.Duration(min(req.WaitMs, 10)) * time.Millisecond)
+	c.feeds.Add(1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	resp, bytes := &nodev1.FeedResponse{Position: req.After, Expired: c.expired.Load()}, uint32(0)
+	resp, bytes := &nodev1.FeedResponse{Origin: origin, Position: req.After, Expired: c.expired.Load()}, uint32(0)
 	for _, entry := range c.entries[req.After:] {
-		if entry.Position%uint64(req.Parts) == uint64(req.Part) {
+		if entry.Run == "run" && entry.Position%uint64(req.Parts) == uint64(req.Part) {
 			if bytes += entry.Results.GetLength(); bytes > req.MaxBytes && len(resp.Entries) > 0 {
 				break
 			}
@@ -90,6 +103,28 @@ func (c *cell) Feed(ctx context.Context, req *nodev1.FeedRequest) (*nodev1.FeedR
 		resp.Position = entry.Position
 	}
 	return resp, nil
+}
+
+func (c *cell) Tail(ctx context.Context, req *nodev1.TailRequest) (*nodev1.FeedResponse, error) {
+	if c.hung.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	time.Sleep(10 * time.Millisecond)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	resp := &nodev1.FeedResponse{Origin: origin, Position: uint64(len(c.entries)), Foreign: req.Origin != origin}
+	if !resp.Foreign && slices.Contains(req.Runs, volume.Fingerprint("run")) {
+		resp.Entries = c.entries[req.After:]
+	}
+	return resp, nil
+}
+
+func (c *cell) NoteDamage(_ context.Context, req *nodev1.Damage) (*apiv1.Empty, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.damage = append(c.damage, names(req.Ids)...)
+	return &apiv1.Empty{}, nil
 }
 
 func (c *cell) Read(ctx context.Context, extent *nodev1.Extent) (*nodev1.ReadResponse, error) {
@@ -258,23 +293,80 @@ func TestAStoreWithTimeForOneReadStillGivesAPage(t *testing.T) {
 	require.LessOrEqual(t, reads.Load(), int32(3), "reads that no page will have")
 }
 
-func TestDamagedBytesAreNeverReturnedNorSkipped(t *testing.T) {
+func TestDamagedBytesAreNeverReturnedAndTheirResultIsReportedLost(t *testing.T) {
 	r, cells := newCells(t, 1)
 	want := []string{cells[0].add(9), cells[0].add(9), cells[0].add(9)}
 	cells[0].damagedPosition.Store(2)
-	req := &apiv1.ReadFeedRequest{Run: "run"}
-	ids, code := drain(t, r, req)
-	require.Equal(t, want[:1], ids)
-	require.Equal(t, apiv1.Error_unavailable, code)
-	_, err := r.Result(t.Context(), 0, cells[0].entries[1].Results)
-	require.ErrorContains(t, err, "checksum")
+	resp, err := r.Read(t.Context(), &apiv1.ReadFeedRequest{Run: "run"})
+	require.NoError(t, err)
+	ids, code := drain(t, r, &apiv1.ReadFeedRequest{Run: "run"})
+	require.Zero(t, code)
+	require.Equal(t, []string{want[0], want[2]}, ids)
+	require.Equal(t, want[1:2], resp.ResultLost)
+	require.Equal(t, want[1:2], slices.Compact(cells[0].damage))
+	_, err = r.Result(t.Context(), 0, cells[0].entries[1].Results)
+	require.Equal(t, apiv1.Error_result_lost, apiv1.ErrorOf(err).GetCode())
+	require.False(t, apiv1.ErrorOf(err).Retryable)
 
 	cells[0].damagedPosition.Store(0)
-	ids, _ = drain(t, r, req)
-	require.Equal(t, want[1:], ids)
+	ids, _ = drain(t, r, &apiv1.ReadFeedRequest{Run: "run"})
+	require.Equal(t, want, ids, "once the store is repaired")
 	result, err := r.Result(t.Context(), 0, cells[0].entries[1].Results)
 	require.NoError(t, err)
 	require.Equal(t, want[1], result.Id)
+}
+
+func TestAnyDamagedByteOrCutCostsOnlyTheResultsThatItTouches(t *testing.T) {
+	req, extent := &nodev1.ShipRequest{}, &nodev1.Extent{}
+	for seq := range uint64(3) {
+		result, _ := (&apiv1.Result{Id: sandbox.ID{Seq: seq}.String(), Stdout: []byte("output")}).MarshalVT()
+		req.Shipments = append(req.Shipments, &nodev1.Shipment{Result: result})
+	}
+	data, index := segment.Pack([]*nodev1.ShipRequest{req})
+	var owners []int // of each byte
+	for i, e := range index {
+		extent.Incarnations, extent.Seqs, extent.Lengths = append(extent.Incarnations, 0), append(extent.Seqs, uint64(i)), append(extent.Lengths, e.Length)
+		owners = append(owners, slices.Repeat([]int{i}, int(e.Length))...)
+	}
+	data = data[index[0].Offset:]
+	all := names(decode(0, extent, nil).damaged)
+	for at, owner := range owners {
+		flipped := bytes.Clone(data)
+		flipped[at] ^= 0x40
+		got := decode(0, extent, flipped)
+		require.Equal(t, all[owner:owner+1], names(got.damaged))
+		require.Len(t, got.results, 2)
+		got = decode(0, extent, data[:at])
+		require.Equal(t, all[owner:], names(got.damaged))
+		require.Len(t, got.results, owner)
+	}
+	require.Empty(t, decode(1, extent, data).results, "intact bytes of other sandboxes")
+}
+
+func TestAReaderThatKeepsUpMovesOnInEveryCellAndCostsTheLedgersNothing(t *testing.T) {
+	r, cells := newCells(t, 2)
+	req := &apiv1.ReadFeedRequest{Run: "run", WaitS: 60}
+	read := func() {
+		want := cells[0].add(1)
+		resp, err := r.Read(t.Context(), req)
+		require.NoError(t, err)
+		require.Len(t, resp.Results, 1)
+		require.Equal(t, want, resp.Results[0].Id)
+		req.Cursor = resp.Cursor
+	}
+	read()
+	// Another run's entry, which the reader must get past, or it would one day be told that it had missed it.
+	cells[1].skip()
+	require.Eventually(t, func() bool {
+		read()
+		at, _ := parseCursor(req, len(cells))
+		return at.lanes[1].position == 1
+	}, time.Minute, time.Millisecond)
+	before := cells[0].feeds.Load() + cells[1].feeds.Load()
+	for range 30 {
+		read()
+	}
+	require.Less(t, cells[0].feeds.Load()+cells[1].feeds.Load()-before, int32(10))
 }
 
 func TestWaitEndsWithNewsOrWhenTheTimeIsUp(t *testing.T) {

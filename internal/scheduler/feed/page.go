@@ -1,164 +1,177 @@
 package feed
 
 import (
+	"cmp"
 	"context"
-	"sync"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
-	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 const (
-	// maxPoll bounds one long poll of a ledger, since until it ends a hung replica looks idle.
-	maxPoll       = time.Second
-	ledgerTimeout = 3 * time.Second
-	retryAfter    = 200 * time.Millisecond
-	maxFetches    = 16 // for one lane, at once
-	// loadPatience is how long a lane that has its first entry goes on fetching the rest.
-	loadPatience = time.Second
+	// cellPatience is how long a page that has something waits for the other cells, or longer
+	// for one that is known to be slow.
+	cellPatience = 2 * time.Second
+	retryAfter   = 200 * time.Millisecond
 )
 
-// A page is one call of Read. Each of its lanes is followed by a goroutine.
+// A page is one call of Read. A lane that may have something is read by a goroutine.
 type page struct {
 	reader     *Reader
 	run        string
-	until      time.Time // when to stop waiting for news
-	shareBytes int       // what each lane asks for; it may get one entry that is larger
+	shareBytes int // what each lane asks for; it may get one entry that is larger
 	room       *semaphore.Weighted
 	favoured   int // this lane needs no room, so that the slowest cell cannot starve
 	reports    chan report
+
+	// These are for gather alone.
+	at     cursor
+	began  time.Time
+	watch  *watch // nil for a page that does not wait
+	sights []sight
+	lanes  []progress
 }
 
-// A report is a lane's final outcome, or its word that the page need not wait for that.
-type report struct {
-	lane     int
-	final    bool
-	found    *apiv1.ReadFeedResponse
-	position uint64 // just past what was found
-	err      error
+// progress is how far a page has got with one lane.
+type progress struct {
+	reading bool
+	awaited bool      // the page waits for it, though it has something else
+	dry     bool      // its ledger has said, since the page began, that it has no more
+	sawHead uint64    // the tail's head when it was last read
+	err     error     // of the last read
+	retryAt time.Time // if that failed
 }
 
-// follow reads a lane until it has something or the wait is over. It sends two reports at most.
-func (p *page) follow(ctx context.Context, index int, l lane) {
-	standAside := sync.OnceFunc(func() { p.reports <- report{lane: index} })
-	for wait := time.Duration(0); ; wait = min(max(time.Until(p.until), 0), maxPoll) {
-		got := p.attempt(ctx, index, l, wait, standAside)
-		l.position = got.position
-		hopeless := ctx.Err() != nil || got.err != nil && !apiv1.ErrorOf(got.err).Retryable
-		if hopeless || !isEmpty(got.found) || !time.Now().Before(p.until) {
-			p.reports <- got
-			return
+// gather builds the page. It ends once there is something to return and every awaited lane has had
+// its say, or once the wait is over and every lane has.
+func (p *page) gather(ctx context.Context, wait time.Duration) (*apiv1.ReadFeedResponse, error) {
+	resp, over := &apiv1.ReadFeedResponse{}, wait == 0
+	timeUp := time.After(wait)
+	var retry, impatient <-chan time.Time
+	for {
+		var news <-chan struct{}
+		if isEmpty(resp) {
+			news = p.startReads(ctx, over)
 		}
-		standAside()
-		if got.err != nil {
-			time.Sleep(retryAfter)
-		}
-	}
-}
-
-// attempt reads a lane once, and notes whether its cell is well.
-func (p *page) attempt(pageCtx context.Context, index int, l lane, wait time.Duration, standAside func()) report {
-	ctx, h := pageCtx, &p.reader.health[l.cell]
-	if h.suspect.Load() && h.probing.CompareAndSwap(false, true) {
-		defer h.probing.Store(false)
-		ctx = context.WithoutCancel(pageCtx)
-	}
-	got := report{lane: index, final: true, position: l.position}
-	began := time.Now()
-	listing, err := p.list(ctx, l, wait)
-	listingTook := max(0, time.Since(began)-wait)
-	if got.err = err; err == nil {
-		bytes := min(sizeOf(listing), pageBytes)
-		if index == p.favoured {
-			bytes = 0
-		}
-		if bytes > 0 && !p.room.TryAcquire(bytes) {
-			// Room comes back only if a lane that has it fails.
-			h.suspect.Store(false)
-			standAside()
-			if err := p.room.Acquire(pageCtx, bytes); err != nil {
-				got.err = sandbox.Unavailable("%v", err)
-				return got
-			}
-		}
-		loading := time.Now()
-		if p.load(ctx, l.cell, listing, &got); isEmpty(got.found) {
-			p.room.Release(bytes)
-		} else {
-			h.took.Store(int64(listingTook + time.Since(loading)))
-		}
-	}
-	if ctx.Err() == nil {
-		h.suspect.Store(got.err != nil && apiv1.ErrorOf(got.err).Retryable)
-	}
-	return got
-}
-
-func (p *page) list(ctx context.Context, l lane, wait time.Duration) (*nodev1.FeedResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, wait+ledgerTimeout)
-	defer cancel()
-	listing, err := ledgerclient.Hedge(ctx, p.reader.cells[l.cell], wait+ledgerclient.Patience, nodev1.LedgerClient.Feed,
-		&nodev1.FeedRequest{
-			Run: p.run, After: l.position, Part: l.part, Parts: l.parts,
-			MaxBytes: uint32(p.shareBytes), WaitMs: uint32((wait + time.Millisecond - 1).Milliseconds()),
-		})
-	switch {
-	case err != nil:
-		return nil, apiv1.ErrorOf(err)
-	case listing.Expired:
-		return nil, sandbox.Expired("results after this cursor have passed their retention; read with no cursor for those that are kept")
-	}
-	return listing, nil
-}
-
-func sizeOf(listing *nodev1.FeedResponse) int64 {
-	const idBytes = 32
-	var bytes int64
-	for _, entry := range listing.Entries {
-		bytes += int64(entry.Results.GetLength()) + idBytes*int64(len(entry.Lost)+len(entry.ResultLost))
-	}
-	return bytes
-}
-
-// load fetches a listing's results. It reports the entries before the first that cannot be read, or
-// is slow to come. It starts with one fetch and adds another for each that it has used, so a store
-// that is overloaded still gets the first done, and is given few whose bytes would be thrown away.
-func (p *page) load(ctx context.Context, cell uint32, listing *nodev1.FeedResponse, got *report) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-	defer cancel()
-	got.found = &apiv1.ReadFeedResponse{}
-	var fetches []<-chan fetched
-	var enough <-chan time.Time
-	for i, entry := range listing.Entries {
-		for len(fetches) < min(i+min(i+1, maxFetches), len(listing.Entries)) {
-			fetches = append(fetches, p.reader.startFetch(ctx, cell, listing.Entries[len(fetches)].Results))
+		if len(p.reports) == 0 && !slices.ContainsFunc(p.lanes, func(l progress) bool { return l.awaited || isEmpty(resp) && (l.reading || !over) }) {
+			return p.finish(resp)
 		}
 		select {
-		case f := <-fetches[i]:
-			if got.err = f.err; f.err != nil {
-				return
+		case got := <-p.reports:
+			l := &p.lanes[got.index]
+			if l.awaited = false; !got.final {
+				continue
 			}
-			add(got.found, &apiv1.ReadFeedResponse{Results: f.results, Lost: names(entry.Lost), ResultLost: names(entry.ResultLost)})
-			got.position = entry.Position
-		case <-enough:
-			return
-		}
-		if enough == nil && !isEmpty(got.found) {
-			enough = time.After(loadPatience)
+			l.reading, l.dry, l.err, p.at.lanes[got.index] = false, got.dry, got.err, got.lane
+			if e := apiv1.ErrorOf(got.err); e != nil {
+				if !e.Retryable && (isEmpty(resp) || e.Code != apiv1.Error_result_lost) {
+					return nil, p.explain(e, got)
+				}
+				l.retryAt, retry = time.Now().Add(retryAfter), time.After(retryAfter)
+			}
+			if add(resp, got.found); impatient == nil && !isEmpty(resp) {
+				impatient = time.After(p.patience())
+			}
+		case <-impatient:
+			for i := range p.lanes {
+				if l := &p.lanes[i]; l.awaited {
+					l.awaited = false
+					p.reader.health[p.at.lanes[i].cell].suspect.Store(true)
+				}
+			}
+		case <-timeUp:
+			over = true
+		case <-news:
+		case <-retry:
+		case <-ctx.Done():
+			return nil, apiv1.ErrorOf(ctx.Err())
 		}
 	}
-	got.position = max(got.position, listing.Position)
 }
 
-func names(ids []*nodev1.ID) []string {
-	var names []string
-	for _, id := range ids {
-		names = append(names, sandbox.IDOf(id).String())
+// startReads reads each lane that may have something, and moves the others up to their tail's head.
+// Once the wait is over, that includes any lane of which no word is as recent as the page.
+func (p *page) startReads(ctx context.Context, over bool) (news <-chan struct{}) {
+	if p.watch != nil {
+		news = p.reader.tails.look(p.watch, p.at.lanes, p.sights)
 	}
-	return names
+	for i, seen := range p.sights {
+		l, at := &p.lanes[i], &p.at.lanes[i]
+		if l.reading || l.err != nil && (over || time.Now().Before(l.retryAt)) {
+			continue
+		}
+		var listing *nodev1.FeedResponse
+		if p.watch == nil || seen.behind {
+			if l.dry && (over || l.sawHead == seen.head) {
+				continue
+			}
+		} else if listing = p.listRecent(*at, seen); listing == nil {
+			l.dry = l.dry || seen.asOf.After(p.began) && at.position <= seen.head
+			if at.position = max(at.position, seen.head); l.err == nil && (l.dry || !over) {
+				continue
+			}
+		}
+		*l = progress{reading: true, awaited: !p.reader.health[at.cell].suspect.Load(), sawHead: seen.head}
+		go p.read(ctx, i, *at, listing)
+	}
+	return news
+}
+
+// listRecent returns a lane's entries among those that its tail has, or nil if it has none.
+func (p *page) listRecent(l lane, seen sight) *nodev1.FeedResponse {
+	if len(seen.entries) == 0 {
+		return nil
+	}
+	listing := &nodev1.FeedResponse{Origin: seen.origin, Position: seen.head}
+	if listing.Fill(p.request(l), slices.Values(seen.entries)); len(listing.Entries) == 0 && !listing.More {
+		return nil
+	}
+	return listing
+}
+
+// explain returns an error that no retry would cure, with any way round it.
+func (p *page) explain(e *apiv1.Error, got report) error {
+	if e.Code == apiv1.Error_result_lost {
+		p.at.lanes[got.index].position = got.unreadableThrough
+		e.Message += "; to go on without them, read from the cursor " + p.at.String()
+	}
+	return e
+}
+
+func (p *page) finish(resp *apiv1.ReadFeedResponse) (*apiv1.ReadFeedResponse, error) {
+	var failure error
+	for _, l := range p.lanes {
+		failure = cmp.Or(failure, l.err)
+	}
+	if failure != nil && isEmpty(resp) {
+		return nil, failure
+	}
+	resp.Cursor = p.at.String()
+	return resp, nil
+}
+
+// patience allows for the slowest of the awaited cells. One that always needed longer than it was
+// given would be left out of every page, for as long as another had news.
+func (p *page) patience() time.Duration {
+	patience := cellPatience
+	for i, l := range p.lanes {
+		if l.awaited {
+			patience = max(patience, 2*time.Duration(p.reader.health[p.at.lanes[i].cell].took.Load()))
+		}
+	}
+	return min(patience, fetchTimeout)
+}
+
+func add(to, from *apiv1.ReadFeedResponse) {
+	to.Results = append(to.Results, from.GetResults()...)
+	to.Lost = append(to.Lost, from.GetLost()...)
+	to.ResultLost = append(to.ResultLost, from.GetResultLost()...)
+}
+
+func isEmpty(resp *apiv1.ReadFeedResponse) bool {
+	return len(resp.GetResults())+len(resp.GetLost())+len(resp.GetResultLost()) == 0
 }

@@ -163,6 +163,8 @@ const (
 	Error_unauthenticated Error_Code = 7
 	// 403: the caller, or the sandbox's user, may not do this.
 	Error_forbidden Error_Code = 8
+	// 410: it was stored, but the store has damaged or lost it.
+	Error_result_lost Error_Code = 9
 )
 
 // Enum value maps for Error_Code.
@@ -177,6 +179,7 @@ var (
 		6: "unavailable",
 		7: "unauthenticated",
 		8: "forbidden",
+		9: "result_lost",
 	}
 	Error_Code_value = map[string]int32{
 		"code_unspecified": 0,
@@ -188,6 +191,7 @@ var (
 		"unavailable":      6,
 		"unauthenticated":  7,
 		"forbidden":        8,
+		"result_lost":      9,
 	}
 )
 
@@ -568,7 +572,8 @@ type Sandbox struct {
 	ExitCode     int32  `protobuf:"varint,6,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	Reason       Reason `protobuf:"varint,7,opt,name=reason,proto3,enum=swarmbox.v1.Reason" json:"reason,omitempty"`
 	ResultStored bool   `protobuf:"varint,8,opt,name=result_stored,json=resultStored,proto3" json:"result_stored,omitempty"`
-	// It exited, but its worker went away before it shipped the result. The result may still arrive.
+	// It exited, but its worker went away before it shipped the result, which may still arrive. Or a
+	// read has found that the store spoiled the result.
 	ResultLost    bool              `protobuf:"varint,10,opt,name=result_lost,json=resultLost,proto3" json:"result_lost,omitempty"`
 	Labels        map[string]string `protobuf:"bytes,9,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -1494,7 +1499,10 @@ func (x *Counts) GetStored() uint64 {
 type ListRunsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only this run, if set.
-	Run           string `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Run string `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// Default 1,000, at most 10,000.
+	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1532,6 +1540,20 @@ func (*ListRunsRequest) Descriptor() ([]byte, []int) {
 func (x *ListRunsRequest) GetRun() string {
 	if x != nil {
 		return x.Run
+	}
+	return ""
+}
+
+func (x *ListRunsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListRunsRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
 	}
 	return ""
 }
@@ -1589,8 +1611,10 @@ func (x *Run) GetCounts() *Counts {
 }
 
 type ListRunsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Runs          []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Runs  []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	// Left out of the last page.
+	Cursor        *string `protobuf:"bytes,2,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1630,6 +1654,13 @@ func (x *ListRunsResponse) GetRuns() []*Run {
 		return x.Runs
 	}
 	return nil
+}
+
+func (x *ListRunsResponse) GetCursor() string {
+	if x != nil && x.Cursor != nil {
+		return *x.Cursor
+	}
+	return ""
 }
 
 type ListRequest struct {
@@ -1894,7 +1925,8 @@ type ReadFeedResponse struct {
 	Results []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// Sandboxes that the platform lost before they exited.
 	Lost []string `protobuf:"bytes,2,rep,name=lost,proto3" json:"lost,omitempty"`
-	// Sandboxes that exited, but whose worker went away before it shipped the result.
+	// Sandboxes that exited, but whose worker went away before it shipped the result, or whose result
+	// the store has spoiled.
 	ResultLost    []string `protobuf:"bytes,3,rep,name=result_lost,json=resultLost,proto3" json:"result_lost,omitempty"`
 	Cursor        string   `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2515,12 +2547,12 @@ var File_api_v1_api_proto protoreflect.FileDescriptor
 const file_api_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/v1/api.proto\x12\vswarmbox.v1\"\a\n" +
-	"\x05Empty\"\xac\x02\n" +
+	"\x05Empty\"\xbd\x02\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.swarmbox.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
 	"\tretryable\x18\x03 \x01(\bR\tretryable\x12\"\n" +
-	"\rretry_after_s\x18\x04 \x01(\x01R\vretryAfterS\"\x99\x01\n" +
+	"\rretry_after_s\x18\x04 \x01(\x01R\vretryAfterS\"\xaa\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10code_unspecified\x10\x00\x12\x0f\n" +
 	"\vbad_request\x10\x01\x12\r\n" +
@@ -2530,7 +2562,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\arefused\x10\x05\x12\x0f\n" +
 	"\vunavailable\x10\x06\x12\x13\n" +
 	"\x0funauthenticated\x10\a\x12\r\n" +
-	"\tforbidden\x10\b\"T\n" +
+	"\tforbidden\x10\b\x12\x0f\n" +
+	"\vresult_lost\x10\t\"T\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x1e\n" +
@@ -2644,14 +2677,18 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\arunning\x18\x01 \x01(\x04R\arunning\x12\x16\n" +
 	"\x06exited\x18\x02 \x01(\x04R\x06exited\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\x04R\x04lost\x12\x16\n" +
-	"\x06stored\x18\x04 \x01(\x04R\x06stored\"#\n" +
+	"\x06stored\x18\x04 \x01(\x04R\x06stored\"Q\n" +
 	"\x0fListRunsRequest\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\tR\x03run\"F\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"F\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
-	"\x06counts\x18\x02 \x01(\v2\x13.swarmbox.v1.CountsR\x06counts\"8\n" +
+	"\x06counts\x18\x02 \x01(\v2\x13.swarmbox.v1.CountsR\x06counts\"`\n" +
 	"\x10ListRunsResponse\x12$\n" +
-	"\x04runs\x18\x01 \x03(\v2\x10.swarmbox.v1.RunR\x04runs\"w\n" +
+	"\x04runs\x18\x01 \x03(\v2\x10.swarmbox.v1.RunR\x04runs\x12\x1b\n" +
+	"\x06cursor\x18\x02 \x01(\tH\x00R\x06cursor\x88\x01\x01B\t\n" +
+	"\a_cursor\"w\n" +
 	"\vListRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.swarmbox.v1.StateR\x05state\x12\x14\n" +
@@ -2896,6 +2933,7 @@ func file_api_v1_api_proto_init() {
 	if File_api_v1_api_proto != nil {
 		return
 	}
+	file_api_v1_api_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -70,7 +70,7 @@ type SwarmboxClient interface {
 	ReadFile(ctx context.Context, in *ReadFileRequest, opts ...grpc.CallOption) (*File, error)
 	// WriteFile writes a file in a live sandbox, making its parent directories.
 	WriteFile(ctx context.Context, in *WriteFileRequest, opts ...grpc.CallOption) (*Empty, error)
-	// ListRuns counts the sandboxes of each run.
+	// ListRuns counts the sandboxes of each run, a page at a time, in order of name.
 	ListRuns(ctx context.Context, in *ListRunsRequest, opts ...grpc.CallOption) (*ListRunsResponse, error)
 	// List pages through the sandboxes of a run that have started and not expired.
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
@@ -346,7 +346,7 @@ type SwarmboxServer interface {
 	ReadFile(context.Context, *ReadFileRequest) (*File, error)
 	// WriteFile writes a file in a live sandbox, making its parent directories.
 	WriteFile(context.Context, *WriteFileRequest) (*Empty, error)
-	// ListRuns counts the sandboxes of each run.
+	// ListRuns counts the sandboxes of each run, a page at a time, in order of name.
 	ListRuns(context.Context, *ListRunsRequest) (*ListRunsResponse, error)
 	// List pages through the sandboxes of a run that have started and not expired.
 	List(context.Context, *ListRequest) (*ListResponse, error)

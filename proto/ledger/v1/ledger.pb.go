@@ -98,6 +98,8 @@ type Command struct {
 	// Logged winners whose sandboxes have expired.
 	Forget        []*v1.Binding `protobuf:"bytes,11,rep,name=forget,proto3" json:"forget,omitempty"`
 	Expire        *Expire       `protobuf:"bytes,12,opt,name=expire,proto3" json:"expire,omitempty"`
+	File          *v1.Volume    `protobuf:"bytes,20,opt,name=file,proto3" json:"file,omitempty"`
+	Damage        *v1.Damage    `protobuf:"bytes,21,opt,name=damage,proto3" json:"damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +214,20 @@ func (x *Command) GetForget() []*v1.Binding {
 func (x *Command) GetExpire() *Expire {
 	if x != nil {
 		return x.Expire
+	}
+	return nil
+}
+
+func (x *Command) GetFile() *v1.Volume {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *Command) GetDamage() *v1.Damage {
+	if x != nil {
+		return x.Damage
 	}
 	return nil
 }
@@ -445,11 +461,13 @@ func (x *Expire) GetResultRetentionMs() int64 {
 }
 
 type Checkpoint struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	Header        *Header                  `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Incarnations  []*IncarnationCheckpoint `protobuf:"bytes,2,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
-	Runs          []*Run                   `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
-	Logged        []*v1.Binding            `protobuf:"bytes,4,rep,name=logged,proto3" json:"logged,omitempty"`
+	state        protoimpl.MessageState   `protogen:"open.v1"`
+	Header       *Header                  `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Incarnations []*IncarnationCheckpoint `protobuf:"bytes,2,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	Runs         []*Run                   `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
+	Logged       []*v1.Binding            `protobuf:"bytes,4,rep,name=logged,proto3" json:"logged,omitempty"`
+	// The end of the feed that is not in a volume: fixed-size items, back to back.
+	Tail          []byte `protobuf:"bytes,5,opt,name=tail,proto3" json:"tail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,6 +530,13 @@ func (x *Checkpoint) GetLogged() []*v1.Binding {
 	return nil
 }
 
+func (x *Checkpoint) GetTail() []byte {
+	if x != nil {
+		return x.Tail
+	}
+	return nil
+}
+
 type Header struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Uid     uint64                 `protobuf:"fixed64,1,opt,name=uid,proto3" json:"uid,omitempty"`
@@ -536,9 +561,13 @@ type Header struct {
 	// Committed segments, numbered from segments_dropped + 1.
 	Segments        []*StoredSegment `protobuf:"bytes,13,rep,name=segments,proto3" json:"segments,omitempty"`
 	SegmentsDropped uint32           `protobuf:"varint,14,opt,name=segments_dropped,json=segmentsDropped,proto3" json:"segments_dropped,omitempty"`
-	// Positions count the entries of all the cell's feeds together.
-	FeedHead      uint64 `protobuf:"varint,15,opt,name=feed_head,json=feedHead,proto3" json:"feed_head,omitempty"`
-	FeedExpired   uint64 `protobuf:"varint,16,opt,name=feed_expired,json=feedExpired,proto3" json:"feed_expired,omitempty"`
+	// A segment that was born before this will never be committed.
+	CommitFromMs int64 `protobuf:"varint,20,opt,name=commit_from_ms,json=commitFromMs,proto3" json:"commit_from_ms,omitempty"`
+	// The feed's last position, and the last that has passed its retention.
+	FeedHead      uint64       `protobuf:"varint,15,opt,name=feed_head,json=feedHead,proto3" json:"feed_head,omitempty"`
+	FeedExpired   uint64       `protobuf:"varint,16,opt,name=feed_expired,json=feedExpired,proto3" json:"feed_expired,omitempty"`
+	Volumes       []*v1.Volume `protobuf:"bytes,21,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	Marks         []*Mark      `protobuf:"bytes,22,rep,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +714,13 @@ func (x *Header) GetSegmentsDropped() uint32 {
 	return 0
 }
 
+func (x *Header) GetCommitFromMs() int64 {
+	if x != nil {
+		return x.CommitFromMs
+	}
+	return 0
+}
+
 func (x *Header) GetFeedHead() uint64 {
 	if x != nil {
 		return x.FeedHead
@@ -695,6 +731,81 @@ func (x *Header) GetFeedHead() uint64 {
 func (x *Header) GetFeedExpired() uint64 {
 	if x != nil {
 		return x.FeedExpired
+	}
+	return 0
+}
+
+func (x *Header) GetVolumes() []*v1.Volume {
+	if x != nil {
+		return x.Volumes
+	}
+	return nil
+}
+
+func (x *Header) GetMarks() []*Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+// Mark dates the feed and the segments: there was this much of them then.
+type Mark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AtMs          int64                  `protobuf:"varint,1,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	FeedHead      uint64                 `protobuf:"varint,2,opt,name=feed_head,json=feedHead,proto3" json:"feed_head,omitempty"`
+	Segments      uint32                 `protobuf:"varint,3,opt,name=segments,proto3" json:"segments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Mark) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *Mark) GetFeedHead() uint64 {
+	if x != nil {
+		return x.FeedHead
+	}
+	return 0
+}
+
+func (x *Mark) GetSegments() uint32 {
+	if x != nil {
+		return x.Segments
 	}
 	return 0
 }
@@ -711,7 +822,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +834,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +847,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cancel) GetRequest() *v1.CancelRunRequest {
@@ -764,14 +875,13 @@ type StoredSegment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          *v1.Segment            `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Collector     string                 `protobuf:"bytes,2,opt,name=collector,proto3" json:"collector,omitempty"`
-	AtMs          int64                  `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredSegment) Reset() {
 	*x = StoredSegment{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +893,7 @@ func (x *StoredSegment) String() string {
 func (*StoredSegment) ProtoMessage() {}
 
 func (x *StoredSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +906,7 @@ func (x *StoredSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSegment.ProtoReflect.Descriptor instead.
 func (*StoredSegment) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredSegment) GetName() *v1.Segment {
@@ -811,13 +921,6 @@ func (x *StoredSegment) GetCollector() string {
 		return x.Collector
 	}
 	return ""
-}
-
-func (x *StoredSegment) GetAtMs() int64 {
-	if x != nil {
-		return x.AtMs
-	}
-	return 0
 }
 
 type Incarnation struct {
@@ -840,7 +943,7 @@ type Incarnation struct {
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +955,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +968,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Incarnation) GetWorker() *v1.WorkerInfo {
@@ -933,7 +1036,7 @@ type Labels struct {
 
 func (x *Labels) Reset() {
 	*x = Labels{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1048,7 @@ func (x *Labels) String() string {
 func (*Labels) ProtoMessage() {}
 
 func (x *Labels) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1061,7 @@ func (x *Labels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Labels.ProtoReflect.Descriptor instead.
 func (*Labels) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Labels) GetLabels() map[string]string {
@@ -980,7 +1083,7 @@ type IncarnationCheckpoint struct {
 
 func (x *IncarnationCheckpoint) Reset() {
 	*x = IncarnationCheckpoint{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1095,7 @@ func (x *IncarnationCheckpoint) String() string {
 func (*IncarnationCheckpoint) ProtoMessage() {}
 
 func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1108,7 @@ func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationCheckpoint.ProtoReflect.Descriptor instead.
 func (*IncarnationCheckpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IncarnationCheckpoint) GetIncarnation() *Incarnation {
@@ -1035,17 +1138,16 @@ type Run struct {
 	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Counts *v11.Counts            `protobuf:"bytes,3,opt,name=counts,proto3" json:"counts,omitempty"`
 	// How many sandbox records refer to it.
-	Records uint64      `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
-	Feed    []*FeedItem `protobuf:"bytes,5,rep,name=feed,proto3" json:"feed,omitempty"`
-	// The position of the last entry that may have been dropped.
-	Expired       uint64 `protobuf:"varint,6,opt,name=expired,proto3" json:"expired,omitempty"`
+	Records uint64 `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
+	// The position of its last entry in the feed.
+	Last          uint64 `protobuf:"varint,7,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1159,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1172,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Run) GetNumber() uint32 {
@@ -1101,68 +1203,9 @@ func (x *Run) GetRecords() uint64 {
 	return 0
 }
 
-func (x *Run) GetFeed() []*FeedItem {
+func (x *Run) GetLast() uint64 {
 	if x != nil {
-		return x.Feed
-	}
-	return nil
-}
-
-func (x *Run) GetExpired() uint64 {
-	if x != nil {
-		return x.Expired
-	}
-	return 0
-}
-
-type FeedItem struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entry         *v1.FeedEntry          `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	AtMs          int64                  `protobuf:"varint,2,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FeedItem) Reset() {
-	*x = FeedItem{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FeedItem) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FeedItem) ProtoMessage() {}
-
-func (x *FeedItem) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FeedItem.ProtoReflect.Descriptor instead.
-func (*FeedItem) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *FeedItem) GetEntry() *v1.FeedEntry {
-	if x != nil {
-		return x.Entry
-	}
-	return nil
-}
-
-func (x *FeedItem) GetAtMs() int64 {
-	if x != nil {
-		return x.AtMs
+		return x.Last
 	}
 	return 0
 }
@@ -1174,7 +1217,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x16ledger/v1/ledger.proto\x12\x12swarmbox.ledger.v1\x1a\x10api/v1/api.proto\x1a\x12node/v1/node.proto\"[\n" +
 	"\x05Batch\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
-	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\"\xe9\x04\n" +
+	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\"\xc9\x05\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\x06R\x05found\x121\n" +
 	"\x04join\x18\x02 \x01(\v2\x1d.swarmbox.node.v1.JoinRequestR\x04join\x125\n" +
@@ -1189,7 +1232,9 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\fabandon_base\x18\n" +
 	" \x01(\rR\vabandonBase\x121\n" +
 	"\x06forget\x18\v \x03(\v2\x19.swarmbox.node.v1.BindingR\x06forget\x122\n" +
-	"\x06expire\x18\f \x01(\v2\x1a.swarmbox.ledger.v1.ExpireR\x06expire\"z\n" +
+	"\x06expire\x18\f \x01(\v2\x1a.swarmbox.ledger.v1.ExpireR\x06expire\x12,\n" +
+	"\x04file\x18\x14 \x01(\v2\x18.swarmbox.node.v1.VolumeR\x04file\x120\n" +
+	"\x06damage\x18\x15 \x01(\v2\x18.swarmbox.node.v1.DamageR\x06damage\"z\n" +
 	"\aPublish\x12:\n" +
 	"\arequest\x18\x01 \x01(\v2 .swarmbox.node.v1.PublishRequestR\arequest\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x1d\n" +
@@ -1204,13 +1249,14 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\aclosing\x18\x03 \x01(\bR\aclosing\"[\n" +
 	"\x06Expire\x12!\n" +
 	"\fretention_ms\x18\x01 \x01(\x03R\vretentionMs\x12.\n" +
-	"\x13result_retention_ms\x18\x02 \x01(\x03R\x11resultRetentionMs\"\xef\x01\n" +
+	"\x13result_retention_ms\x18\x02 \x01(\x03R\x11resultRetentionMs\"\x83\x02\n" +
 	"\n" +
 	"Checkpoint\x122\n" +
 	"\x06header\x18\x01 \x01(\v2\x1a.swarmbox.ledger.v1.HeaderR\x06header\x12M\n" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
-	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\"\xb0\x05\n" +
+	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xba\x06\n" +
 	"\x06Header\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\x06R\x03uid\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x19\n" +
@@ -1228,17 +1274,23 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\acancels\x18\v \x03(\v2\x1a.swarmbox.ledger.v1.CancelR\acancels\x12'\n" +
 	"\x0fcancels_dropped\x18\f \x01(\x04R\x0ecancelsDropped\x12=\n" +
 	"\bsegments\x18\r \x03(\v2!.swarmbox.ledger.v1.StoredSegmentR\bsegments\x12)\n" +
-	"\x10segments_dropped\x18\x0e \x01(\rR\x0fsegmentsDropped\x12\x1b\n" +
+	"\x10segments_dropped\x18\x0e \x01(\rR\x0fsegmentsDropped\x12$\n" +
+	"\x0ecommit_from_ms\x18\x14 \x01(\x03R\fcommitFromMs\x12\x1b\n" +
 	"\tfeed_head\x18\x0f \x01(\x04R\bfeedHead\x12!\n" +
-	"\ffeed_expired\x18\x10 \x01(\x04R\vfeedExpired\"y\n" +
+	"\ffeed_expired\x18\x10 \x01(\x04R\vfeedExpired\x122\n" +
+	"\avolumes\x18\x15 \x03(\v2\x18.swarmbox.node.v1.VolumeR\avolumes\x12.\n" +
+	"\x05marks\x18\x16 \x03(\v2\x18.swarmbox.ledger.v1.MarkR\x05marks\"T\n" +
+	"\x04Mark\x12\x13\n" +
+	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x1b\n" +
+	"\tfeed_head\x18\x02 \x01(\x04R\bfeedHead\x12\x1a\n" +
+	"\bsegments\x18\x03 \x01(\rR\bsegments\"y\n" +
 	"\x06Cancel\x12<\n" +
 	"\arequest\x18\x01 \x01(\v2\".swarmbox.node.v1.CancelRunRequestR\arequest\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x1c\n" +
-	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"q\n" +
+	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"b\n" +
 	"\rStoredSegment\x12-\n" +
 	"\x04name\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\x04name\x12\x1c\n" +
-	"\tcollector\x18\x02 \x01(\tR\tcollector\x12\x13\n" +
-	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\"\xa1\x02\n" +
+	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xa1\x02\n" +
 	"\vIncarnation\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x1d\n" +
 	"\n" +
@@ -1262,17 +1314,13 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06labels\x18\x03 \x03(\v25.swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntryR\x06labels\x1aU\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.swarmbox.ledger.v1.LabelsR\x05value:\x028\x01\"\xc4\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.swarmbox.ledger.v1.LabelsR\x05value:\x028\x01\"\x98\x01\n" +
 	"\x03Run\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
 	"\x06counts\x18\x03 \x01(\v2\x13.swarmbox.v1.CountsR\x06counts\x12\x18\n" +
-	"\arecords\x18\x04 \x01(\x04R\arecords\x120\n" +
-	"\x04feed\x18\x05 \x03(\v2\x1c.swarmbox.ledger.v1.FeedItemR\x04feed\x12\x18\n" +
-	"\aexpired\x18\x06 \x01(\x04R\aexpired\"R\n" +
-	"\bFeedItem\x121\n" +
-	"\x05entry\x18\x01 \x01(\v2\x1b.swarmbox.node.v1.FeedEntryR\x05entry\x12\x13\n" +
-	"\x05at_ms\x18\x02 \x01(\x03R\x04atMsB7Z5github.com/swarmbox/swarmbox/proto/ledger/v1;ledgerv1b\x06proto3"
+	"\arecords\x18\x04 \x01(\x04R\arecords\x12\x12\n" +
+	"\x04last\x18\a \x01(\x04R\x04lastJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aB7Z5github.com/swarmbox/swarmbox/proto/ledger/v1;ledgerv1b\x06proto3"
 
 var (
 	file_ledger_v1_ledger_proto_rawDescOnce sync.Once
@@ -1296,13 +1344,13 @@ var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*Expire)(nil),                // 5: swarmbox.ledger.v1.Expire
 	(*Checkpoint)(nil),            // 6: swarmbox.ledger.v1.Checkpoint
 	(*Header)(nil),                // 7: swarmbox.ledger.v1.Header
-	(*Cancel)(nil),                // 8: swarmbox.ledger.v1.Cancel
-	(*StoredSegment)(nil),         // 9: swarmbox.ledger.v1.StoredSegment
-	(*Incarnation)(nil),           // 10: swarmbox.ledger.v1.Incarnation
-	(*Labels)(nil),                // 11: swarmbox.ledger.v1.Labels
-	(*IncarnationCheckpoint)(nil), // 12: swarmbox.ledger.v1.IncarnationCheckpoint
-	(*Run)(nil),                   // 13: swarmbox.ledger.v1.Run
-	(*FeedItem)(nil),              // 14: swarmbox.ledger.v1.FeedItem
+	(*Mark)(nil),                  // 8: swarmbox.ledger.v1.Mark
+	(*Cancel)(nil),                // 9: swarmbox.ledger.v1.Cancel
+	(*StoredSegment)(nil),         // 10: swarmbox.ledger.v1.StoredSegment
+	(*Incarnation)(nil),           // 11: swarmbox.ledger.v1.Incarnation
+	(*Labels)(nil),                // 12: swarmbox.ledger.v1.Labels
+	(*IncarnationCheckpoint)(nil), // 13: swarmbox.ledger.v1.IncarnationCheckpoint
+	(*Run)(nil),                   // 14: swarmbox.ledger.v1.Run
 	nil,                           // 15: swarmbox.ledger.v1.Labels.LabelsEntry
 	nil,                           // 16: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
 	(*v1.JoinRequest)(nil),        // 17: swarmbox.node.v1.JoinRequest
@@ -1311,13 +1359,14 @@ var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*v1.CommitRequest)(nil),      // 20: swarmbox.node.v1.CommitRequest
 	(*v1.CancelRunRequest)(nil),   // 21: swarmbox.node.v1.CancelRunRequest
 	(*v1.Binding)(nil),            // 22: swarmbox.node.v1.Binding
-	(*v1.PublishRequest)(nil),     // 23: swarmbox.node.v1.PublishRequest
-	(*v1.Seat)(nil),               // 24: swarmbox.node.v1.Seat
-	(*v11.Counts)(nil),            // 25: swarmbox.v1.Counts
-	(*v1.Panel)(nil),              // 26: swarmbox.node.v1.Panel
-	(*v1.Segment)(nil),            // 27: swarmbox.node.v1.Segment
-	(*v1.WorkerInfo)(nil),         // 28: swarmbox.node.v1.WorkerInfo
-	(*v1.FeedEntry)(nil),          // 29: swarmbox.node.v1.FeedEntry
+	(*v1.Volume)(nil),             // 23: swarmbox.node.v1.Volume
+	(*v1.Damage)(nil),             // 24: swarmbox.node.v1.Damage
+	(*v1.PublishRequest)(nil),     // 25: swarmbox.node.v1.PublishRequest
+	(*v1.Seat)(nil),               // 26: swarmbox.node.v1.Seat
+	(*v11.Counts)(nil),            // 27: swarmbox.v1.Counts
+	(*v1.Panel)(nil),              // 28: swarmbox.node.v1.Panel
+	(*v1.Segment)(nil),            // 29: swarmbox.node.v1.Segment
+	(*v1.WorkerInfo)(nil),         // 30: swarmbox.node.v1.WorkerInfo
 }
 var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: swarmbox.ledger.v1.Batch.commands:type_name -> swarmbox.ledger.v1.Command
@@ -1331,32 +1380,34 @@ var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	21, // 8: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
 	22, // 9: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
 	5,  // 10: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
-	23, // 11: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
-	24, // 12: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
-	7,  // 13: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
-	12, // 14: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
-	13, // 15: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
-	22, // 16: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
-	25, // 17: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
-	26, // 18: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
-	8,  // 19: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
-	9,  // 20: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
-	21, // 21: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
-	27, // 22: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
-	28, // 23: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	23, // 24: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
-	15, // 25: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	10, // 26: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	16, // 27: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	25, // 28: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	14, // 29: swarmbox.ledger.v1.Run.feed:type_name -> swarmbox.ledger.v1.FeedItem
-	29, // 30: swarmbox.ledger.v1.FeedItem.entry:type_name -> swarmbox.node.v1.FeedEntry
-	11, // 31: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry.value:type_name -> swarmbox.ledger.v1.Labels
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	23, // 11: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.Volume
+	24, // 12: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
+	25, // 13: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
+	26, // 14: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
+	7,  // 15: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
+	13, // 16: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
+	14, // 17: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
+	22, // 18: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
+	27, // 19: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
+	28, // 20: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
+	9,  // 21: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
+	10, // 22: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
+	23, // 23: swarmbox.ledger.v1.Header.volumes:type_name -> swarmbox.node.v1.Volume
+	8,  // 24: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
+	21, // 25: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
+	29, // 26: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
+	30, // 27: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	25, // 28: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
+	15, // 29: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	11, // 30: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	16, // 31: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	27, // 32: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	12, // 33: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry.value:type_name -> swarmbox.ledger.v1.Labels
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }

@@ -2818,8 +2818,10 @@ func (x *ShipRequest) GetShipments() []*Shipment {
 type Segment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ledger's clock, as the collector last heard it before writing the segment.
-	BornMs        int64  `protobuf:"varint,1,opt,name=born_ms,json=bornMs,proto3" json:"born_ms,omitempty"`
-	Nonce         uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	BornMs int64  `protobuf:"varint,1,opt,name=born_ms,json=bornMs,proto3" json:"born_ms,omitempty"`
+	Nonce  uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// It holds a volume of the feed's index, and no results.
+	Index         bool `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2868,6 +2870,13 @@ func (x *Segment) GetNonce() uint64 {
 	return 0
 }
 
+func (x *Segment) GetIndex() bool {
+	if x != nil {
+		return x.Index
+	}
+	return false
+}
+
 type Segments struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Segments      []*Segment             `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
@@ -2912,14 +2921,18 @@ func (x *Segments) GetSegments() []*Segment {
 	return nil
 }
 
-// Extent is a range of a segment that holds whole results, back to back.
+// Extent is a range of a segment that holds whole records, back to back.
 type Extent struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Segment *Segment               `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
 	Offset  uint32                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length  uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
 	// The collector that wrote it, which may still have it in memory.
-	Collector     string `protobuf:"bytes,4,opt,name=collector,proto3" json:"collector,omitempty"`
+	Collector string `protobuf:"bytes,4,opt,name=collector,proto3" json:"collector,omitempty"`
+	// Whose result each record is, and its length, so that a damaged one costs no other.
+	Incarnations  []uint32 `protobuf:"varint,5,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	Seqs          []uint64 `protobuf:"varint,6,rep,packed,name=seqs,proto3" json:"seqs,omitempty"`
+	Lengths       []uint32 `protobuf:"varint,7,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2982,9 +2995,31 @@ func (x *Extent) GetCollector() string {
 	return ""
 }
 
+func (x *Extent) GetIncarnations() []uint32 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
+func (x *Extent) GetSeqs() []uint64 {
+	if x != nil {
+		return x.Seqs
+	}
+	return nil
+}
+
+func (x *Extent) GetLengths() []uint32 {
+	if x != nil {
+		return x.Lengths
+	}
+	return nil
+}
+
 type ReadResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Shorter than the extent, or empty, if the store is up and has no more of it.
+	Data          []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3026,6 +3061,50 @@ func (x *ReadResponse) GetData() []byte {
 	return nil
 }
 
+type Damage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []*ID                  `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Damage) Reset() {
+	*x = Damage{}
+	mi := &file_node_v1_node_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Damage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Damage) ProtoMessage() {}
+
+func (x *Damage) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_node_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Damage.ProtoReflect.Descriptor instead.
+func (*Damage) Descriptor() ([]byte, []int) {
+	return file_node_v1_node_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *Damage) GetIds() []*ID {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 type AnnounceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -3037,7 +3116,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[41]
+	mi := &file_node_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3049,7 +3128,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[41]
+	mi := &file_node_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3062,7 +3141,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AnnounceRequest) GetAddress() string {
@@ -3093,14 +3172,17 @@ type AnnounceResponse struct {
 	// Random for each cell ever made, so that clusters can share a store.
 	CellUid uint64 `protobuf:"fixed64,2,opt,name=cell_uid,json=cellUid,proto3" json:"cell_uid,omitempty"`
 	// Segments have been committed, so a store without the cell's folder is not the cell's store.
-	HasSegments   bool `protobuf:"varint,3,opt,name=has_segments,json=hasSegments,proto3" json:"has_segments,omitempty"`
+	HasSegments bool `protobuf:"varint,3,opt,name=has_segments,json=hasSegments,proto3" json:"has_segments,omitempty"`
+	// The entries of the feed after one position and through another are due to be filed in a volume.
+	FileAfter     uint64 `protobuf:"varint,4,opt,name=file_after,json=fileAfter,proto3" json:"file_after,omitempty"`
+	FileThrough   uint64 `protobuf:"varint,5,opt,name=file_through,json=fileThrough,proto3" json:"file_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[42]
+	mi := &file_node_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3112,7 +3194,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[42]
+	mi := &file_node_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +3207,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AnnounceResponse) GetClockMs() int64 {
@@ -3149,6 +3231,20 @@ func (x *AnnounceResponse) GetHasSegments() bool {
 	return false
 }
 
+func (x *AnnounceResponse) GetFileAfter() uint64 {
+	if x != nil {
+		return x.FileAfter
+	}
+	return 0
+}
+
+func (x *AnnounceResponse) GetFileThrough() uint64 {
+	if x != nil {
+		return x.FileThrough
+	}
+	return 0
+}
+
 type CommitRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Segment   *Segment               `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
@@ -3161,7 +3257,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[43]
+	mi := &file_node_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3173,7 +3269,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[43]
+	mi := &file_node_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3186,7 +3282,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CommitRequest) GetSegment() *Segment {
@@ -3220,7 +3316,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[44]
+	mi := &file_node_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3232,7 +3328,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[44]
+	mi := &file_node_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3245,7 +3341,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CommitResponse) GetTooOld() bool {
@@ -3255,24 +3351,26 @@ func (x *CommitResponse) GetTooOld() bool {
 	return false
 }
 
+// A cell has one feed, for all its runs. A position in it counts results and losses.
 type FeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	// Entries after this position; 0 is the start of what is kept.
+	// Entries after this position.
 	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// That of the response which gave out the position. With neither, it is the start of what is kept.
+	Origin uint32 `protobuf:"fixed32,7,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Only the entries that fall in this one of so many parts. No parts means all.
 	Part  uint32 `protobuf:"varint,3,opt,name=part,proto3" json:"part,omitempty"`
 	Parts uint32 `protobuf:"varint,4,opt,name=parts,proto3" json:"parts,omitempty"`
 	// At least one entry is returned, however large.
 	MaxBytes      uint32 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	WaitMs        uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[45]
+	mi := &file_node_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3284,7 +3382,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[45]
+	mi := &file_node_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3297,7 +3395,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{45}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FeedRequest) GetRun() string {
@@ -3310,6 +3408,13 @@ func (x *FeedRequest) GetRun() string {
 func (x *FeedRequest) GetAfter() uint64 {
 	if x != nil {
 		return x.After
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
 	}
 	return 0
 }
@@ -3335,7 +3440,71 @@ func (x *FeedRequest) GetMaxBytes() uint32 {
 	return 0
 }
 
-func (x *FeedRequest) GetWaitMs() uint32 {
+type TailRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If entries after this have been filed, or origin is not the cell's, none is listed.
+	After  uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Origin uint32 `protobuf:"fixed32,2,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The fingerprints of the runs, in order. None means all.
+	Runs []uint32 `protobuf:"fixed32,3,rep,packed,name=runs,proto3" json:"runs,omitempty"`
+	// How long to wait for the feed to grow.
+	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TailRequest) Reset() {
+	*x = TailRequest{}
+	mi := &file_node_v1_node_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TailRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TailRequest) ProtoMessage() {}
+
+func (x *TailRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_node_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
+func (*TailRequest) Descriptor() ([]byte, []int) {
+	return file_node_v1_node_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *TailRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *TailRequest) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *TailRequest) GetRuns() []uint32 {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *TailRequest) GetWaitMs() uint32 {
 	if x != nil {
 		return x.WaitMs
 	}
@@ -3344,18 +3513,20 @@ func (x *FeedRequest) GetWaitMs() uint32 {
 
 // FeedEntry has one of results, lost and result_lost.
 type FeedEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Results       *Extent                `protobuf:"bytes,2,opt,name=results,proto3" json:"results,omitempty"`
-	Lost          []*ID                  `protobuf:"bytes,3,rep,name=lost,proto3" json:"lost,omitempty"`
-	ResultLost    []*ID                  `protobuf:"bytes,4,rep,name=result_lost,json=resultLost,proto3" json:"result_lost,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of its last result.
+	Position      uint64  `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Results       *Extent `protobuf:"bytes,2,opt,name=results,proto3" json:"results,omitempty"`
+	Lost          []*ID   `protobuf:"bytes,3,rep,name=lost,proto3" json:"lost,omitempty"`
+	ResultLost    []*ID   `protobuf:"bytes,4,rep,name=result_lost,json=resultLost,proto3" json:"result_lost,omitempty"`
+	Run           string  `protobuf:"bytes,5,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedEntry) Reset() {
 	*x = FeedEntry{}
-	mi := &file_node_v1_node_proto_msgTypes[46]
+	mi := &file_node_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3367,7 +3538,7 @@ func (x *FeedEntry) String() string {
 func (*FeedEntry) ProtoMessage() {}
 
 func (x *FeedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[46]
+	mi := &file_node_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3380,7 +3551,7 @@ func (x *FeedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEntry.ProtoReflect.Descriptor instead.
 func (*FeedEntry) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{46}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *FeedEntry) GetPosition() uint64 {
@@ -3411,20 +3582,35 @@ func (x *FeedEntry) GetResultLost() []*ID {
 	return nil
 }
 
+func (x *FeedEntry) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
 type FeedResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*FeedEntry           `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The position to read after next, once all of these entries are delivered.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	// Entries after the requested position have passed their retention.
-	Expired       bool `protobuf:"varint,3,opt,name=expired,proto3" json:"expired,omitempty"`
+	// Entries after the requested position have passed their retention, or for Tail have been filed.
+	Expired bool `protobuf:"varint,3,opt,name=expired,proto3" json:"expired,omitempty"`
+	// This cell never gave out the requested position.
+	Foreign bool `protobuf:"varint,4,opt,name=foreign,proto3" json:"foreign,omitempty"`
+	// Random for each cell ever made, and never zero.
+	Origin uint32 `protobuf:"fixed32,5,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The feed goes on after position.
+	More bool `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
+	// In place of entries.
+	Filed         *FeedResponse_Chunk `protobuf:"bytes,7,opt,name=filed,proto3" json:"filed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[47]
+	mi := &file_node_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3436,7 +3622,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[47]
+	mi := &file_node_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3449,7 +3635,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{47}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *FeedResponse) GetEntries() []*FeedEntry {
@@ -3473,6 +3659,129 @@ func (x *FeedResponse) GetExpired() bool {
 	return false
 }
 
+func (x *FeedResponse) GetForeign() bool {
+	if x != nil {
+		return x.Foreign
+	}
+	return false
+}
+
+func (x *FeedResponse) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *FeedResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *FeedResponse) GetFiled() *FeedResponse_Chunk {
+	if x != nil {
+		return x.Filed
+	}
+	return nil
+}
+
+// Volume is what a ledger keeps of a stretch of its feed that is in the store; see package volume.
+type Volume struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	After   uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Through uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	Copies  []*Segment             `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
+	// The fingerprints of its runs, in order.
+	Runs []uint32 `protobuf:"fixed32,4,rep,packed,name=runs,proto3" json:"runs,omitempty"`
+	// For each chunk, the run and the position of its last entry, and the offset at which it ends.
+	LastRuns      []uint32 `protobuf:"fixed32,5,rep,packed,name=last_runs,json=lastRuns,proto3" json:"last_runs,omitempty"`
+	LastPositions []uint64 `protobuf:"varint,6,rep,packed,name=last_positions,json=lastPositions,proto3" json:"last_positions,omitempty"`
+	Ends          []uint32 `protobuf:"varint,7,rep,packed,name=ends,proto3" json:"ends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Volume) Reset() {
+	*x = Volume{}
+	mi := &file_node_v1_node_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Volume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Volume) ProtoMessage() {}
+
+func (x *Volume) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_node_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Volume.ProtoReflect.Descriptor instead.
+func (*Volume) Descriptor() ([]byte, []int) {
+	return file_node_v1_node_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *Volume) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Volume) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Volume) GetCopies() []*Segment {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *Volume) GetRuns() []uint32 {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *Volume) GetLastRuns() []uint32 {
+	if x != nil {
+		return x.LastRuns
+	}
+	return nil
+}
+
+func (x *Volume) GetLastPositions() []uint64 {
+	if x != nil {
+		return x.LastPositions
+	}
+	return nil
+}
+
+func (x *Volume) GetEnds() []uint32 {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
 // A column has one free amount for each worker, in order of incarnation.
 type Digest_Column struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3484,7 +3793,7 @@ type Digest_Column struct {
 
 func (x *Digest_Column) Reset() {
 	*x = Digest_Column{}
-	mi := &file_node_v1_node_proto_msgTypes[49]
+	mi := &file_node_v1_node_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3496,7 +3805,7 @@ func (x *Digest_Column) String() string {
 func (*Digest_Column) ProtoMessage() {}
 
 func (x *Digest_Column) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[49]
+	mi := &file_node_v1_node_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +3846,7 @@ type Digest_Want struct {
 
 func (x *Digest_Want) Reset() {
 	*x = Digest_Want{}
-	mi := &file_node_v1_node_proto_msgTypes[50]
+	mi := &file_node_v1_node_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3858,7 @@ func (x *Digest_Want) String() string {
 func (*Digest_Want) ProtoMessage() {}
 
 func (x *Digest_Want) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[50]
+	mi := &file_node_v1_node_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3593,7 +3902,7 @@ type CommitRequest_Entry struct {
 
 func (x *CommitRequest_Entry) Reset() {
 	*x = CommitRequest_Entry{}
-	mi := &file_node_v1_node_proto_msgTypes[51]
+	mi := &file_node_v1_node_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3605,7 +3914,7 @@ func (x *CommitRequest_Entry) String() string {
 func (*CommitRequest_Entry) ProtoMessage() {}
 
 func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[51]
+	mi := &file_node_v1_node_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3618,7 +3927,7 @@ func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Entry.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Entry) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{43, 0}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{44, 0}
 }
 
 func (x *CommitRequest_Entry) GetIncarnation() uint32 {
@@ -3654,6 +3963,60 @@ func (x *CommitRequest_Entry) GetWorker() string {
 		return x.Worker
 	}
 	return ""
+}
+
+// Chunk is the part of a volume that has a run's next entries, if it has any.
+type FeedResponse_Chunk struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Copies []*Extent              `protobuf:"bytes,1,rep,name=copies,proto3" json:"copies,omitempty"`
+	// It has all of the run's entries through this position.
+	Through       uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedResponse_Chunk) Reset() {
+	*x = FeedResponse_Chunk{}
+	mi := &file_node_v1_node_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedResponse_Chunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedResponse_Chunk) ProtoMessage() {}
+
+func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_node_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedResponse_Chunk.ProtoReflect.Descriptor instead.
+func (*FeedResponse_Chunk) Descriptor() ([]byte, []int) {
+	return file_node_v1_node_proto_rawDescGZIP(), []int{49, 0}
+}
+
+func (x *FeedResponse_Chunk) GetCopies() []*Extent {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *FeedResponse_Chunk) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
 }
 
 var File_node_v1_node_proto protoreflect.FileDescriptor
@@ -3891,27 +4254,36 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x06result\x18\x03 \x01(\fR\x06result\"_\n" +
 	"\vShipRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x128\n" +
-	"\tshipments\x18\x02 \x03(\v2\x1a.swarmbox.node.v1.ShipmentR\tshipments\"8\n" +
+	"\tshipments\x18\x02 \x03(\v2\x1a.swarmbox.node.v1.ShipmentR\tshipments\"N\n" +
 	"\aSegment\x12\x17\n" +
 	"\aborn_ms\x18\x01 \x01(\x03R\x06bornMs\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"A\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\bR\x05index\"A\n" +
 	"\bSegments\x125\n" +
-	"\bsegments\x18\x01 \x03(\v2\x19.swarmbox.node.v1.SegmentR\bsegments\"\x8b\x01\n" +
+	"\bsegments\x18\x01 \x03(\v2\x19.swarmbox.node.v1.SegmentR\bsegments\"\xdd\x01\n" +
 	"\x06Extent\x123\n" +
 	"\asegment\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\asegment\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12\x1c\n" +
-	"\tcollector\x18\x04 \x01(\tR\tcollector\"\"\n" +
+	"\tcollector\x18\x04 \x01(\tR\tcollector\x12\"\n" +
+	"\fincarnations\x18\x05 \x03(\rR\fincarnations\x12\x12\n" +
+	"\x04seqs\x18\x06 \x03(\x04R\x04seqs\x12\x18\n" +
+	"\alengths\x18\a \x03(\rR\alengths\"\"\n" +
 	"\fReadResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"U\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"0\n" +
+	"\x06Damage\x12&\n" +
+	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\"U\n" +
 	"\x0fAnnounceRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x14\n" +
-	"\x05cells\x18\x03 \x01(\rR\x05cells\"k\n" +
+	"\x05cells\x18\x03 \x01(\rR\x05cells\"\xad\x01\n" +
 	"\x10AnnounceResponse\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x19\n" +
 	"\bcell_uid\x18\x02 \x01(\x06R\acellUid\x12!\n" +
-	"\fhas_segments\x18\x03 \x01(\bR\vhasSegments\"\xc5\x02\n" +
+	"\fhas_segments\x18\x03 \x01(\bR\vhasSegments\x12\x1d\n" +
+	"\n" +
+	"file_after\x18\x04 \x01(\x04R\tfileAfter\x12!\n" +
+	"\ffile_through\x18\x05 \x01(\x04R\vfileThrough\"\xc5\x02\n" +
 	"\rCommitRequest\x123\n" +
 	"\asegment\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\asegment\x12\x1c\n" +
 	"\tcollector\x18\x02 \x01(\tR\tcollector\x12?\n" +
@@ -3923,24 +4295,45 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x16\n" +
 	"\x06worker\x18\x05 \x01(\tR\x06worker\")\n" +
 	"\x0eCommitResponse\x12\x17\n" +
-	"\atoo_old\x18\x01 \x01(\bR\x06tooOld\"\x95\x01\n" +
+	"\atoo_old\x18\x01 \x01(\bR\x06tooOld\"\x9a\x01\n" +
 	"\vFeedRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x12\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +
+	"\x06origin\x18\a \x01(\aR\x06origin\x12\x12\n" +
 	"\x04part\x18\x03 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x04 \x01(\rR\x05parts\x12\x1b\n" +
-	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\x12\x17\n" +
-	"\await_ms\x18\x06 \x01(\rR\x06waitMs\"\xbc\x01\n" +
+	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytesJ\x04\b\x06\x10\a\"h\n" +
+	"\vTailRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
+	"\x06origin\x18\x02 \x01(\aR\x06origin\x12\x12\n" +
+	"\x04runs\x18\x03 \x03(\aR\x04runs\x12\x17\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\xce\x01\n" +
 	"\tFeedEntry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x122\n" +
 	"\aresults\x18\x02 \x01(\v2\x18.swarmbox.node.v1.ExtentR\aresults\x12(\n" +
 	"\x04lost\x18\x03 \x03(\v2\x14.swarmbox.node.v1.IDR\x04lost\x125\n" +
 	"\vresult_lost\x18\x04 \x03(\v2\x14.swarmbox.node.v1.IDR\n" +
-	"resultLost\"{\n" +
+	"resultLost\x12\x10\n" +
+	"\x03run\x18\x05 \x01(\tR\x03run\"\xd2\x02\n" +
 	"\fFeedResponse\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.swarmbox.node.v1.FeedEntryR\aentries\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
-	"\aexpired\x18\x03 \x01(\bR\aexpired2\xfc\x02\n" +
+	"\aexpired\x18\x03 \x01(\bR\aexpired\x12\x18\n" +
+	"\aforeign\x18\x04 \x01(\bR\aforeign\x12\x16\n" +
+	"\x06origin\x18\x05 \x01(\aR\x06origin\x12\x12\n" +
+	"\x04more\x18\x06 \x01(\bR\x04more\x12:\n" +
+	"\x05filed\x18\a \x01(\v2$.swarmbox.node.v1.FeedResponse.ChunkR\x05filed\x1aS\n" +
+	"\x05Chunk\x120\n" +
+	"\x06copies\x18\x01 \x03(\v2\x18.swarmbox.node.v1.ExtentR\x06copies\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\"\xd7\x01\n" +
+	"\x06Volume\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x121\n" +
+	"\x06copies\x18\x03 \x03(\v2\x19.swarmbox.node.v1.SegmentR\x06copies\x12\x12\n" +
+	"\x04runs\x18\x04 \x03(\aR\x04runs\x12\x1b\n" +
+	"\tlast_runs\x18\x05 \x03(\aR\blastRuns\x12%\n" +
+	"\x0elast_positions\x18\x06 \x03(\x04R\rlastPositions\x12\x12\n" +
+	"\x04ends\x18\a \x03(\rR\x04ends2\xfc\x02\n" +
 	"\x06Worker\x12H\n" +
 	"\x05Place\x12\x1e.swarmbox.node.v1.PlaceRequest\x1a\x1f.swarmbox.node.v1.PlaceResponse\x127\n" +
 	"\x04Kill\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x12.swarmbox.v1.Empty\x12:\n" +
@@ -3951,7 +4344,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\aWitness\x12H\n" +
 	"\x05Relay\x12\x1e.swarmbox.node.v1.RelayRequest\x1a\x1f.swarmbox.node.v1.RelayResponse\x12H\n" +
 	"\x05Claim\x12\x1e.swarmbox.node.v1.ClaimRequest\x1a\x1f.swarmbox.node.v1.ClaimResponse\x12D\n" +
-	"\x04Copy\x12\x1d.swarmbox.node.v1.CopyRequest\x1a\x1b.swarmbox.node.v1.CopyChunk0\x012\xc0\t\n" +
+	"\x04Copy\x12\x1d.swarmbox.node.v1.CopyRequest\x1a\x1b.swarmbox.node.v1.CopyChunk0\x012\xf9\n" +
+	"\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
 	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x12C\n" +
@@ -3968,7 +4362,11 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\rAcceptKeyLoss\x12\x12.swarmbox.v1.Empty\x1a\x12.swarmbox.v1.Empty\x12Q\n" +
 	"\bAnnounce\x12!.swarmbox.node.v1.AnnounceRequest\x1a\".swarmbox.node.v1.AnnounceResponse\x12K\n" +
 	"\x06Commit\x12\x1f.swarmbox.node.v1.CommitRequest\x1a .swarmbox.node.v1.CommitResponse\x12E\n" +
-	"\x04Feed\x12\x1d.swarmbox.node.v1.FeedRequest\x1a\x1e.swarmbox.node.v1.FeedResponse\x12A\n" +
+	"\x04Feed\x12\x1d.swarmbox.node.v1.FeedRequest\x1a\x1e.swarmbox.node.v1.FeedResponse\x12E\n" +
+	"\x04Tail\x12\x1d.swarmbox.node.v1.TailRequest\x1a\x1e.swarmbox.node.v1.FeedResponse\x124\n" +
+	"\x04File\x12\x18.swarmbox.node.v1.Volume\x1a\x12.swarmbox.v1.Empty\x12:\n" +
+	"\n" +
+	"NoteDamage\x12\x18.swarmbox.node.v1.Damage\x1a\x12.swarmbox.v1.Empty\x12A\n" +
 	"\aGarbage\x12\x1a.swarmbox.node.v1.Segments\x1a\x1a.swarmbox.node.v1.Segments2\x88\x01\n" +
 	"\tCollector\x129\n" +
 	"\x04Ship\x12\x1d.swarmbox.node.v1.ShipRequest\x1a\x12.swarmbox.v1.Empty\x12@\n" +
@@ -3987,7 +4385,7 @@ func file_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_node_v1_node_proto_goTypes = []any{
 	(PlaceResponse_Behind)(0),   // 0: swarmbox.node.v1.PlaceResponse.Behind
 	(ClaimResponse_Standing)(0), // 1: swarmbox.node.v1.ClaimResponse.Standing
@@ -4033,43 +4431,47 @@ var file_node_v1_node_proto_goTypes = []any{
 	(*Segments)(nil),            // 41: swarmbox.node.v1.Segments
 	(*Extent)(nil),              // 42: swarmbox.node.v1.Extent
 	(*ReadResponse)(nil),        // 43: swarmbox.node.v1.ReadResponse
-	(*AnnounceRequest)(nil),     // 44: swarmbox.node.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),    // 45: swarmbox.node.v1.AnnounceResponse
-	(*CommitRequest)(nil),       // 46: swarmbox.node.v1.CommitRequest
-	(*CommitResponse)(nil),      // 47: swarmbox.node.v1.CommitResponse
-	(*FeedRequest)(nil),         // 48: swarmbox.node.v1.FeedRequest
-	(*FeedEntry)(nil),           // 49: swarmbox.node.v1.FeedEntry
-	(*FeedResponse)(nil),        // 50: swarmbox.node.v1.FeedResponse
-	nil,                         // 51: swarmbox.node.v1.Change.LabelsEntry
-	(*Digest_Column)(nil),       // 52: swarmbox.node.v1.Digest.Column
-	(*Digest_Want)(nil),         // 53: swarmbox.node.v1.Digest.Want
-	(*CommitRequest_Entry)(nil), // 54: swarmbox.node.v1.CommitRequest.Entry
-	(*v1.CreateRequest)(nil),    // 55: swarmbox.v1.CreateRequest
-	(*v1.Resources)(nil),        // 56: swarmbox.v1.Resources
-	(v1.State)(0),               // 57: swarmbox.v1.State
-	(v1.Reason)(0),              // 58: swarmbox.v1.Reason
-	(*v1.Counts)(nil),           // 59: swarmbox.v1.Counts
-	(*v1.Sandbox)(nil),          // 60: swarmbox.v1.Sandbox
-	(*v1.Error)(nil),            // 61: swarmbox.v1.Error
-	(*v1.SandboxRequest)(nil),   // 62: swarmbox.v1.SandboxRequest
-	(*v1.ExecRequest)(nil),      // 63: swarmbox.v1.ExecRequest
-	(*v1.ReadFileRequest)(nil),  // 64: swarmbox.v1.ReadFileRequest
-	(*v1.WriteFileRequest)(nil), // 65: swarmbox.v1.WriteFileRequest
-	(*v1.DrainRequest)(nil),     // 66: swarmbox.v1.DrainRequest
-	(*v1.ListRunsRequest)(nil),  // 67: swarmbox.v1.ListRunsRequest
-	(*v1.Empty)(nil),            // 68: swarmbox.v1.Empty
-	(*v1.ExecEvent)(nil),        // 69: swarmbox.v1.ExecEvent
-	(*v1.File)(nil),             // 70: swarmbox.v1.File
-	(*v1.ListRunsResponse)(nil), // 71: swarmbox.v1.ListRunsResponse
+	(*Damage)(nil),              // 44: swarmbox.node.v1.Damage
+	(*AnnounceRequest)(nil),     // 45: swarmbox.node.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),    // 46: swarmbox.node.v1.AnnounceResponse
+	(*CommitRequest)(nil),       // 47: swarmbox.node.v1.CommitRequest
+	(*CommitResponse)(nil),      // 48: swarmbox.node.v1.CommitResponse
+	(*FeedRequest)(nil),         // 49: swarmbox.node.v1.FeedRequest
+	(*TailRequest)(nil),         // 50: swarmbox.node.v1.TailRequest
+	(*FeedEntry)(nil),           // 51: swarmbox.node.v1.FeedEntry
+	(*FeedResponse)(nil),        // 52: swarmbox.node.v1.FeedResponse
+	(*Volume)(nil),              // 53: swarmbox.node.v1.Volume
+	nil,                         // 54: swarmbox.node.v1.Change.LabelsEntry
+	(*Digest_Column)(nil),       // 55: swarmbox.node.v1.Digest.Column
+	(*Digest_Want)(nil),         // 56: swarmbox.node.v1.Digest.Want
+	(*CommitRequest_Entry)(nil), // 57: swarmbox.node.v1.CommitRequest.Entry
+	(*FeedResponse_Chunk)(nil),  // 58: swarmbox.node.v1.FeedResponse.Chunk
+	(*v1.CreateRequest)(nil),    // 59: swarmbox.v1.CreateRequest
+	(*v1.Resources)(nil),        // 60: swarmbox.v1.Resources
+	(v1.State)(0),               // 61: swarmbox.v1.State
+	(v1.Reason)(0),              // 62: swarmbox.v1.Reason
+	(*v1.Counts)(nil),           // 63: swarmbox.v1.Counts
+	(*v1.Sandbox)(nil),          // 64: swarmbox.v1.Sandbox
+	(*v1.Error)(nil),            // 65: swarmbox.v1.Error
+	(*v1.SandboxRequest)(nil),   // 66: swarmbox.v1.SandboxRequest
+	(*v1.ExecRequest)(nil),      // 67: swarmbox.v1.ExecRequest
+	(*v1.ReadFileRequest)(nil),  // 68: swarmbox.v1.ReadFileRequest
+	(*v1.WriteFileRequest)(nil), // 69: swarmbox.v1.WriteFileRequest
+	(*v1.DrainRequest)(nil),     // 70: swarmbox.v1.DrainRequest
+	(*v1.ListRunsRequest)(nil),  // 71: swarmbox.v1.ListRunsRequest
+	(*v1.Empty)(nil),            // 72: swarmbox.v1.Empty
+	(*v1.ExecEvent)(nil),        // 73: swarmbox.v1.ExecEvent
+	(*v1.File)(nil),             // 74: swarmbox.v1.File
+	(*v1.ListRunsResponse)(nil), // 75: swarmbox.v1.ListRunsResponse
 }
 var file_node_v1_node_proto_depIdxs = []int32{
-	55, // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
+	59, // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
 	9,  // 1: swarmbox.node.v1.PlaceRequest.panel:type_name -> swarmbox.node.v1.Panel
 	7,  // 2: swarmbox.node.v1.Placement.winner:type_name -> swarmbox.node.v1.Binding
 	5,  // 3: swarmbox.node.v1.PlaceResponse.placements:type_name -> swarmbox.node.v1.Placement
-	56, // 4: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
+	60, // 4: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
 	0,  // 5: swarmbox.node.v1.PlaceResponse.behind:type_name -> swarmbox.node.v1.PlaceResponse.Behind
-	56, // 6: swarmbox.node.v1.PlaceResponse.undecided:type_name -> swarmbox.v1.Resources
+	60, // 6: swarmbox.node.v1.PlaceResponse.undecided:type_name -> swarmbox.v1.Resources
 	3,  // 7: swarmbox.node.v1.Binding.id:type_name -> swarmbox.node.v1.ID
 	8,  // 8: swarmbox.node.v1.Panel.seats:type_name -> swarmbox.node.v1.Seat
 	8,  // 9: swarmbox.node.v1.Panel.sources:type_name -> swarmbox.node.v1.Seat
@@ -4083,31 +4485,31 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	7,  // 17: swarmbox.node.v1.ClaimResponse.held:type_name -> swarmbox.node.v1.Binding
 	9,  // 18: swarmbox.node.v1.ClaimResponse.panel:type_name -> swarmbox.node.v1.Panel
 	7,  // 19: swarmbox.node.v1.CopyChunk.bindings:type_name -> swarmbox.node.v1.Binding
-	56, // 20: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	60, // 20: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
 	17, // 21: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	57, // 22: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
-	58, // 23: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
-	51, // 24: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
+	61, // 22: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
+	62, // 23: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
+	54, // 24: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
 	20, // 25: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	56, // 26: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	56, // 27: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	60, // 26: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	60, // 27: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
 	9,  // 28: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
 	17, // 29: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	52, // 30: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	52, // 31: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	52, // 32: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	55, // 30: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	55, // 31: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	55, // 32: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
 	9,  // 33: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	59, // 34: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	53, // 35: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	63, // 34: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	56, // 35: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
 	17, // 36: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
 	3,  // 37: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	60, // 38: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	61, // 39: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	64, // 38: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	65, // 39: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
 	42, // 40: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
 	26, // 41: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	57, // 42: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	61, // 42: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
 	3,  // 43: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	60, // 44: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	64, // 44: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
 	30, // 45: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
 	7,  // 46: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
 	7,  // 47: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
@@ -4119,75 +4521,85 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	38, // 53: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
 	40, // 54: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
 	40, // 55: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
-	40, // 56: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	54, // 57: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	42, // 58: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	3,  // 59: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	3,  // 60: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	49, // 61: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	56, // 62: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	20, // 63: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	4,  // 64: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
-	62, // 65: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	63, // 66: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	64, // 67: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	65, // 68: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	66, // 69: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	10, // 70: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
-	13, // 71: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
-	15, // 72: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
-	18, // 73: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	21, // 74: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	23, // 75: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	25, // 76: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	28, // 77: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	67, // 78: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	68, // 79: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	31, // 80: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	32, // 81: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	34, // 82: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	35, // 83: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	37, // 84: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	68, // 85: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	44, // 86: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	46, // 87: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	48, // 88: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	41, // 89: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	39, // 90: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	42, // 91: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	6,  // 92: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	68, // 93: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	69, // 94: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	70, // 95: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.v1.File
-	68, // 96: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	68, // 97: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	12, // 98: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
-	14, // 99: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	16, // 100: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	19, // 101: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	22, // 102: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	24, // 103: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	27, // 104: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	29, // 105: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	71, // 106: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	30, // 107: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	68, // 108: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	33, // 109: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	16, // 110: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	36, // 111: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	68, // 112: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	68, // 113: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	45, // 114: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	47, // 115: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	50, // 116: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	41, // 117: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	68, // 118: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.v1.Empty
-	43, // 119: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	92, // [92:120] is the sub-list for method output_type
-	64, // [64:92] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	3,  // 56: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
+	40, // 57: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	57, // 58: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	42, // 59: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	3,  // 60: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	3,  // 61: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	51, // 62: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	58, // 63: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	40, // 64: swarmbox.node.v1.Volume.copies:type_name -> swarmbox.node.v1.Segment
+	60, // 65: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	20, // 66: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	42, // 67: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	4,  // 68: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
+	66, // 69: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
+	67, // 70: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	68, // 71: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	69, // 72: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	70, // 73: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	10, // 74: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
+	13, // 75: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
+	15, // 76: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
+	18, // 77: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	21, // 78: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	23, // 79: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	25, // 80: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	28, // 81: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	71, // 82: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	72, // 83: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	31, // 84: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	32, // 85: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	34, // 86: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	35, // 87: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	37, // 88: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	72, // 89: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	45, // 90: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	47, // 91: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	49, // 92: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	50, // 93: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	53, // 94: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.Volume
+	44, // 95: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	41, // 96: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	39, // 97: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	42, // 98: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	6,  // 99: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	72, // 100: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	73, // 101: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	74, // 102: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.v1.File
+	72, // 103: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	72, // 104: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	12, // 105: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
+	14, // 106: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	16, // 107: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	19, // 108: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	22, // 109: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	24, // 110: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	27, // 111: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	29, // 112: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	75, // 113: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	30, // 114: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	72, // 115: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	33, // 116: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	16, // 117: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	36, // 118: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	72, // 119: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	72, // 120: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	46, // 121: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	48, // 122: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	52, // 123: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	52, // 124: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	72, // 125: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	72, // 126: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	41, // 127: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	72, // 128: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.v1.Empty
+	43, // 129: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	99, // [99:130] is the sub-list for method output_type
+	68, // [68:99] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_node_proto_init() }
@@ -4201,7 +4613,7 @@ func file_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_node_proto_rawDesc), len(file_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   52,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

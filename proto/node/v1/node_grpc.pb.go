@@ -524,6 +524,9 @@ const (
 	Ledger_Announce_FullMethodName      = "/swarmbox.node.v1.Ledger/Announce"
 	Ledger_Commit_FullMethodName        = "/swarmbox.node.v1.Ledger/Commit"
 	Ledger_Feed_FullMethodName          = "/swarmbox.node.v1.Ledger/Feed"
+	Ledger_Tail_FullMethodName          = "/swarmbox.node.v1.Ledger/Tail"
+	Ledger_File_FullMethodName          = "/swarmbox.node.v1.Ledger/File"
+	Ledger_NoteDamage_FullMethodName    = "/swarmbox.node.v1.Ledger/NoteDamage"
 	Ledger_Garbage_FullMethodName       = "/swarmbox.node.v1.Ledger/Garbage"
 )
 
@@ -558,7 +561,14 @@ type LedgerClient interface {
 	Announce(ctx context.Context, in *AnnounceRequest, opts ...grpc.CallOption) (*AnnounceResponse, error)
 	// Commit makes a stored segment's results visible, except those already stored.
 	Commit(ctx context.Context, in *CommitRequest, opts ...grpc.CallOption) (*CommitResponse, error)
+	// Feed lists one run's entries in the cell's feed, or says which volume has them.
 	Feed(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (*FeedResponse, error)
+	// Tail lists the entries of many runs that the ledger still holds itself, waiting a moment for some.
+	Tail(ctx context.Context, in *TailRequest, opts ...grpc.CallOption) (*FeedResponse, error)
+	// File lets the ledger drop the entries that a stored volume holds.
+	File(ctx context.Context, in *Volume, opts ...grpc.CallOption) (*v1.Empty, error)
+	// NoteDamage makes some sandboxes read result_lost, since the store has spoiled their results.
+	NoteDamage(ctx context.Context, in *Damage, opts ...grpc.CallOption) (*v1.Empty, error)
 	// Garbage picks out the segments that are not committed and never will be, or have expired.
 	Garbage(ctx context.Context, in *Segments, opts ...grpc.CallOption) (*Segments, error)
 }
@@ -749,6 +759,36 @@ func (c *ledgerClient) Feed(ctx context.Context, in *FeedRequest, opts ...grpc.C
 	return out, nil
 }
 
+func (c *ledgerClient) Tail(ctx context.Context, in *TailRequest, opts ...grpc.CallOption) (*FeedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FeedResponse)
+	err := c.cc.Invoke(ctx, Ledger_Tail_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) File(ctx context.Context, in *Volume, opts ...grpc.CallOption) (*v1.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Empty)
+	err := c.cc.Invoke(ctx, Ledger_File_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) NoteDamage(ctx context.Context, in *Damage, opts ...grpc.CallOption) (*v1.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Empty)
+	err := c.cc.Invoke(ctx, Ledger_NoteDamage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) Garbage(ctx context.Context, in *Segments, opts ...grpc.CallOption) (*Segments, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Segments)
@@ -790,7 +830,14 @@ type LedgerServer interface {
 	Announce(context.Context, *AnnounceRequest) (*AnnounceResponse, error)
 	// Commit makes a stored segment's results visible, except those already stored.
 	Commit(context.Context, *CommitRequest) (*CommitResponse, error)
+	// Feed lists one run's entries in the cell's feed, or says which volume has them.
 	Feed(context.Context, *FeedRequest) (*FeedResponse, error)
+	// Tail lists the entries of many runs that the ledger still holds itself, waiting a moment for some.
+	Tail(context.Context, *TailRequest) (*FeedResponse, error)
+	// File lets the ledger drop the entries that a stored volume holds.
+	File(context.Context, *Volume) (*v1.Empty, error)
+	// NoteDamage makes some sandboxes read result_lost, since the store has spoiled their results.
+	NoteDamage(context.Context, *Damage) (*v1.Empty, error)
 	// Garbage picks out the segments that are not committed and never will be, or have expired.
 	Garbage(context.Context, *Segments) (*Segments, error)
 	mustEmbedUnimplementedLedgerServer()
@@ -850,6 +897,15 @@ func (UnimplementedLedgerServer) Commit(context.Context, *CommitRequest) (*Commi
 }
 func (UnimplementedLedgerServer) Feed(context.Context, *FeedRequest) (*FeedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Feed not implemented")
+}
+func (UnimplementedLedgerServer) Tail(context.Context, *TailRequest) (*FeedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Tail not implemented")
+}
+func (UnimplementedLedgerServer) File(context.Context, *Volume) (*v1.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method File not implemented")
+}
+func (UnimplementedLedgerServer) NoteDamage(context.Context, *Damage) (*v1.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method NoteDamage not implemented")
 }
 func (UnimplementedLedgerServer) Garbage(context.Context, *Segments) (*Segments, error) {
 	return nil, status.Error(codes.Unimplemented, "method Garbage not implemented")
@@ -1149,6 +1205,60 @@ func _Ledger_Feed_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_Tail_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TailRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Tail(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Tail_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Tail(ctx, req.(*TailRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_File_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Volume)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).File(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_File_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).File(ctx, req.(*Volume))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_NoteDamage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Damage)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).NoteDamage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_NoteDamage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).NoteDamage(ctx, req.(*Damage))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_Garbage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Segments)
 	if err := dec(in); err != nil {
@@ -1229,6 +1339,18 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Feed",
 			Handler:    _Ledger_Feed_Handler,
+		},
+		{
+			MethodName: "Tail",
+			Handler:    _Ledger_Tail_Handler,
+		},
+		{
+			MethodName: "File",
+			Handler:    _Ledger_File_Handler,
+		},
+		{
+			MethodName: "NoteDamage",
+			Handler:    _Ledger_NoteDamage_Handler,
 		},
 		{
 			MethodName: "Garbage",

@@ -26,7 +26,7 @@ class Conflict(SwarmboxError):
 
 
 class SandboxLost(SwarmboxError):
-    """The platform lost the sandbox. Start another, with a new key."""
+    """The platform lost the sandbox, or its result. Start another, with a new key."""
 
 
 class Expired(SwarmboxError):
@@ -61,6 +61,7 @@ _CODES = [
     (pb.Error.refused, grpc.StatusCode.RESOURCE_EXHAUSTED, Refused),
     (pb.Error.unauthenticated, grpc.StatusCode.UNAUTHENTICATED, Unauthenticated),
     (pb.Error.forbidden, grpc.StatusCode.PERMISSION_DENIED, Forbidden),
+    (pb.Error.result_lost, grpc.StatusCode.DATA_LOSS, SandboxLost),
 ]
 _BY_API_CODE = {code: kind for code, _, kind in _CODES}
 _BY_GRPC_CODE = {code: kind for _, code, kind in _CODES}

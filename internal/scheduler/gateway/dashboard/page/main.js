@@ -106,4 +106,4 @@ byID("by-load").onchange = window.onresize = drawHeatMap;
 await refreshFigures().catch(showFailure); // the heat map needs the cells
 setTimeout(() => poll(1000, refreshFigures, showFailure), 1000);
 poll(2000, refreshWorkers, showFailure);
-poll(3000, async () => drawRuns((await get("v1/runs")).runs), (error) => (byID("runs-note").textContent = `out of date: ${error.message}`));
+poll(3000, async () => drawRuns(await get("v1/runs")), (error) => (byID("runs-note").textContent = `out of date: ${error.message}`));

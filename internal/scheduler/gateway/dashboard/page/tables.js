@@ -30,9 +30,9 @@ export function drawCells(cells) {
   }));
 }
 
-export function drawRuns(runs) {
+export function drawRuns({ runs, cursor }) {
   const busiest = runs.toSorted((a, b) => b.counts.running - a.counts.running || b.counts.exited - a.counts.exited).slice(0, mostRuns);
-  byID("runs-note").textContent = runs.length > mostRuns ? `the busiest ${mostRuns} of ${number(runs.length)}` : counted(runs.length, "run");
+  byID("runs-note").textContent = runs.length > mostRuns ? `the busiest ${mostRuns} of ${cursor ? "the first " : ""}${number(runs.length)}` : counted(runs.length, "run");
   byID("runs").replaceChildren(...busiest.map(({ name, counts }) => element("tr", "",
     Object.assign(text(name), { title: name }), count(counts.running), count(counts.exited), count(counts.stored),
     count(counts.lost, counts.lost > 0 ? "bad" : "dim"))));

@@ -51,6 +51,7 @@ class Error(_message.Message):
         unavailable: _ClassVar[Error.Code]
         unauthenticated: _ClassVar[Error.Code]
         forbidden: _ClassVar[Error.Code]
+        result_lost: _ClassVar[Error.Code]
     code_unspecified: Error.Code
     bad_request: Error.Code
     not_found: Error.Code
@@ -60,6 +61,7 @@ class Error(_message.Message):
     unavailable: Error.Code
     unauthenticated: Error.Code
     forbidden: Error.Code
+    result_lost: Error.Code
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRYABLE_FIELD_NUMBER: _ClassVar[int]
@@ -317,10 +319,14 @@ class Counts(_message.Message):
     def __init__(self, running: _Optional[int] = ..., exited: _Optional[int] = ..., lost: _Optional[int] = ..., stored: _Optional[int] = ...) -> None: ...
 
 class ListRunsRequest(_message.Message):
-    __slots__ = ("run",)
+    __slots__ = ("run", "limit", "cursor")
     RUN_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
     run: str
-    def __init__(self, run: _Optional[str] = ...) -> None: ...
+    limit: int
+    cursor: str
+    def __init__(self, run: _Optional[str] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ...) -> None: ...
 
 class Run(_message.Message):
     __slots__ = ("name", "counts")
@@ -331,10 +337,12 @@ class Run(_message.Message):
     def __init__(self, name: _Optional[str] = ..., counts: _Optional[_Union[Counts, _Mapping]] = ...) -> None: ...
 
 class ListRunsResponse(_message.Message):
-    __slots__ = ("runs",)
+    __slots__ = ("runs", "cursor")
     RUNS_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
     runs: _containers.RepeatedCompositeFieldContainer[Run]
-    def __init__(self, runs: _Optional[_Iterable[_Union[Run, _Mapping]]] = ...) -> None: ...
+    cursor: str
+    def __init__(self, runs: _Optional[_Iterable[_Union[Run, _Mapping]]] = ..., cursor: _Optional[str] = ...) -> None: ...
 
 class ListRequest(_message.Message):
     __slots__ = ("run", "state", "limit", "cursor")

@@ -1,0 +1,71 @@
+package collector
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/collector/segment"
+	"github.com/swarmbox/swarmbox/internal/collector/volume"
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	// Collectors look at random times, so that they seldom file the same volume.
+	minFilePause, maxFilePause = 2 * announceEvery, 10 * announceEvery
+	fileTimeout                = 2 * time.Minute
+	// volumeCopies keeps damage to the index from costing any result.
+	volumeCopies = 2
+)
+
+// fileLoop moves the older part of the feed from the ledger's memory to the store.
+func (c *collector) fileLoop() {
+	for ctxtime.Sleep(c.ctx, minFilePause+rand.N(maxFilePause-minFilePause)) {
+		c.mu.Lock()
+		due, storeIsUp := c.latest, c.storeErr == nil
+		c.mu.Unlock()
+		if storeIsUp && due.GetFileThrough() > due.GetFileAfter() {
+			if err := c.file(due); err != nil && c.ctx.Err() == nil {
+				c.Logger.Warn("cannot file the feed's older entries; the ledger keeps them", "error", err)
+			}
+		}
+	}
+}
+
+func (c *collector) file(due *nodev1.AnnounceResponse) error {
+	ctx, cancel := context.WithTimeout(c.ctx, fileTimeout)
+	defer cancel()
+	var builder volume.Builder
+	for after := due.FileAfter; after < due.FileThrough; {
+		req := &nodev1.TailRequest{Origin: nodev1.OriginOf(due.CellUid), After: after}
+		tail, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Tail, req)
+		if err != nil || tail.Foreign || tail.Expired || tail.Position == after {
+			return err // if nil, another collector came first
+		}
+		for _, entry := range tail.Entries {
+			if entry.Results != nil {
+				entry.Results.Collector = "" // it will have forgotten them
+			}
+			if entry.Position <= due.FileThrough {
+				builder.Add(entry)
+			}
+		}
+		after = tail.Position
+	}
+	data, v := builder.Pack(due.FileAfter, due.FileThrough)
+	for range volumeCopies {
+		folder, clockMs, err := c.folderAndClock()
+		if err != nil {
+			return err
+		}
+		id := &nodev1.Segment{BornMs: clockMs, Nonce: rand.Uint64(), Index: true}
+		if err := c.put(folder, segment.Name(id), data); err != nil {
+			return err
+		}
+		v.Copies = append(v.Copies, id)
+	}
+	_, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.File, v)
+	return err
+}

@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"context"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/ledger/etcdlog"
+	"github.com/swarmbox/swarmbox/internal/ledger/state"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const maxTailWait = 10 * time.Second
+
+// Feed needs a round trip to the leader only to say that there is nothing more. Any entries that a
+// replica has are right, however far behind it is.
+func (l *ledger) Feed(ctx context.Context, req *nodev1.FeedRequest) (*nodev1.FeedResponse, error) {
+	if _, ok := l.log.Leader(); !ok {
+		return nil, etcdlog.ErrNoLeader
+	}
+	feed := func(s *state.State) *nodev1.FeedResponse { return s.Feed(req) }
+	if resp := peek(l, feed); len(resp.Entries) > 0 || resp.More || resp.Expired {
+		return resp, nil
+	}
+	return founded(read(ctx, l, feed))
+}
+
+// Tail answers with at least all that was committed before the call.
+func (l *ledger) Tail(ctx context.Context, req *nodev1.TailRequest) (*nodev1.FeedResponse, error) {
+	var grew <-chan struct{}
+	tail := func(s *state.State) *nodev1.FeedResponse {
+		grew = l.feedGrew
+		return s.Tail(req)
+	}
+	resp, err := founded(read(ctx, l, tail))
+	timeUp := time.After(min(time.Duration(req.WaitMs)*time.Millisecond, maxTailWait))
+	for err == nil && resp.Position == req.After && !resp.Foreign {
+		select {
+		case <-grew:
+			resp = peek(l, tail)
+		case <-timeUp:
+			return resp, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return resp, err
+}
+
+func founded(resp *nodev1.FeedResponse, err error) (*nodev1.FeedResponse, error) {
+	if err == nil && resp.Origin == 0 {
+		return nil, errStarting
+	}
+	return resp, err
+}
+
+func (l *ledger) File(ctx context.Context, req *nodev1.Volume) (*apiv1.Empty, error) {
+	return &apiv1.Empty{}, l.urgent.propose(ctx, &ledgerv1.Command{File: req})
+}
+
+func (l *ledger) NoteDamage(ctx context.Context, req *nodev1.Damage) (*apiv1.Empty, error) {
+	return &apiv1.Empty{}, l.urgent.propose(ctx, &ledgerv1.Command{Damage: req})
+}

@@ -1,0 +1,209 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/collector/volume"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// A busyFeed is a cell whose results arrive in full segments, with a collector that files its volumes.
+type busyFeed struct {
+	*testCell
+	worker  *testWorker
+	runOf   func(seq uint64) string
+	seq     uint64
+	volumes map[uint64][]byte // by nonce; nil to keep none
+}
+
+func newBusyFeed(cfg Config, runOf func(seq uint64) string) *busyFeed {
+	c := newCell()
+	c.cfg = cfg
+	return &busyFeed{testCell: c, worker: c.join("a"), runOf: runOf}
+}
+
+// second stores so many segments of so many results, and lets a second pass.
+func (f *busyFeed) second(segments, results int) {
+	for range segments {
+		req := &nodev1.CommitRequest{Segment: f.newSegment(), Collector: fmt.Sprint("10.0.0.1:", 8000+f.seq%2)}
+		for range results {
+			f.seq++
+			exit := &nodev1.Change{Seq: f.seq, Run: f.runOf(f.seq), State: apiv1.State_exited}
+			req.Entries = append(req.Entries, &nodev1.CommitRequest_Entry{Incarnation: f.worker.next.Incarnation, Worker: f.worker.info.Name, Exit: exit, Length: 20_000})
+		}
+		order := slices.Clone(req.Entries) // the ledger gets them in order of seq, which is quicker with one worker
+		slices.SortStableFunc(order, func(a, b *nodev1.CommitRequest_Entry) int { return cmp.Compare(a.Exit.Run, b.Exit.Run) })
+		for i, e := range order {
+			e.Offset = uint32(i) * e.Length
+			f.step(f.incarnations[e.Incarnation], req.Entries[i].Exit)
+		}
+		req.Entries = order
+		f.apply(&ledgerv1.Command{Commit: req})
+	}
+	f.worker.next.Settled = f.seq + 1
+	f.pass(time.Second)
+	if after, through := f.DueForFiling(); through > after {
+		f.fileVolume(after, through)
+	}
+}
+
+func (f *busyFeed) newSegment() *nodev1.Segment {
+	return &nodev1.Segment{BornMs: f.ClockMs(f.now), Nonce: rand.Uint64()}
+}
+
+func (f *busyFeed) fileVolume(after, through uint64) {
+	var builder volume.Builder
+	for at := after; at < through; {
+		tail := f.Tail(&nodev1.TailRequest{Origin: nodev1.OriginOf(f.UID()), After: at})
+		for _, entry := range tail.Entries {
+			if entry.Position <= through {
+				builder.Add(entry)
+			}
+		}
+		at = tail.Position
+	}
+	data, v := builder.Pack(after, through)
+	if v.Copies = []*nodev1.Segment{f.newSegment(), f.newSegment()}; f.volumes != nil {
+		f.volumes[v.Copies[0].Nonce] = data
+	}
+	f.apply(&ledgerv1.Command{File: v.CloneVT()}, &ledgerv1.Command{File: v})
+}
+
+// read returns the sequence numbers in one part of a run's feed.
+func (f *busyFeed) read(t *testing.T, req *nodev1.FeedRequest) (seqs []uint64) {
+	for more := true; more; {
+		resp := f.Feed(req)
+		require.False(t, resp.Expired || resp.Foreign)
+		if req.Origin = resp.Origin; resp.Filed != nil {
+			at := resp.Filed.Copies[0]
+			entries, err := volume.Entries(f.volumes[at.Segment.Nonce][at.Offset:][:at.Length], req.Run)
+			require.NoError(t, err)
+			req.After, resp.Position = resp.Position, resp.Filed.Through
+			resp.Fill(req, slices.Values(entries))
+		}
+		for _, entry := range resp.Entries {
+			seqs = append(seqs, entry.Results.Seqs...)
+		}
+		req.After, more = resp.Position, resp.More
+	}
+	return seqs
+}
+
+func TestEveryPartOfARunsFeedIsTheSameFromVolumesAsFromTheTail(t *testing.T) {
+	// The last two have one fingerprint.
+	runs := []string{"large", "large", "large", "small", "costarring", "liquid"}
+	require.Equal(t, volume.Fingerprint(runs[4]), volume.Fingerprint(runs[5]))
+	want := map[string][]uint64{"never": nil}
+	f := newBusyFeed(testConfig, func(seq uint64) string {
+		run := runs[rand.N(len(runs))]
+		if seq%5000 == 1 {
+			run = fmt.Sprint("brief-", seq)
+		}
+		want[run] = append(want[run], seq)
+		return run
+	})
+	f.volumes = map[uint64][]byte{}
+	for range 200 {
+		f.second(20, 10)
+	}
+	require.Greater(t, len(f.volumes), 2)
+	require.Less(t, len(f.tail), 20_000)
+	var err error
+	f.State, err = Restore(testConfig, f.Checkpoint(), f.now)
+	require.NoError(t, err)
+	for run, seqs := range want {
+		require.Equal(t, seqs, f.read(t, &nodev1.FeedRequest{Run: run, MaxBytes: 1 << 20}), run)
+		var parts []uint64
+		for part := range uint32(3) {
+			parts = append(parts, f.read(t, &nodev1.FeedRequest{Run: run, Part: part, Parts: 3, MaxBytes: 8 << 20})...)
+		}
+		require.Equal(t, seqs, slices.Sorted(slices.Values(parts)), run)
+	}
+}
+
+func TestAPositionIsRefusedIfItIsAnotherCellsOrYetToComeOrExpired(t *testing.T) {
+	f := newBusyFeed(Config{Cells: 1, Retention: time.Minute, ResultRetention: 20 * time.Second}, func(uint64) string { return "run" })
+	start := f.Feed(&nodev1.FeedRequest{Run: "run"})
+	f.second(1, 1)
+	require.True(t, f.Feed(&nodev1.FeedRequest{Run: "run", Origin: start.Origin + 2, After: 1}).Foreign)
+	require.True(t, f.Feed(&nodev1.FeedRequest{Run: "run", Origin: start.Origin, After: 2}).Foreign)
+
+	f.pass(time.Minute)
+	require.True(t, f.Feed(&nodev1.FeedRequest{Run: "run", Origin: start.Origin, After: start.Position}).Expired, "though it was the very start")
+	require.Empty(t, f.read(t, &nodev1.FeedRequest{Run: "run", Origin: start.Origin, After: 1}))
+	require.Empty(t, f.read(t, &nodev1.FeedRequest{Run: "run"}))
+	require.False(t, f.HasSegments())
+}
+
+func TestTheStateKeepsLittleOfAResultOnceItsRecordHasGone(t *testing.T) {
+	f := newBusyFeed(testConfig, func(uint64) string { return fmt.Sprint("run-", rand.N(1000)) })
+	sizeAfter := func(seconds int) float64 {
+		for volumes := len(f.head.Volumes); seconds > 0 || len(f.head.Volumes) == volumes; seconds-- {
+			volumes = len(f.head.Volumes)
+			f.second(1, 200)
+		}
+		return float64(len(f.Checkpoint()))
+	}
+	size, results := sizeAfter(200), f.seq
+	require.Less(t, (sizeAfter(800)-size)/float64(f.seq-results), 2.0, "bytes for each result")
+}
+
+func TestRunsAreListedAPageAtATimeAndIdleOnesAreBounded(t *testing.T) {
+	f := newBusyFeed(testConfig, func(seq uint64) string { return fmt.Sprintf("run-%06d", seq) })
+	f.volumes = map[uint64][]byte{}
+	f.second(60, 2000)
+	page := f.ListRuns(&apiv1.ListRunsRequest{Cursor: "run-000007", Limit: 2}).Runs
+	require.Equal(t, []string{"run-000008", "run-000009"}, []string{page[0].Name, page[len(page)-1].Name})
+
+	for range 90 {
+		f.second(0, 0)
+	}
+	require.Len(t, f.runs, maxIdleRuns)
+	require.Empty(t, f.ListRuns(&apiv1.ListRunsRequest{Run: "run-000001"}).Runs)
+	require.Equal(t, []uint64{1}, f.read(t, &nodev1.FeedRequest{Run: "run-000001"}), "its feed is still there")
+}
+
+// BenchmarkADay gives a cell its share of 25,000 results a second for 25 hours of virtual time, which
+// takes some minutes. Run it with -benchtime 1x.
+func BenchmarkADay(b *testing.B) {
+	const cells, perSegment, segmentsPerS = 24, 209, 5
+	for name, runOf := range map[string]func(seq uint64) uint64{
+		"1000-at-once": func(uint64) uint64 { return rand.Uint64N(1000) },
+		// A run's jobs are spread over all the cells, and end over about 80 s.
+		"new-run-per-100-jobs": func(seq uint64) uint64 { return (seq*cells + uint64(rand.ExpFloat64()*80*25_000)) / 100 },
+	} {
+		b.Run(name, func(b *testing.B) {
+			heap := func() float64 {
+				var stats runtime.MemStats
+				runtime.GC()
+				runtime.ReadMemStats(&stats)
+				return float64(stats.HeapAlloc)
+			}
+			before := heap()
+			f := newBusyFeed(Config{Cells: cells, Retention: 15 * time.Minute, ResultRetention: 24 * time.Hour},
+				func(seq uint64) string { return fmt.Sprintf("run-%016x", runOf(seq)*0x9e3779b97f4a7c15) })
+			for s := range 25 * 3600 {
+				if f.second(segmentsPerS, perSegment); s%3600 == 3599 {
+					b.Logf("hour %d: %.0f MB", s/3600+1, (heap()-before)/1e6)
+				}
+			}
+			b.ReportMetric((heap()-before)/1e6, "heap-MB")
+			b.ReportMetric(float64(len(f.Checkpoint()))/1e6, "checkpoint-MB")
+			began := time.Now()
+			for i := range 1000 {
+				f.Feed(&nodev1.FeedRequest{Run: fmt.Sprint("new-", i)})
+			}
+			b.ReportMetric(float64(time.Since(began).Microseconds())/1000, "us/first-read")
+		})
+	}
+}

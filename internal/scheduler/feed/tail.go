@@ -1,0 +1,173 @@
+package feed
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/collector/volume"
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	// tailWait bounds one poll. A page may say that a cell has nothing only after a poll that began
+	// later than the page did, and otherwise has to ask for itself.
+	tailWait = 200 * time.Millisecond
+	// A poll that finds the cell busy is followed by the next only this long after it began.
+	busyItems, busyEvery = 4, 100 * time.Millisecond
+	// keepFor is how long entries are kept for a reader between pages, and a run after its last reader.
+	keepFor = 3 * time.Second
+)
+
+// tails follows the end of each cell's feed with one poll, for all the runs that have readers here.
+// So a reader that keeps up costs the ledgers nothing, and a page nothing for a cell with no news.
+type tails struct {
+	ledgers ledgerclient.Cells
+
+	mu      sync.Mutex
+	cells   []tail
+	watches map[string]*watch
+}
+
+type tail struct {
+	polling bool
+	origin  uint32 // zero until a poll has been answered
+	head    uint64
+	asOf    time.Time // head is at least what the cell had then
+}
+
+// A watch is a run that has readers.
+type watch struct {
+	fingerprint uint32
+	readers     int
+	leftAt      time.Time
+	news        chan struct{} // closed and replaced when a look would find more
+	cells       []recent
+}
+
+// recent is all of a run's entries in one cell, after one position and through the tail's head.
+type recent struct {
+	wanted  bool
+	polled  bool // the poll that is under way asks for this run
+	after   uint64
+	entries []*nodev1.FeedEntry
+	heardAt []time.Time
+}
+
+// watch starts to follow a run in the cells of some lanes, until the function is called.
+func (t *tails) watch(run string, lanes []lane) (*watch, func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	w := t.watches[run]
+	if w == nil {
+		w = &watch{fingerprint: volume.Fingerprint(run), news: make(chan struct{}), cells: make([]recent, len(t.cells))}
+		t.watches[run] = w
+	}
+	w.readers++
+	for _, l := range lanes {
+		if r, cell := &w.cells[l.cell], &t.cells[l.cell]; !r.wanted {
+			if r.wanted, r.after = true, cell.head; !cell.polling {
+				cell.polling = true
+				go t.follow(l.cell)
+			}
+		}
+	}
+	return w, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		w.readers, w.leftAt = w.readers-1, time.Now()
+	}
+}
+
+// A sight is what the tails know of one lane.
+type sight struct {
+	behind  bool // the lane is too far back, or of another origin, and only its ledger can say
+	entries []*nodev1.FeedEntry
+	tail
+}
+
+// look fills in a sight for each lane, and returns a channel that is closed when one has changed.
+func (t *tails) look(w *watch, lanes []lane, sights []sight) <-chan struct{} {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for i, l := range lanes {
+		r, cell := &w.cells[l.cell], t.cells[l.cell]
+		from := len(r.entries)
+		for from > 0 && r.entries[from-1].Position > l.position {
+			from--
+		}
+		sights[i] = sight{cell.origin == 0 || l.origin != cell.origin || l.position < r.after, r.entries[from:], cell}
+	}
+	return w.news
+}
+
+// follow polls a cell for as long as any run is watched there.
+func (t *tails) follow(cell uint32) {
+	for req := t.request(cell); req != nil; req = t.request(cell) {
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(context.Background(), tailWait+ledgerTimeout)
+		resp, err := ledgerclient.Hedge(ctx, t.ledgers[cell], tailWait+ledgerclient.Patience, nodev1.LedgerClient.Tail, req)
+		if cancel(); err != nil {
+			time.Sleep(retryAfter)
+			continue
+		}
+		if t.hear(cell, resp, began); !resp.More && !resp.Foreign && resp.Position >= req.After+busyItems {
+			time.Sleep(busyEvery - time.Since(began))
+		}
+	}
+}
+
+// request returns a cell's next poll, or nil if it is to have no more. It also drops what is old.
+func (t *tails) request(cell uint32) *nodev1.TailRequest {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	req := &nodev1.TailRequest{Origin: t.cells[cell].origin, After: t.cells[cell].head, WaitMs: uint32(tailWait.Milliseconds())}
+	old := time.Now().Add(-keepFor)
+	for run, w := range t.watches {
+		switch r := &w.cells[cell]; {
+		case w.readers == 0 && w.leftAt.Before(old):
+			delete(t.watches, run)
+		case r.wanted:
+			for len(r.entries) > 0 && r.heardAt[0].Before(old) {
+				r.after, r.entries, r.heardAt = r.entries[0].Position, r.entries[1:], r.heardAt[1:]
+			}
+			r.polled, req.Runs = true, append(req.Runs, w.fingerprint)
+		}
+	}
+	if len(req.Runs) == 0 {
+		t.cells[cell] = tail{}
+		return nil
+	}
+	slices.Sort(req.Runs)
+	return req
+}
+
+func (t *tails) hear(cell uint32, resp *nodev1.FeedResponse, asOf time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now, jumped, moved := time.Now(), resp.Foreign || resp.Expired, resp.Position != t.cells[cell].head
+	if resp.More {
+		asOf = t.cells[cell].asOf
+	}
+	t.cells[cell] = tail{polling: true, origin: resp.Origin, head: resp.Position, asOf: asOf}
+	for _, entry := range resp.Entries {
+		if w := t.watches[entry.Run]; w != nil && w.cells[cell].polled {
+			r := &w.cells[cell]
+			r.entries, r.heardAt = append(r.entries, entry), append(r.heardAt, now)
+			w.wake()
+		}
+	}
+	for _, w := range t.watches {
+		if r := &w.cells[cell]; r.wanted && (jumped || moved && !r.polled) {
+			*r = recent{wanted: true, after: resp.Position}
+			w.wake()
+		}
+	}
+}
+
+func (w *watch) wake() {
+	close(w.news)
+	w.news = make(chan struct{})
+}

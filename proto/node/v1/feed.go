@@ -1,0 +1,43 @@
+package nodev1
+
+import "iter"
+
+const (
+	// maxListedEntries bounds what one listing looks through.
+	maxListedEntries = 10_000
+	// idBytes is about what a loss adds to a page.
+	idBytes = 32
+)
+
+// OriginOf shortens a cell's UID to what a cursor carries. It is zero only if that is.
+func OriginOf(cellUID uint64) uint32 { return uint32(cellUID) | uint32(min(cellUID, 1)) }
+
+// Bytes is about how much an entry adds to a page.
+func (e *FeedEntry) Bytes() int64 {
+	return int64(e.Results.GetLength()) + idBytes*int64(len(e.Lost)+len(e.ResultLost))
+}
+
+// Fill adds the entries that req asks for, out of all its run's through resp.Position, which it
+// moves back if they do not all fit.
+func (resp *FeedResponse) Fill(req *FeedRequest, entries iter.Seq[*FeedEntry]) {
+	var bytes int64
+	seen, last := 0, req.After
+	for entry := range entries {
+		wanted := entry.Position > req.After && (req.Parts <= 1 || part(entry.Position, req.Parts) == req.Part)
+		if wanted {
+			bytes += entry.Bytes()
+		}
+		if seen++; seen > maxListedEntries || wanted && len(resp.Entries) > 0 && bytes > int64(req.MaxBytes) {
+			resp.Position, resp.More = last, true
+			return
+		}
+		if last = max(last, entry.Position); wanted {
+			resp.Entries = append(resp.Entries, entry)
+		}
+	}
+}
+
+// part scatters positions, since one run's often come at a regular stride.
+func part(position uint64, parts uint32) uint32 {
+	return uint32((position*0x9e3779b97f4a7c15)>>32) % parts
+}
