@@ -30,7 +30,7 @@ func benchCommand() *cobra.Command {
 		Long: `Start a cluster on this machine, offer it a workload, inject the workload's faults, and check the
 history. It fails on a broken promise, a missed expectation or a fault that it could not inject.
 
-The subcommands do the same in steps, on a cluster of many machines. See docs/bench.md.`,
+"layout" and "machine" do the same on many machines, and the other subcommands do it in steps. See docs/bench.md.`,
 		Example: `  swarmbox bench workloads/overload.json --report /tmp/overload.json
   swarmbox bench workloads/kestrel-faults.json --scale 0.002
   swarmbox bench workloads/herd.json --runtime simulated --view-delay 1s`,
@@ -79,7 +79,7 @@ The subcommands do the same in steps, on a cluster of many machines. See docs/be
 		return present(cmd, result)
 	}
 	cmd.MarkFlagsMutuallyExclusive("store", "seaweed")
-	cmd.AddCommand(benchObserveCommand(), benchLoadCommand(), benchFaultsCommand(), benchReportCommand())
+	cmd.AddCommand(benchLayoutCommand(), benchMachineCommand(), benchObserveCommand(), benchLoadCommand(), benchFaultsCommand(), benchReportCommand())
 	return cmd
 }
 

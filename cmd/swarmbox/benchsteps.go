@@ -110,8 +110,8 @@ func benchFaultsCommand() *cobra.Command {
 			return err
 		}
 		defer log.Close()
-		notInjected, err := bench.AddFaultLog(*historyDir, log)
-		for _, fault := range notInjected {
+		notes, err := bench.AddFaultLog(*historyDir, log)
+		for _, fault := range notes.NotInjected {
 			fmt.Fprintln(cmd.ErrOrStderr(), "not injected:", fault)
 		}
 		return err

@@ -70,7 +70,7 @@ func New(config Config) (_ *Cluster, err error) {
 // Start starts every node that is down, waits until the cluster is ready, and writes cluster.json.
 // If a node exits meanwhile, the error has the end of its log.
 func (c *Cluster) Start(ctx context.Context) error {
-	if err := startAll(ctx, c.Nodes); err != nil {
+	if err := StartAll(ctx, c.Nodes); err != nil {
 		return err
 	}
 	if err := c.waitFor(ctx, c.Nodes); err != nil {
@@ -139,7 +139,8 @@ func Each(nodes []*Node, do func(*Node)) {
 	all.Wait()
 }
 
-func startAll(ctx context.Context, nodes []*Node) error {
+// StartAll starts those of the nodes that are not running, a few at a time.
+func StartAll(ctx context.Context, nodes []*Node) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, n := range nodes {

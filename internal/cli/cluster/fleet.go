@@ -68,8 +68,8 @@ func (f Fleet) nodes(dir string) ([]*Node, error) {
 		for _, flag := range f.Flags {
 			n.Command = append(n.Command, fill.Replace(flag))
 		}
-		n.env = threadLimit(len(nodes))
 	}
+	ShareCores(nodes)
 	return nodes, nil
 }
 
@@ -93,8 +93,7 @@ func (f Fleet) replicas(dir string) (nodes []*Node) {
 	for cell, replicas := range f.Ledgers {
 		for replica, address := range replicas {
 			if host, port, _ := net.SplitHostPort(address); host == f.AdvertiseHost {
-				n := newNode(dir, fmt.Sprintf("ledger-%d-%d", cell, replica), Ledger, cell, len(nodes))
-				f.bind(n, port)
+				n := f.node(dir, fmt.Sprintf("ledger-%d-%d", cell, replica), cell, len(nodes), port)
 				n.Command = append(n.Command, "--replica", strconv.Itoa(replica))
 				nodes = append(nodes, n)
 			}
@@ -111,20 +110,49 @@ func (f Fleet) numbered(dir string, i int) *Node {
 	case Scheduler:
 		cell = 0
 	}
-	n := newNode(dir, name, f.Role, cell, i)
-	f.bind(n, strconv.Itoa(f.BasePort+i))
-	if f.Role != Scheduler {
+	return f.node(dir, name, cell, i, strconv.Itoa(f.BasePort+i))
+}
+
+func (f Fleet) node(dir, name string, cell, index int, port string) *Node {
+	place := Place{
+		Binary: f.Binary, Role: f.Role, Name: name, Cell: cell, Index: index, Ledgers: f.Ledgers, Dir: dir,
+		Address: net.JoinHostPort(f.AdvertiseHost, port), ListenHost: f.ListenHost, Machine: f.Machine,
+	}
+	return place.Node()
+}
+
+// A Place is where one node of a cluster of many machines runs.
+type Place struct {
+	Binary      string
+	Role        Role
+	Name        string
+	Cell, Index int
+	Ledgers     topology.Ledgers
+	Dir         string
+	// Address is how other machines reach it. ListenHost defaults to its host.
+	Address, ListenHost string
+	Machine             string
+}
+
+// Node returns the node, yet to be given the flags of its role.
+func (p Place) Node() *Node {
+	n := newNode(p.Dir, p.Name, p.Role, p.Cell, p.Index)
+	host, port, _ := net.SplitHostPort(p.Address)
+	n.Address, n.Command = p.Address, n.command(p.Binary, net.JoinHostPort(cmp.Or(p.ListenHost, host), port), p.Ledgers)
+	if p.Role == Worker || p.Role == Collector {
 		n.Command = append(n.Command, "--advertise", n.Address)
 	}
-	if f.Role == Worker {
-		n.Command = append(n.Command, "--host", f.Machine)
+	if p.Role == Worker {
+		n.Command = append(n.Command, "--host", p.Machine)
 	}
 	return n
 }
 
-func (f Fleet) bind(n *Node, port string) {
-	n.Address = net.JoinHostPort(f.AdvertiseHost, port)
-	n.Command = n.command(f.Binary, net.JoinHostPort(f.ListenHost, port), f.Ledgers)
+// ShareCores limits the threads of a machine's nodes.
+func ShareCores(nodes []*Node) {
+	for _, n := range nodes {
+		n.env = threadLimit(len(nodes))
+	}
 }
 
 // keepDisks refuses a layout that would strand a worker's disk or move it to another cell, and

@@ -41,7 +41,7 @@ func (f Fleet) Run(ctx context.Context, logger *slog.Logger) error {
 		}
 	}
 	defer Each(nodes, (*Node).Stop)
-	if err := startAll(ctx, nodes); err != nil {
+	if err := StartAll(ctx, nodes); err != nil {
 		return err
 	}
 	logger.Info("started", "role", f.Role, "count", len(nodes), "logs", filepath.Join(dir, logsDir))

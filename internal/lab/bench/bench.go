@@ -130,10 +130,8 @@ func (r *run) clusterConfig() cluster.Config {
 	}
 	config.Flags = map[cluster.Role][]string{}
 	maps.Copy(config.Flags, r.Cluster.Flags)
-	for name, kept := range map[string]workload.Seconds{"retention": r.Workload.Fleet.RetentionS, "result-retention": r.Workload.Fleet.ResultRetentionS} {
-		if kept > 0 {
-			config.Flags[cluster.Ledger] = append([]string{fmt.Sprintf("--%s=%v", name, kept.Duration())}, config.Flags[cluster.Ledger]...)
-		}
+	if flags := r.Workload.Fleet.LedgerFlags(); len(flags) > 0 {
+		config.Flags[cluster.Ledger] = append(flags, config.Flags[cluster.Ledger]...)
 	}
 	config.StillWaiting = func(reason error) { r.progress.say("still waiting: %v", reason) }
 	return config

@@ -28,8 +28,8 @@ const (
 // onWholeMachine is what some of a workload's faults become when they hit a whole machine.
 var onWholeMachine = map[string]string{workload.Partition: workload.Split, workload.Pause: freeze, workload.WipeDisk: destroy}
 
-// A loggedFault was injected from outside. Its times are seconds since 1970, as in history.Fault.
-type loggedFault struct {
+// A LoggedFault was injected from outside. Its times are seconds since 1970, as in history.Fault.
+type LoggedFault struct {
 	Do     string  `json:"do"`
 	Amount float64 `json:"amount"`
 	// It hit every node on Hosts, or only those of Role, and also Nodes.
@@ -44,25 +44,24 @@ type loggedFault struct {
 }
 
 // AddFaultLog adds a log of faults, one JSON object after another, to shard 0's history. It
-// replaces any that was added before. It returns the workload's faults that the log lacks.
-func AddFaultLog(historyDir string, log io.Reader) (notInjected []string, err error) {
+// replaces any that was added before. It returns them as notes, with the workload's that the log lacks.
+func AddFaultLog(historyDir string, log io.Reader) (notes report.Notes, err error) {
 	var c census
 	if err := report.ReadJSON(filepath.Join(historyDir, censusFile), &c); err != nil {
-		return nil, fmt.Errorf("this must be the history of load shard 0: %w", err)
+		return notes, fmt.Errorf("this must be the history of load shard 0: %w", err)
 	}
-	var notes report.Notes
 	decoder := json.NewDecoder(log)
 	decoder.DisallowUnknownFields()
 	for {
-		var logged loggedFault
+		var logged LoggedFault
 		if err := decoder.Decode(&logged); err == io.EOF {
 			break
 		} else if err != nil {
-			return nil, fmt.Errorf("fault %d: %w", len(notes.Faults)+1, err)
+			return notes, fmt.Errorf("fault %d: %w", len(notes.Faults)+1, err)
 		}
 		fault, err := c.resolve(logged)
 		if err != nil {
-			return nil, fmt.Errorf("fault %d: %w", len(notes.Faults)+1, err)
+			return notes, fmt.Errorf("fault %d: %w", len(notes.Faults)+1, err)
 		}
 		notes.Faults = append(notes.Faults, fault)
 	}
@@ -71,20 +70,20 @@ func AddFaultLog(historyDir string, log io.Reader) (notInjected []string, err er
 	earlier, _ := filepath.Glob(filepath.Join(historyDir, faultsSource+"-*"))
 	for _, path := range earlier {
 		if err := os.Remove(path); err != nil {
-			return nil, err
+			return notes, err
 		}
 	}
 	writer, err := history.NewWriter(historyDir, faultsSource)
 	if err != nil {
-		return nil, err
+		return notes, err
 	}
 	for _, fault := range notes.Faults {
 		writer.Add(&fault)
 	}
-	return notes.NotInjected, errors.Join(writer.Close(), notes.Save(historyDir, writer.Name()))
+	return notes, errors.Join(writer.Close(), notes.Save(historyDir, writer.Name()))
 }
 
-func (c *census) resolve(l loggedFault) (history.Fault, error) {
+func (c *census) resolve(l LoggedFault) (history.Fault, error) {
 	at := func(seconds float64) history.Time { return history.Time(seconds * 1e9) }
 	f := history.Fault{
 		Do: l.Do, Amount: l.Amount,

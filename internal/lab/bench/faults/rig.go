@@ -94,7 +94,7 @@ func (r *Rig) mountDisks() error {
 			continue
 		}
 		if f.Among == "" {
-			mayBeHit = r.draw(i, mayBeHit)
+			mayBeHit = workload.Draw(r.seed, i, f, mayBeHit)
 		}
 		for _, t := range mayBeHit {
 			if t.dir != "" && t.disk == nil {

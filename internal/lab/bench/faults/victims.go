@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -32,7 +30,7 @@ func (r *Rig) victims(ctx context.Context, i int) ([]*target, error) {
 	case len(candidates) < max(1, f.Count):
 		return nil, fmt.Errorf("there are only %d such nodes", len(candidates))
 	}
-	return r.draw(i, candidates), nil
+	return workload.Draw(r.seed, i, f, candidates), nil
 }
 
 // candidates returns the targets that fit a fault, whatever their duties.
@@ -45,16 +43,6 @@ func (r *Rig) candidates(f workload.Fault) (fit []*target) {
 		}
 	}
 	return fit
-}
-
-// draw picks the ith fault's victims. The same seed and candidates give the same ones.
-func (r *Rig) draw(i int, candidates []*target) []*target {
-	f := r.faults[i]
-	rand.New(rand.NewPCG(r.seed, ^uint64(i))).Shuffle(len(candidates), func(a, b int) {
-		candidates[a], candidates[b] = candidates[b], candidates[a]
-	})
-	count := max(1, f.Count, len(f.Names), int(math.Round(f.Fraction*float64(len(candidates)))))
-	return candidates[:min(count, len(candidates))]
 }
 
 // onDuty returns the names or addresses of the witnesses and of the ledgers' leaders, as the first

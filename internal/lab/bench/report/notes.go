@@ -77,25 +77,31 @@ func (n Notes) Save(dir, historyFile string) error {
 	return WriteJSON(filepath.Join(dir, strings.TrimSuffix(historyFile, filepath.Ext(historyFile))+notesSuffix), n)
 }
 
-// Gather makes a report of all the notes and findings in or under some directories.
-func Gather(dirs []string) (*Report, error) {
-	var findings []*check.Findings
-	var notes []Notes
+// ReadNotes returns all the notes in or under some directories.
+func ReadNotes(dirs ...string) ([]Notes, error) { return readAll[Notes](dirs, notesSuffix) }
+
+func readAll[T any](dirs []string, suffix string) (all []T, _ error) {
 	for _, dir := range dirs {
 		err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
-			switch {
-			case strings.HasSuffix(path, notesSuffix):
-				notes = append(notes, Notes{})
-				return ReadJSON(path, &notes[len(notes)-1])
-			case strings.HasSuffix(path, findingsSuffix):
-				findings = append(findings, new(check.Findings))
-				return ReadJSON(path, findings[len(findings)-1])
+			if !strings.HasSuffix(path, suffix) {
+				return err
 			}
-			return err
+			all = append(all, *new(T))
+			return ReadJSON(path, &all[len(all)-1])
 		})
 		if err != nil {
 			return nil, err
 		}
+	}
+	return all, nil
+}
+
+// Gather makes a report of all the notes and findings in or under some directories.
+func Gather(dirs []string) (*Report, error) {
+	notes, notesErr := ReadNotes(dirs...)
+	findings, err := readAll[*check.Findings](dirs, findingsSuffix)
+	if err := errors.Join(notesErr, err); err != nil {
+		return nil, err
 	}
 	if len(findings) == 0 {
 		return nil, errors.New("there is no file named *" + findingsSuffix + "; save what 'swarmbox check --shard' prints under such a name")

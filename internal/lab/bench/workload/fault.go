@@ -2,6 +2,8 @@ package workload
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -89,6 +91,15 @@ func (f Fault) OnNetwork() bool { return slices.Contains(networkFaults, f.Do) }
 
 // IsFault says whether do is something that a fault does.
 func IsFault(do string) bool { return slices.Contains(allFaults, do) }
+
+// Draw picks the victims of a workload's ith fault. The same seed and candidates give the same ones.
+func Draw[T any](seed uint64, i int, f Fault, candidates []T) []T {
+	rand.New(rand.NewPCG(seed, ^uint64(i))).Shuffle(len(candidates), func(a, b int) {
+		candidates[a], candidates[b] = candidates[b], candidates[a]
+	})
+	count := max(1, f.Count, len(f.Names), int(math.Round(f.Fraction*float64(len(candidates)))))
+	return candidates[:min(count, len(candidates))]
+}
 
 func (f Fault) String() string { return fmt.Sprintf("%s %s at %g s", f.Do, f.Role, f.AtS) }
 

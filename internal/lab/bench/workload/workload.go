@@ -62,6 +62,17 @@ type Fleet struct {
 	ResultRetentionS Seconds `json:"result_retention_s,omitempty"`
 }
 
+// LedgerFlags returns those that the fleet asks for.
+func (f Fleet) LedgerFlags() (flags []string) {
+	if f.RetentionS > 0 {
+		flags = append(flags, fmt.Sprint("--retention=", f.RetentionS.Duration()))
+	}
+	if f.ResultRetentionS > 0 {
+		flags = append(flags, fmt.Sprint("--result-retention=", f.ResultRetentionS.Duration()))
+	}
+	return flags
+}
+
 // Workers is a group of like workers.
 type Workers struct {
 	Count     int `json:"count"`

@@ -1,0 +1,117 @@
+package machines
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/lab/bench"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/faults"
+	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
+	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
+)
+
+// ownFaultsFile outlasts a crash of the machine.
+const ownFaultsFile = "own-faults.log"
+
+// canInject reports whether machines can do a fault to their own processes, with no word between them.
+func (m *machine) canInject(f workload.Fault) bool {
+	if f.Role == workload.Store {
+		return m.Weed != "" && f.Fraction == 1 && (f.Do == workload.Kill || f.Do == workload.Pause)
+	}
+	return f.Among == "" && len(f.Names) == 0 && slices.Contains([]string{workload.Kill, workload.Pause, workload.WipeDisk}, f.Do)
+}
+
+func (m *machine) outsideFaults() []workload.Fault {
+	return slices.DeleteFunc(slices.Clone(m.Workload.Faults), m.canInject)
+}
+
+// victims returns this machine's share of the ith fault's, which every machine draws alike.
+func (m *machine) victims(i int) (names []string, nodes []*cluster.Node) {
+	f := m.Workload.Faults[i]
+	candidates := m.where(func(n place) bool {
+		hasRole := f.Role == string(n.role) || f.Role == workload.All || f.Role == workload.State && n.role == cluster.Ledger
+		return hasRole && (f.Cell == nil || *f.Cell == n.cell && n.role != cluster.Scheduler)
+	})
+	for _, n := range workload.Draw(m.Workload.Seed, i, f, candidates) {
+		if n.machine == m.Number {
+			names, nodes = append(names, m.name(n)), append(nodes, m.own[m.name(n)])
+		}
+	}
+	return names, nodes
+}
+
+// leftDown reports whether a fault that is never undone hits a node.
+func (m *machine) leftDown(name string) bool {
+	for i, f := range m.Workload.Faults {
+		if names, _ := m.victims(i); m.canInject(f) && f.ForS == nil && slices.Contains(names, name) {
+			return true
+		}
+	}
+	return false
+}
+
+// inject does and undoes this machine's share of the ith fault, and logs it.
+func (m *machine) inject(ctx context.Context, i int) error {
+	f := m.Workload.Faults[i]
+	at := m.Start.Add(f.AtS.Duration())
+	if !m.canInject(f) || time.Now().After(at) {
+		return nil
+	}
+	names, do, undo := m.means(ctx, i)
+	if len(names) == 0 || !ctxtime.Sleep(ctx, time.Until(at)) {
+		return nil
+	}
+	now := func() float64 { return float64(time.Now().UnixMicro()) / 1e6 }
+	logged := bench.LoggedFault{Do: f.Do, Nodes: names, From: now()}
+	err := do()
+	logged.InForce = now()
+	m.say("%v: %d here", f, len(names))
+	if f.ForS != nil && ctxtime.Sleep(ctx, time.Until(at.Add(f.ForS.Duration()))) {
+		logged.Undoing = now()
+		err = errors.Join(err, undo())
+		logged.Until = now()
+		m.say("%v: undone", f)
+	}
+	if err != nil {
+		return fmt.Errorf("%v: %w", f, err)
+	}
+	log, err := os.OpenFile(m.path(ownFaultsFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND|os.O_SYNC, 0o644)
+	if err != nil {
+		return err
+	}
+	return errors.Join(json.NewEncoder(log).Encode(logged), log.Close())
+}
+
+func (m *machine) means(ctx context.Context, i int) (names []string, do, undo func() error) {
+	f := m.Workload.Faults[i]
+	switch {
+	case f.Role == workload.Store && m.store == nil:
+		return nil, nil, nil
+	case f.Role == workload.Store && f.Do == workload.Pause:
+		return []string{faults.StoreName}, m.store.Pause, m.store.Resume
+	case f.Role == workload.Store:
+		return []string{faults.StoreName}, func() error { m.store.Kill(); return nil }, func() error { return m.store.Start(ctx) }
+	}
+	names, nodes := m.victims(i)
+	each := func(step func(*cluster.Node)) func() error {
+		return func() error { cluster.Each(nodes, step); return nil }
+	}
+	if f.Do == workload.Pause {
+		return names, each((*cluster.Node).Pause), each((*cluster.Node).Resume)
+	}
+	return names, func() (err error) {
+		cluster.Each(nodes, (*cluster.Node).Kill)
+		for _, n := range nodes {
+			if f.Do == workload.WipeDisk {
+				err = errors.Join(err, os.RemoveAll(n.Dir))
+			}
+		}
+		return err
+	}, func() error { return cluster.StartAll(ctx, nodes) }
+}
