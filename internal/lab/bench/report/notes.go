@@ -1,6 +1,7 @@
 package report
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -121,11 +122,24 @@ func ReadJSON(path string, into any) error {
 	return nil
 }
 
-// WriteJSON writes a file for people and programs alike.
+// WriteJSON writes an object with a line for each field, so that a report is short enough to keep.
 func WriteJSON(path string, value any) error {
-	text, err := json.MarshalIndent(value, "", " ")
+	text, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(text, '\n'), 0o644)
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	if _, err := decoder.Token(); err != nil {
+		return err
+	}
+	var lines []string
+	for decoder.More() {
+		var field json.RawMessage
+		name, err := decoder.Token()
+		if err := errors.Join(err, decoder.Decode(&field)); err != nil {
+			return err
+		}
+		lines = append(lines, fmt.Sprintf(" %q: %s", name, field))
+	}
+	return os.WriteFile(path, fmt.Appendf(nil, "{\n%s\n}\n", strings.Join(lines, ",\n")), 0o644)
 }
