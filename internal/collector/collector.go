@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/swarmbox/swarmbox/internal/collector/store"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
@@ -93,7 +91,8 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 	}
 	go c.sweepLoop()
 	go c.fileLoop()
-	server := config.Network.NewServer(grpc.InTapHandle(c.admit))
+	server := config.Network.NewServer()
+	server.Admit = c.admit
 	nodev1.RegisterCollectorServer(server, c)
 	if err := rpc.Serve(ctx, server, config.Listener); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/collector/segment"
-	"github.com/swarmbox/swarmbox/internal/collector/shipment"
 	"github.com/swarmbox/swarmbox/internal/collector/store"
 	"github.com/swarmbox/swarmbox/internal/platform/rpc/rpctest"
 	"github.com/swarmbox/swarmbox/internal/platform/topology"
@@ -127,7 +127,7 @@ func (c client) ship(ids ...string) error {
 		result, _ := (&apiv1.Result{Id: id}).MarshalVT()
 		req.Shipments = append(req.Shipments, &nodev1.Shipment{Exit: &nodev1.Change{Run: "run"}, Result: result})
 	}
-	_, err := c.Ship(shipment.DeclareBytes(c.t.Context(), req.SizeVT()), req)
+	_, err := c.Ship(c.t.Context(), req)
 	return err
 }
 
@@ -234,10 +234,10 @@ func TestCallsAreRefusedUnreadWhileOthersHoldTheMemory(t *testing.T) {
 	c := newCell(t)
 	collector := c.start(t).await(true)
 	c.putHangs.Store(true)
-	ctx, cancel := context.WithCancel(shipment.DeclareBytes(t.Context(), maxAdmittedBytes))
-	go func() {
-		_, _ = collector.Ship(ctx, &nodev1.ShipRequest{Shipments: []*nodev1.Shipment{{Exit: &nodev1.Change{}}}})
-	}()
+	ctx, cancel := context.WithCancel(t.Context())
+	holder := &nodev1.ShipRequest{Worker: strings.Repeat("w", maxAdmittedBytes/2), Shipments: []*nodev1.Shipment{{Exit: &nodev1.Change{}}}}
+	holder.Worker += strings.Repeat("w", maxAdmittedBytes-holder.SizeVT())
+	go func() { _, _ = collector.Ship(ctx, holder) }()
 	require.Eventually(t, func() bool { return c.hungPuts.Load() == 1 }, patience, poll)
 	require.ErrorContains(t, collector.ship(), "busy")
 	c.putHangs.Store(false)

@@ -7,10 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"google.golang.org/grpc/tap"
-
 	"github.com/swarmbox/swarmbox/internal/collector/segment"
-	"github.com/swarmbox/swarmbox/internal/collector/shipment"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/platform/metrics"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -25,18 +22,18 @@ const (
 	commitTimeout    = 10 * time.Second
 )
 
-// admit refuses a Ship call from its header alone, before its results take any memory.
-func (c *collector) admit(ctx context.Context, call *tap.Info) (context.Context, error) {
-	if call.FullMethodName != nodev1.Collector_Ship_FullMethodName {
-		return ctx, nil
+// admit refuses a Ship call by its size alone, before its results take any memory.
+func (c *collector) admit(ctx context.Context, method string, size int) error {
+	if method != nodev1.Collector_Ship_FullMethodName {
+		return nil
 	}
-	bytes := shipment.DeclaredBytes(call.Header)
+	bytes := int64(size)
 	if c.admittedBytes.Add(bytes)-bytes >= maxAdmittedBytes {
 		c.admittedBytes.Add(-bytes)
-		return ctx, c.unavailable("it is busy")
+		return c.unavailable("it is busy")
 	}
 	context.AfterFunc(ctx, func() { c.admittedBytes.Add(-bytes) })
-	return ctx, nil
+	return nil
 }
 
 // Ship returns once the results are stored and committed. With none, it says whether to send some.

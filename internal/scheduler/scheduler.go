@@ -67,7 +67,7 @@ func New(cfg Config) *Scheduler {
 		cfg:      cfg,
 		ledgers:  ledgerclient.New(cfg.Network, cfg.Ledgers),
 		peers:    rpc.NewPeers(cfg.Network),
-		view:     placement.NewView(len(cfg.Ledgers), func(address string) placement.Conn { return cfg.Network.Dial(address) }),
+		view:     placement.NewView(len(cfg.Ledgers), func(address string) placement.Conn { return cfg.Network.DialNode(address) }),
 		hedges:   newHedgeBudget(),
 		backlogs: backlogs{cells: make([]backlog, len(cfg.Ledgers))},
 		creating: make(chan struct{}, maxCreatingCalls),

@@ -66,8 +66,7 @@ func serveFakeLedger(b *testing.B, every time.Duration, sent *atomic.Int64) (add
 	require.NoError(b, err)
 	server := rpc.Network{}.NewServer()
 	nodev1.RegisterLedgerServer(server, &fakeLedger{address: listener.Addr().String(), every: every, sent: sent})
-	go server.Serve(listener)
-	b.Cleanup(server.Stop)
+	go server.Serve(b.Context(), listener)
 	return listener.Addr().String()
 }
 

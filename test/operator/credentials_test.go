@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
 
 	"github.com/swarmbox/swarmbox/client"
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
@@ -23,6 +24,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/platform/credentials"
 	"github.com/swarmbox/swarmbox/internal/platform/rpc"
+	"github.com/swarmbox/swarmbox/internal/platform/rpc/wire"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -62,7 +64,7 @@ func TestCredentials(t *testing.T) {
 		require.NoError(t, os.RemoveAll(ledgers[0].Dir))
 		require.NoError(t, ledgers[0].Start())
 		scheduler := nodeNetwork(t, c.set.RoleDir(credentials.Scheduler), credentials.Scheduler)
-		conn := dial(t, scheduler, ledgers[0].Address)
+		conn := dialNode(t, scheduler, ledgers[0].Address)
 		require.Eventually(t, func() bool { return probe(t, conn, nodev1.Ledger_ListRuns_FullMethodName) == nil }, patience, 100*time.Millisecond)
 		ledgers[1].Kill()
 		runJob(t, c.trainer, 1, 20)
@@ -111,8 +113,14 @@ func dial(t *testing.T, network rpc.Network, address string) *grpc.ClientConn {
 	return conn
 }
 
+func dialNode(t *testing.T, network rpc.Network, address string) grpc.ClientConnInterface {
+	conn := network.DialNode(address)
+	t.Cleanup(func() { _ = conn.Close() })
+	return conn
+}
+
 // probe makes any call with an empty request, and returns how it failed.
-func probe(t *testing.T, conn *grpc.ClientConn, method string) *apiv1.Error {
+func probe(t *testing.T, conn grpc.ClientConnInterface, method string) *apiv1.Error {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	return apiv1.ErrorOf(conn.Invoke(ctx, method, &apiv1.Empty{}, &apiv1.Empty{}))
@@ -164,11 +172,14 @@ func (c secured) testClients(t *testing.T) {
 	require.Contains(t, string(out), "SWARMBOX_TOKEN")
 }
 
-// raw dials with any TLS settings, and with the client's token.
-func (c secured) raw(t *testing.T, config *tls.Config, address string) *grpc.ClientConn {
+// raw dials a node with any TLS settings.
+func raw(t *testing.T, config *tls.Config, address string) grpc.ClientConnInterface {
 	config = config.Clone()
 	config.InsecureSkipVerify = true
-	return dial(t, rpc.Network{Client: &credentials.Client{TLS: config, Token: c.Network.Client.Token}}, address)
+	anyone := func(*tls.ConnectionState, string) error { return nil }
+	conn := wire.Dial(wire.Config{Codec: encoding.GetCodecV2("proto"), MaxMessageBytes: rpc.MaxMessageBytes, TLS: config, Allow: anyone}, address, patience)
+	t.Cleanup(func() { _ = conn.Close() })
+	return conn
 }
 
 func (c secured) testNodePorts(t *testing.T) {
@@ -177,13 +188,13 @@ func (c secured) testNodePorts(t *testing.T) {
 			continue
 		}
 		// Only a connection that is let in can learn that there is no such service.
-		letIn := func(conn *grpc.ClientConn) bool {
+		letIn := func(conn grpc.ClientConnInterface) bool {
 			return strings.Contains(probe(t, conn, "/no/such").Message, "unknown service")
 		}
-		require.True(t, letIn(c.raw(t, presenting(c.intruder), n.Address)), n.Name)
-		require.False(t, letIn(dial(t, rpc.Network{}, n.Address)), "%s, with no TLS", n.Name)
-		require.False(t, letIn(c.raw(t, c.Network.Client.TLS, n.Address)), "%s, with a client's token", n.Name)
-		require.False(t, letIn(c.raw(t, presenting(c.foreigner), n.Address)), "%s, from another cluster", n.Name)
+		require.True(t, letIn(raw(t, presenting(c.intruder), n.Address)), n.Name)
+		require.False(t, letIn(dialNode(t, rpc.Network{}, n.Address)), "%s, with no TLS", n.Name)
+		require.False(t, letIn(raw(t, c.Network.Client.TLS, n.Address)), "%s, with a client's token", n.Name)
+		require.False(t, letIn(raw(t, presenting(c.foreigner), n.Address)), "%s, from another cluster", n.Name)
 	}
 }
 
@@ -207,13 +218,13 @@ func (c secured) testRoles(t *testing.T) {
 		cluster.Ledger: "Ledger/Watch Ledger/Status Ledger/List Ledger/ListRuns Ledger/CancelRun Ledger/AcceptKeyLoss " +
 			"Ledger/Announce Ledger/Commit Ledger/Feed Ledger/Tail Ledger/File Ledger/NoteDamage Ledger/Garbage",
 	} {
-		conn := dial(t, c.intruder, c.Role(role)[0].Address)
+		conn := dialNode(t, c.intruder, c.Role(role)[0].Address)
 		for method := range strings.FieldsSeq(methods) {
 			require.Equal(t, apiv1.Error_forbidden, probe(t, conn, "/swarmbox.node.v1."+method).GetCode(), method)
 		}
 	}
 	scheduler := nodeNetwork(t, c.set.RoleDir(credentials.Scheduler), credentials.Scheduler)
-	require.Equal(t, apiv1.Error_forbidden, probe(t, dial(t, scheduler, c.Ledgers[0][0]), nodev1.Ledger_Publish_FullMethodName).GetCode())
+	require.Equal(t, apiv1.Error_forbidden, probe(t, dialNode(t, scheduler, c.Ledgers[0][0]), nodev1.Ledger_Publish_FullMethodName).GetCode())
 }
 
 func (c secured) testImpersonation(t *testing.T) {
@@ -225,7 +236,7 @@ func (c secured) testImpersonation(t *testing.T) {
 	require.NoError(t, err)
 	cells := ledgerclient.New(c.intruder, c.Ledgers)
 	defer cells.Close()
-	collector := nodev1.NewCollectorClient(dial(t, c.intruder, c.Role(cluster.Collector)[0].Address))
+	collector := nodev1.NewCollectorClient(dialNode(t, c.intruder, c.Role(cluster.Collector)[0].Address))
 
 	exit := &nodev1.Change{Seq: id.Seq, Run: "victim", State: apiv1.State_exited, Reason: apiv1.Reason_completed}
 	forged, err := (&apiv1.Result{Id: victim.Id, Run: "victim", Stdout: []byte("forged")}).MarshalVT()

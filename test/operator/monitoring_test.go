@@ -73,7 +73,7 @@ func (s series) has(prefix string) bool {
 
 // provokeFailures makes a worker refuse an offer and fail a call, since neither has a series before.
 func provokeFailures(t *testing.T, n *cluster.Node) {
-	conn := dial(t, rpc.Network{}, n.Address)
+	conn := dialNode(t, rpc.Network{}, n.Address)
 	huge := &nodev1.PlaceRequest{Specs: []*apiv1.CreateRequest{{Command: []string{"true"}, CpuMillis: 1 << 30}}}
 	_, err := nodev1.NewWorkerClient(conn).Place(t.Context(), huge)
 	require.NoError(t, err)

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/platform/rpc"
+	"github.com/swarmbox/swarmbox/internal/platform/rpc/wire"
 	"github.com/swarmbox/swarmbox/internal/platform/topology"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -32,7 +33,7 @@ type Cells []*Cell
 func New(network rpc.Network, ledgers topology.Ledgers) Cells {
 	cells := make(Cells, len(ledgers))
 	for i, addresses := range ledgers {
-		cells[i] = &Cell{network: network, addresses: addresses, conns: make([]*grpc.ClientConn, len(addresses))}
+		cells[i] = &Cell{network: network, addresses: addresses, conns: make([]*wire.Conn, len(addresses))}
 		cells[i].preferred.Store(rand.Int32N(int32(len(addresses))))
 	}
 	return cells
@@ -58,7 +59,7 @@ type Cell struct {
 	preferred atomic.Int32 // the replica that answered last
 
 	mu    sync.Mutex
-	conns []*grpc.ClientConn
+	conns []*wire.Conn
 }
 
 // Addresses lists the replicas.
@@ -69,7 +70,7 @@ func (c *Cell) Replica(i int) nodev1.LedgerClient {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.conns[i] == nil {
-		c.conns[i] = c.network.Dial(c.addresses[i])
+		c.conns[i] = c.network.DialNode(c.addresses[i])
 	}
 	return nodev1.NewLedgerClient(c.conns[i])
 }

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"slices"
 	"strings"
@@ -82,61 +83,38 @@ func workerNamedIn(request any) (name string, ok bool) {
 	return "", false
 }
 
-func checkCaller(ctx context.Context, method string, request any) error {
-	var caller credentials.Identity
-	if p, ok := grpcpeer.FromContext(ctx); ok {
-		caller = identityIn(p.AuthInfo)
-	}
-	if !slices.Contains(callers[method], caller.Role) {
-		return apiv1.Errorf(apiv1.Error_forbidden, "a %s may not call %s", caller.Role, method)
-	}
-	if name, ok := workerNamedIn(request); ok && !caller.IsWorker(name) {
-		return apiv1.Errorf(apiv1.Error_forbidden, "the certificate of %q cannot speak for the worker %q", caller.Name, name)
+func checkCaller(caller *tls.ConnectionState, method string) error {
+	if role := credentials.PeerOf(caller).Role; !slices.Contains(callers[method], role) {
+		return apiv1.Errorf(apiv1.Error_forbidden, "a %s may not call %s", role, method)
 	}
 	return nil
 }
 
-func identityIn(info grpccredentials.AuthInfo) credentials.Identity {
-	tlsInfo, _ := info.(grpccredentials.TLSInfo)
-	return credentials.PeerOf(&tlsInfo.State)
-}
-
-func guardCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
-	if err := checkCaller(ctx, info.FullMethod, request); err != nil {
-		return nil, err
+func checkWorkerName(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+	if name, ok := workerNamedIn(request); ok {
+		if caller := callerOf(ctx); !caller.IsWorker(name) {
+			return nil, apiv1.Errorf(apiv1.Error_forbidden, "the certificate of %q cannot speak for the worker %q", caller.Name, name)
+		}
 	}
 	return next(ctx, request)
 }
 
-func guardStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, next grpc.StreamHandler) error {
-	if err := checkCaller(stream.Context(), info.FullMethod, nil); err != nil {
-		return err
+func callerOf(ctx context.Context) credentials.Identity {
+	p, ok := grpcpeer.FromContext(ctx)
+	if !ok {
+		return credentials.Identity{}
 	}
-	return next(server, stream)
+	info, _ := p.AuthInfo.(grpccredentials.TLSInfo)
+	return credentials.PeerOf(&info.State)
 }
 
-// serverCheck stops a call before it is sent to a node of the wrong role. It poses as per-call
-// credentials because no other hook sees both the method and the connection's certificate.
-type serverCheck struct{}
-
-func (serverCheck) RequireTransportSecurity() bool { return true }
-
-func (serverCheck) GetRequestMetadata(ctx context.Context, _ ...string) (map[string]string, error) {
-	call, _ := grpccredentials.RequestInfoFromContext(ctx)
-	service, _, _ := strings.Cut(strings.TrimPrefix(call.Method, "/"), "/")
-	if role := identityIn(call.AuthInfo).Role; role != servers[service] {
-		return nil, apiv1.Errorf(apiv1.Error_unavailable, "a %s may not answer %s", role, call.Method)
+// checkServer stops a call before it is sent to a node of the wrong role.
+func checkServer(server *tls.ConnectionState, method string) error {
+	service, _, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/")
+	if role := credentials.PeerOf(server).Role; role != servers[service] {
+		return apiv1.Errorf(apiv1.Error_unavailable, "a %s may not answer %s", role, method)
 	}
-	return nil, nil
-}
-
-// bearer sends a client's token with each call.
-type bearer map[string]string
-
-func (bearer) RequireTransportSecurity() bool { return true }
-
-func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return b, nil
+	return nil
 }
 
 // IsLoopback says whether only this machine can reach address, which is HOST:PORT.

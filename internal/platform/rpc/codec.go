@@ -14,7 +14,7 @@ import (
 // Traffic counts messages, and their bytes without framing.
 type Traffic struct{ Messages, Bytes atomic.Uint64 }
 
-// Sent and Received count all of this process's gRPC traffic, as a client and as a server.
+// Sent and Received count all of this process's calls, as a client and as a server.
 var Sent, Received Traffic
 
 func (t *Traffic) count(bytes int) {

@@ -4,14 +4,13 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
+	"github.com/swarmbox/swarmbox/internal/platform/rpc/wire"
 )
 
-// forgetAfter is how long an unused connection is kept. It is longer than any bounded call.
+// forgetAfter is how long an unused connection is kept.
 const forgetAfter = 5 * time.Minute
 
-// Peers shares one connection per address, and closes those that go unused. A call that may last
-// longer than a few minutes should dial its own.
+// Peers shares one connection per address, and closes those that go unused.
 type Peers struct {
 	network Network
 
@@ -21,7 +20,7 @@ type Peers struct {
 }
 
 type peer struct {
-	conn   *grpc.ClientConn
+	conn   *wire.Conn
 	usedAt time.Time
 }
 
@@ -34,19 +33,19 @@ func NewPeers(network Network) *Peers {
 func (p *Peers) Network() Network { return p.network }
 
 // Conn returns the connection to address.
-func (p *Peers) Conn(address string) *grpc.ClientConn {
+func (p *Peers) Conn(address string) *wire.Conn {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
 	found := p.peers[address]
 	if found == nil {
-		found = &peer{conn: p.network.Dial(address)}
+		found = &peer{conn: p.network.DialNode(address)}
 		p.peers[address] = found
 	}
 	found.usedAt = now
 	if now.Sub(p.sweptAt) > forgetAfter {
 		p.sweptAt = now
-		p.closeUnusedSince(now.Add(-forgetAfter))
+		p.closeIf(func(peer *peer) bool { return now.Sub(peer.usedAt) > forgetAfter && !peer.conn.Busy() })
 	}
 	return found.conn
 }
@@ -55,12 +54,12 @@ func (p *Peers) Conn(address string) *grpc.ClientConn {
 func (p *Peers) Close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.closeUnusedSince(time.Now().Add(time.Hour))
+	p.closeIf(func(*peer) bool { return true })
 }
 
-func (p *Peers) closeUnusedSince(t time.Time) {
+func (p *Peers) closeIf(unwanted func(*peer) bool) {
 	for address, peer := range p.peers {
-		if peer.usedAt.Before(t) {
+		if unwanted(peer) {
 			_ = peer.conn.Close()
 			delete(p.peers, address)
 		}

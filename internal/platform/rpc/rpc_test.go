@@ -33,8 +33,7 @@ func TestListenerNoticesAForgottenConnection(t *testing.T) {
 	require.NoError(t, err)
 	server := Network{}.NewServer()
 	apiv1.RegisterSwarmboxServer(server, quietExec{})
-	go server.Serve(back)
-	defer server.Stop()
+	go server.Serve(t.Context(), back)
 
 	front, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

@@ -21,21 +21,21 @@ func BenchmarkTLS(b *testing.B) {
 		"tls":   {load(b, set.WorkerDir("a"), worker), load(b, set.RoleDir(ledger), ledger)},
 	} {
 		client, address := networks[0], serveLedger(b, networks[1])
-		publish := func(b *testing.B, conn *grpc.ClientConn, bytes int) {
+		publish := func(b *testing.B, conn grpc.ClientConnInterface, bytes int) {
 			request := &nodev1.PublishRequest{Name: "a", Changes: []*nodev1.Change{{Key: make([]byte, bytes)}}}
 			_, err := nodev1.NewLedgerClient(conn).Publish(b.Context(), request)
 			require.NoError(b, err)
 		}
 		b.Run("connect/"+name, func(b *testing.B) {
 			for b.Loop() {
-				conn := client.Dial(address)
+				conn := client.DialNode(address)
 				publish(b, conn, 16)
 				_ = conn.Close()
 			}
 		})
 		for _, bytes := range []int{16, 1 << 20} {
 			b.Run(fmt.Sprintf("call-%d/%s", bytes, name), func(b *testing.B) {
-				conn := client.Dial(address)
+				conn := client.DialNode(address)
 				defer conn.Close()
 				for b.Loop() {
 					publish(b, conn, bytes)

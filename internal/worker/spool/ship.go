@@ -131,8 +131,7 @@ func (sh *shipper) shipBatch(ctx context.Context) error {
 func (sh *shipper) send(ctx context.Context, to nodev1.CollectorClient, shipments []*nodev1.Shipment, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	req := &nodev1.ShipRequest{Worker: sh.Worker, Shipments: shipments}
-	_, err := to.Ship(shipment.DeclareBytes(ctx, req.SizeVT()), req)
+	_, err := to.Ship(ctx, &nodev1.ShipRequest{Worker: sh.Worker, Shipments: shipments})
 	return err
 }
 

@@ -2,6 +2,7 @@
 package rpctest
 
 import (
+	"context"
 	"net"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/platform/rpc"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
 // Listen returns a listener on a free port.
@@ -21,10 +23,17 @@ func Listen(t testing.TB) net.Listener {
 
 // Serve returns the address of a server of one service.
 func Serve(t testing.TB, service *grpc.ServiceDesc, implementation any) string {
-	listener, server := Listen(t), rpc.Network{}.NewServer()
-	server.RegisterService(service, implementation)
-	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(server.Stop)
+	listener := Listen(t)
+	if service == &apiv1.Swarmbox_ServiceDesc {
+		server := rpc.Network{}.NewPublicServer()
+		server.RegisterService(service, implementation)
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(server.Stop)
+	} else {
+		server := rpc.Network{}.NewServer()
+		server.RegisterService(service, implementation)
+		go func() { _ = server.Serve(context.Background(), listener) }() // until the listener is closed
+	}
 	return listener.Addr().String()
 }
 

@@ -1,0 +1,30 @@
+// Package wire carries calls between nodes. It stands in for gRPC behind the generated stubs, with
+// the same deadlines, cancellation, streams and status errors, but without metadata.
+//
+// Most nodes are asleep most of the time, so what a message costs is the threads that it wakes. Here
+// the goroutine that has something to say writes it itself, in one system call, and each connection
+// has one goroutine, which reads.
+//
+// A connection opens with a greeting each way, inside TLS if there is any, and then carries the frames
+// of frame.go. A caller reads from client.go and a callee from server.go; both go on to call.go, then
+// link.go, then socket.go.
+package wire
+
+import (
+	"crypto/tls"
+
+	"google.golang.org/grpc/encoding"
+)
+
+// Config is what both ends need.
+type Config struct {
+	Codec           encoding.CodecV2
+	MaxMessageBytes int
+	// TLS is nil for plain TCP.
+	TLS *tls.Config
+	// Allow is asked only if there is TLS: before a request is sent, and before it is read.
+	Allow Rule
+}
+
+// A Rule says whether the other end of a connection may take part in a call.
+type Rule func(other *tls.ConnectionState, method string) error

@@ -1,0 +1,191 @@
+package wire
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+
+	"github.com/swarmbox/swarmbox/internal/timing"
+)
+
+const (
+	// These bound what a connection may take before it has shown whose it is.
+	handshakeTimeout  = 4 * timing.SlowRoundTrip
+	maxHandshakeBytes = 32 << 10
+
+	// readBufferBytes is small, since a witness has a connection from every worker. Larger bodies skip it.
+	readBufferBytes = 4 << 10
+	// The kernel looks for the other end of a connection that has been idle this long.
+	keepAliveAfter = time.Minute
+)
+
+var errProtocol = errors.New("the other end does not speak Swarmbox's protocol between nodes")
+
+// A link is one connection, at either end.
+type link struct {
+	*Config
+	socket *socket
+	stream net.Conn             // the socket, or TLS on it
+	other  *tls.ConnectionState // nil without TLS
+	large  chan struct{}        // holds a token while a large message is being sent
+	heard  atomic.Uint32        // counts frames
+
+	// The large message that is coming in. Only the reader uses this.
+	partial struct {
+		call    *call // nil if the pieces are not wanted
+		pieces  mem.BufferSlice
+		missing int
+	}
+
+	mu     sync.Mutex // guards the state of the calls too
+	calls  map[uint32]*call
+	broken error
+}
+
+// newLink returns once both ends have been greeted, or closes conn.
+func newLink(config *Config, conn net.Conn, caller bool, deadAfter time.Duration) (*link, error) {
+	l := &link{Config: config, socket: newSocket(conn), large: make(chan struct{}, 1), calls: map[uint32]*call{}}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveAfter, Interval: deadAfter})
+	}
+	l.socket.direct.dropAfter(deadAfter)
+	switch {
+	case config.TLS == nil:
+		l.stream = l.socket
+	case caller:
+		l.stream = tls.Client(l.socket, config.TLS)
+	default:
+		l.stream = tls.Server(l.socket, config.TLS)
+	}
+	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	if err := l.greet(caller); err != nil {
+		_ = conn.Close()
+		return nil, fmt.Errorf("handshake: %w", err)
+	}
+	_ = conn.SetDeadline(time.Time{})
+	l.socket.allowance = -1
+	if secure, ok := l.stream.(*tls.Conn); ok {
+		l.other = new(secure.ConnectionState())
+	}
+	return l, nil
+}
+
+// greet returns once the other end has spoken. So no call is sent to a process that is frozen, whose
+// kernel accepts connections all the same.
+func (l *link) greet(caller bool) error {
+	if caller {
+		if _, err := io.WriteString(l.stream, greeting); err != nil {
+			return err
+		}
+	}
+	heard := make([]byte, len(greeting))
+	if _, err := io.ReadFull(l.stream, heard); err != nil {
+		return err
+	}
+	if string(heard) != greeting {
+		return errProtocol
+	}
+	if caller {
+		return nil
+	}
+	_, err := io.WriteString(l.stream, greeting)
+	return err
+}
+
+func (l *link) allow(method string) error {
+	if l.other == nil {
+		return nil
+	}
+	return l.Allow(l.other, method)
+}
+
+// write does not wait, and says nothing of failure, which breaks the link and so ends its calls.
+func (l *link) write(frames ...frame) {
+	if err := writeFrames(l.stream, frames...); err != nil {
+		l.lose(err)
+	}
+}
+
+// read acts on frames until the link breaks, and never waits for anything else. It leaves to own
+// those that only one end can be sent, with their call if that is still open.
+func (l *link) read(own func(frame, *call) error) {
+	reader, header := bufio.NewReaderSize(l.stream, readBufferBytes), new([headerBytes]byte)
+	for {
+		f, buffer, err := readFrame(reader, header)
+		if err == nil {
+			l.heard.Add(1)
+			err = l.take(f, buffer, own)
+		}
+		if err != nil {
+			l.lose(err)
+			return
+		}
+	}
+}
+
+func (l *link) take(f frame, buffer mem.Buffer, own func(frame, *call) error) error {
+	l.mu.Lock()
+	c, p := l.calls[f.call], &l.partial
+	if p.call != nil && p.call.err != nil {
+		p.call, p.pieces = nil, nil
+	}
+	l.mu.Unlock()
+	switch f.kind {
+	case kindMessage:
+		if c.wants(len(f.body)) {
+			c.deliver(mem.BufferSlice{buffer})
+		}
+	case kindLarge:
+		if p.call, p.pieces, p.missing = nil, nil, f.number(); c.wants(p.missing) {
+			p.call = c
+		}
+	case kindPiece:
+		if len(f.body) == 0 || len(f.body) != min(p.missing, maxBodyBytes) {
+			return errProtocol
+		}
+		if p.missing -= len(f.body); c == nil || c != p.call {
+			buffer.Free()
+		} else if p.pieces = append(p.pieces, buffer); p.missing == 0 {
+			c.deliver(p.pieces)
+			p.call, p.pieces = nil, nil
+		}
+	case kindCredit:
+		c.credit(f.number())
+	case kindPing:
+		l.write(frame{kind: kindPong})
+	case kindPong:
+	default:
+		return own(f, c)
+	}
+	return nil
+}
+
+func (l *link) lose(cause error) {
+	l.close(status.Errorf(codes.Unavailable, "the connection to %s was lost: %v", l.socket.RemoteAddr(), cause))
+}
+
+// close ends every call with err.
+func (l *link) close(err error) {
+	l.mu.Lock()
+	calls, first := l.calls, l.broken == nil
+	if first {
+		l.calls, l.broken = nil, err
+	}
+	l.mu.Unlock()
+	if first {
+		_ = l.socket.Close()
+		for _, c := range calls {
+			c.end(err)
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package wire
+
+import (
+	"io"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// unsentBytes bounds what waits in the kernel, where a small frame cannot pass it.
+const unsentBytes = 256 << 10
+
+// direct reads and writes without telling Go's scheduler. These calls cannot block, and telling it
+// wakes its monitor thread, which costs more than they do.
+type direct struct {
+	conn    net.Conn
+	raw     syscall.RawConn // nil if conn is not a socket
+	in, out transfer
+}
+
+// A transfer holds a system call's arguments and results, so that making one allocates nothing.
+type transfer struct {
+	buffer []byte
+	n      int
+	errno  syscall.Errno
+	try    func(fd uintptr) (done bool)
+}
+
+// sends tells the race detector what package syscall would: a read comes after the write that it reads.
+var sends atomic.Uint32
+
+func (d *direct) init(conn net.Conn) {
+	d.conn = conn
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		d.raw, _ = tcp.SyscallConn()
+	}
+	d.in.try = func(fd uintptr) bool { return d.in.call(unix.SYS_RECVFROM, fd) != unix.EAGAIN }
+	d.out.try = func(fd uintptr) bool { _ = d.out.call(unix.SYS_SENDTO, fd); return true }
+}
+
+func (t *transfer) call(trap, fd uintptr) syscall.Errno {
+	n, _, errno := unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&t.buffer[0])), uintptr(len(t.buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	if t.errno = errno; errno == 0 {
+		t.n = int(n)
+	}
+	return errno
+}
+
+func (d *direct) read(p []byte) (int, error) {
+	if d.raw == nil || len(p) == 0 {
+		return d.conn.Read(p)
+	}
+	d.in.buffer, d.in.n = p, 0
+	err := d.raw.Read(d.in.try)
+	d.in.buffer = nil
+	sends.Load()
+	switch {
+	case err != nil:
+		return 0, err
+	case d.in.errno != 0:
+		return 0, d.in.errno
+	case d.in.n == 0:
+		return 0, io.EOF
+	}
+	return d.in.n, nil
+}
+
+// writeSome returns how much of p the kernel took without waiting.
+func (d *direct) writeSome(p []byte) int {
+	if d.raw == nil || len(p) == 0 {
+		return 0
+	}
+	sends.Add(1)
+	d.out.buffer, d.out.n = p, 0
+	_ = d.raw.Write(d.out.try)
+	d.out.buffer = nil
+	return d.out.n
+}
+
+// dropAfter has the kernel end the connection once its packets go unacknowledged for that long.
+func (d *direct) dropAfter(silence time.Duration) {
+	if d.raw != nil {
+		_ = d.raw.Control(func(fd uintptr) { // every TCP socket has these options
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silence.Milliseconds()))
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+		})
+	}
+}
