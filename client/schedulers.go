@@ -69,7 +69,7 @@ func newSpell() *spell {
 }
 
 func (p *pool) dial(network rpc.Network, url, address string) *scheduler {
-	s := &scheduler{url: url, pool: p, conns: []*grpc.ClientConn{network.Dial(address), network.Dial(address)}}
+	s := &scheduler{url: url, pool: p, conns: []*grpc.ClientConn{network.DialPublic(address), network.DialPublic(address)}}
 	s.SwarmboxClient, s.bulk = apiv1.NewSwarmboxClient(s.conns[0]), apiv1.NewSwarmboxClient(s.conns[1])
 	s.spell.Store(newSpell())
 	return s

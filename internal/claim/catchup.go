@@ -84,7 +84,7 @@ func (c *catchUp) copySources(ctx context.Context, merge *witness.Merge) {
 	for _, source := range sources {
 		go func() {
 			// A connection of its own, so that a large copy does not hold up votes.
-			conn := c.keeper.claimant.peers.Network().Dial(source.Address)
+			conn := c.keeper.claimant.peers.Network().DialNode(source.Address)
 			context.AfterFunc(ctx, func() { _ = conn.Close() })
 			stream := openChunks(ctx, nodev1.NewWitnessClient(conn).Copy, req)
 			header, _ := stream.next() // a source that fails has nothing to offer

@@ -17,7 +17,7 @@ import (
 func TestAStreamAnswersMostOfABatchWhileOneCellIsStopped(t *testing.T) {
 	const cells, stopped = 2, 1
 	c, a := start(t, cluster.Plan{Cells: cells, Workers: workers(6, 20)})
-	conn := rpc.Network{}.Dial(strings.TrimPrefix(a.urls[0], "http://"))
+	conn := rpc.Network{}.DialPublic(strings.TrimPrefix(a.urls[0], "http://"))
 	defer conn.Close()
 
 	batch := &apiv1.CreateBatchRequest{Requests: []*apiv1.CreateRequest{{Run: "r", Key: "no command"}}}

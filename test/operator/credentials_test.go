@@ -108,7 +108,7 @@ func nodeNetwork(t *testing.T, dir string, role credentials.Role) rpc.Network {
 }
 
 func dial(t *testing.T, network rpc.Network, address string) *grpc.ClientConn {
-	conn := network.Dial(address)
+	conn := network.DialPublic(address)
 	t.Cleanup(func() { _ = conn.Close() })
 	return conn
 }

@@ -49,7 +49,7 @@ type proxy struct {
 }
 
 func startProxy(t *testing.T, scheduler string, liar bool) (address string) {
-	p := &proxy{liar: liar, scheduler: rpc.Network{}.Dial(scheduler)}
+	p := &proxy{liar: liar, scheduler: rpc.Network{}.DialPublic(scheduler)}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer(grpc.UnaryInterceptor(p.serve))

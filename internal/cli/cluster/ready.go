@@ -56,7 +56,7 @@ func (c *Cluster) probe(ctx context.Context, n *Node, workers []*Node) error {
 		}
 		return conn.Close()
 	}
-	conn := c.Network.Dial(n.Address)
+	conn := c.Network.DialPublic(n.Address)
 	defer conn.Close()
 	fleet, err := apiv1.NewSwarmboxClient(conn).GetFleet(ctx, &apiv1.GetFleetRequest{})
 	if err != nil {

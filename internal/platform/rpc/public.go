@@ -24,9 +24,9 @@ const (
 	pingEvery = time.Minute
 )
 
-// Dial returns a connection to a scheduler's public API. It is made on first use, and made again soon
+// DialPublic returns a connection to a scheduler. It is made on first use, and made again soon
 // after it breaks.
-func (n Network) Dial(address string) *grpc.ClientConn {
+func (n Network) DialPublic(address string) *grpc.ClientConn {
 	conn, err := grpc.NewClient("passthrough:///"+address, append(n.dialSecurity(),
 		grpc.WithNoProxy(),
 		experimental.WithBufferPool(buffers.Pool),
@@ -43,7 +43,7 @@ func (n Network) Dial(address string) *grpc.ClientConn {
 	)...)
 	if err != nil {
 		// Only a target that is not a URL gets here. Calls to an empty one fail, as they should.
-		return n.Dial("invalid")
+		return n.DialPublic("invalid")
 	}
 	return conn
 }

@@ -40,7 +40,7 @@ func TestTokens(t *testing.T) {
 	}
 
 	for token, want := range map[string]apiv1.Error_Code{good.Token: 0, "wrong": apiv1.Error_unauthenticated} {
-		conn := rpc.Network{Client: &credentials.Client{TLS: good.TLS, Token: token}}.Dial(address)
+		conn := rpc.Network{Client: &credentials.Client{TLS: good.TLS, Token: token}}.DialPublic(address)
 		defer conn.Close()
 		api := apiv1.NewSwarmboxClient(conn)
 		_, err := api.Create(t.Context(), &apiv1.CreateRequest{})

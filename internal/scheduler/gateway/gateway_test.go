@@ -85,7 +85,7 @@ func requireError(t *testing.T, status int, body string) {
 
 func TestBothProtocolsShareThePort(t *testing.T) {
 	address := serve(t, Config{})
-	conn := rpc.Network{}.Dial(address)
+	conn := rpc.Network{}.DialPublic(address)
 	defer conn.Close()
 	created, err := apiv1.NewSwarmboxClient(conn).Create(t.Context(), &apiv1.CreateRequest{Run: "r"})
 	require.NoError(t, err)

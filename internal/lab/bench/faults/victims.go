@@ -68,7 +68,7 @@ func (r *Rig) onDuty(ctx context.Context) (_ map[string]bool, err error) {
 func (r *Rig) askFleet(ctx context.Context, address string) (*apiv1.Fleet, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	conn := r.Network.Dial(address)
+	conn := r.Network.DialPublic(address)
 	defer conn.Close()
 	return apiv1.NewSwarmboxClient(conn).GetFleet(ctx, &apiv1.GetFleetRequest{})
 }
