@@ -98,12 +98,12 @@ func (l *Log) inspect(damage error) (contents, error) {
 }
 
 func (l *Log) findSource(ctx context.Context, own contents) (source, error) {
-	all, err := l.survey(ctx, leadsPath, leadsTimeout)
+	all, err := l.survey(ctx, leadsPath)
 	if leader := slices.IndexFunc(all, func(s standing) bool { return s.Leads }); leader >= 0 {
 		return source{replica: leader, leads: true}, nil
 	}
 	if err == nil {
-		all, err = l.survey(ctx, standingPath, standingTimeout)
+		all, err = l.survey(ctx, standingPath)
 	}
 	if err != nil {
 		return source{}, fmt.Errorf("no peer leads, so all must answer: %w", err)

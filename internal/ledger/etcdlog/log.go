@@ -20,13 +20,15 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/platform/credentials"
+	"github.com/swarmbox/swarmbox/internal/timing"
 )
 
 // MaxEntryBytes is the largest entry that Append takes.
 const MaxEntryBytes = 8 << 20
 
 // requestTimeout ends the wait for a request that was dropped on its way to the leader.
-const requestTimeout = 3 * time.Second
+// A follower's takes two round trips.
+const requestTimeout = 2*timing.SlowRoundTrip + time.Second
 
 var (
 	// ErrCatchingUp means that this replica cannot answer yet. Another may.
@@ -94,7 +96,7 @@ func (l *Log) Run(ctx context.Context) (err error) {
 	}
 	defer lock.Close()
 	// An answer may be a while in starting: the peer first commits an entry and reads its WAL.
-	if l.peers, err = newTransport(l.cfg, standingTimeout); err != nil {
+	if l.peers, err = newTransport(l.cfg, answerTimeout); err != nil {
 		return err
 	}
 	port, err := listen(l.cfg, l.handler())

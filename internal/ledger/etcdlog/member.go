@@ -24,6 +24,7 @@ import (
 
 const (
 	// A follower calls an election after 400 to 750 ms of silence, so that two rounds fit in 2 s.
+	// On a slow network it waits longer; see pace.go.
 	tick          = 50 * time.Millisecond
 	electionTicks = 8
 
@@ -40,6 +41,7 @@ var errEtcdStopped = errors.New("etcd stopped")
 type member struct {
 	etcd     *etcdserver.EtcdServer
 	handler  http.Handler
+	pace     *pace
 	caughtUp atomic.Bool
 	// reign ends when the leader is lost or replaced, and with it the requests sent to that leader.
 	reign atomic.Pointer[context.Context]
@@ -81,11 +83,12 @@ func startMember(cfg Config, dataDir string) (*member, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
-	if err := redialSilentStreams(server, cfg); err != nil {
+	pace := &pace{self: cfg.Self, peers: make([]heard, len(cfg.Peers))}
+	if err := adapt(server, cfg, pace); err != nil {
 		return nil, err
 	}
 	server.Start()
-	return &member{etcd: server, handler: etcdhttp.NewPeerHandler(server.Logger(), server)}, nil
+	return &member{etcd: server, handler: etcdhttp.NewPeerHandler(server.Logger(), server), pace: pace}, nil
 }
 
 // run feeds f until ctx ends, which returns nil, or something fails. The caller then stops etcd.
@@ -146,17 +149,21 @@ func (m *member) trackLeader(ctx context.Context, newLeader func(replica int)) {
 	poll := time.NewTicker(2 * tick)
 	defer poll.Stop()
 	for ctx.Err() == nil {
-		changed, leader := m.etcd.LeaderChangedNotify(), m.etcd.Lead()
+		changed := m.etcd.LeaderChangedNotify()
+		leader, known := m.leader()
 		reign, end := context.WithCancel(ctx)
 		m.reign.Store(&reign)
-		if replica, ok := m.leader(); ok {
-			newLeader(replica)
+		if known {
+			newLeader(leader)
 		}
-		for reign.Err() == nil && m.etcd.Lead() == leader {
+		for reign.Err() == nil {
 			select {
 			case <-changed:
 				end()
 			case <-poll.C:
+				if now, ok := m.leader(); now != leader || ok != known {
+					end()
+				}
 			case <-ctx.Done():
 			}
 		}
@@ -183,7 +190,7 @@ func (m *member) withLeader(ctx context.Context, request func(context.Context) e
 
 func (m *member) leader() (replica int, ok bool) {
 	id := m.etcd.Leader()
-	if id == 0 {
+	if id == 0 || !m.pace.inTouch(time.Now()) {
 		return 0, false
 	}
 	return int(id - memberID(0)), true

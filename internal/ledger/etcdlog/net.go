@@ -1,30 +1,31 @@
 package etcdlog
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"path/filepath"
-	"reflect"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
-	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"github.com/swarmbox/swarmbox/internal/platform/credentials"
+	"github.com/swarmbox/swarmbox/internal/platform/redial"
+	"github.com/swarmbox/swarmbox/internal/timing"
 )
 
 // All listening and dialling is set up here.
 
 const (
 	// A stream that is silent for this long is dialled afresh, rather than left to TCP's backoff,
-	// which can outlast a cut by as long again.
-	streamTimeout = 1500 * time.Millisecond
-	// dialTimeout is shorter than TCP's own wait between tries, so that a mended link is found soon.
-	dialTimeout = 400 * time.Millisecond
-	// transferTimeout ends a write or a copy of a peer's log that makes no progress.
+	// which can outlast a cut by as long again. It outlasts the silence when a link suddenly slows,
+	// and TCP waits a round trip before it sends more.
+	streamTimeout = timing.SlowRoundTrip * 3 / 2
+	// transferTimeout ends a write to a peer that makes no progress.
 	transferTimeout = 3 * time.Second
 )
 
@@ -70,39 +71,31 @@ func listen(cfg Config, handler http.Handler) (*http.Server, error) {
 
 // newTransport returns a transport whose connections end after readTimeout of silence.
 func newTransport(cfg Config, readTimeout time.Duration) (*http.Transport, error) {
-	t, err := transport.NewTimeoutTransport(cfg.peerTLS(), dialTimeout, readTimeout, transferTimeout)
+	t, err := transport.NewTransport(cfg.peerTLS(), 0)
 	if err != nil {
 		return nil, err
 	}
-	// etcd 3.7 puts the timeouts in Dial, and then also sets DialContext, which net/http prefers.
-	t.DialContext, t.Proxy = nil, nil
+	t.Proxy, t.MaxIdleConnsPerHost = nil, -1 // an idle connection would time out
+	t.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, readTimeout)
+		defer cancel()
+		conn, err := redial.Dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		return impatientConn{conn, readTimeout}, nil
+	}
 	return t, nil
 }
 
-// redialSilentStreams makes a server that has not started use newTransport for its Raft streams.
-// With its own, for the reason given there, they never time out. etcd has no setting for this, so
-// we reach into it. If a new version moves these fields, every test fails.
-func redialSilentStreams(server *etcdserver.EtcdServer, cfg Config) error {
-	streams, err := newTransport(cfg, streamTimeout)
-	if err != nil {
-		return err
-	}
-	raft := private[rafthttp.Transporter](server, "r", "transport")
-	(*raft).RemoveAllPeers()
-	*private[http.RoundTripper](*raft, "streamRt") = streams
-	for replica := range cfg.Peers {
-		if replica != cfg.Self {
-			(*raft).AddPeer(memberID(replica), []string{cfg.peerURL(replica).String()})
-		}
-	}
-	return nil
+type impatientConn struct {
+	net.Conn
+	readTimeout time.Duration
 }
 
-// private returns the address of an unexported field. It panics if there is none of type T.
-func private[T any](owner any, path ...string) *T {
-	field := reflect.ValueOf(owner).Elem()
-	for _, name := range path {
-		field = field.FieldByName(name)
+func (c impatientConn) Read(b []byte) (int, error) {
+	if err := c.SetReadDeadline(time.Now().Add(c.readTimeout)); err != nil {
+		return 0, err
 	}
-	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*T)
+	return c.Conn.Read(b)
 }

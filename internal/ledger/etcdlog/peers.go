@@ -15,6 +15,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
 )
 
 // What a starting replica asks its peers, on the port that etcd uses and whether or not etcd runs.
@@ -23,8 +25,8 @@ const (
 	standingPath = "/join/standing" // a whole standing, which may take a read of the WAL
 	logPath      = "/join/log"      // a tail, then the database if the asker needs it
 
-	leadsTimeout    = 500 * time.Millisecond
-	standingTimeout = 10 * time.Second
+	// answerTimeout has room for a new connection over a slow link, and for a read of the WAL.
+	answerTimeout = 10 * time.Second
 
 	maxQuestionBytes = 4 << 10
 )
@@ -85,6 +87,9 @@ func (l *Log) leads() bool {
 }
 
 func (l *Log) serveLeads(_ context.Context, w io.Writer, _ question) error {
+	if m := l.member.Load(); m != nil {
+		m.pace.asked(time.Now())
+	}
 	return json.NewEncoder(w).Encode(standing{Leads: l.leads()})
 }
 
@@ -183,29 +188,43 @@ func (l *Log) ask(ctx context.Context, replica int, path string, q question) (io
 	return reply.Body, nil
 }
 
-// survey asks all peers at once for their standing. It returns early if one leads.
-func (l *Log) survey(ctx context.Context, path string, timeout time.Duration) ([]standing, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+// survey asks all peers at once for their standing. It returns early if one leads, and while it waits
+// for a silent peer it asks the others again, since they may elect one.
+func (l *Log) survey(ctx context.Context, path string) ([]standing, error) {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	all, failures := make([]standing, len(l.cfg.Peers)), make([]error, len(l.cfg.Peers))
-	var wg sync.WaitGroup
+	var first, every sync.WaitGroup
 	for replica := range l.cfg.Peers {
 		if replica == l.cfg.Self {
 			continue
 		}
-		wg.Go(func() {
-			body, err := l.ask(ctx, replica, path, question{})
-			if err == nil {
-				defer body.Close()
-				err = json.NewDecoder(body).Decode(&all[replica])
+		first.Add(1)
+		every.Go(func() {
+			all[replica], failures[replica] = l.askStanding(ctx, replica, path)
+			first.Done()
+			for !all[replica].Leads && ctxtime.Sleep(ctx, joinRetryGap) {
+				if again, _ := l.askStanding(ctx, replica, leadsPath); again.Leads {
+					all[replica], failures[replica] = again, nil
+				}
 			}
-			if failures[replica] = err; all[replica].Leads {
-				cancel()
-			}
+			cancel()
 		})
 	}
-	wg.Wait()
+	first.Wait()
+	cancel()
+	every.Wait()
 	return all, errors.Join(failures...)
+}
+
+func (l *Log) askStanding(ctx context.Context, replica int, path string) (s standing, err error) {
+	body, err := l.ask(ctx, replica, path, question{})
+	if err != nil {
+		return s, err
+	}
+	defer body.Close()
+	err = json.NewDecoder(body).Decode(&s)
+	return s, err
 }
 
 // fetch returns a peer's tail, and its database too unless one at applied can go on with that tail.

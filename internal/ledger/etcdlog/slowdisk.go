@@ -87,7 +87,7 @@ func (l *Log) muchFaster(ctx context.Context, replica int) bool {
 
 // probePeer counts no answer as a slow one.
 func (l *Log) probePeer(ctx context.Context, replica int) time.Duration {
-	ctx, cancel := context.WithTimeout(ctx, leadsTimeout)
+	ctx, cancel := context.WithTimeout(ctx, probeEvery)
 	defer cancel()
 	took := time.Hour
 	if body, err := l.ask(ctx, replica, probePath, question{}); err == nil {

@@ -1,0 +1,120 @@
+package etcdlog
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Raft counts its timeouts in ticks. If they are short, a slow network deposes every leader, and if
+// they are long, a dead leader is replaced late. So ticks keep pace with the network: a replica tells
+// its peers of each, and may be only a few ahead of the last that a majority has echoed.
+//
+// Followers whose leader has died still answer each other at once, and elect another at full speed.
+// When all the links are slow, timeouts stretch to a few round trips. When all are cut, time stands
+// still, and the same leader carries on afterwards. Raft's safety does not depend on ticks at all.
+const ticksAhead = electionTicks / 2
+
+// pulse is the message that carries a tick, in Index, and its echo, in Commit. Raft never sends this
+// type, and ignores it.
+const pulse = raftpb.MsgBeat
+
+// A pace decides when one replica ticks. It does no I/O and reads no clock.
+type pace struct {
+	self int
+
+	mu      sync.Mutex
+	ticks   uint64
+	peers   []heard   // by replica; its own is not used
+	askedAt time.Time // when a peer that is starting last asked who leads
+}
+
+// heard is a peer's latest pulse.
+type heard struct {
+	at         time.Time
+	tick, echo uint64
+}
+
+// next reports whether Raft may tick, and returns the pulses to send either way.
+func (p *pace) next(now time.Time) (ticks bool, pulses []*raftpb.Message) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	// An echo from the future is of this replica's last run.
+	ticks = p.majority(func(h heard) bool { return h.echo <= p.ticks && p.ticks < h.echo+ticksAhead })
+	// Peers that have restarted send no pulses, and cannot start until a leader that needs them gives up.
+	if ticks = ticks || now.Sub(p.askedAt) < streamTimeout && !p.hears(now, ticksAhead*tick); ticks {
+		p.ticks++
+	}
+	for replica, h := range p.peers {
+		if replica != p.self {
+			pulses = append(pulses, &raftpb.Message{
+				Type: pulse.Enum(), From: new(uint64(memberID(p.self))), To: new(uint64(memberID(replica))),
+				Index: new(p.ticks), Commit: new(h.tick),
+			})
+		}
+	}
+	return ticks, pulses
+}
+
+func (p *pace) hear(m *raftpb.Message, now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if replica := m.GetFrom() - uint64(memberID(0)); replica < uint64(len(p.peers)) {
+		p.peers[replica] = heard{now, m.GetIndex(), m.GetCommit()}
+	}
+}
+
+// inTouch is false once a majority has been silent for so long that messages are being dropped.
+// Raft would not say so, since it has stopped ticking.
+func (p *pace) inTouch(now time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.hears(now, streamTimeout)
+}
+
+func (p *pace) asked(now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.askedAt = now
+}
+
+func (p *pace) hears(now time.Time, within time.Duration) bool {
+	return p.majority(func(h heard) bool { return now.Sub(h.at) < within })
+}
+
+// majority reports whether this replica and the peers that pass a test make one.
+func (p *pace) majority(passes func(heard) bool) bool {
+	count := 0
+	for replica, h := range p.peers {
+		if replica == p.self || passes(h) {
+			count++
+		}
+	}
+	return count > len(p.peers)/2
+}
+
+// pacedNode puts a pace between etcd and its Raft node. Pulses go over Raft's own streams, and stop
+// when its disk stalls, so they are late just when a vote would be.
+type pacedNode struct {
+	raft.Node
+	pace *pace
+	send func([]*raftpb.Message)
+}
+
+func (n pacedNode) Tick() {
+	ticks, pulses := n.pace.next(time.Now())
+	if n.send(pulses); ticks {
+		n.Node.Tick()
+	}
+}
+
+func (n pacedNode) Step(ctx context.Context, m *raftpb.Message) error {
+	if m.GetType() != pulse {
+		return n.Node.Step(ctx, m)
+	}
+	n.pace.hear(m, time.Now())
+	return nil
+}
