@@ -15,7 +15,8 @@ const (
 	// A batch is closed once it is this large.
 	fullBatchBytes = 1 << 20
 	burstWrites    = 8
-	appendTimeout  = 3 * time.Second
+	// A write waits this long for the one before, which is enough unless the network is slow.
+	overlapAfter = 250 * time.Millisecond
 )
 
 // A lane turns many commands into few writes. An idle lane writes at once, and a busy one at its
@@ -81,8 +82,16 @@ func (l *lane) write(ctx context.Context, p proposal) {
 	if len(batch) == 0 {
 		return
 	}
-	err := l.append(ctx, commands)
-	for _, p := range batch {
-		p.done <- err
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		err := l.append(ctx, commands)
+		for _, p := range batch {
+			p.done <- err
+		}
+	}()
+	select {
+	case <-written:
+	case <-time.After(overlapAfter):
 	}
 }

@@ -32,7 +32,8 @@ const (
 )
 
 const (
-	choresEvery = 100 * time.Millisecond
+	choresEvery  = 100 * time.Millisecond
+	auditTimeout = 3 * time.Second
 
 	// A replica's writes a second are bounded, however many workers and sandboxes its cell has.
 	leaseWritesPerS  = 8
@@ -173,8 +174,6 @@ func (l *ledger) append(ctx context.Context, commands []*ledgerv1.Command) error
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, appendTimeout)
-	defer cancel()
 	began := time.Now()
 	err = l.log.Append(ctx, entry)
 	metrics.Ledger.Wrote(len(entry), began, err)
@@ -215,7 +214,7 @@ func (l *ledger) auditLogged(ctx context.Context) {
 		if !l.leads() {
 			continue
 		}
-		auditor := cells.Auditor(appendTimeout)
+		auditor := cells.Auditor(auditTimeout)
 		for chunk := range chunks(peek(l, (*state.State).Logged)) {
 			fates, _ := auditor.Fates(ctx, chunk)
 			byFate := map[nodev1.AuditResponse_Fate][]*nodev1.Binding{}

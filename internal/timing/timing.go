@@ -30,14 +30,16 @@ const (
 
 // What is allowed for the work itself.
 const (
-	// KillTime is for the kernel to kill a host's sandboxes.
+	// KillTime is for the kernel to end the programs of a host's sandboxes, however many they are.
 	KillTime = 600 * time.Millisecond
+	// Spare is kept in hand on both sides of the fence: after a harmless cut, and after the killing.
+	Spare = time.Second
 	// CommitTime is for a ledger to notice that something is due, and commit it.
 	CommitTime = 400 * time.Millisecond
 	// RedialEvery is how soon a link that was cut is found to be mended.
 	RedialEvery = 200 * time.Millisecond
 	// clockError is how far two nodes may disagree about a time of up to LostWithin.
-	clockError = 500 * time.Millisecond
+	clockError = 300 * time.Millisecond
 )
 
 // The worker's side.
@@ -45,9 +47,7 @@ const (
 	// PublishEvery is the longest that a worker with no news waits between publishes.
 	PublishEvery = StatusLag / 5
 	// Lease is how long sandboxes live after a publish that renewed it was sent.
-	Lease = FenceWithin - KillTime
-	// ShortestLease is for a host so crowded that it needs more than KillTime.
-	ShortestLease = PublishEvery + HarmlessCut + 1400*time.Millisecond
+	Lease = FenceWithin - Spare - KillTime
 	// AcceptMargin is the least lease that is worth starting a sandbox under.
 	AcceptMargin = PublishEvery
 	// NoticedPause is the least time for which a worker is stopped that it reports on waking.
@@ -62,7 +62,7 @@ const (
 	// QuietAfter is the silence after which a worker gets no more sandboxes, and loses its seat.
 	QuietAfter = 3 * PublishEvery
 	// StaleAfter is the age at which published state is flagged.
-	StaleAfter = StatusLag - clockError
+	StaleAfter = StatusLag - PublishEvery/2
 
 	// LostAfter is the silence that ends an incarnation. It leaves room for a fence that is late.
 	LostAfter = FenceWithin + 2*PublishEvery
@@ -70,16 +70,16 @@ const (
 	FollowerDelay = CommitTime
 	// OverdueAfter is the age at which published state is not given out at all. The sandboxes may be
 	// dead by then, and the verdict is late because the ledger has been away.
-	OverdueAfter = LostWithin - 2*clockError
+	OverdueAfter = LostWithin - clockError
 	// If a worker's last publish was held up, its state would be overdue before LostAfter. Its verdict
 	// then comes when that state is HurryAge old, but never after less silence than HurriedLostAfter.
 	HurryAge         = OverdueAfter - FollowerDelay - CommitTime
 	HurriedLostAfter = FenceWithin + clockError
-	// EchoAge is how long after an acknowledgement a publish that echoes it can renew a lease.
+	// EchoAge is how long after an acknowledgement a publish that echoes it can renew a lease in full.
 	EchoAge = HurryAge - HurriedLostAfter - clockError
 
 	// VerdictNearAfter is the silence from which a read may as well wait for the verdict as fail, and
 	// VerdictWait is how long it then waits.
-	VerdictNearAfter = OverdueAfter - FenceWithin
+	VerdictNearAfter = StatusLag - PublishEvery
 	VerdictWait      = HurriedLostAfter - VerdictNearAfter + PublishEvery
 )

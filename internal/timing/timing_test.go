@@ -13,7 +13,7 @@ func TestEachDeadlineLeavesRoomForWhatMustComeBeforeIt(t *testing.T) {
 		first, then time.Duration
 	}{
 		// If one of these fails, an answer can be wrong.
-		{"the sandboxes are dead when promised", Lease + KillTime, FenceWithin},
+		{"the sandboxes are dead when promised", Lease + KillTime + Spare, FenceWithin},
 		{"no verdict comes before they are dead", FenceWithin + clockError, min(LostAfter, HurriedLostAfter)},
 		{"state that is too old says so", StaleAfter + clockError, StatusLag},
 		{"no read says running once it should say lost", OverdueAfter + clockError, LostWithin},
@@ -28,9 +28,10 @@ func TestEachDeadlineLeavesRoomForWhatMustComeBeforeIt(t *testing.T) {
 		{"an idle worker is not stale", 2*PublishEvery + CommitTime, StaleAfter},
 		{"nor quiet, though it misses a publish", 2*PublishEvery + CommitTime, QuietAfter},
 		{"one idle worker keeps the log from pausing", PublishEvery, LogPause},
-		{"a lease outlasts a harmless cut, and the two commits after it", PublishEvery + HarmlessCut + 2*CommitTime, ShortestLease},
-		{"a worker accepts sandboxes all through that cut", PublishEvery + HarmlessCut, ShortestLease - AcceptMargin},
-		{"a crowded host's lease is the shorter", ShortestLease, Lease},
+		{"a lease outlasts a harmless cut, a dial and two commits", PublishEvery + HarmlessCut + RedialEvery + 2*CommitTime + Spare, Lease},
+		{"a worker accepts sandboxes all through that cut", PublishEvery + HarmlessCut + RedialEvery + 2*CommitTime, Lease - AcceptMargin},
+		{"over slow links, an echo is still fresh", SlowRoundTrip + PublishEvery, EchoAge},
+		{"and a publish through a follower renews in time", PublishEvery + 3*SlowRoundTrip, Lease - AcceptMargin},
 	} {
 		assert.LessOrEqual(t, rule.first, rule.then, rule.claim)
 	}

@@ -24,7 +24,7 @@ func (yesLedger) Join(context.Context, *nodev1.JoinRequest) (*nodev1.JoinRespons
 }
 
 func (yesLedger) Publish(_ context.Context, req *nodev1.PublishRequest) (*nodev1.PublishResponse, error) {
-	return &nodev1.PublishResponse{Renewed: true, Panel: noWitnesses}, nil
+	return &nodev1.PublishResponse{Number: req.Number, Renewed: true, Panel: noWitnesses}, nil
 }
 
 func (yesLedger) Decide(_ context.Context, req *nodev1.DecideRequest) (*nodev1.DecideResponse, error) {

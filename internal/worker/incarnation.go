@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/timing"
@@ -20,7 +22,9 @@ import (
 const (
 	// News is published at once, up to this rate.
 	publishesPerS, publishBurst = 4, 4
-	joinTimeout                 = 5 * time.Second
+	joinTimeout                 = timing.FenceWithin
+	// A publish that overlaps another asks the replicas in quick succession, since any may be the cause.
+	overlapPatience = 20 * time.Millisecond
 	// leaveTimeout bounds each step of a shutdown: shipping what is recorded, and saying goodbye.
 	leaveTimeout = time.Second
 )
@@ -38,7 +42,7 @@ type incarnation struct {
 	enclosure runtime.Enclosure // nil until the first renewal
 	boxes     map[uint64]*box
 	kills     kills
-	unacked   *nodev1.PublishRequest
+	published atomic.Uint64 // the number of its latest publish
 }
 
 // live runs one incarnation after another, until ctx ends or the worker has drained.
@@ -89,35 +93,47 @@ func (w *worker) join(ctx context.Context, previous uint32) (*nodev1.JoinRespons
 	}
 }
 
-// keepLease publishes until the incarnation is over, and returns why.
+// An answer is the ledger's to one publish.
+type answer struct {
+	req  *nodev1.PublishRequest
+	resp *nodev1.PublishResponse
+	err  error
+}
+
+// keepLease publishes until the incarnation is over, and returns why. Only this goroutine moves the
+// lease's deadlines, so it reads them without the lock.
 func (w *worker) keepLease(inc *incarnation) error {
 	pace := rate.NewLimiter(publishesPerS, publishBurst)
-	heartbeat := time.NewTimer(0)
+	answers := make(chan answer)
+	heartbeat, expiry := time.NewTimer(0), time.NewTimer(timing.Lease)
 	defer heartbeat.Stop()
+	defer expiry.Stop()
 	for {
+		heartbeat.Reset(time.Until(inc.lease.Due()))
+		news, patience := w.news, ledgerclient.Patience
+		if inc.lease.Unanswered() {
+			news, patience = nil, overlapPatience
+		}
 		select {
 		case <-inc.ctx.Done():
 			return inc.ctx.Err()
+		case <-expiry.C:
+			return fmt.Errorf("%w: no answer from the ledger at %v", errFenced, w.ledger.Addresses())
+		case a := <-answers:
+			if err := w.hear(inc, a); err != nil {
+				return err
+			}
+			if deadline := inc.lease.Deadline(); !deadline.IsZero() {
+				expiry.Reset(time.Until(deadline))
+			}
+			continue
 		case <-heartbeat.C:
-		case <-w.news:
+		case <-news:
 			if err := pace.Wait(inc.ctx); err != nil {
 				return err
 			}
 		}
-		heartbeat.Reset(timing.PublishEvery)
-		req := w.nextPublish(inc)
-		resp, err := w.publish(inc.ctx, inc)
-		if err != nil {
-			return err
-		}
-		if !resp.Renewed {
-			heartbeat.Reset(0) // now there is a fresh acknowledgement to echo
-		} else if err := w.renew(inc); err != nil {
-			return err
-		}
-		if req.Draining && w.drained(inc) {
-			return errDrained
-		}
+		go w.publish(inc, w.nextPublish(inc), patience, answers)
 	}
 }
 
@@ -145,39 +161,60 @@ func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
 	spoolBytesMetric.Set(float64(w.spool.Bytes()))
 	req.Stalled = w.pauses.justWoke(time.Now()) || stalled
 	w.keeper.Report(req)
-	inc.unacked = req
+	inc.published.Store(req.Number)
 	return req
 }
 
-// publish sends the unacknowledged publish for as long as the lease lasts, and acts on the answer.
-func (w *worker) publish(ctx context.Context, inc *incarnation) (*nodev1.PublishResponse, error) {
-	deadline := inc.lease.Deadline() // only this goroutine moves it
-	if deadline.IsZero() {
-		deadline = time.Now().Add(timing.Lease)
-	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+// publish waits for an answer for as long as one could renew the lease. Once there is a later
+// publish it leaves the repeating to that.
+func (w *worker) publish(inc *incarnation, req *nodev1.PublishRequest, patience time.Duration, answers chan<- answer) {
+	ctx, cancel := context.WithTimeout(inc.ctx, timing.Lease)
 	defer cancel()
-	resp, err := ledgerclient.Call(ctx, w.ledger, nodev1.LedgerClient.Publish, inc.unacked)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errFenced, err)
+	send := func(replica nodev1.LedgerClient, ctx context.Context, req *nodev1.PublishRequest, _ ...grpc.CallOption) (*nodev1.PublishResponse, error) {
+		if req.Number < inc.published.Load() {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		return replica.Publish(ctx, req)
 	}
-	inc.unacked = nil
+	if resp, err := ledgerclient.Hedge(ctx, w.ledger, patience, send, req); ctx.Err() == nil {
+		select {
+		case answers <- answer{req, resp, err}:
+		case <-ctx.Done():
+		}
+	}
+}
 
-	killTime := w.runtime.KillTime()
+// hear acts on an answer, and returns an error if the incarnation is over.
+func (w *worker) hear(inc *incarnation, a answer) error {
+	if a.err != nil {
+		return fmt.Errorf("%w: %w", errFenced, a.err)
+	}
+	before := inc.lease.Deadline()
 	w.mu.Lock()
-	inc.lease.Allow(killTime)
-	goesOn := inc.lease.Acknowledged(resp, time.Now())
+	goesOn := inc.lease.Acknowledged(a.resp, time.Now())
 	w.mu.Unlock()
 	if !goesOn {
-		return nil, errFenced
+		return errFenced
 	}
-	w.cancelRuns(inc, resp.CancelledRuns)
-	w.keeper.Hear(resp.Panel)
-	w.lingerMs.Store(resp.LingerMs)
-	if len(resp.Collectors) > 0 {
-		w.collectors.Store(&resp.Collectors)
+	w.cancelRuns(inc, a.resp.CancelledRuns)
+	w.keeper.Hear(a.resp.Panel)
+	w.lingerMs.Store(a.resp.LingerMs)
+	if len(a.resp.Collectors) > 0 {
+		w.collectors.Store(&a.resp.Collectors)
 	}
-	return resp, nil
+	if inc.lease.Deadline().After(before) {
+		if err := w.renew(inc); err != nil {
+			return err
+		}
+		if left := time.Until(before); !before.IsZero() && left < timing.Lease-timing.QuietAfter {
+			w.cfg.Logger.Warn("the lease was renewed late", "left", left.Round(time.Millisecond))
+		}
+	}
+	if a.req.Draining && !inc.lease.Unanswered() && w.drained(inc) {
+		return errDrained
+	}
+	return nil
 }
 
 // renew passes the lease's deadline to the kernel.
@@ -221,11 +258,7 @@ func (w *worker) leave(inc *incarnation) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
 	defer cancel()
-	if inc.unacked != nil {
-		if _, err := w.publish(ctx, inc); err != nil {
-			return
-		}
-	}
-	w.nextPublish(inc).Leaving = true
-	_, _ = w.publish(ctx, inc) // the answer is that the incarnation has ended
+	req := w.nextPublish(inc)
+	req.Leaving = true
+	_, _ = ledgerclient.Call(ctx, w.ledger, nodev1.LedgerClient.Publish, req) // the answer is that the incarnation has ended
 }

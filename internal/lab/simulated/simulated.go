@@ -24,8 +24,6 @@ type simulator struct{ roots map[string]string }
 func (simulator) Name() string         { return "simulated" }
 func (simulator) ReserveStart() func() { return func() {} }
 
-func (simulator) KillTime() time.Duration { return 0 }
-
 func (s simulator) Roots() []string { return slices.Sorted(maps.Keys(s.roots)) }
 func (simulator) Close() error      { return nil }
 

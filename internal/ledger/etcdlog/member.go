@@ -83,7 +83,7 @@ func startMember(cfg Config, dataDir string) (*member, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
-	pace := &pace{self: cfg.Self, peers: make([]heard, len(cfg.Peers))}
+	pace := newPace(cfg.Self, len(cfg.Peers))
 	if err := adapt(server, cfg, pace); err != nil {
 		return nil, err
 	}

@@ -26,30 +26,38 @@ const pulse = raftpb.MsgBeat
 type pace struct {
 	self int
 
-	mu      sync.Mutex
-	ticks   uint64
-	peers   []heard   // by replica; its own is not used
-	askedAt time.Time // when a peer that is starting last asked who leads
+	mu          sync.Mutex
+	ticks       uint64
+	heard, told []beat    // the latest, by replica
+	askedAt     time.Time // when a peer that is starting last asked who leads
 }
 
-// heard is a peer's latest pulse.
-type heard struct {
+// A beat is what a pulse said, and when.
+type beat struct {
 	at         time.Time
 	tick, echo uint64
 }
 
-// next reports whether Raft may tick, and returns the pulses to send either way.
+func newPace(self, replicas int) *pace {
+	return &pace{self: self, heard: make([]beat, replicas), told: make([]beat, replicas)}
+}
+
+// next reports whether Raft may tick, and returns the pulses to send.
 func (p *pace) next(now time.Time) (ticks bool, pulses []*raftpb.Message) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	// An echo from the future is of this replica's last run.
-	ticks = p.majority(func(h heard) bool { return h.echo <= p.ticks && p.ticks < h.echo+ticksAhead })
+	ticks = p.majority(func(h beat) bool { return h.echo <= p.ticks && p.ticks < h.echo+ticksAhead })
 	// Peers that have restarted send no pulses, and cannot start until a leader that needs them gives up.
 	if ticks = ticks || now.Sub(p.askedAt) < streamTimeout && !p.hears(now, ticksAhead*tick); ticks {
 		p.ticks++
 	}
-	for replica, h := range p.peers {
-		if replica != p.self {
+	for replica, h := range p.heard {
+		// TCP counts its window in packets, however small, and on a slow link Raft needs them all.
+		last := p.told[replica]
+		same := last.tick == p.ticks && last.echo == h.tick && now.Sub(last.at) < electionTicks*tick
+		if replica != p.self && (!same || now.Sub(h.at) >= streamTimeout) {
+			p.told[replica] = beat{now, p.ticks, h.tick}
 			pulses = append(pulses, &raftpb.Message{
 				Type: pulse.Enum(), From: new(uint64(memberID(p.self))), To: new(uint64(memberID(replica))),
 				Index: new(p.ticks), Commit: new(h.tick),
@@ -62,8 +70,8 @@ func (p *pace) next(now time.Time) (ticks bool, pulses []*raftpb.Message) {
 func (p *pace) hear(m *raftpb.Message, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if replica := m.GetFrom() - uint64(memberID(0)); replica < uint64(len(p.peers)) {
-		p.peers[replica] = heard{now, m.GetIndex(), m.GetCommit()}
+	if replica := m.GetFrom() - uint64(memberID(0)); replica < uint64(len(p.heard)) {
+		p.heard[replica] = beat{now, m.GetIndex(), m.GetCommit()}
 	}
 }
 
@@ -82,18 +90,18 @@ func (p *pace) asked(now time.Time) {
 }
 
 func (p *pace) hears(now time.Time, within time.Duration) bool {
-	return p.majority(func(h heard) bool { return now.Sub(h.at) < within })
+	return p.majority(func(h beat) bool { return now.Sub(h.at) < within })
 }
 
 // majority reports whether this replica and the peers that pass a test make one.
-func (p *pace) majority(passes func(heard) bool) bool {
+func (p *pace) majority(passes func(beat) bool) bool {
 	count := 0
-	for replica, h := range p.peers {
+	for replica, h := range p.heard {
 		if replica == p.self || passes(h) {
 			count++
 		}
 	}
-	return count > len(p.peers)/2
+	return count > len(p.heard)/2
 }
 
 // pacedNode puts a pace between etcd and its Raft node. Pulses go over Raft's own streams, and stop

@@ -22,7 +22,7 @@ const never = time.Hour
 func newPaces(size int) *paces {
 	g := &paces{now: time.Unix(1000, 0), onTheWay: map[*raftpb.Message]time.Time{}}
 	for self := range size {
-		g.all = append(g.all, &pace{self: self, peers: make([]heard, size)})
+		g.all = append(g.all, newPace(self, size))
 	}
 	g.pass(time.Second, func(int, int) time.Duration { return 0 })
 	return g

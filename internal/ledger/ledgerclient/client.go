@@ -109,7 +109,7 @@ func Hedge[Req, Resp any](ctx context.Context, c *Cell, patience time.Duration, 
 	replies := make(chan reply, n)
 	asking := make([]bool, n)
 	next := int(c.preferred.Load())
-	askNext := func() {
+	askNext := func() (asked bool) {
 		for range n {
 			i := next
 			next = (next + 1) % n
@@ -119,9 +119,10 @@ func Hedge[Req, Resp any](ctx context.Context, c *Cell, patience time.Duration, 
 					resp, err := method(c.Replica(i), ctx, req)
 					replies <- reply{i, resp, err}
 				}()
-				return
+				return true
 			}
 		}
+		return false
 	}
 
 	askNext()
@@ -146,8 +147,9 @@ func Hedge[Req, Resp any](ctx context.Context, c *Cell, patience time.Duration, 
 				timer.Reset(retryAfter)
 			}
 		case <-timer.C:
-			askNext()
-			timer.Reset(patience)
+			if askNext() {
+				timer.Reset(patience)
+			}
 		case <-ctx.Done():
 			return none, sandbox.Unavailable("the ledger at %v is unavailable: %s", c.addresses, apiv1.ErrorOf(lastErr).Message)
 		}

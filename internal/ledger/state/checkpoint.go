@@ -57,11 +57,13 @@ func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
 		s.logged[sandbox.KeyFrom(b.Key)] = b
 	}
 	for _, saved := range c.Incarnations {
-		if saved.Incarnation.GetWorker() == nil || saved.Incarnation.Last == nil || len(saved.Records)%recordBytes != 0 ||
+		if saved.Incarnation.GetWorker() == nil || saved.Incarnation.Last == nil || len(saved.Incarnation.Arrivals) == 0 ||
+			len(saved.Records)%recordBytes != 0 ||
 			s.incarnations[saved.Incarnation.Worker.Incarnation] != nil {
 			return nil, errors.New("reading a checkpoint: an incarnation is incomplete or repeated")
 		}
 		inc := &incarnation{Incarnation: saved.Incarnation, labels: saved.Labels, renewedAt: now}
+		inc.appliedAt = slices.Repeat([]time.Time{now}, len(inc.Arrivals))
 		inc.records = make([]record, 0, len(saved.Records)/recordBytes)
 		for b := range slices.Chunk(saved.Records, recordBytes) {
 			inc.records = append(inc.records, decodeRecord(b))

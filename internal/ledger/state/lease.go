@@ -15,6 +15,8 @@ const (
 	// A cell takes about one publish in this time, until its workers are down to one a second each.
 	lingerPerWorker = time.Millisecond
 	maxLinger       = timing.PublishEvery
+	// maxArrivals is more publishes than a worker has on their way at once.
+	maxArrivals = 16
 )
 
 type incarnation struct {
@@ -22,18 +24,33 @@ type incarnation struct {
 	records []record // in order of seq
 	labels  map[uint64]*ledgerv1.Labels
 
-	// When this replica applied its last renewal. That is later than the worker sent it, so a count
-	// from here outlasts the worker's own.
+	// When this replica applied its last renewal, less what that fell short by. It is later than the
+	// worker sent it, so a count from here outlasts the worker's own.
 	renewedAt time.Time
-	// When it applied the publishes that ArrivedMs and CurrentMs date.
-	arrivedAt, currentAt time.Time
+	// When it applied each of Arrivals.
+	appliedAt []time.Time
 }
 
 func (inc *incarnation) number() uint32 { return inc.Worker.Incarnation }
 
-// sinceLastPublish leaves out repeats. After a checkpoint is restored, only renewedAt is set.
-func (inc *incarnation) sinceLastPublish(now time.Time) time.Duration {
-	return min(now.Sub(inc.arrivedAt), now.Sub(inc.renewedAt))
+// echoed finds among Arrivals the publish that a worker has heard the answer to. If that one was
+// overtaken, an earlier one stands in for it.
+func (inc *incarnation) echoed(echo uint64) (i int) {
+	for i+1 < len(inc.Arrivals) && inc.Arrivals[i+1].Number <= echo {
+		i++
+	}
+	return i
+}
+
+func (inc *incarnation) arrive(p *ledgerv1.Publish, now time.Time) {
+	drop := func(from, to int) {
+		inc.Arrivals, inc.appliedAt = slices.Delete(inc.Arrivals, from, to), slices.Delete(inc.appliedAt, from, to)
+	}
+	if drop(0, inc.echoed(p.Request.Echo)); len(inc.Arrivals) >= maxArrivals {
+		drop(1, 2)
+	}
+	inc.Arrivals = append(inc.Arrivals, &ledgerv1.Arrival{Number: p.Request.Number, AtMs: p.ArrivedMs})
+	inc.appliedAt = append(inc.appliedAt, now)
 }
 
 func (s *State) liveIncarnation(number uint32) *incarnation {
@@ -58,12 +75,10 @@ func (s *State) join(req *nodev1.JoinRequest, now time.Time) {
 			Worker:    worker,
 			JoinNonce: req.Nonce,
 			Last:      &nodev1.PublishRequest{Cancels: s.Cancels()},
-			ArrivedMs: s.head.ClockMs,
-			CurrentMs: s.head.ClockMs,
+			Arrivals:  []*ledgerv1.Arrival{{AtMs: s.head.ClockMs}},
 		},
 		renewedAt: now,
-		arrivedAt: now,
-		currentAt: now,
+		appliedAt: []time.Time{now},
 	}
 	s.incarnations[inc.number()] = inc
 	s.live = append(s.live, inc)
@@ -80,14 +95,19 @@ func (s *State) Joined(req *nodev1.JoinRequest) *nodev1.JoinResponse {
 	return nil
 }
 
-// Publish returns the command for a publish that has just arrived. It renews the lease only if it
-// echoes the latest acknowledgement, and soon: a worker that cannot hear the ledger is about to
-// fence itself, and its publishes must not put off the verdict.
+// Publish returns the command for a publish that has just arrived. It renews the lease in full only
+// if it echoes a recent acknowledgement: a worker that cannot hear the ledger is about to fence
+// itself, and its publishes must not put off the verdict. A later echo counts as if it had been in time.
 func (s *State) Publish(req *nodev1.PublishRequest, now time.Time) *ledgerv1.Command {
-	inc := s.incarnations[req.Incarnation]
-	ahead := inc == nil || req.Echo > inc.Last.Number // acknowledged by a replica that is ahead of this one
-	fresh := ahead || req.Echo == inc.Last.Number && inc.sinceLastPublish(now) < timing.EchoAge
-	return &ledgerv1.Command{Publish: &ledgerv1.Publish{Request: req, Fresh: fresh, ArrivedMs: s.ClockMs(now)}}
+	var late time.Duration
+	switch inc := s.incarnations[req.Incarnation]; {
+	case inc == nil || req.Echo > inc.Last.Number: // acknowledged by a replica that is ahead of this one
+	case req.Echo < inc.Arrivals[0].Number:
+		late = timing.Lease
+	default:
+		late = min(max(0, now.Sub(inc.appliedAt[inc.echoed(req.Echo)])-timing.EchoAge), timing.Lease)
+	}
+	return &ledgerv1.Command{Publish: &ledgerv1.Publish{Request: req, LateMs: uint32(late.Milliseconds()), ArrivedMs: s.ClockMs(now)}}
 }
 
 func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
@@ -96,8 +116,11 @@ func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
 	if inc == nil || inc.Worker.Name != req.Name || req.Number < inc.Last.Number {
 		return
 	}
-	if p.Fresh && req.Number > inc.Renewed {
-		inc.Renewed, inc.renewedAt = req.Number, now
+	if late := time.Duration(p.LateMs) * time.Millisecond; late < timing.Lease && req.Number > inc.Renewed {
+		inc.Renewed, inc.LateMs = req.Number, p.LateMs
+		if from := now.Add(-late); from.After(inc.renewedAt) {
+			inc.renewedAt = from
+		}
 	}
 	if req.Number == inc.Last.Number {
 		return
@@ -105,8 +128,7 @@ func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
 	for _, change := range req.Changes {
 		s.step(inc, change)
 	}
-	inc.CurrentMs, inc.ArrivedMs = inc.ArrivedMs, p.ArrivedMs
-	inc.currentAt, inc.arrivedAt = inc.arrivedAt, now
+	inc.arrive(p, now)
 	changes := req.Changes
 	req.Changes = nil
 	inc.Last = req.CloneVT()
@@ -120,14 +142,18 @@ func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
 
 // Published answers a publish that has been applied.
 func (s *State) Published(req *nodev1.PublishRequest) *nodev1.PublishResponse {
-	resp := &nodev1.PublishResponse{Panel: s.head.Panel, Cancels: s.Cancels()}
+	resp := &nodev1.PublishResponse{Number: req.Number, Panel: s.head.Panel, Cancels: s.Cancels()}
 	inc := s.liveIncarnation(req.Incarnation)
 	if inc == nil || inc.Worker.Name != req.Name {
 		resp.Ended = true
 		return resp
 	}
 	resp.LingerMs = s.lingerMs()
-	resp.Renewed = inc.Renewed >= req.Number
+	if inc.Renewed >= req.Number {
+		if resp.Renewed = inc.LateMs == 0; !resp.Renewed {
+			resp.PartMs = uint32(timing.Lease.Milliseconds()) - inc.LateMs
+		}
+	}
 	resp.CancelledRuns = s.cancelledSince(req.Cancels)
 	return resp
 }
@@ -182,15 +208,15 @@ func (s *State) publishedAge(inc *incarnation, now time.Time) time.Duration {
 		return math.MaxInt64
 	}
 	age := s.ageByCellClock(inc, now)
-	if inc.currentAt.Before(s.caughtUpAt) {
-		// The one publish that it has heard may have been repeated all through the outage.
+	if inc.appliedAt[0].Before(s.caughtUpAt) {
+		// What it has heard may have been repeated all through the outage.
 		return max(age, now.Sub(inc.renewedAt)+timing.FenceWithin)
 	}
 	return age
 }
 
 func (s *State) ageByCellClock(inc *incarnation, now time.Time) time.Duration {
-	return time.Duration(s.ClockMs(now)-inc.CurrentMs) * time.Millisecond
+	return time.Duration(s.ClockMs(now)-inc.Arrivals[0].AtMs) * time.Millisecond
 }
 
 func (s *State) heardSinceCatchUp(inc *incarnation) bool {

@@ -138,8 +138,22 @@ func TestAWorkerThatCannotHearDoesNotPutOffItsVerdict(t *testing.T) {
 	c := newCell()
 	w := c.join("a")
 	w.deaf = true
-	c.pass(13 * time.Second)
+	c.pass(timing.LostWithin - time.Second) // for EchoAge it looks like one on a slow link
 	require.Equal(t, apiv1.State_lost, w.status(1).Sandbox.State)
+}
+
+func TestAWorkerWhoseAnswersComeLateKeepsItsLeaseAndIsFlagged(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	for range 2 * maxArrivals {
+		c.now = c.now.Add(time.Second)
+		w.next.Echo = max(w.next.Number, 3) - 2
+		w.publish()
+		require.True(t, c.Published(&w.next).Renewed)
+	}
+	require.False(t, w.status(1).Sandbox.Stale)
+	c.now = c.now.Add(2 * time.Second)
+	require.True(t, w.status(1).Sandbox.Stale, "its state is only as recent as what it echoed")
 }
 
 func TestAPublishThatWasHeldUpDoesNotLookRecent(t *testing.T) {

@@ -3,43 +3,59 @@
 package lease
 
 import (
+	"slices"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/timing"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-const maxChanges = 2048
+const (
+	maxChanges = 2048
+	// After this long with no answer, the publishes on their way echo too old a one to renew for long.
+	longSilence = timing.PublishEvery * 3 / 2
+)
 
 // A Lease is not safe for concurrent use.
+//
+// A worker does not wait more than PublishEvery for an answer before it publishes again, so a slow
+// link takes one round trip off the lease, not two. Each publish therefore has all the changes that
+// are yet to be acknowledged, and can stand in for any before it.
 type Lease struct {
 	incarnation uint32
 	name        string
-	duration    time.Duration
 	deadline    time.Time
 
 	number, echo uint64
-	sentAt       time.Time
+	sent         []sent // the publishes up to number that are yet to be a whole lease old
+	answeredAt   time.Time
+	due          time.Time
 	cancels      uint64
 
-	order   []uint64 // sandboxes with news, oldest first
-	changes map[uint64]*nodev1.Change
+	order   []uint64 // sandboxes with news that is yet to be acknowledged, oldest first
+	news    map[uint64]news
+	unsent  int
 	settled uint64
 	closed  []bool // for each minted seq from settled on, whether it has been published or voided
 }
 
+type sent struct {
+	at      time.Time
+	cancels uint64
+}
+
+type news struct {
+	change  *nodev1.Change
+	firstIn uint64 // the first publish that had it, if any has
+}
+
 // New returns the lease of an incarnation that has just joined. It has yet to be renewed.
 func New(name string, joined *nodev1.JoinResponse) *Lease {
-	return &Lease{incarnation: joined.Incarnation, name: name, duration: timing.Lease, cancels: joined.Cancels, changes: map[uint64]*nodev1.Change{}, settled: 1}
+	return &Lease{incarnation: joined.Incarnation, name: name, cancels: joined.Cancels, news: map[uint64]news{}, settled: 1}
 }
 
 // Deadline is when the sandboxes must be killed. It is zero before the first renewal.
 func (l *Lease) Deadline() time.Time { return l.deadline }
-
-// Allow makes later renewals leave a host this long to kill all of its sandboxes.
-func (l *Lease) Allow(killTime time.Duration) {
-	l.duration = max(timing.Lease-killTime, timing.ShortestLease)
-}
 
 // Accepting reports whether a new sandbox may be accepted.
 func (l *Lease) Accepting(now time.Time) bool { return l.deadline.Sub(now) > timing.AcceptMargin }
@@ -62,42 +78,90 @@ func (l *Lease) close(seq uint64) {
 	}
 }
 
-// Note queues a sandbox's latest step, in place of any that is still waiting.
+// Note queues a sandbox's latest step, in place of any that is yet to be acknowledged.
 func (l *Lease) Note(change *nodev1.Change) {
-	if l.changes[change.Seq] == nil {
+	old, queued := l.news[change.Seq]
+	if !queued {
 		l.order = append(l.order, change.Seq)
 	}
-	l.changes[change.Seq] = change
+	if !queued || old.firstIn != 0 {
+		l.unsent++
+	}
+	l.news[change.Seq] = news{change: change}
 }
 
-// Waiting reports whether there are changes to publish.
-func (l *Lease) Waiting() bool { return len(l.order) > 0 }
+// Waiting reports whether there are changes that no publish has had.
+func (l *Lease) Waiting() bool { return l.unsent > 0 }
 
-// Next returns the next publish, which must be repeated unchanged until it is acknowledged.
+// Unanswered reports whether the latest publish is still on its way. News should wait for it.
+func (l *Lease) Unanswered() bool { return l.echo < l.number }
+
+// Due is when to publish again, news or not, and answered or not.
+func (l *Lease) Due() time.Time { return l.due }
+
+// Next returns the next publish. It may be repeated, but not changed.
 func (l *Lease) Next(now time.Time) *nodev1.PublishRequest {
-	l.number, l.sentAt = l.number+1, now
-	req := &nodev1.PublishRequest{Incarnation: l.incarnation, Name: l.name, Number: l.number, Echo: l.echo, Cancels: l.cancels}
-	n := min(len(l.order), maxChanges)
-	for _, seq := range l.order[:n] {
-		req.Changes = append(req.Changes, l.changes[seq])
-		delete(l.changes, seq)
-		l.close(seq)
+	l.number, l.sent, l.due = l.number+1, append(l.sent, sent{now, l.cancels}), now.Add(timing.PublishEvery)
+	for now.Sub(l.sent[0].at) > timing.Lease {
+		l.sent = l.sent[1:]
 	}
-	l.order = l.order[n:]
+	req := &nodev1.PublishRequest{Incarnation: l.incarnation, Name: l.name, Number: l.number, Echo: l.echo, Cancels: l.cancels}
+	for _, seq := range l.order[:min(len(l.order), maxChanges)] {
+		n := l.news[seq]
+		if req.Changes = append(req.Changes, n.change); n.firstIn == 0 {
+			l.news[seq], l.unsent = news{n.change, l.number}, l.unsent-1
+			l.close(seq)
+		}
+	}
 	req.Settled = l.settled
 	return req
 }
 
-// Acknowledged takes the answer to the last publish, and reports whether the incarnation goes on.
-// The caller must cancel the answer's runs before the next publish.
+// Acknowledged takes the answers to publishes, in any order, and reports whether the incarnation goes
+// on. The caller must cancel the runs that this leaves in the answer before the next publish.
 func (l *Lease) Acknowledged(resp *nodev1.PublishResponse, now time.Time) bool {
 	if resp.Ended || !l.deadline.IsZero() && !now.Before(l.deadline) {
 		return false
 	}
-	l.echo, l.cancels = l.number, resp.Cancels
-	if resp.Renewed {
-		// From the sending, since the ledger may have begun its own count at any time after that.
-		l.deadline = l.sentAt.Add(l.duration)
+	later := l.number - resp.Number
+	if later >= uint64(len(l.sent)) {
+		resp.CancelledRuns = nil
+		return true
 	}
+	asked := l.sent[len(l.sent)-1-int(later)]
+	l.renew(resp, asked.at)
+	if asked.cancels == l.cancels {
+		l.cancels = resp.Cancels
+	} else {
+		resp.CancelledRuns = nil // it has heard some of them, and the next answer will have the rest
+	}
+	if resp.Number <= l.echo {
+		return true
+	}
+
+	if !resp.Renewed || !l.answeredAt.IsZero() && now.Sub(l.answeredAt) > longSilence {
+		l.due = now // there is a fresh acknowledgement to echo
+	}
+	l.echo, l.answeredAt = resp.Number, now
+	l.order = slices.DeleteFunc(l.order, func(seq uint64) bool {
+		firstIn := l.news[seq].firstIn
+		if firstIn == 0 || firstIn > l.echo {
+			return false
+		}
+		delete(l.news, seq)
+		return true
+	})
 	return true
+}
+
+// renew counts from the sending, since the ledger may have begun its own count at any time after that.
+func (l *Lease) renew(resp *nodev1.PublishResponse, sentAt time.Time) {
+	length := time.Duration(resp.PartMs) * time.Millisecond
+	if resp.Renewed {
+		length = timing.Lease
+	}
+	// Part of a lease is worth nothing before the first, when there are no sandboxes to save.
+	if until := sentAt.Add(length); until.After(l.deadline) && (resp.Renewed || !l.deadline.IsZero()) {
+		l.deadline = until
+	}
 }

@@ -11,34 +11,78 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-var (
-	start   = time.Unix(1000, 0)
-	renewed = &nodev1.PublishResponse{Renewed: true}
-)
+var start = time.Unix(1000, 0)
+
+func renewed(number uint64) *nodev1.PublishResponse {
+	return &nodev1.PublishResponse{Number: number, Renewed: true}
+}
 
 func TestTheLeaseRunsFromTheSending(t *testing.T) {
 	l := New("w", &nodev1.JoinResponse{})
 	require.False(t, l.Accepting(start))
 	l.Next(start)
-	require.True(t, l.Acknowledged(renewed, start.Add(3*time.Second)))
+	require.True(t, l.Acknowledged(renewed(1), start.Add(3*time.Second)))
 	require.Equal(t, start.Add(timing.Lease), l.Deadline())
 
 	require.EqualValues(t, 1, l.Next(start.Add(4*time.Second)).Echo)
-	require.True(t, l.Acknowledged(&nodev1.PublishResponse{}, start.Add(5*time.Second)))
+	require.True(t, l.Acknowledged(&nodev1.PublishResponse{Number: 2}, start.Add(5*time.Second)))
 	require.Equal(t, start.Add(timing.Lease), l.Deadline(), "an acknowledgement that does not renew")
 
 	l.Next(start.Add(6 * time.Second))
-	require.False(t, l.Acknowledged(renewed, start.Add(timing.Lease)), "a renewal that comes after the fence")
+	require.False(t, l.Acknowledged(renewed(3), start.Add(timing.Lease)), "a renewal that comes after the fence")
 }
 
-func TestACrowdedHostIsGivenLongerToKill(t *testing.T) {
-	for killTime, want := range map[time.Duration]time.Duration{0: timing.Lease, 1400 * time.Millisecond: 8 * time.Second, time.Minute: timing.ShortestLease} {
-		l := New("w", &nodev1.JoinResponse{})
-		l.Allow(killTime)
-		l.Next(start)
-		l.Acknowledged(renewed, start)
-		require.Equal(t, start.Add(want), l.Deadline())
+func TestAnswersToOverlappingPublishesMayComeInAnyOrder(t *testing.T) {
+	l := New("w", &nodev1.JoinResponse{})
+	at := func(second int) time.Time { return start.Add(time.Duration(second) * time.Second) }
+	for second := range 4 {
+		require.Zero(t, l.Next(at(second)).Echo)
+		require.Equal(t, at(second+1), l.Due())
 	}
+	l.Acknowledged(&nodev1.PublishResponse{Number: 3}, at(4))
+	require.True(t, l.Unanswered())
+	l.Acknowledged(renewed(2), at(4))
+	l.Acknowledged(renewed(1), at(4))
+	require.Equal(t, at(1).Add(timing.Lease), l.Deadline())
+	require.EqualValues(t, 3, l.Next(at(4)).Echo)
+	l.Acknowledged(&nodev1.PublishResponse{Number: 4, PartMs: 7000}, at(5))
+	require.Equal(t, at(3+7), l.Deadline())
+}
+
+func TestAChangeIsInEveryPublishUntilOneThatHadItIsAnswered(t *testing.T) {
+	l := New("w", &nodev1.JoinResponse{})
+	first, second := l.Mint(), l.Mint()
+	l.Note(&nodev1.Change{Seq: first, State: apiv1.State_running})
+	l.Note(&nodev1.Change{Seq: second, State: apiv1.State_running})
+	l.Next(start)
+	require.False(t, l.Waiting())
+	exit := &nodev1.Change{Seq: second, State: apiv1.State_exited}
+	l.Note(exit)
+	require.True(t, l.Waiting())
+	require.Len(t, l.Next(start).Changes, 2)
+
+	l.Acknowledged(renewed(1), start)
+	require.Equal(t, []*nodev1.Change{exit}, l.Next(start).Changes)
+	l.Acknowledged(renewed(2), start)
+	require.Empty(t, l.Next(start).Changes)
+}
+
+// A second cancellation would kill what was created after KillRun returned.
+func TestOverlappingAnswersCancelARunOnce(t *testing.T) {
+	l := New("w", &nodev1.JoinResponse{})
+	var cancelled []string
+	answer := func(req *nodev1.PublishRequest, all ...string) {
+		resp := &nodev1.PublishResponse{Number: req.Number, CancelledRuns: all[req.Cancels:], Cancels: uint64(len(all))}
+		l.Acknowledged(resp, start)
+		cancelled = append(cancelled, resp.CancelledRuns...)
+	}
+	first, second, third := l.Next(start), l.Next(start), l.Next(start)
+	answer(first, "a")
+	answer(second, "a", "b")
+	answer(l.Next(start), "a", "b")
+	answer(third, "a")
+	require.Equal(t, []string{"a", "b"}, cancelled)
+	require.EqualValues(t, 2, l.Next(start).Cancels)
 }
 
 func TestTheSettledMarkWaitsForEveryEarlierCandidate(t *testing.T) {

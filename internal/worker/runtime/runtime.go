@@ -30,8 +30,6 @@ type Runtime interface {
 	// ReserveStart takes a place among the starts that all the workers of this host have yet to make.
 	// It returns nil if those are too many or are running late, and otherwise what gives the place back.
 	ReserveStart() (release func())
-	// KillTime estimates how long the host would take to kill all of its workers' sandboxes at once.
-	KillTime() time.Duration
 	// Enclose makes an empty enclosure. A worker has at most one open at a time.
 	Enclose(deadline time.Time) (Enclosure, error)
 	Close() error

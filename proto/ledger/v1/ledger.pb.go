@@ -235,8 +235,8 @@ func (x *Command) GetDamage() *v1.Damage {
 type Publish struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Request *v1.PublishRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	// It echoes a recent acknowledgement, so it renews the lease.
-	Fresh bool `protobuf:"varint,2,opt,name=fresh,proto3" json:"fresh,omitempty"`
+	// How much too old an acknowledgement it echoes. The lease that it gives is that much shorter.
+	LateMs uint32 `protobuf:"varint,4,opt,name=late_ms,json=lateMs,proto3" json:"late_ms,omitempty"`
 	// The cell's clock when it reached a replica, which may be long before it is committed.
 	ArrivedMs     int64 `protobuf:"varint,3,opt,name=arrived_ms,json=arrivedMs,proto3" json:"arrived_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -280,11 +280,11 @@ func (x *Publish) GetRequest() *v1.PublishRequest {
 	return nil
 }
 
-func (x *Publish) GetFresh() bool {
+func (x *Publish) GetLateMs() uint32 {
 	if x != nil {
-		return x.Fresh
+		return x.LateMs
 	}
-	return false
+	return 0
 }
 
 func (x *Publish) GetArrivedMs() int64 {
@@ -929,14 +929,14 @@ type Incarnation struct {
 	JoinNonce uint64                 `protobuf:"fixed64,2,opt,name=join_nonce,json=joinNonce,proto3" json:"join_nonce,omitempty"`
 	// Its latest publish, without the changes.
 	Last *v1.PublishRequest `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
-	// The latest publish that renewed its lease.
+	// The latest publish that renewed its lease, wholly or in part, and how late its echo was.
 	Renewed uint64 `protobuf:"varint,4,opt,name=renewed,proto3" json:"renewed,omitempty"`
-	// When its latest publish arrived, and when the one before did. The worker made the latest only
-	// after that, so its sandboxes' states are at least that recent, however long the latest took.
-	ArrivedMs     int64 `protobuf:"varint,5,opt,name=arrived_ms,json=arrivedMs,proto3" json:"arrived_ms,omitempty"`
-	CurrentMs     int64 `protobuf:"varint,8,opt,name=current_ms,json=currentMs,proto3" json:"current_ms,omitempty"`
-	Ended         bool  `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
-	EndedMs       int64 `protobuf:"varint,7,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
+	LateMs  uint32 `protobuf:"varint,13,opt,name=late_ms,json=lateMs,proto3" json:"late_ms,omitempty"`
+	// Its publishes, from the one that the latest echoes; a join counts as number 0. The worker made the
+	// latest only after the first of these had arrived, so its sandboxes' states are at least that recent.
+	Arrivals      []*Arrival `protobuf:"bytes,12,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
+	Ended         bool       `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
+	EndedMs       int64      `protobuf:"varint,7,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -999,18 +999,18 @@ func (x *Incarnation) GetRenewed() uint64 {
 	return 0
 }
 
-func (x *Incarnation) GetArrivedMs() int64 {
+func (x *Incarnation) GetLateMs() uint32 {
 	if x != nil {
-		return x.ArrivedMs
+		return x.LateMs
 	}
 	return 0
 }
 
-func (x *Incarnation) GetCurrentMs() int64 {
+func (x *Incarnation) GetArrivals() []*Arrival {
 	if x != nil {
-		return x.CurrentMs
+		return x.Arrivals
 	}
-	return 0
+	return nil
 }
 
 func (x *Incarnation) GetEnded() bool {
@@ -1027,6 +1027,58 @@ func (x *Incarnation) GetEndedMs() int64 {
 	return 0
 }
 
+type Arrival struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	AtMs          int64                  `protobuf:"varint,2,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Arrival) Reset() {
+	*x = Arrival{}
+	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arrival) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arrival) ProtoMessage() {}
+
+func (x *Arrival) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
+func (*Arrival) Descriptor() ([]byte, []int) {
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Arrival) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Arrival) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
 type Labels struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Labels        map[string]string      `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -1036,7 +1088,7 @@ type Labels struct {
 
 func (x *Labels) Reset() {
 	*x = Labels{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1100,7 @@ func (x *Labels) String() string {
 func (*Labels) ProtoMessage() {}
 
 func (x *Labels) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1113,7 @@ func (x *Labels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Labels.ProtoReflect.Descriptor instead.
 func (*Labels) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Labels) GetLabels() map[string]string {
@@ -1083,7 +1135,7 @@ type IncarnationCheckpoint struct {
 
 func (x *IncarnationCheckpoint) Reset() {
 	*x = IncarnationCheckpoint{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1147,7 @@ func (x *IncarnationCheckpoint) String() string {
 func (*IncarnationCheckpoint) ProtoMessage() {}
 
 func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1160,7 @@ func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationCheckpoint.ProtoReflect.Descriptor instead.
 func (*IncarnationCheckpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IncarnationCheckpoint) GetIncarnation() *Incarnation {
@@ -1147,7 +1199,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1211,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1224,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Run) GetNumber() uint32 {
@@ -1234,12 +1286,12 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06forget\x18\v \x03(\v2\x19.swarmbox.node.v1.BindingR\x06forget\x122\n" +
 	"\x06expire\x18\f \x01(\v2\x1a.swarmbox.ledger.v1.ExpireR\x06expire\x12,\n" +
 	"\x04file\x18\x14 \x01(\v2\x18.swarmbox.node.v1.VolumeR\x04file\x120\n" +
-	"\x06damage\x18\x15 \x01(\v2\x18.swarmbox.node.v1.DamageR\x06damage\"z\n" +
+	"\x06damage\x18\x15 \x01(\v2\x18.swarmbox.node.v1.DamageR\x06damage\"\x83\x01\n" +
 	"\aPublish\x12:\n" +
-	"\arequest\x18\x01 \x01(\v2 .swarmbox.node.v1.PublishRequestR\arequest\x12\x14\n" +
-	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x1d\n" +
+	"\arequest\x18\x01 \x01(\v2 .swarmbox.node.v1.PublishRequestR\arequest\x12\x17\n" +
+	"\alate_ms\x18\x04 \x01(\rR\x06lateMs\x12\x1d\n" +
 	"\n" +
-	"arrived_ms\x18\x03 \x01(\x03R\tarrivedMs\"E\n" +
+	"arrived_ms\x18\x03 \x01(\x03R\tarrivedMsJ\x04\b\x02\x10\x03\"E\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\x04R\arenewed\"f\n" +
@@ -1290,19 +1342,20 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"b\n" +
 	"\rStoredSegment\x12-\n" +
 	"\x04name\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\x04name\x12\x1c\n" +
-	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xa1\x02\n" +
+	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xc1\x02\n" +
 	"\vIncarnation\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x1d\n" +
 	"\n" +
 	"join_nonce\x18\x02 \x01(\x06R\tjoinNonce\x124\n" +
 	"\x04last\x18\x03 \x01(\v2 .swarmbox.node.v1.PublishRequestR\x04last\x12\x18\n" +
-	"\arenewed\x18\x04 \x01(\x04R\arenewed\x12\x1d\n" +
-	"\n" +
-	"arrived_ms\x18\x05 \x01(\x03R\tarrivedMs\x12\x1d\n" +
-	"\n" +
-	"current_ms\x18\b \x01(\x03R\tcurrentMs\x12\x14\n" +
+	"\arenewed\x18\x04 \x01(\x04R\arenewed\x12\x17\n" +
+	"\alate_ms\x18\r \x01(\rR\x06lateMs\x127\n" +
+	"\barrivals\x18\f \x03(\v2\x1b.swarmbox.ledger.v1.ArrivalR\barrivals\x12\x14\n" +
 	"\x05ended\x18\x06 \x01(\bR\x05ended\x12\x19\n" +
-	"\bended_ms\x18\a \x01(\x03R\aendedMs\"\x83\x01\n" +
+	"\bended_ms\x18\a \x01(\x03R\aendedMsJ\x04\b\x05\x10\x06J\x04\b\b\x10\t\"6\n" +
+	"\aArrival\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x13\n" +
+	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\"\x83\x01\n" +
 	"\x06Labels\x12>\n" +
 	"\x06labels\x18\x01 \x03(\v2&.swarmbox.ledger.v1.Labels.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
@@ -1334,7 +1387,7 @@ func file_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_v1_ledger_proto_rawDescData
 }
 
-var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*Batch)(nil),                 // 0: swarmbox.ledger.v1.Batch
 	(*Command)(nil),               // 1: swarmbox.ledger.v1.Command
@@ -1348,66 +1401,68 @@ var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*Cancel)(nil),                // 9: swarmbox.ledger.v1.Cancel
 	(*StoredSegment)(nil),         // 10: swarmbox.ledger.v1.StoredSegment
 	(*Incarnation)(nil),           // 11: swarmbox.ledger.v1.Incarnation
-	(*Labels)(nil),                // 12: swarmbox.ledger.v1.Labels
-	(*IncarnationCheckpoint)(nil), // 13: swarmbox.ledger.v1.IncarnationCheckpoint
-	(*Run)(nil),                   // 14: swarmbox.ledger.v1.Run
-	nil,                           // 15: swarmbox.ledger.v1.Labels.LabelsEntry
-	nil,                           // 16: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	(*v1.JoinRequest)(nil),        // 17: swarmbox.node.v1.JoinRequest
-	(*v1.DecideRequest)(nil),      // 18: swarmbox.node.v1.DecideRequest
-	(*v1.AdoptRequest)(nil),       // 19: swarmbox.node.v1.AdoptRequest
-	(*v1.CommitRequest)(nil),      // 20: swarmbox.node.v1.CommitRequest
-	(*v1.CancelRunRequest)(nil),   // 21: swarmbox.node.v1.CancelRunRequest
-	(*v1.Binding)(nil),            // 22: swarmbox.node.v1.Binding
-	(*v1.Volume)(nil),             // 23: swarmbox.node.v1.Volume
-	(*v1.Damage)(nil),             // 24: swarmbox.node.v1.Damage
-	(*v1.PublishRequest)(nil),     // 25: swarmbox.node.v1.PublishRequest
-	(*v1.Seat)(nil),               // 26: swarmbox.node.v1.Seat
-	(*v11.Counts)(nil),            // 27: swarmbox.v1.Counts
-	(*v1.Panel)(nil),              // 28: swarmbox.node.v1.Panel
-	(*v1.Segment)(nil),            // 29: swarmbox.node.v1.Segment
-	(*v1.WorkerInfo)(nil),         // 30: swarmbox.node.v1.WorkerInfo
+	(*Arrival)(nil),               // 12: swarmbox.ledger.v1.Arrival
+	(*Labels)(nil),                // 13: swarmbox.ledger.v1.Labels
+	(*IncarnationCheckpoint)(nil), // 14: swarmbox.ledger.v1.IncarnationCheckpoint
+	(*Run)(nil),                   // 15: swarmbox.ledger.v1.Run
+	nil,                           // 16: swarmbox.ledger.v1.Labels.LabelsEntry
+	nil,                           // 17: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	(*v1.JoinRequest)(nil),        // 18: swarmbox.node.v1.JoinRequest
+	(*v1.DecideRequest)(nil),      // 19: swarmbox.node.v1.DecideRequest
+	(*v1.AdoptRequest)(nil),       // 20: swarmbox.node.v1.AdoptRequest
+	(*v1.CommitRequest)(nil),      // 21: swarmbox.node.v1.CommitRequest
+	(*v1.CancelRunRequest)(nil),   // 22: swarmbox.node.v1.CancelRunRequest
+	(*v1.Binding)(nil),            // 23: swarmbox.node.v1.Binding
+	(*v1.Volume)(nil),             // 24: swarmbox.node.v1.Volume
+	(*v1.Damage)(nil),             // 25: swarmbox.node.v1.Damage
+	(*v1.PublishRequest)(nil),     // 26: swarmbox.node.v1.PublishRequest
+	(*v1.Seat)(nil),               // 27: swarmbox.node.v1.Seat
+	(*v11.Counts)(nil),            // 28: swarmbox.v1.Counts
+	(*v1.Panel)(nil),              // 29: swarmbox.node.v1.Panel
+	(*v1.Segment)(nil),            // 30: swarmbox.node.v1.Segment
+	(*v1.WorkerInfo)(nil),         // 31: swarmbox.node.v1.WorkerInfo
 }
 var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: swarmbox.ledger.v1.Batch.commands:type_name -> swarmbox.ledger.v1.Command
-	17, // 1: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
+	18, // 1: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
 	2,  // 2: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
 	3,  // 3: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
 	4,  // 4: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
-	18, // 5: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
-	19, // 6: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
-	20, // 7: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
-	21, // 8: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
-	22, // 9: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
+	19, // 5: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
+	20, // 6: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
+	21, // 7: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
+	22, // 8: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
+	23, // 9: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
 	5,  // 10: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
-	23, // 11: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.Volume
-	24, // 12: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
-	25, // 13: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
-	26, // 14: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
+	24, // 11: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.Volume
+	25, // 12: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
+	26, // 13: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
+	27, // 14: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
 	7,  // 15: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
-	13, // 16: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
-	14, // 17: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
-	22, // 18: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
-	27, // 19: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
-	28, // 20: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
+	14, // 16: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
+	15, // 17: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
+	23, // 18: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
+	28, // 19: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
+	29, // 20: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
 	9,  // 21: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
 	10, // 22: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
-	23, // 23: swarmbox.ledger.v1.Header.volumes:type_name -> swarmbox.node.v1.Volume
+	24, // 23: swarmbox.ledger.v1.Header.volumes:type_name -> swarmbox.node.v1.Volume
 	8,  // 24: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
-	21, // 25: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
-	29, // 26: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
-	30, // 27: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	25, // 28: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
-	15, // 29: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	11, // 30: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	16, // 31: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	27, // 32: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	12, // 33: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry.value:type_name -> swarmbox.ledger.v1.Labels
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	22, // 25: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
+	30, // 26: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
+	31, // 27: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	26, // 28: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
+	12, // 29: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
+	16, // 30: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	11, // 31: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	17, // 32: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	28, // 33: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	13, // 34: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry.value:type_name -> swarmbox.ledger.v1.Labels
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }
@@ -1421,7 +1476,7 @@ func file_ledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_v1_ledger_proto_rawDesc), len(file_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1532,7 +1532,7 @@ type PublishRequest struct {
 	Incarnation uint32                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The worker's name, which its certificate must bear out.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// Counts up from 1. A publish is repeated until it is acknowledged.
+	// Counts up from 1. Publishes may overlap, so each has all the changes that are yet to be acknowledged.
 	Number uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	// The number of the last publish whose acknowledgement arrived.
 	Echo    uint64    `protobuf:"varint,4,opt,name=echo,proto3" json:"echo,omitempty"`
@@ -1697,8 +1697,12 @@ type PublishResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The incarnation has ended. The worker must kill what it has, and join again.
 	Ended bool `protobuf:"varint,1,opt,name=ended,proto3" json:"ended,omitempty"`
-	// The lease runs again from when this publish was first sent.
-	Renewed       bool     `protobuf:"varint,2,opt,name=renewed,proto3" json:"renewed,omitempty"`
+	// The publish that this answers.
+	Number uint64 `protobuf:"varint,12,opt,name=number,proto3" json:"number,omitempty"`
+	// The lease runs again from when that was first sent.
+	Renewed bool `protobuf:"varint,2,opt,name=renewed,proto3" json:"renewed,omitempty"`
+	// If not, it still runs this long from then: its echo was late, but not too late.
+	PartMs        uint32   `protobuf:"varint,13,opt,name=part_ms,json=partMs,proto3" json:"part_ms,omitempty"`
 	Panel         *Panel   `protobuf:"bytes,3,opt,name=panel,proto3" json:"panel,omitempty"`
 	Collectors    []string `protobuf:"bytes,4,rep,name=collectors,proto3" json:"collectors,omitempty"`
 	CancelledRuns []string `protobuf:"bytes,5,rep,name=cancelled_runs,json=cancelledRuns,proto3" json:"cancelled_runs,omitempty"`
@@ -1746,11 +1750,25 @@ func (x *PublishResponse) GetEnded() bool {
 	return false
 }
 
+func (x *PublishResponse) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 func (x *PublishResponse) GetRenewed() bool {
 	if x != nil {
 		return x.Renewed
 	}
 	return false
+}
+
+func (x *PublishResponse) GetPartMs() uint32 {
+	if x != nil {
+		return x.PartMs
+	}
+	return 0
 }
 
 func (x *PublishResponse) GetPanel() *Panel {
@@ -4160,10 +4178,12 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x11handed_over_epoch\x18\f \x01(\rR\x0fhandedOverEpoch\x12\x18\n" +
 	"\acancels\x18\x0e \x01(\x04R\acancels\x12!\n" +
 	"\fkilling_runs\x18\x14 \x03(\tR\vkillingRuns\x12.\n" +
-	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wantedJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10\"\xee\x01\n" +
+	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wantedJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10\"\x9f\x02\n" +
 	"\x0fPublishResponse\x12\x14\n" +
-	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x18\n" +
-	"\arenewed\x18\x02 \x01(\bR\arenewed\x12-\n" +
+	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x16\n" +
+	"\x06number\x18\f \x01(\x04R\x06number\x12\x18\n" +
+	"\arenewed\x18\x02 \x01(\bR\arenewed\x12\x17\n" +
+	"\apart_ms\x18\r \x01(\rR\x06partMs\x12-\n" +
 	"\x05panel\x18\x03 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x1e\n" +
 	"\n" +
 	"collectors\x18\x04 \x03(\tR\n" +

@@ -549,7 +549,9 @@ func (m *PublishResponse) CloneVT() *PublishResponse {
 	}
 	r := new(PublishResponse)
 	r.Ended = m.Ended
+	r.Number = m.Number
 	r.Renewed = m.Renewed
+	r.PartMs = m.PartMs
 	r.Panel = m.Panel.CloneVT()
 	r.Cancels = m.Cancels
 	r.LingerMs = m.LingerMs
@@ -2924,6 +2926,16 @@ func (m *PublishResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PartMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartMs))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.Number != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Number))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.LingerMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LingerMs))
@@ -5828,6 +5840,12 @@ func (m *PublishResponse) SizeVT() (n int) {
 	}
 	if m.LingerMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LingerMs))
+	}
+	if m.Number != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Number))
+	}
+	if m.PartMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10362,6 +10380,44 @@ func (m *PublishResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LingerMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Number", wireType)
+			}
+			m.Number = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Number |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartMs", wireType)
+			}
+			m.PartMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19409,6 +19465,44 @@ func (m *PublishResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LingerMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Number", wireType)
+			}
+			m.Number = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Number |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartMs", wireType)
+			}
+			m.PartMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -13,7 +13,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	goruntime "runtime"
 	"slices"
 	"time"
 
@@ -198,22 +197,6 @@ func sealedFile(name string, content []byte) (*os.File, error) {
 func (r *linuxRuntime) Name() string { return "linux" }
 
 func (r *linuxRuntime) ReserveStart() func() { return r.gate.reserve() }
-
-// KillTime goes by the host's count of tasks, which costs next to nothing to read.
-func (r *linuxRuntime) KillTime() time.Duration {
-	// See journal/fence-on-a-full-host.md.
-	const (
-		// Of one core, most of which goes to other work: workers that have lost their ledger are busy.
-		perTask = 1200 * time.Microsecond
-		// However many cores there are, they wait for the kernel's locks.
-		leastPerTask = 60 * time.Microsecond
-	)
-	var load float64
-	var running, tasks int
-	text, _ := os.ReadFile("/proc/loadavg") // without it the estimate is zero
-	_, _ = fmt.Sscanf(string(text), "%f %f %f %d/%d", &load, &load, &load, &running, &tasks)
-	return time.Duration(tasks) * max(perTask/time.Duration(goruntime.NumCPU()), leastPerTask)
-}
 
 func (r *linuxRuntime) Roots() []string {
 	return slices.Sorted(maps.Keys(r.roots))[1:] // the default's name is empty
