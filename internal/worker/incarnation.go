@@ -81,7 +81,8 @@ func (w *worker) join(ctx context.Context, previous uint32) (*nodev1.JoinRespons
 	req := &nodev1.JoinRequest{Worker: w.info, Cell: uint32(w.cfg.Cell), Cells: uint32(len(w.cfg.Ledgers)), Nonce: rand.Uint64(), Previous: previous}
 	for {
 		tryCtx, cancel := context.WithTimeout(ctx, joinTimeout)
-		joined, err := ledgerclient.Call(tryCtx, w.ledger, nodev1.LedgerClient.Join, req)
+		// It asks every replica, so that none has yet to be dialled when the lease depends on it.
+		joined, err := ledgerclient.Hedge(tryCtx, w.ledger, 0, nodev1.LedgerClient.Join, req)
 		cancel()
 		switch {
 		case err == nil || ctx.Err() != nil:

@@ -1,6 +1,7 @@
 package etcdlog
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -8,10 +9,12 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/platform/credentials"
 	"github.com/swarmbox/swarmbox/internal/platform/redial"
@@ -26,7 +29,7 @@ const (
 	// and TCP waits a round trip before it sends more.
 	streamTimeout = timing.SlowRoundTrip * 3 / 2
 	// transferTimeout ends a write to a peer that makes no progress.
-	transferTimeout = 3 * time.Second
+	transferTimeout = streamTimeout + timing.SlowRoundTrip
 )
 
 // etcd sends something on an idle stream three times in each ConnReadTimeout.
@@ -59,14 +62,27 @@ func (c Config) peerURL(replica int) *url.URL {
 
 // listen serves the peer port until the server is closed.
 func listen(cfg Config, handler http.Handler) (*http.Server, error) {
-	listener, err := transport.NewListenerWithOpts(cfg.Listen, cfg.scheme(),
-		transport.WithTLSInfo(new(cfg.peerTLS())), transport.WithTimeout(0, transferTimeout))
+	listener, err := (&net.ListenConfig{Control: tuneStreams}).Listen(context.Background(), "tcp", cfg.Listen)
+	if err == nil && cfg.Credentials != nil {
+		listener, err = transport.NewTLSListener(listener, new(cfg.peerTLS()))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("ledger peer port: %w", err)
 	}
 	server := &http.Server{Handler: handler, ReadHeaderTimeout: time.Minute}
 	go server.Serve(listener)
 	return server, nil
+}
+
+// tuneStreams sets what accepted connections inherit. Raft's streams flow from that end.
+func tuneStreams(_, _ string, socket syscall.RawConn) (err error) {
+	controlErr := socket.Control(func(fd uintptr) {
+		// BBR sizes its window by the fastest round trip of the last ten seconds, and so starves a link
+		// that has just slowed. Reno is in every kernel.
+		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(transferTimeout.Milliseconds()))
+	})
+	return cmp.Or(controlErr, err)
 }
 
 // newTransport returns a transport whose connections end after readTimeout of silence.
