@@ -23,6 +23,7 @@ A node that fails is started again, with backoff. One that exits with code 0, as
 does, stays down until this command is next run. SIGTERM stops them all.
 
 Ledgers need no count or port: they are the addresses in --ledgers whose host is --advertise-host.
+List three for each cell to survive losing one, or five to survive losing two.
 In the flags after --, {name}, {index} and {cell} stand for each node's own.
 Disks, logs and a cluster.json with the pids are in DIR/ROLE.`,
 		Example: `  export SWARMBOX_LEDGERS=a:6000,b:6000,c:6000/a:6002,b:6002,c:6002

@@ -26,7 +26,7 @@ Once every worker can be placed on, it writes DIR/cluster.json and prints "ready
 DIR/logs. A node that ends is reported, and not started again.
 
 Started again on the same directory it carries on, with every key and result, and a flag that is
-left out keeps its last value. Workers can be added then, but the number of cells cannot change.`,
+left out keeps its last value. Workers can be added then, but not cells or ledger nodes.`,
 		Example: `  swarmbox up
   swarmbox up --dir /tmp/big --workers 100 --slots 70 --cells 2 --runtime simulated
   swarmbox up --root debian=/srv/debian --store 's3://results?region=us-east-1'`,
@@ -39,7 +39,8 @@ left out keeps its last value. Workers can be added then, but the number of cell
 	flags.IntVar(&config.Workers[0].Count, "workers", 4, "number of workers")
 	flags.IntVar(&config.Workers[0].Slots, "slots", 16, "sandboxes of the default shape that fit on each worker")
 	flags.IntVar(&config.Schedulers, "schedulers", 2, "number of schedulers")
-	flags.IntVar(&config.Cells, "cells", 1, "number of cells, each with three ledger nodes and two collectors")
+	flags.IntVar(&config.Cells, "cells", 1, "number of cells, each with its ledger nodes and two collectors")
+	flags.IntVar(&config.LedgersPerCell, "ledgers-per-cell", cluster.DefaultLedgersPerCell, "3 to survive losing one, or 5 to survive losing two")
 	flags.StringVar(&config.Runtime, "runtime", "linux", "linux, or simulated to imitate sandboxes with timers")
 	flags.StringVar(&config.Store, "store", "", "a directory or S3 URL for results (default DIR/store)")
 	flags.StringArrayVar(&config.Roots, "root", nil, "a root filesystem that creates may ask for, as NAME=DIR (repeatable)")
@@ -61,15 +62,16 @@ left out keeps its last value. Workers can be added then, but the number of cell
 
 func keepSavedValues(flags *pflag.FlagSet, plan *cluster.Plan, saved cluster.Plan) {
 	for name, keep := range map[string]func(){
-		"workers":    func() { plan.Workers[0].Count = saved.WorkerCount() },
-		"slots":      func() { plan.Workers[0].Slots = saved.KindOf(0).Slots },
-		"schedulers": func() { plan.Schedulers = saved.Schedulers },
-		"cells":      func() { plan.Cells = saved.Cells },
-		"runtime":    func() { plan.Runtime = saved.Runtime },
-		"store":      func() { plan.Store = saved.Store },
-		"root":       func() { plan.Roots = saved.Roots },
-		"retention":  func() { plan.Retention = saved.Retention },
-		"tls":        func() { plan.TLS = saved.TLS },
+		"workers":          func() { plan.Workers[0].Count = saved.WorkerCount() },
+		"slots":            func() { plan.Workers[0].Slots = saved.KindOf(0).Slots },
+		"schedulers":       func() { plan.Schedulers = saved.Schedulers },
+		"cells":            func() { plan.Cells = saved.Cells },
+		"ledgers-per-cell": func() { plan.LedgersPerCell = saved.LedgersPerCell },
+		"runtime":          func() { plan.Runtime = saved.Runtime },
+		"store":            func() { plan.Store = saved.Store },
+		"root":             func() { plan.Roots = saved.Roots },
+		"retention":        func() { plan.Retention = saved.Retention },
+		"tls":              func() { plan.TLS = saved.TLS },
 	} {
 		if !flags.Changed(name) {
 			keep()

@@ -64,6 +64,20 @@ func TestClustersLaidOutAtOnceShareNoPort(t *testing.T) {
 	}
 }
 
+func TestACellCanHaveFiveLedgersButNotChangeTheirNumber(t *testing.T) {
+	dir, plan := t.TempDir(), Plan{Cells: 2, LedgersPerCell: 5, Schedulers: 1, Workers: []Workers{{Count: 2, Slots: 1}}}
+	c := open(t, dir, plan)
+	require.Len(t, c.Ledgers[1], 5)
+	require.Contains(t, strings.Join(c.Node("ledger-9").Command, " "), "--replica 4")
+	c.Close()
+
+	for count, complaint := range map[int]string{0: "cannot change", 4: "not 4"} {
+		plan.LedgersPerCell = count
+		_, err := New(Config{Plan: plan, Dir: dir})
+		require.ErrorContains(t, err, complaint)
+	}
+}
+
 func TestOnlyALedgerMustKeepItsAddress(t *testing.T) {
 	dir := t.TempDir()
 	first := open(t, dir, small())

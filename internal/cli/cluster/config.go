@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -25,8 +26,9 @@ const (
 )
 
 const (
-	ledgersPerCell    = 3
-	collectorsPerCell = 2
+	// DefaultLedgersPerCell survives the loss of one.
+	DefaultLedgersPerCell = 3
+	collectorsPerCell     = 2
 )
 
 // Workers is a number of like workers. Zero CPU or memory means enough for every slot to hold a
@@ -42,6 +44,8 @@ type Workers struct {
 type Plan struct {
 	Cells      int `json:"cells"`
 	Schedulers int `json:"schedulers"`
+	// LedgersPerCell is 3 or 5. Zero means the default.
+	LedgersPerCell int `json:"ledgers_per_cell,omitempty"`
 	// Workers are striped over the cells.
 	Workers []Workers `json:"workers"`
 	// Runtime is "linux" (the default) or "simulated".
@@ -88,6 +92,8 @@ func (p Plan) WorkerCount() (count int) {
 	return count
 }
 
+func (p Plan) replicas() int { return cmp.Or(p.LedgersPerCell, DefaultLedgersPerCell) }
+
 func (p Plan) check() error {
 	for _, kind := range p.Workers {
 		if kind.Count < 1 || kind.Slots < 1 {
@@ -99,6 +105,8 @@ func (p Plan) check() error {
 		return errors.New("cells and schedulers must be at least 1")
 	case p.WorkerCount() < p.Cells:
 		return fmt.Errorf("%d cells need at least as many workers, not %d", p.Cells, p.WorkerCount())
+	case p.replicas() != 3 && p.replicas() != 5:
+		return fmt.Errorf("a cell has 3 ledger nodes, to survive losing one, or 5, to survive losing two; not %d", p.LedgersPerCell)
 	case p.Retention < 0:
 		return errors.New("the retention cannot be negative")
 	case p.Runtime != "" && p.Runtime != "linux" && p.Runtime != "simulated":
@@ -132,6 +140,9 @@ func (p *Plan) resolvePaths() (err error) {
 func (p Plan) checkFollows(earlier Plan) error {
 	if p.Cells != earlier.Cells {
 		return fmt.Errorf("it was made with --cells %d, not %d, and every key's home depends on the number of cells", earlier.Cells, p.Cells)
+	}
+	if p.replicas() != earlier.replicas() {
+		return fmt.Errorf("it was made with --ledgers-per-cell %d, not %d, and that cannot change", earlier.replicas(), p.replicas())
 	}
 	if p.WorkerCount() < earlier.WorkerCount() {
 		return fmt.Errorf("it has %d workers, and their disks hold keys and results that %d would leave behind",

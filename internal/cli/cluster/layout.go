@@ -13,7 +13,7 @@ import (
 
 // layOut names the nodes, and gives each an address and a command.
 func (c *Cluster) layOut(saved layout) error {
-	c.add(Ledger, c.Cells*ledgersPerCell, func(i int) int { return i / ledgersPerCell })
+	c.add(Ledger, c.Cells*c.replicas(), func(i int) int { return i / c.replicas() })
 	c.add(Collector, c.Cells*collectorsPerCell, func(i int) int { return i / collectorsPerCell })
 	c.add(Worker, c.WorkerCount(), func(i int) int { return i % c.Cells })
 	c.add(Scheduler, c.Schedulers, func(int) int { return 0 })
@@ -113,7 +113,7 @@ func (c *Cluster) planFlags(n *Node) (flags []string) {
 	}
 	switch n.Role {
 	case Ledger:
-		add(true, "--replica", n.Index%ledgersPerCell)
+		add(true, "--replica", n.Index%c.replicas())
 		add(c.Retention != 0, "--retention", c.Retention)
 	case Collector:
 		add(true, "--store", cmp.Or(c.Store, c.DefaultStore()))

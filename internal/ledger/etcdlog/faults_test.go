@@ -42,6 +42,7 @@ var outages = []outage{
 		return func() {}
 	}},
 	{"two restarted", func(_ *group, leader, follower, _ *replica) func() { return restartAll(leader, follower) }},
+	{"followers restarted", func(_ *group, _, follower, other *replica) func() { return restartAll(follower, other) }},
 	{"all restarted", func(g *group, _, _, _ *replica) func() { return restartAll(g.replicas...) }},
 }
 
@@ -70,6 +71,21 @@ func TestOutages(t *testing.T) {
 		undo := o.cause(g, leader, follower, other)
 		g.load.awaitMore(50)
 		undo()
+		g.awaitAll()
+	}
+	g.verify()
+}
+
+func TestFiveReplicasGoOnWithoutTwoAndTheirDisks(t *testing.T) {
+	t.Parallel()
+	g := startGroup(t, 5)
+	for range 2 {
+		leader := int(g.replicas[0].awaitAnswer("/leader")[0])
+		lost := []*replica{g.replicas[leader], g.replicas[(leader+1)%5]}
+		each(lost, (*replica).kill)
+		g.load.awaitMore(50)
+		each(lost, (*replica).wipe)
+		each(lost, (*replica).start)
 		g.awaitAll()
 	}
 	g.verify()

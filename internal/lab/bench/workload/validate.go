@@ -60,6 +60,7 @@ func (w *Workload) Validate() error {
 func (p *problems) fleet(f Fleet) {
 	p.need(f.Schedulers > 0, "fleet.schedulers must be at least 1")
 	p.need(f.Cells >= 0, "fleet.cells must not be negative")
+	p.need(f.LedgersPerCell == 0 || f.LedgersPerCell == 3 || f.LedgersPerCell == 5, "fleet.ledgers_per_cell must be 3 or 5")
 	for _, kept := range []Seconds{f.RetentionS, f.ResultRetentionS} {
 		p.need(kept == 0 || kept >= 1 && kept <= maxSeconds, "fleet: a retention must be from a second to a week")
 	}

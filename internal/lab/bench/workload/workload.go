@@ -57,6 +57,8 @@ type Fleet struct {
 	Workers    []Workers `json:"workers"`
 	// Cells, if zero, follows from the workers and the rate.
 	Cells int `json:"cells,omitempty"`
+	// LedgersPerCell is 3, the default, or 5.
+	LedgersPerCell int `json:"ledgers_per_cell,omitempty"`
 	// RetentionS and ResultRetentionS are the ledgers' flags of those names. Zero is their default.
 	RetentionS       Seconds `json:"retention_s,omitempty"`
 	ResultRetentionS Seconds `json:"result_retention_s,omitempty"`
