@@ -17,6 +17,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -63,6 +64,7 @@ var proofs = map[string]func(t *testing.T, r *report.Report, dir string){
 		require.NoError(t, err)
 		require.Greater(t, bytes.Count(log, []byte("ledger has a leader")), 1, "the leader never changed")
 	},
+	"ledger-cuts-again-and-again": leasesHadTimeToSpare,
 	"worker-ships-backlog": func(t *testing.T, r *report.Report, _ string) {
 		require.Greater(t, r.Seconds[int(*r.Faults[0].UntilS)-1].Backlog, int64(400))
 	},
@@ -162,6 +164,24 @@ func collectorsHadWritten(t *testing.T, r *report.Report, dir string) {
 			return err == nil && info.ModTime().After(at(faults[0]).Add(slack)) && info.ModTime().Before(at(faults[1]))
 		}), "no segment was written between %v and %v", faults[0], faults[1])
 	}
+}
+
+// leasesHadTimeToSpare reads what was left of each lease that was renewed late.
+func leasesHadTimeToSpare(t *testing.T, _ *report.Report, dir string) {
+	logs, _ := filepath.Glob(dir + "/logs/worker-*.log")
+	var left []time.Duration
+	for _, path := range logs {
+		log, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, match := range regexp.MustCompile(`renewed late.* left=(\S+)`).FindAllSubmatch(log, -1) {
+			d, err := time.ParseDuration(string(match[1]))
+			require.NoError(t, err)
+			left = append(left, d)
+		}
+	}
+	require.NotEmpty(t, left)
+	t.Logf("the least that was left of a lease: %v", slices.Min(left))
+	require.GreaterOrEqual(t, slices.Min(left), time.Second)
 }
 
 func recoveries(r *report.Report) string {
