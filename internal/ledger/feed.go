@@ -20,8 +20,8 @@ func (l *ledger) Feed(ctx context.Context, req *nodev1.FeedRequest) (*nodev1.Fee
 		return nil, etcdlog.ErrNoLeader
 	}
 	feed := func(s *state.State) *nodev1.FeedResponse { return s.Feed(req) }
-	if resp := peek(l, feed); len(resp.Entries) > 0 || resp.More || resp.Expired {
-		return resp, nil
+	if resp, err := inTurn(ctx, l, feed); err != nil || len(resp.Entries) > 0 || resp.More || resp.Expired {
+		return resp, err
 	}
 	return founded(read(ctx, l, feed))
 }
@@ -38,7 +38,7 @@ func (l *ledger) Tail(ctx context.Context, req *nodev1.TailRequest) (*nodev1.Fee
 	for err == nil && resp.Position == req.After && !resp.Foreign {
 		select {
 		case <-grew:
-			resp = peek(l, tail)
+			resp, err = inTurn(ctx, l, tail)
 		case <-timeUp:
 			return resp, nil
 		case <-ctx.Done():
@@ -56,9 +56,9 @@ func founded(resp *nodev1.FeedResponse, err error) (*nodev1.FeedResponse, error)
 }
 
 func (l *ledger) File(ctx context.Context, req *nodev1.Volume) (*apiv1.Empty, error) {
-	return &apiv1.Empty{}, l.urgent.propose(ctx, &ledgerv1.Command{File: req})
+	return &apiv1.Empty{}, l.urgent.Do(ctx, &ledgerv1.Command{File: req})
 }
 
 func (l *ledger) NoteDamage(ctx context.Context, req *nodev1.Damage) (*apiv1.Empty, error) {
-	return &apiv1.Empty{}, l.urgent.propose(ctx, &ledgerv1.Command{Damage: req})
+	return &apiv1.Empty{}, l.urgent.Do(ctx, &ledgerv1.Command{Damage: req})
 }

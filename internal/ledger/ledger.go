@@ -13,10 +13,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/etcdlog"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
+	"github.com/swarmbox/swarmbox/internal/platform/batch"
 	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/platform/metrics"
 	"github.com/swarmbox/swarmbox/internal/platform/rpc"
@@ -38,6 +40,10 @@ const (
 	// A replica's writes a second are bounded, however many workers and sandboxes its cell has.
 	leaseWritesPerS  = 8
 	urgentWritesPerS = 100
+	// An entry is closed once it is this large.
+	fullEntryBytes = 1 << 20
+	// A write waits this long for the one before, which is enough unless the network is slow.
+	overlapAfter = 250 * time.Millisecond
 )
 
 // Config is what a replica needs.
@@ -52,12 +58,18 @@ type Config struct {
 	Logger          *slog.Logger
 }
 
+// A lane turns many commands into few writes. Do returns nil once the command has been committed, and
+// applied on this replica. One whose caller has gone is dropped, since it may be too old to renew a lease.
+type lane = batch.Lane[*ledgerv1.Command]
+
 type ledger struct {
 	nodev1.UnimplementedLedgerServer
 	cfg Config
 	log *etcdlog.Log
 	// Two lanes, so that leases never wait behind results or keys.
 	leases, urgent *lane
+	barriers       *batch.Lane[struct{}]
+	turn           chan struct{} // holds a value while a read has its turn
 	collectors     collectors
 	digests        digests
 
@@ -72,16 +84,17 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	l := &ledger{cfg: cfg, state: state.New(cfg.stateConfig()), feedGrew: make(chan struct{})}
+	l := &ledger{cfg: cfg, state: state.New(cfg.stateConfig()), feedGrew: make(chan struct{}), turn: make(chan struct{}, 1)}
 	l.log = etcdlog.New(logConfig, l)
-	l.leases, l.urgent = newLane(leaseWritesPerS, l.append), newLane(urgentWritesPerS, l.append)
+	l.leases, l.urgent = l.newLane(ctx, leaseWritesPerS), l.newLane(ctx, urgentWritesPerS)
+	l.barriers = newBarriers(ctx, l.log.Barrier)
 	server := cfg.Network.NewServer()
 	nodev1.RegisterLedgerServer(server, l)
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return l.log.Run(ctx) })
 	group.Go(func() error { return rpc.Serve(ctx, server, cfg.Listener) })
-	for _, loop := range []func(context.Context){l.leases.run, l.urgent.run, l.doChores, l.auditLogged, l.makeDigests} {
+	for _, loop := range []func(context.Context){l.doChores, l.auditLogged, l.makeDigests} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	return group.Wait()
@@ -112,14 +125,14 @@ func (cfg Config) logConfig() (c etcdlog.Config, err error) {
 
 // Apply implements etcdlog.Machine.
 func (l *ledger) Apply(entry []byte) {
-	var batch ledgerv1.Batch
-	if err := batch.UnmarshalVT(entry); err != nil {
+	var commands ledgerv1.Batch
+	if err := commands.UnmarshalVT(entry); err != nil {
 		panic(fmt.Sprintf("the log has an entry that this version cannot read: %v", err))
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	head, panel := l.state.FeedHead(), l.state.Panel()
-	l.state.Apply(&batch, time.Now())
+	l.state.Apply(&commands, time.Now())
 	if l.state.FeedHead() != head {
 		close(l.feedGrew)
 		l.feedGrew = make(chan struct{})
@@ -145,24 +158,16 @@ func (l *ledger) Restore(snapshot []byte) error {
 	return nil
 }
 
-// peek looks at the state as this replica has it, which may be behind.
-func peek[T any](l *ledger, look func(*state.State) T) T {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return look(l.state)
-}
-
-// read looks at the state once it has all that was committed before the call.
-func read[T any](ctx context.Context, l *ledger, look func(*state.State) T) (none T, err error) {
-	if err := l.log.Barrier(ctx); err != nil {
-		return none, err
-	}
-	return peek(l, look), nil
+func (l *ledger) newLane(ctx context.Context, writesPerS rate.Limit) *lane {
+	return batch.NewLane(batch.Config[*ledgerv1.Command]{
+		Send:      func(commands []*ledgerv1.Command) error { return l.append(ctx, commands) },
+		PerSecond: writesPerS, OverlapAfter: overlapAfter, Size: (*ledgerv1.Command).SizeVT, FullSize: fullEntryBytes,
+	})
 }
 
 // write looks at the state once a command has been applied to it.
 func write[T any](ctx context.Context, l *ledger, by *lane, command *ledgerv1.Command, look func(*state.State) T) (none T, err error) {
-	if err := by.propose(ctx, command); err != nil {
+	if err := by.Do(ctx, command); err != nil {
 		return none, err
 	}
 	return peek(l, look), nil
@@ -191,9 +196,11 @@ func (l *ledger) doChores(ctx context.Context) {
 		if _, ok := l.log.Leader(); !ok {
 			continue
 		}
-		l.mu.Lock()
-		l.state.CaughtUp(time.Now())
-		l.mu.Unlock()
+		if !peek(l, (*state.State).HasCaughtUp) { // waiting for the lock would keep every reader out
+			l.mu.Lock()
+			l.state.CaughtUp(time.Now())
+			l.mu.Unlock()
+		}
 		leads := l.leads()
 		commands := peek(l, func(s *state.State) []*ledgerv1.Command { return s.Chores(time.Now(), leads, rand.Uint64()) })
 		if len(commands) == 0 {
@@ -223,7 +230,7 @@ func (l *ledger) auditLogged(ctx context.Context) {
 			}
 			auditor.Adopt(ctx, byFate[nodev1.AuditResponse_ORPHANED])
 			if expired := byFate[nodev1.AuditResponse_EXPIRED]; len(expired) > 0 {
-				_ = l.urgent.propose(ctx, &ledgerv1.Command{Forget: expired}) // the next pass tries again
+				_ = l.urgent.Do(ctx, &ledgerv1.Command{Forget: expired}) // the next pass tries again
 			}
 		}
 	}

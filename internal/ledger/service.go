@@ -55,15 +55,31 @@ func (l *ledger) Publish(ctx context.Context, req *nodev1.PublishRequest) (*node
 }
 
 func (l *ledger) Status(ctx context.Context, req *nodev1.StatusRequest) (*nodev1.StatusResponse, error) {
-	resp, err := read(ctx, l, func(s *state.State) *nodev1.StatusResponse { return s.Statuses(req, time.Now()) })
-	if err == nil && resp == nil {
+	resp, starting := &nodev1.StatusResponse{Statuses: make([]*nodev1.Status, 0, len(req.Ids))}, false
+	err := readEach(ctx, l, req.Ids, func(s *state.State, ids []*nodev1.ID) {
+		some := s.Statuses(&nodev1.StatusRequest{Ids: ids}, time.Now())
+		resp.Statuses = append(resp.Statuses, some.GetStatuses()...)
+		resp.VerdictNear, starting = resp.VerdictNear || some.GetVerdictNear(), starting || some == nil
+	})
+	if starting {
 		return nil, errStarting
 	}
 	return resp, err
 }
 
 func (l *ledger) List(ctx context.Context, req *nodev1.ListRequest) (*nodev1.ListResponse, error) {
-	return read(ctx, l, func(s *state.State) *nodev1.ListResponse { return s.List(req, time.Now()) })
+	resp := &nodev1.ListResponse{}
+	step := func(s *state.State, w *state.Walk, now time.Time) []*apiv1.Sandbox { return s.List(req, w, now) }
+	for found, err := range scan(ctx, l, sandbox.IDOf(req.After), step) {
+		if err != nil {
+			return nil, err
+		}
+		if resp.Sandboxes = append(resp.Sandboxes, found...); len(resp.Sandboxes) >= int(req.Limit) {
+			resp.Sandboxes = resp.Sandboxes[:req.Limit]
+			break
+		}
+	}
+	return resp, nil
 }
 
 func (l *ledger) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*apiv1.ListRunsResponse, error) {
@@ -83,7 +99,7 @@ func (l *ledger) CancelRun(ctx context.Context, req *nodev1.CancelRunRequest) (*
 		return nil, sandbox.Conflict("the request was held up on its way to the ledger of cell %d", l.cfg.Cell)
 	}
 	for range ctxtime.Ticks(ctx, 20*time.Millisecond) {
-		if peek(l, func(s *state.State) bool { return s.CarriedOut(req.Run, number) }) {
+		if done, _ := inTurn(ctx, l, func(s *state.State) bool { return s.CarriedOut(req.Run, number) }); done {
 			return &apiv1.Empty{}, nil
 		}
 	}
@@ -103,22 +119,22 @@ func chunks(bindings []*nodev1.Binding) iter.Seq[[]*nodev1.Binding] {
 }
 
 func (l *ledger) Bindings(req *nodev1.BindingsRequest, stream grpc.ServerStreamingServer[nodev1.CopyChunk]) error {
-	if err := l.log.Barrier(stream.Context()); err != nil {
-		return err
-	}
-	send := func(look func(*state.State) []*nodev1.Binding) error {
-		for chunk := range chunks(peek(l, look)) {
+	send := func(bindings []*nodev1.Binding, err error) error {
+		for chunk := range chunks(bindings) {
 			if err := stream.Send(&nodev1.CopyChunk{Bindings: chunk}); err != nil {
 				return err
 			}
 		}
-		return nil
+		return err
 	}
 	if !req.Published {
-		return send((*state.State).Logged)
+		return send(read(stream.Context(), l, (*state.State).Logged))
 	}
-	for _, number := range peek(l, (*state.State).Incarnations) {
-		if err := send(func(s *state.State) []*nodev1.Binding { return s.PublishedBindings(number, req.Home) }); err != nil {
+	step := func(s *state.State, w *state.Walk, _ time.Time) []*nodev1.Binding {
+		return s.PublishedBindings(req.Home, w)
+	}
+	for found, err := range scan(stream.Context(), l, sandbox.ID{}, step) {
+		if err := send(found, err); err != nil {
 			return err
 		}
 	}
@@ -126,11 +142,15 @@ func (l *ledger) Bindings(req *nodev1.BindingsRequest, stream grpc.ServerStreami
 }
 
 func (l *ledger) Audit(ctx context.Context, req *nodev1.AuditRequest) (*nodev1.AuditResponse, error) {
-	return read(ctx, l, func(s *state.State) *nodev1.AuditResponse { return s.Audit(req) })
+	resp := &nodev1.AuditResponse{RetentionMs: l.cfg.stateConfig().Retention.Milliseconds()}
+	err := readEach(ctx, l, req.Ids, func(s *state.State, ids []*nodev1.ID) {
+		resp.Fates = append(resp.Fates, s.Audit(&nodev1.AuditRequest{Ids: ids}).Fates...)
+	})
+	return resp, err
 }
 
 func (l *ledger) Adopt(ctx context.Context, req *nodev1.AdoptRequest) (*apiv1.Empty, error) {
-	return &apiv1.Empty{}, l.urgent.propose(ctx, &ledgerv1.Command{Adopt: req})
+	return &apiv1.Empty{}, l.urgent.Do(ctx, &ledgerv1.Command{Adopt: req})
 }
 
 func (l *ledger) AcceptKeyLoss(ctx context.Context, _ *apiv1.Empty) (*apiv1.Empty, error) {
@@ -142,7 +162,7 @@ func (l *ledger) AcceptKeyLoss(ctx context.Context, _ *apiv1.Empty) (*apiv1.Empt
 		return nil, sandbox.Conflict("cell %d is not missing its witnesses' map, so there is no loss to accept", l.cfg.Cell)
 	}
 	l.cfg.Logger.Warn("an operator has accepted the loss of unpublished keys")
-	return &apiv1.Empty{}, l.urgent.propose(ctx, command)
+	return &apiv1.Empty{}, l.urgent.Do(ctx, command)
 }
 
 func (l *ledger) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*nodev1.AnnounceResponse, error) {

@@ -10,7 +10,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/timing"
@@ -56,10 +55,10 @@ func (s *Scheduler) statuses(ctx context.Context, texts []string, patience time.
 		}
 		resp, err := s.cellStatuses(ctx, cell, req, patience)
 		for j, i := range indexes {
-			if j < len(resp.GetStatuses()) {
+			if err == nil {
 				statuses[i] = resp.Statuses[j]
 			} else {
-				statuses[i] = &nodev1.Status{Error: cmp.Or(apiv1.ErrorOf(err), sandbox.Unavailable("the ledger's answer was short"))}
+				statuses[i] = &nodev1.Status{Error: apiv1.ErrorOf(err)}
 			}
 		}
 	})
@@ -68,11 +67,7 @@ func (s *Scheduler) statuses(ctx context.Context, texts []string, patience time.
 
 // cellStatuses waits for a verdict that is near, since an answer is better than an error.
 func (s *Scheduler) cellStatuses(ctx context.Context, cell uint32, req *nodev1.StatusRequest, patience time.Duration) (*nodev1.StatusResponse, error) {
-	ask := func() (*nodev1.StatusResponse, error) {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		return ledgerclient.Hedge(ctx, s.ledgers[cell], patience, nodev1.LedgerClient.Status, req)
-	}
+	ask := func() (*nodev1.StatusResponse, error) { return s.ledgers[cell].Statuses(ctx, req, patience) }
 	resp, err := ask()
 	if !resp.GetVerdictNear() {
 		return resp, err

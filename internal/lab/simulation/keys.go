@@ -8,6 +8,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/claim/round"
 	"github.com/swarmbox/swarmbox/internal/claim/witness"
+	"github.com/swarmbox/swarmbox/internal/ledger/state"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -253,8 +254,8 @@ func (k *keeper) readPublished(panel *nodev1.Panel) *witness.Merge {
 	for _, c := range k.cells {
 		published := query(k.process, c.number, func(r *replica) *nodev1.CopyChunk {
 			chunk := &nodev1.CopyChunk{}
-			for _, number := range r.state.Incarnations() {
-				chunk.Bindings = append(chunk.Bindings, r.state.PublishedBindings(number, panel.Cell)...)
+			for walk := new(state.Walk); !walk.Done; {
+				chunk.Bindings = append(chunk.Bindings, r.state.PublishedBindings(panel.Cell, walk)...)
 			}
 			return chunk
 		})

@@ -52,6 +52,9 @@ type checkpointer struct {
 	logBytes    int       // applied since then
 	lastChunkAt time.Time // when any replica was last seen writing a checkpoint
 	writing     atomic.Bool
+	// aside turns new requests away, and requests counts those that are being served.
+	aside    atomic.Bool
+	requests atomic.Int64
 }
 
 func (c *checkpointer) noteEntry(bytes int) { c.logBytes += bytes + entryOverheadBytes }
@@ -69,17 +72,28 @@ func (c *checkpointer) noteRevision(store mvcc.KV, revision int64) error {
 	return nil
 }
 
-// startIfDue takes a checkpoint if it is this replica's turn. Snapshot stalls the Machine, so the
-// replica after the leader goes first. The others step in, the leader last, as the log grows.
-func (c *checkpointer) startIfDue(ctx context.Context, m *member, machine Machine, revision int64) {
+// due reports whether it is this replica's turn to take a checkpoint. The replica after the leader
+// goes first. The others step in, the leader last, as the log grows.
+func (c *checkpointer) due(m *member) bool {
 	leader, ok := m.leader()
 	if !ok || !m.caughtUp.Load() || c.writing.Load() || time.Since(c.lastChunkAt) < checkpointRetryGap {
-		return
+		return false
 	}
 	replicas := len(c.cfg.Peers)
 	turn := (c.cfg.Self - leader - 1 + replicas) % replicas
-	if due := max(minLogBytes, c.latest.Bytes); c.logBytes < due+turn*due/2 {
-		return
+	due := max(minLogBytes, c.latest.Bytes)
+	return c.logBytes >= due+turn*due/2
+}
+
+// startIfDue takes a checkpoint. Snapshot stalls the Machine, so the replica first steps aside, and
+// lets the requests that it has taken finish. If it returns a channel, it is to be called again then.
+func (c *checkpointer) startIfDue(ctx context.Context, m *member, machine Machine, revision int64) (again <-chan time.Time) {
+	due := c.due(m)
+	if c.aside.Store(due); !due {
+		return nil
+	}
+	if c.requests.Load() > 0 {
+		return time.After(time.Millisecond)
 	}
 	snapshot, previous := machine.Snapshot(), c.latestAt
 	c.lastChunkAt = time.Now()
@@ -94,6 +108,7 @@ func (c *checkpointer) startIfDue(ctx context.Context, m *member, machine Machin
 			c.cfg.Logger.Warn("gave up a checkpoint", "revision", revision, "error", err)
 		}
 	}()
+	return time.After(0) // to step back in, once it has applied what came meanwhile
 }
 
 // writeCheckpoint stores snapshot, and drops the history up to its revision. previous is the

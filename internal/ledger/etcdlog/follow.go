@@ -84,8 +84,8 @@ func (f *follower) followWatch(ctx context.Context, m *member) error {
 		if err := f.applyAll(ctx, store); err != nil {
 			return err
 		}
-		f.checkpoints.startIfDue(ctx, m, f.machine, f.applied)
 		select {
+		case <-f.checkpoints.startIfDue(ctx, m, f.machine, f.applied):
 		case ring := <-watch.Chan():
 			if ring.CompactRevision != 0 || len(watch.Chan()) >= mvcc.ChanBufLen()/2 {
 				return nil

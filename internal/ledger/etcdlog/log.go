@@ -150,27 +150,33 @@ func (l *Log) Append(ctx context.Context, entry []byte) error {
 	if len(entry) > MaxEntryBytes {
 		return fmt.Errorf("log entry of %d bytes is over the limit of %d", len(entry), MaxEntryBytes)
 	}
-	m := l.caughtUp()
-	if m == nil {
-		return ErrCatchingUp
-	}
-	return m.withLeader(ctx, func(ctx context.Context) error {
-		revision, err := m.put(ctx, entryKey, entry)
-		if err != nil {
-			return err
-		}
-		return l.follower.wait(ctx, revision)
+	return l.serve(func(m *member) error {
+		return m.withLeader(ctx, func(ctx context.Context) error {
+			revision, err := m.put(ctx, entryKey, entry)
+			if err != nil {
+				return err
+			}
+			return l.follower.wait(ctx, revision)
+		})
 	})
 }
 
 // Barrier returns nil once the local Machine has applied all that committed before the call.
 // Concurrent callers share a round trip to the leader.
 func (l *Log) Barrier(ctx context.Context) error {
+	return l.serve(func(m *member) error { return m.barrier(ctx, l.follower) })
+}
+
+// serve refuses a request that would have to wait for the Machine, so that it goes to another replica.
+func (l *Log) serve(request func(*member) error) error {
+	c := &l.follower.checkpoints
+	c.requests.Add(1)
+	defer c.requests.Add(-1)
 	m := l.caughtUp()
-	if m == nil {
+	if m == nil || c.aside.Load() {
 		return ErrCatchingUp
 	}
-	return m.barrier(ctx, l.follower)
+	return request(m)
 }
 
 // Leader returns the replica that leads. ok is false if none is known, or if this replica has

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/swarmbox/swarmbox/internal/platform/batch"
 	"github.com/swarmbox/swarmbox/internal/platform/rpc"
 	"github.com/swarmbox/swarmbox/internal/platform/rpc/wire"
 	"github.com/swarmbox/swarmbox/internal/platform/topology"
@@ -34,6 +35,7 @@ func New(network rpc.Network, ledgers topology.Ledgers) Cells {
 	cells := make(Cells, len(ledgers))
 	for i, addresses := range ledgers {
 		cells[i] = &Cell{network: network, addresses: addresses, conns: make([]*wire.Conn, len(addresses))}
+		cells[i].statuses = newStatusLane(cells[i])
 		cells[i].preferred.Store(rand.Int32N(int32(len(addresses))))
 	}
 	return cells
@@ -57,6 +59,7 @@ type Cell struct {
 	network   rpc.Network
 	addresses []string
 	preferred atomic.Int32 // the replica that answered last
+	statuses  *batch.Lane[*statusRead]
 
 	mu    sync.Mutex
 	conns []*wire.Conn

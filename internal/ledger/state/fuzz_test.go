@@ -31,14 +31,14 @@ func busyCell(now time.Time) *State {
 // readAll makes every call that only reads.
 func readAll(s *State, source *protofuzz.Source, now time.Time) {
 	for _, number := range s.Incarnations() {
-		s.PublishedBindings(number, 0)
+		s.PublishedBindings(0, &Walk{After: sandbox.ID{Incarnation: number}})
 		for _, r := range s.incarnations[number].records {
 			s.Status(sandbox.ID{Incarnation: number, Seq: r.seq}, now)
 		}
 	}
 	s.Status(sandbox.IDOf(protofuzz.Fill(source, &nodev1.ID{})), now)
 	s.Audit(protofuzz.Fill(source, &nodev1.AuditRequest{}))
-	s.List(protofuzz.Fill(source, &nodev1.ListRequest{}), now)
+	s.List(protofuzz.Fill(source, &nodev1.ListRequest{}), &Walk{After: sandbox.IDOf(protofuzz.Fill(source, &nodev1.ID{}))}, now)
 	s.ListRuns(protofuzz.Fill(source, &apiv1.ListRunsRequest{}))
 	s.Feed(protofuzz.Fill(source, &nodev1.FeedRequest{}))
 	s.Tail(&nodev1.TailRequest{Origin: nodev1.OriginOf(s.UID()), After: uint64(source.Below(8))})

@@ -120,6 +120,9 @@ func (s *State) CaughtUp(now time.Time) {
 	}
 }
 
+// HasCaughtUp reports whether CaughtUp has been called.
+func (s *State) HasCaughtUp() bool { return !s.caughtUpAt.IsZero() }
+
 // Chores returns what this replica should propose. It is called several times a second. Any replica
 // gives verdicts, so that one which has just restarted and become leader does not delay them.
 func (s *State) Chores(now time.Time, leader bool, random uint64) []*ledgerv1.Command {

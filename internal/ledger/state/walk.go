@@ -1,0 +1,84 @@
+package state
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// One step of a walk passes over at most so many records, and picks at most so many of them.
+const (
+	recordsPerStep = 16 << 10
+	picksPerStep   = 256
+)
+
+// A Walk goes through a cell's millions of records in order of ID, in short steps between which the
+// state may change.
+type Walk struct {
+	After sandbox.ID
+	Done  bool
+}
+
+// walk takes one step, and yields the records that it picks.
+func (s *State) walk(w *Walk, pick func(*record) bool) iter.Seq2[*incarnation, *record] {
+	return func(yield func(*incarnation, *record) bool) {
+		if w.After.Incarnation < s.head.FirstIncarnation {
+			w.After = sandbox.ID{Incarnation: s.head.FirstIncarnation}
+		}
+		passed, picked := 0, 0
+		for ; w.After.Incarnation < s.head.NextIncarnation; w.After = (sandbox.ID{Incarnation: w.After.Incarnation + 1}) {
+			if passed++; passed > recordsPerStep {
+				return
+			}
+			inc := s.incarnations[w.After.Incarnation]
+			if inc == nil || w.After.Seq == math.MaxUint64 {
+				continue
+			}
+			from, _ := inc.search(w.After.Seq + 1)
+			for i := from; i < len(inc.records); i++ {
+				if passed++; passed > recordsPerStep || picked == picksPerStep {
+					return
+				}
+				r := &inc.records[i]
+				if w.After.Seq = r.seq; pick(r) {
+					if picked++; !yield(inc, r) {
+						return
+					}
+				}
+			}
+		}
+		w.Done = true
+	}
+}
+
+// List returns those of a run's sandboxes that the walk's next step finds.
+func (s *State) List(req *nodev1.ListRequest, w *Walk, now time.Time) (found []*apiv1.Sandbox) {
+	run := s.runs[req.Run]
+	if run == nil {
+		w.Done = true
+		return nil
+	}
+	wanted := func(r *record) bool {
+		return r.run == run.Number && (req.State == apiv1.State_unknown || req.State == r.state())
+	}
+	for inc, r := range s.walk(w, wanted) {
+		found = append(found, s.describe(inc, r, now))
+	}
+	return found
+}
+
+// PublishedBindings returns the bindings of one home cell's keys that the walk's next step finds.
+func (s *State) PublishedBindings(home uint32, w *Walk) (bindings []*nodev1.Binding) {
+	for inc, r := range s.walk(w, func(r *record) bool { return r.key.Home(s.cfg.Cells) == home }) {
+		bindings = append(bindings, &nodev1.Binding{
+			Key: slices.Clone(r.key[:]), Id: s.id(inc, r).Proto(), SpecHash: r.specHash,
+			Run: s.runName(r.run), Worker: inc.Worker.Name,
+		})
+	}
+	return bindings
+}
