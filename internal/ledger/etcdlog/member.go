@@ -41,7 +41,7 @@ var errEtcdStopped = errors.New("etcd stopped")
 type member struct {
 	etcd     *etcdserver.EtcdServer
 	handler  http.Handler
-	pace     *pace
+	clock    clock
 	caughtUp atomic.Bool
 	// reign ends when the leader is lost or replaced, and with it the requests sent to that leader.
 	reign atomic.Pointer[context.Context]
@@ -83,12 +83,12 @@ func startMember(cfg Config, dataDir string) (*member, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start etcd: %w", err)
 	}
-	pace := newPace(cfg.Self, len(cfg.Peers))
-	if err := adapt(server, cfg, pace); err != nil {
+	clock, err := adapt(server, cfg)
+	if err != nil {
 		return nil, err
 	}
 	server.Start()
-	return &member{etcd: server, handler: etcdhttp.NewPeerHandler(server.Logger(), server), pace: pace}, nil
+	return &member{etcd: server, handler: etcdhttp.NewPeerHandler(server.Logger(), server), clock: clock}, nil
 }
 
 // run feeds f until ctx ends, which returns nil, or something fails. The caller then stops etcd.
@@ -96,6 +96,7 @@ func (m *member) run(ctx context.Context, f *follower, newLeader func(replica in
 	running, stop := context.WithCancelCause(ctx)
 	// etcd waits for attached goroutines before it closes its database.
 	m.etcd.GoAttach(func() { stop(f.follow(running, m)) })
+	m.etcd.GoAttach(func() { m.clock.run(running) })
 	m.etcd.GoAttach(func() { m.trackLeader(running, newLeader) })
 	m.etcd.GoAttach(func() { stop(m.purgeWAL(running)) })
 	m.etcd.GoAttach(func() { m.catchUp(running, f) })
@@ -190,7 +191,7 @@ func (m *member) withLeader(ctx context.Context, request func(context.Context) e
 
 func (m *member) leader() (replica int, ok bool) {
 	id := m.etcd.Leader()
-	if id == 0 || !m.pace.inTouch(time.Now()) {
+	if id == 0 || !m.clock.inTouch(time.Now()) {
 		return 0, false
 	}
 	return int(id - memberID(0)), true

@@ -5,8 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/raft/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
 )
 
 // Raft counts its timeouts in ticks. If they are short, a slow network deposes every leader, and if
@@ -104,25 +106,33 @@ func (p *pace) majority(passes func(beat) bool) bool {
 	return count > len(p.heard)/2
 }
 
-// pacedNode puts a pace between etcd and its Raft node. Pulses go over Raft's own streams, and stop
-// when its disk stalls, so they are late just when a vote would be.
-type pacedNode struct {
-	raft.Node
-	pace *pace
-	send func([]*raftpb.Message)
+// A clock runs a pace for etcd. Pulses go over Raft's own streams, and stop when its disk stalls, so
+// they are late just when a vote would be.
+type clock struct {
+	*pace
+	rafthttp.Raft
+	send   func([]*raftpb.Message)
+	ticker chan time.Time
 }
 
-func (n pacedNode) Tick() {
-	ticks, pulses := n.pace.next(time.Now())
-	if n.send(pulses); ticks {
-		n.Node.Tick()
+func (c clock) run(ctx context.Context) {
+	for range ctxtime.Ticks(ctx, tick) {
+		ticks, pulses := c.next(time.Now())
+		if c.send(pulses); !ticks {
+			continue
+		}
+		select {
+		case c.ticker <- time.Now():
+		case <-ctx.Done():
+		}
 	}
 }
 
-func (n pacedNode) Step(ctx context.Context, m *raftpb.Message) error {
+// Process takes the pulses out of what peers send.
+func (c clock) Process(ctx context.Context, m *raftpb.Message) error {
 	if m.GetType() != pulse {
-		return n.Node.Step(ctx, m)
+		return c.Raft.Process(ctx, m)
 	}
-	n.pace.hear(m, time.Now())
+	c.hear(m, time.Now())
 	return nil
 }

@@ -88,7 +88,7 @@ func (l *Log) leads() bool {
 
 func (l *Log) serveLeads(_ context.Context, w io.Writer, _ question) error {
 	if m := l.member.Load(); m != nil {
-		m.pace.asked(time.Now())
+		m.clock.asked(time.Now())
 	}
 	return json.NewEncoder(w).Encode(standing{Leads: l.leads()})
 }
