@@ -22,6 +22,15 @@ const (
 	cancelMemory = time.Minute
 )
 
+type cancelKey struct {
+	run   string
+	nonce uint64
+}
+
+func cancelKeyOf(req *nodev1.CancelRunRequest) cancelKey {
+	return cancelKey{req.GetRun(), req.GetNonce()}
+}
+
 // Cancels counts the run cancellations so far.
 func (s *State) Cancels() uint64 { return s.head.CancelsDropped + uint64(len(s.head.Cancels)) }
 
@@ -42,6 +51,7 @@ func (s *State) cancelRun(req *nodev1.CancelRunRequest) {
 	// One that was logged since this began kills all that this must. Its caller may have moved on.
 	overtaken := slices.Contains(s.cancelledSince(req.Began.GetCancels()), req.Run)
 	s.head.Cancels = append(s.head.Cancels, &ledgerv1.Cancel{Request: req, AtMs: s.steadyMs(), Overtaken: overtaken})
+	s.cancelNumbers[cancelKeyOf(req)] = s.Cancels()
 }
 
 func (s *State) cancelledSince(count uint64) (runs []string) {
@@ -55,12 +65,7 @@ func (s *State) cancelledSince(count uint64) (runs []string) {
 
 // CancelNumber answers a cancellation that has been applied. They count from 1, and 0 means too late.
 func (s *State) CancelNumber(req *nodev1.CancelRunRequest) uint64 {
-	for i, c := range slices.Backward(s.head.Cancels) {
-		if c.Request.Nonce == req.Nonce && c.Request.Run == req.Run {
-			return s.head.CancelsDropped + uint64(i) + 1
-		}
-	}
-	return 0
+	return s.cancelNumbers[cancelKeyOf(req)]
 }
 
 // CarriedOut reports whether every worker has heard of a run's cancellation and done its killing.
@@ -77,6 +82,7 @@ func (s *State) expireCancels(retention time.Duration) {
 		needed = min(needed, inc.Last.Cancels)
 	}
 	for s.head.CancelsDropped < needed && s.age(s.head.Cancels[0].AtMs) > max(cancelMemory, retention) {
+		delete(s.cancelNumbers, cancelKeyOf(s.head.Cancels[0].Request))
 		s.head.Cancels[0], s.head.Cancels = nil, s.head.Cancels[1:]
 		s.head.CancelsDropped++
 	}

@@ -35,15 +35,16 @@ type Config struct {
 type State struct {
 	cfg Config
 
-	head         *ledgerv1.Header
-	incarnations map[uint32]*incarnation
-	live         []*incarnation // in order of number
-	runs         map[string]*run
-	runsByNumber map[uint32]*run
-	runNames     btree.Set[string]
-	tail         []item // the end of the feed that is not in a volume
-	logged       map[sandbox.Key]*nodev1.Binding
-	segments     map[segmentName]bool
+	head          *ledgerv1.Header
+	incarnations  map[uint32]*incarnation
+	live          []*incarnation // in order of number
+	runs          map[string]*run
+	runsByNumber  map[uint32]*run
+	runNames      btree.Set[string]
+	tail          []item // the end of the feed that is not in a volume
+	cancelNumbers map[cancelKey]uint64
+	logged        map[sandbox.Key]*nodev1.Binding
+	segments      map[segmentName]bool
 
 	clockZero  time.Time // when the cell's clock read zero, by this replica's own
 	caughtUpAt time.Time // entries applied before this are a replay, and say nothing of the present
@@ -60,11 +61,12 @@ func New(cfg Config) *State {
 			Counts: &apiv1.Counts{},
 			Panel:  &nodev1.Panel{Cell: uint32(cfg.Cell), Epoch: 1, Base: 1},
 		},
-		incarnations: map[uint32]*incarnation{},
-		runs:         map[string]*run{},
-		runsByNumber: map[uint32]*run{},
-		logged:       map[sandbox.Key]*nodev1.Binding{},
-		segments:     map[segmentName]bool{},
+		incarnations:  map[uint32]*incarnation{},
+		runs:          map[string]*run{},
+		runsByNumber:  map[uint32]*run{},
+		cancelNumbers: map[cancelKey]uint64{},
+		logged:        map[sandbox.Key]*nodev1.Binding{},
+		segments:      map[segmentName]bool{},
 	}
 }
 
