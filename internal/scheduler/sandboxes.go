@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"slices"
 	"time"
 
@@ -218,29 +217,4 @@ func (s *Scheduler) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) 
 		return nil, err
 	}
 	return ask(ctx, s, fileTimeout, nodev1.WorkerClient.WriteFile, req)
-}
-
-func (s *Scheduler) Exec(req *apiv1.ExecRequest, out grpc.ServerStreamingServer[apiv1.ExecEvent]) error {
-	if err := sandbox.CheckExec(req); err != nil {
-		return err
-	}
-	address, err := s.owner(out.Context(), req.Id)
-	if err != nil {
-		return err
-	}
-	conn := s.cfg.Network.DialToListen(address) // its own, since a command can outlast a shared one
-	defer conn.Close()
-	ctx, stop := s.untilLost(out.Context(), req.Id)
-	defer stop()
-	in, err := nodev1.NewWorkerClient(conn).Exec(ctx, req)
-	for err == nil {
-		var event *apiv1.ExecEvent
-		if event, err = in.Recv(); err == nil {
-			err = out.Send(event)
-		}
-	}
-	if errors.Is(err, io.EOF) {
-		return nil
-	}
-	return workerError(ctx, err)
 }

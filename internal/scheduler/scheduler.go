@@ -2,7 +2,7 @@
 // from which it offers sandboxes straight to workers.
 //
 // A create reads from create.go to place.go; hedge.go and overload.go say what to do when workers
-// are slow. sandboxes.go, runs.go and fleet.go route the other calls to the ledger or the worker that
+// are slow. sandboxes.go, exec.go, runs.go and fleet.go route the other calls to the ledger or the worker that
 // can answer them.
 package scheduler
 
@@ -48,17 +48,19 @@ type Config struct {
 // A Scheduler implements apiv1.SwarmboxServer; api.proto says what each call does.
 type Scheduler struct {
 	apiv1.UnimplementedSwarmboxServer
-	cfg      Config
-	ledgers  ledgerclient.Cells
-	peers    *rpc.Peers
-	view     *placement.View
-	claimant *claim.Claimant
-	feed     *feed.Reader
-	hedge    hedgeDelay
-	pings    singleflight.Group
-	hedges   *hedgeBudget
-	backlogs backlogs
-	creating chan struct{} // a place for each call that is creating
+	cfg         Config
+	ledgers     ledgerclient.Cells
+	peers       *rpc.Peers
+	view        *placement.View
+	claimant    *claim.Claimant
+	feed        *feed.Reader
+	execPeers   *rpc.Peers
+	execBatches sync.Map // by name
+	hedge       hedgeDelay
+	pings       singleflight.Group
+	hedges      *hedgeBudget
+	backlogs    backlogs
+	creating    chan struct{} // a place for each call that is creating
 }
 
 // New returns a scheduler whose view stays empty until Run.
@@ -72,6 +74,7 @@ func New(cfg Config) *Scheduler {
 		backlogs: backlogs{cells: make([]backlog, len(cfg.Ledgers))},
 		creating: make(chan struct{}, maxCreatingCalls),
 	}
+	s.execPeers = rpc.NewListeningPeers(cfg.Network)
 	s.claimant = claim.NewClaimant(s.ledgers, s.peers)
 	s.feed = feed.New(s.ledgers, s.peers, s.view.Collectors)
 	return s
@@ -81,6 +84,7 @@ func New(cfg Config) *Scheduler {
 func (s *Scheduler) Run(ctx context.Context) error {
 	defer s.ledgers.Close()
 	defer s.peers.Close()
+	defer s.execPeers.Close()
 	defer s.view.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	for cell := range uint32(len(s.ledgers)) {

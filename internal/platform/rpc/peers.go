@@ -13,6 +13,7 @@ const forgetAfter = 5 * time.Minute
 // Peers shares one connection per address, and closes those that go unused.
 type Peers struct {
 	network Network
+	dial    func(address string) *wire.Conn
 
 	mu      sync.Mutex
 	peers   map[string]*peer
@@ -26,7 +27,14 @@ type peer struct {
 
 // NewPeers returns an empty set.
 func NewPeers(network Network) *Peers {
-	return &Peers{network: network, peers: map[string]*peer{}}
+	return &Peers{network: network, dial: network.DialNode, peers: map[string]*peer{}}
+}
+
+// NewListeningPeers is NewPeers for the calls that need DialToListen.
+func NewListeningPeers(network Network) *Peers {
+	peers := NewPeers(network)
+	peers.dial = network.DialToListen
+	return peers
 }
 
 // Network is for dialling a connection that is not shared.
@@ -39,7 +47,7 @@ func (p *Peers) Conn(address string) *wire.Conn {
 	now := time.Now()
 	found := p.peers[address]
 	if found == nil {
-		found = &peer{conn: p.network.DialNode(address)}
+		found = &peer{conn: p.dial(address)}
 		p.peers[address] = found
 	}
 	found.usedAt = now

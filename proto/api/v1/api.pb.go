@@ -1323,6 +1323,155 @@ func (x *ExecEvent) GetExit() *ExecEvent_Exit {
 	return nil
 }
 
+type ExecBatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, for CancelExec.
+	Name          []byte         `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Requests      []*ExecRequest `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExecBatchRequest) Reset() {
+	*x = ExecBatchRequest{}
+	mi := &file_api_v1_api_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExecBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExecBatchRequest) ProtoMessage() {}
+
+func (x *ExecBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExecBatchRequest.ProtoReflect.Descriptor instead.
+func (*ExecBatchRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ExecBatchRequest) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *ExecBatchRequest) GetRequests() []*ExecRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+type ExecBatchEvents struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Events        []*ExecBatchEvents_Item `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExecBatchEvents) Reset() {
+	*x = ExecBatchEvents{}
+	mi := &file_api_v1_api_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExecBatchEvents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExecBatchEvents) ProtoMessage() {}
+
+func (x *ExecBatchEvents) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExecBatchEvents.ProtoReflect.Descriptor instead.
+func (*ExecBatchEvents) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ExecBatchEvents) GetEvents() []*ExecBatchEvents_Item {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+type CancelExecRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batch         []byte                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelExecRequest) Reset() {
+	*x = CancelExecRequest{}
+	mi := &file_api_v1_api_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelExecRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelExecRequest) ProtoMessage() {}
+
+func (x *CancelExecRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelExecRequest.ProtoReflect.Descriptor instead.
+func (*CancelExecRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CancelExecRequest) GetBatch() []byte {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
+}
+
+func (x *CancelExecRequest) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type ReadFileRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1333,7 +1482,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[15]
+	mi := &file_api_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1494,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[15]
+	mi := &file_api_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1507,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadFileRequest) GetId() string {
@@ -1385,7 +1534,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[16]
+	mi := &file_api_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1546,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[16]
+	mi := &file_api_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1559,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WriteFileRequest) GetId() string {
@@ -1440,7 +1589,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_api_v1_api_proto_msgTypes[17]
+	mi := &file_api_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1601,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[17]
+	mi := &file_api_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1614,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Counts) GetRunning() uint64 {
@@ -1509,7 +1658,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[18]
+	mi := &file_api_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1670,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[18]
+	mi := &file_api_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1683,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListRunsRequest) GetRun() string {
@@ -1568,7 +1717,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_api_v1_api_proto_msgTypes[19]
+	mi := &file_api_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1729,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[19]
+	mi := &file_api_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1742,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Run) GetName() string {
@@ -1621,7 +1770,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[20]
+	mi := &file_api_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1782,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[20]
+	mi := &file_api_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1795,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -1677,7 +1826,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[21]
+	mi := &file_api_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1838,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[21]
+	mi := &file_api_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1851,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListRequest) GetRun() string {
@@ -1744,7 +1893,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[22]
+	mi := &file_api_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1905,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[22]
+	mi := &file_api_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1918,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListResponse) GetSandboxes() []*Sandbox {
@@ -1798,7 +1947,7 @@ type KillRunRequest struct {
 
 func (x *KillRunRequest) Reset() {
 	*x = KillRunRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[23]
+	mi := &file_api_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1959,7 @@ func (x *KillRunRequest) String() string {
 func (*KillRunRequest) ProtoMessage() {}
 
 func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[23]
+	mi := &file_api_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1972,7 @@ func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillRunRequest.ProtoReflect.Descriptor instead.
 func (*KillRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *KillRunRequest) GetRun() string {
@@ -1849,14 +1998,17 @@ type ReadFeedRequest struct {
 	Partition  uint32 `protobuf:"varint,3,opt,name=partition,proto3" json:"partition,omitempty"`
 	Partitions uint32 `protobuf:"varint,4,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	// How long to wait when there is nothing new, at most 60.
-	WaitS         float64 `protobuf:"fixed64,5,opt,name=wait_s,json=waitS,proto3" json:"wait_s,omitempty"`
+	WaitS float64 `protobuf:"fixed64,5,opt,name=wait_s,json=waitS,proto3" json:"wait_s,omitempty"`
+	// ReadFeedStream then sends a page in pieces of about half a megabyte, of which only the last has
+	// the cursor. They are cheaper to receive, but a stream that breaks may leave some to be read again.
+	InPieces      bool `protobuf:"varint,10,opt,name=in_pieces,json=inPieces,proto3" json:"in_pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[24]
+	mi := &file_api_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +2020,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[24]
+	mi := &file_api_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +2033,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadFeedRequest) GetRun() string {
@@ -1919,6 +2071,13 @@ func (x *ReadFeedRequest) GetWaitS() float64 {
 	return 0
 }
 
+func (x *ReadFeedRequest) GetInPieces() bool {
+	if x != nil {
+		return x.InPieces
+	}
+	return false
+}
+
 // A result supersedes a loss of the same ID, in whichever order they are read.
 type ReadFeedResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1935,7 +2094,7 @@ type ReadFeedResponse struct {
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[25]
+	mi := &file_api_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2106,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[25]
+	mi := &file_api_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2119,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadFeedResponse) GetResults() []*Result {
@@ -2002,7 +2161,7 @@ type Resources struct {
 
 func (x *Resources) Reset() {
 	*x = Resources{}
-	mi := &file_api_v1_api_proto_msgTypes[26]
+	mi := &file_api_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2173,7 @@ func (x *Resources) String() string {
 func (*Resources) ProtoMessage() {}
 
 func (x *Resources) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[26]
+	mi := &file_api_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2186,7 @@ func (x *Resources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resources.ProtoReflect.Descriptor instead.
 func (*Resources) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Resources) GetSlots() int64 {
@@ -2061,7 +2220,7 @@ type GetFleetRequest struct {
 
 func (x *GetFleetRequest) Reset() {
 	*x = GetFleetRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[27]
+	mi := &file_api_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2232,7 @@ func (x *GetFleetRequest) String() string {
 func (*GetFleetRequest) ProtoMessage() {}
 
 func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[27]
+	mi := &file_api_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2245,7 @@ func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFleetRequest.ProtoReflect.Descriptor instead.
 func (*GetFleetRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetFleetRequest) GetCellsOnly() bool {
@@ -2106,7 +2265,7 @@ type Fleet struct {
 
 func (x *Fleet) Reset() {
 	*x = Fleet{}
-	mi := &file_api_v1_api_proto_msgTypes[28]
+	mi := &file_api_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2277,7 @@ func (x *Fleet) String() string {
 func (*Fleet) ProtoMessage() {}
 
 func (x *Fleet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[28]
+	mi := &file_api_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2290,7 @@ func (x *Fleet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet.ProtoReflect.Descriptor instead.
 func (*Fleet) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Fleet) GetCells() []*Fleet_Cell {
@@ -2157,7 +2316,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[29]
+	mi := &file_api_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2328,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[29]
+	mi := &file_api_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2341,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DrainRequest) GetWorker() string {
@@ -2201,7 +2360,7 @@ type AcceptKeyLossRequest struct {
 
 func (x *AcceptKeyLossRequest) Reset() {
 	*x = AcceptKeyLossRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[30]
+	mi := &file_api_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2372,7 @@ func (x *AcceptKeyLossRequest) String() string {
 func (*AcceptKeyLossRequest) ProtoMessage() {}
 
 func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[30]
+	mi := &file_api_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2385,7 @@ func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptKeyLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptKeyLossRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AcceptKeyLossRequest) GetCell() uint32 {
@@ -2246,7 +2405,7 @@ type ExecEvent_Exit struct {
 
 func (x *ExecEvent_Exit) Reset() {
 	*x = ExecEvent_Exit{}
-	mi := &file_api_v1_api_proto_msgTypes[36]
+	mi := &file_api_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2417,7 @@ func (x *ExecEvent_Exit) String() string {
 func (*ExecEvent_Exit) ProtoMessage() {}
 
 func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[36]
+	mi := &file_api_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,6 +2447,67 @@ func (x *ExecEvent_Exit) GetReason() Reason {
 	return Reason_reason_unspecified
 }
 
+// An Item is for the request at its index. That request's last has an exit or an error.
+type ExecBatchEvents_Item struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Event         *ExecEvent             `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
+	Error         *Error                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExecBatchEvents_Item) Reset() {
+	*x = ExecBatchEvents_Item{}
+	mi := &file_api_v1_api_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExecBatchEvents_Item) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExecBatchEvents_Item) ProtoMessage() {}
+
+func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExecBatchEvents_Item.ProtoReflect.Descriptor instead.
+func (*ExecBatchEvents_Item) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{16, 0}
+}
+
+func (x *ExecBatchEvents_Item) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ExecBatchEvents_Item) GetEvent() *ExecEvent {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
+func (x *ExecBatchEvents_Item) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 type Fleet_Worker struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2307,7 +2527,7 @@ type Fleet_Worker struct {
 
 func (x *Fleet_Worker) Reset() {
 	*x = Fleet_Worker{}
-	mi := &file_api_v1_api_proto_msgTypes[37]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2539,7 @@ func (x *Fleet_Worker) String() string {
 func (*Fleet_Worker) ProtoMessage() {}
 
 func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[37]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2552,7 @@ func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Worker.ProtoReflect.Descriptor instead.
 func (*Fleet_Worker) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{28, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *Fleet_Worker) GetName() string {
@@ -2423,7 +2643,7 @@ type Fleet_Cell struct {
 
 func (x *Fleet_Cell) Reset() {
 	*x = Fleet_Cell{}
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2655,7 @@ func (x *Fleet_Cell) String() string {
 func (*Fleet_Cell) ProtoMessage() {}
 
 func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2668,7 @@ func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Cell.ProtoReflect.Descriptor instead.
 func (*Fleet_Cell) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{28, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{31, 1}
 }
 
 func (x *Fleet_Cell) GetCell() uint32 {
@@ -2666,7 +2886,19 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x04exit\x18\x03 \x01(\v2\x1b.swarmbox.v1.ExecEvent.ExitR\x04exit\x1aP\n" +
 	"\x04Exit\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12+\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x13.swarmbox.v1.ReasonR\x06reason\"5\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x13.swarmbox.v1.ReasonR\x06reason\"\\\n" +
+	"\x10ExecBatchRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x124\n" +
+	"\brequests\x18\x02 \x03(\v2\x18.swarmbox.v1.ExecRequestR\brequests\"\xc2\x01\n" +
+	"\x0fExecBatchEvents\x129\n" +
+	"\x06events\x18\x01 \x03(\v2!.swarmbox.v1.ExecBatchEvents.ItemR\x06events\x1at\n" +
+	"\x04Item\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12,\n" +
+	"\x05event\x18\x02 \x01(\v2\x16.swarmbox.v1.ExecEventR\x05event\x12(\n" +
+	"\x05error\x18\x03 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\"?\n" +
+	"\x11CancelExecRequest\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"5\n" +
 	"\x0fReadFileRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\"I\n" +
@@ -2699,7 +2931,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"4\n" +
 	"\x0eKillRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\x90\x01\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xad\x01\n" +
 	"\x0fReadFeedRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1c\n" +
@@ -2707,7 +2939,9 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x04 \x01(\rR\n" +
 	"partitions\x12\x15\n" +
-	"\x06wait_s\x18\x05 \x01(\x01R\x05waitS\"\x8e\x01\n" +
+	"\x06wait_s\x18\x05 \x01(\x01R\x05waitS\x12\x1b\n" +
+	"\tin_pieces\x18\n" +
+	" \x01(\bR\binPieces\"\x8e\x01\n" +
 	"\x10ReadFeedResponse\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.swarmbox.v1.ResultR\aresults\x12\x12\n" +
 	"\x04lost\x18\x02 \x03(\tR\x04lost\x12\x1f\n" +
@@ -2771,7 +3005,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\rout_of_memory\x10\x03\x12\n" +
 	"\n" +
 	"\x06killed\x10\x04\x12\x13\n" +
-	"\x0ffailed_to_start\x10\x052\xd5\t\n" +
+	"\x0ffailed_to_start\x10\x052\xe3\n" +
+	"\n" +
 	"\bSwarmbox\x12:\n" +
 	"\x06Create\x12\x1a.swarmbox.v1.CreateRequest\x1a\x14.swarmbox.v1.Sandbox\x12D\n" +
 	"\vCreateBatch\x12\x1f.swarmbox.v1.CreateBatchRequest\x1a\x14.swarmbox.v1.Answers\x12K\n" +
@@ -2781,7 +3016,10 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x04Wait\x12\x18.swarmbox.v1.WaitRequest\x1a\x14.swarmbox.v1.Sandbox\x129\n" +
 	"\x04Kill\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x14.swarmbox.v1.Sandbox\x12:\n" +
 	"\tGetResult\x12\x18.swarmbox.v1.WaitRequest\x1a\x13.swarmbox.v1.Result\x12:\n" +
-	"\x04Exec\x12\x18.swarmbox.v1.ExecRequest\x1a\x16.swarmbox.v1.ExecEvent0\x01\x12;\n" +
+	"\x04Exec\x12\x18.swarmbox.v1.ExecRequest\x1a\x16.swarmbox.v1.ExecEvent0\x01\x12J\n" +
+	"\tExecBatch\x12\x1d.swarmbox.v1.ExecBatchRequest\x1a\x1c.swarmbox.v1.ExecBatchEvents0\x01\x12@\n" +
+	"\n" +
+	"CancelExec\x12\x1e.swarmbox.v1.CancelExecRequest\x1a\x12.swarmbox.v1.Empty\x12;\n" +
 	"\bReadFile\x12\x1c.swarmbox.v1.ReadFileRequest\x1a\x11.swarmbox.v1.File\x12>\n" +
 	"\tWriteFile\x12\x1d.swarmbox.v1.WriteFileRequest\x1a\x12.swarmbox.v1.Empty\x12G\n" +
 	"\bListRuns\x12\x1c.swarmbox.v1.ListRunsRequest\x1a\x1d.swarmbox.v1.ListRunsResponse\x12;\n" +
@@ -2806,7 +3044,7 @@ func file_api_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_api_v1_api_proto_goTypes = []any{
 	(State)(0),                   // 0: swarmbox.v1.State
 	(Reason)(0),                  // 1: swarmbox.v1.Reason
@@ -2826,39 +3064,43 @@ var file_api_v1_api_proto_goTypes = []any{
 	(*Result)(nil),               // 15: swarmbox.v1.Result
 	(*ExecRequest)(nil),          // 16: swarmbox.v1.ExecRequest
 	(*ExecEvent)(nil),            // 17: swarmbox.v1.ExecEvent
-	(*ReadFileRequest)(nil),      // 18: swarmbox.v1.ReadFileRequest
-	(*WriteFileRequest)(nil),     // 19: swarmbox.v1.WriteFileRequest
-	(*Counts)(nil),               // 20: swarmbox.v1.Counts
-	(*ListRunsRequest)(nil),      // 21: swarmbox.v1.ListRunsRequest
-	(*Run)(nil),                  // 22: swarmbox.v1.Run
-	(*ListRunsResponse)(nil),     // 23: swarmbox.v1.ListRunsResponse
-	(*ListRequest)(nil),          // 24: swarmbox.v1.ListRequest
-	(*ListResponse)(nil),         // 25: swarmbox.v1.ListResponse
-	(*KillRunRequest)(nil),       // 26: swarmbox.v1.KillRunRequest
-	(*ReadFeedRequest)(nil),      // 27: swarmbox.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil),     // 28: swarmbox.v1.ReadFeedResponse
-	(*Resources)(nil),            // 29: swarmbox.v1.Resources
-	(*GetFleetRequest)(nil),      // 30: swarmbox.v1.GetFleetRequest
-	(*Fleet)(nil),                // 31: swarmbox.v1.Fleet
-	(*DrainRequest)(nil),         // 32: swarmbox.v1.DrainRequest
-	(*AcceptKeyLossRequest)(nil), // 33: swarmbox.v1.AcceptKeyLossRequest
-	nil,                          // 34: swarmbox.v1.CreateRequest.EnvEntry
-	nil,                          // 35: swarmbox.v1.CreateRequest.LabelsEntry
-	nil,                          // 36: swarmbox.v1.Sandbox.LabelsEntry
-	nil,                          // 37: swarmbox.v1.Result.LabelsEntry
-	nil,                          // 38: swarmbox.v1.ExecRequest.EnvEntry
-	(*ExecEvent_Exit)(nil),       // 39: swarmbox.v1.ExecEvent.Exit
-	(*Fleet_Worker)(nil),         // 40: swarmbox.v1.Fleet.Worker
-	(*Fleet_Cell)(nil),           // 41: swarmbox.v1.Fleet.Cell
+	(*ExecBatchRequest)(nil),     // 18: swarmbox.v1.ExecBatchRequest
+	(*ExecBatchEvents)(nil),      // 19: swarmbox.v1.ExecBatchEvents
+	(*CancelExecRequest)(nil),    // 20: swarmbox.v1.CancelExecRequest
+	(*ReadFileRequest)(nil),      // 21: swarmbox.v1.ReadFileRequest
+	(*WriteFileRequest)(nil),     // 22: swarmbox.v1.WriteFileRequest
+	(*Counts)(nil),               // 23: swarmbox.v1.Counts
+	(*ListRunsRequest)(nil),      // 24: swarmbox.v1.ListRunsRequest
+	(*Run)(nil),                  // 25: swarmbox.v1.Run
+	(*ListRunsResponse)(nil),     // 26: swarmbox.v1.ListRunsResponse
+	(*ListRequest)(nil),          // 27: swarmbox.v1.ListRequest
+	(*ListResponse)(nil),         // 28: swarmbox.v1.ListResponse
+	(*KillRunRequest)(nil),       // 29: swarmbox.v1.KillRunRequest
+	(*ReadFeedRequest)(nil),      // 30: swarmbox.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),     // 31: swarmbox.v1.ReadFeedResponse
+	(*Resources)(nil),            // 32: swarmbox.v1.Resources
+	(*GetFleetRequest)(nil),      // 33: swarmbox.v1.GetFleetRequest
+	(*Fleet)(nil),                // 34: swarmbox.v1.Fleet
+	(*DrainRequest)(nil),         // 35: swarmbox.v1.DrainRequest
+	(*AcceptKeyLossRequest)(nil), // 36: swarmbox.v1.AcceptKeyLossRequest
+	nil,                          // 37: swarmbox.v1.CreateRequest.EnvEntry
+	nil,                          // 38: swarmbox.v1.CreateRequest.LabelsEntry
+	nil,                          // 39: swarmbox.v1.Sandbox.LabelsEntry
+	nil,                          // 40: swarmbox.v1.Result.LabelsEntry
+	nil,                          // 41: swarmbox.v1.ExecRequest.EnvEntry
+	(*ExecEvent_Exit)(nil),       // 42: swarmbox.v1.ExecEvent.Exit
+	(*ExecBatchEvents_Item)(nil), // 43: swarmbox.v1.ExecBatchEvents.Item
+	(*Fleet_Worker)(nil),         // 44: swarmbox.v1.Fleet.Worker
+	(*Fleet_Cell)(nil),           // 45: swarmbox.v1.Fleet.Cell
 }
 var file_api_v1_api_proto_depIdxs = []int32{
 	2,  // 0: swarmbox.v1.Error.code:type_name -> swarmbox.v1.Error.Code
-	34, // 1: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
+	37, // 1: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
 	5,  // 2: swarmbox.v1.CreateRequest.files:type_name -> swarmbox.v1.File
-	35, // 3: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
+	38, // 3: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
 	0,  // 4: swarmbox.v1.Sandbox.state:type_name -> swarmbox.v1.State
 	1,  // 5: swarmbox.v1.Sandbox.reason:type_name -> swarmbox.v1.Reason
-	36, // 6: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
+	39, // 6: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
 	6,  // 7: swarmbox.v1.CreateBatchRequest.requests:type_name -> swarmbox.v1.CreateRequest
 	7,  // 8: swarmbox.v1.Answer.sandbox:type_name -> swarmbox.v1.Sandbox
 	4,  // 9: swarmbox.v1.Answer.error:type_name -> swarmbox.v1.Error
@@ -2866,66 +3108,74 @@ var file_api_v1_api_proto_depIdxs = []int32{
 	9,  // 11: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
 	1,  // 12: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
 	5,  // 13: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
-	37, // 14: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
-	38, // 15: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
-	39, // 16: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
-	5,  // 17: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
-	20, // 18: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	22, // 19: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
-	0,  // 20: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	7,  // 21: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	15, // 22: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
-	41, // 23: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
-	40, // 24: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
-	1,  // 25: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
-	29, // 26: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
-	29, // 27: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
-	29, // 28: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
-	29, // 29: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
-	20, // 30: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
-	6,  // 31: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
-	8,  // 32: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
-	8,  // 33: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
-	12, // 34: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
-	13, // 35: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
-	14, // 36: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
-	12, // 37: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
-	14, // 38: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
-	16, // 39: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
-	18, // 40: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	19, // 41: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	21, // 42: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	24, // 43: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
-	26, // 44: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
-	27, // 45: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
-	27, // 46: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
-	30, // 47: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
-	32, // 48: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
-	33, // 49: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	7,  // 50: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
-	10, // 51: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
-	11, // 52: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
-	7,  // 53: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
-	10, // 54: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
-	7,  // 55: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
-	7,  // 56: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
-	15, // 57: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
-	17, // 58: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
-	5,  // 59: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
-	3,  // 60: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
-	23, // 61: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	25, // 62: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
-	3,  // 63: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.Empty
-	28, // 64: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
-	28, // 65: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
-	31, // 66: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
-	3,  // 67: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
-	3,  // 68: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	50, // [50:69] is the sub-list for method output_type
-	31, // [31:50] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	40, // 14: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
+	41, // 15: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
+	42, // 16: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	16, // 17: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
+	43, // 18: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
+	5,  // 19: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
+	23, // 20: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	25, // 21: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
+	0,  // 22: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	7,  // 23: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	15, // 24: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
+	45, // 25: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
+	44, // 26: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
+	1,  // 27: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
+	17, // 28: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
+	4,  // 29: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
+	32, // 30: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
+	32, // 31: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
+	32, // 32: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
+	32, // 33: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
+	23, // 34: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
+	6,  // 35: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
+	8,  // 36: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
+	8,  // 37: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
+	12, // 38: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
+	13, // 39: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
+	14, // 40: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
+	12, // 41: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
+	14, // 42: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
+	16, // 43: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
+	18, // 44: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
+	20, // 45: swarmbox.v1.Swarmbox.CancelExec:input_type -> swarmbox.v1.CancelExecRequest
+	21, // 46: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	22, // 47: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	24, // 48: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	27, // 49: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
+	29, // 50: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
+	30, // 51: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
+	30, // 52: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
+	33, // 53: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
+	35, // 54: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
+	36, // 55: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	7,  // 56: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
+	10, // 57: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
+	11, // 58: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
+	7,  // 59: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
+	10, // 60: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
+	7,  // 61: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
+	7,  // 62: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
+	15, // 63: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
+	17, // 64: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
+	19, // 65: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
+	3,  // 66: swarmbox.v1.Swarmbox.CancelExec:output_type -> swarmbox.v1.Empty
+	5,  // 67: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
+	3,  // 68: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
+	26, // 69: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	28, // 70: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
+	3,  // 71: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.Empty
+	31, // 72: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
+	31, // 73: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
+	34, // 74: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
+	3,  // 75: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
+	3,  // 76: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	56, // [56:77] is the sub-list for method output_type
+	35, // [35:56] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_api_proto_init() }
@@ -2933,14 +3183,14 @@ func file_api_v1_api_proto_init() {
 	if File_api_v1_api_proto != nil {
 		return
 	}
-	file_api_v1_api_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_api_proto_rawDesc), len(file_api_v1_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   39,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

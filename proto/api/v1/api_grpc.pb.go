@@ -30,6 +30,8 @@ const (
 	Swarmbox_Kill_FullMethodName           = "/swarmbox.v1.Swarmbox/Kill"
 	Swarmbox_GetResult_FullMethodName      = "/swarmbox.v1.Swarmbox/GetResult"
 	Swarmbox_Exec_FullMethodName           = "/swarmbox.v1.Swarmbox/Exec"
+	Swarmbox_ExecBatch_FullMethodName      = "/swarmbox.v1.Swarmbox/ExecBatch"
+	Swarmbox_CancelExec_FullMethodName     = "/swarmbox.v1.Swarmbox/CancelExec"
 	Swarmbox_ReadFile_FullMethodName       = "/swarmbox.v1.Swarmbox/ReadFile"
 	Swarmbox_WriteFile_FullMethodName      = "/swarmbox.v1.Swarmbox/WriteFile"
 	Swarmbox_ListRuns_FullMethodName       = "/swarmbox.v1.Swarmbox/ListRuns"
@@ -66,6 +68,11 @@ type SwarmboxClient interface {
 	GetResult(ctx context.Context, in *WaitRequest, opts ...grpc.CallOption) (*Result, error)
 	// Exec runs one more command in a live sandbox, inside the same containment and limits.
 	Exec(ctx context.Context, in *ExecRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExecEvent], error)
+	// ExecBatch is Exec for up to 100 commands, which run side by side. A call costs a client more than
+	// a command does. It is only served over gRPC, and ending it kills those that are still running.
+	ExecBatch(ctx context.Context, in *ExecBatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExecBatchEvents], error)
+	// CancelExec kills one command of a batch. Only the scheduler that has the batch knows of it.
+	CancelExec(ctx context.Context, in *CancelExecRequest, opts ...grpc.CallOption) (*Empty, error)
 	// ReadFile reads a file of a live sandbox.
 	ReadFile(ctx context.Context, in *ReadFileRequest, opts ...grpc.CallOption) (*File, error)
 	// WriteFile writes a file in a live sandbox, making its parent directories.
@@ -209,6 +216,35 @@ func (c *swarmboxClient) Exec(ctx context.Context, in *ExecRequest, opts ...grpc
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Swarmbox_ExecClient = grpc.ServerStreamingClient[ExecEvent]
 
+func (c *swarmboxClient) ExecBatch(ctx context.Context, in *ExecBatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExecBatchEvents], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Swarmbox_ServiceDesc.Streams[2], Swarmbox_ExecBatch_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ExecBatchRequest, ExecBatchEvents]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Swarmbox_ExecBatchClient = grpc.ServerStreamingClient[ExecBatchEvents]
+
+func (c *swarmboxClient) CancelExec(ctx context.Context, in *CancelExecRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Swarmbox_CancelExec_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *swarmboxClient) ReadFile(ctx context.Context, in *ReadFileRequest, opts ...grpc.CallOption) (*File, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(File)
@@ -271,7 +307,7 @@ func (c *swarmboxClient) ReadFeed(ctx context.Context, in *ReadFeedRequest, opts
 
 func (c *swarmboxClient) ReadFeedStream(ctx context.Context, in *ReadFeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadFeedResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Swarmbox_ServiceDesc.Streams[2], Swarmbox_ReadFeedStream_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Swarmbox_ServiceDesc.Streams[3], Swarmbox_ReadFeedStream_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -342,6 +378,11 @@ type SwarmboxServer interface {
 	GetResult(context.Context, *WaitRequest) (*Result, error)
 	// Exec runs one more command in a live sandbox, inside the same containment and limits.
 	Exec(*ExecRequest, grpc.ServerStreamingServer[ExecEvent]) error
+	// ExecBatch is Exec for up to 100 commands, which run side by side. A call costs a client more than
+	// a command does. It is only served over gRPC, and ending it kills those that are still running.
+	ExecBatch(*ExecBatchRequest, grpc.ServerStreamingServer[ExecBatchEvents]) error
+	// CancelExec kills one command of a batch. Only the scheduler that has the batch knows of it.
+	CancelExec(context.Context, *CancelExecRequest) (*Empty, error)
 	// ReadFile reads a file of a live sandbox.
 	ReadFile(context.Context, *ReadFileRequest) (*File, error)
 	// WriteFile writes a file in a live sandbox, making its parent directories.
@@ -403,6 +444,12 @@ func (UnimplementedSwarmboxServer) GetResult(context.Context, *WaitRequest) (*Re
 }
 func (UnimplementedSwarmboxServer) Exec(*ExecRequest, grpc.ServerStreamingServer[ExecEvent]) error {
 	return status.Error(codes.Unimplemented, "method Exec not implemented")
+}
+func (UnimplementedSwarmboxServer) ExecBatch(*ExecBatchRequest, grpc.ServerStreamingServer[ExecBatchEvents]) error {
+	return status.Error(codes.Unimplemented, "method ExecBatch not implemented")
+}
+func (UnimplementedSwarmboxServer) CancelExec(context.Context, *CancelExecRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method CancelExec not implemented")
 }
 func (UnimplementedSwarmboxServer) ReadFile(context.Context, *ReadFileRequest) (*File, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadFile not implemented")
@@ -602,6 +649,35 @@ func _Swarmbox_Exec_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Swarmbox_ExecServer = grpc.ServerStreamingServer[ExecEvent]
+
+func _Swarmbox_ExecBatch_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ExecBatchRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(SwarmboxServer).ExecBatch(m, &grpc.GenericServerStream[ExecBatchRequest, ExecBatchEvents]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Swarmbox_ExecBatchServer = grpc.ServerStreamingServer[ExecBatchEvents]
+
+func _Swarmbox_CancelExec_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CancelExecRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).CancelExec(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_CancelExec_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).CancelExec(ctx, req.(*CancelExecRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Swarmbox_ReadFile_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReadFileRequest)
@@ -812,6 +888,10 @@ var Swarmbox_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Swarmbox_GetResult_Handler,
 		},
 		{
+			MethodName: "CancelExec",
+			Handler:    _Swarmbox_CancelExec_Handler,
+		},
+		{
 			MethodName: "ReadFile",
 			Handler:    _Swarmbox_ReadFile_Handler,
 		},
@@ -857,6 +937,11 @@ var Swarmbox_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Exec",
 			Handler:       _Swarmbox_Exec_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ExecBatch",
+			Handler:       _Swarmbox_ExecBatch_Handler,
 			ServerStreams: true,
 		},
 		{

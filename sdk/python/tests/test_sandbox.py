@@ -68,6 +68,28 @@ async def test_asyncio_rollouts_side_by_side(cluster: Cluster) -> None:
         assert await asyncio.gather(*map(rollout, texts)) == texts
 
 
+@pytest.mark.anyio
+async def test_execs_that_share_a_call_have_their_own_fates(cluster: Cluster) -> None:
+    async with swarmbox.AsyncClient(cluster.urls) as client, await client.start() as box:
+
+        async def until(condition: str) -> None:
+            assert (await box.exec(["sh", "-c", f"until {condition}; do sleep 0.05; done"])).ok
+
+        cancelled = asyncio.create_task(box.exec(["sh", "-c", "echo $$ >pid; exec sleep 600"]))
+        spared = asyncio.create_task(until("[ -e go ]"))
+        bad = asyncio.create_task(box.exec([]))
+        large = asyncio.create_task(box.exec(["cat"], stdin=b"x" * (3 << 20)))
+        await until("[ -s pid ]")
+        cancelled.cancel()
+        await until("[ ! -e /proc/$(cat pid) ]")
+        with pytest.raises(swarmbox.BadRequest):
+            await bad
+        assert (await large).stdout == b"x" * (3 << 20)
+        assert not spared.done()
+        await box.write_file("go", "")
+        await spared
+
+
 def test_an_inspect_task(cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     @solver
     def read_the_note() -> Solver:

@@ -3,13 +3,12 @@
 Methods take their signatures and docstrings from their asyncio twins.
 """
 
-import asyncio
 import functools
-import threading
 from collections.abc import Awaitable, Callable, Generator, Iterable, Iterator, Sequence
 from typing import Concatenate, Generic, ParamSpec, Self, TypeVar, Unpack
 
 from ._client import AsyncClient
+from ._loop import wait
 from ._progress import Progress
 from ._run import AsyncRun
 from ._sandbox import AsyncSandbox, ExecOptions
@@ -19,28 +18,6 @@ P = ParamSpec("P")
 T = TypeVar("T")
 Twin = TypeVar("Twin")
 Made = TypeVar("Made")
-
-_loop_lock = threading.Lock()
-
-
-@functools.cache
-def _start_loop() -> asyncio.AbstractEventLoop:
-    loop = asyncio.new_event_loop()
-    threading.Thread(target=loop.run_forever, name="swarmbox", daemon=True).start()
-    return loop
-
-
-def _wait(awaitable: Awaitable[T]) -> T:
-    async def run() -> T:
-        return await awaitable
-
-    with _loop_lock:
-        loop = _start_loop()
-    future = asyncio.run_coroutine_threadsafe(run(), loop)
-    try:
-        return future.result()
-    finally:
-        future.cancel()  # on Ctrl-C
 
 
 class _View(Generic[Twin]):
@@ -61,7 +38,7 @@ def _blocking(
 ) -> Callable[Concatenate[_View[Twin], P], T]:
     @functools.wraps(method)
     def call(view: _View[Twin], /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return _wait(method(view._twin, *args, **kwargs))
+        return wait(method(view._twin, *args, **kwargs))
 
     return call
 
@@ -104,10 +81,10 @@ class Sandbox(_View[AsyncSandbox]):
         """See `AsyncSandbox.stream`."""
         events = self._twin.stream(command, **options)
         try:
-            while (event := _wait(anext(events, None))) is not None:
+            while (event := wait(anext(events, None))) is not None:
                 yield event
         except GeneratorExit:
-            _wait(events.aclose())
+            wait(events.aclose())
 
     def __exit__(self, *_: object) -> None:
         self.kill()
@@ -135,14 +112,14 @@ class Run(_View[AsyncRun]):
         """See `AsyncRun.submit`. Jobs are drawn on this thread, so a slow source stalls no I/O."""
         keys: list[str] = []
         for requests in self._twin._requests(jobs, keys):
-            _wait(self._twin._add(requests))
+            wait(self._twin._add(requests))
         return keys
 
     def results(self, *, progress: bool | None = None) -> Iterator[Outcome]:
         """See `AsyncRun.results`. Threads change hands once for a page, not for each outcome."""
         run = self._twin
         with Progress(run._tracker, run._submitter, progress) as bar:
-            while _wait(run._advance()):
+            while wait(run._advance()):
                 yield from bar.hand_over()
 
     def __exit__(self, *_: object) -> None:
@@ -155,7 +132,7 @@ class Client(_View[AsyncClient]):
     __init__ = _constructor(AsyncClient)
     run = _returning(Run._of, AsyncClient.run)
     attach = _returning(Sandbox._of, AsyncClient.attach)
-    start = _returning(lambda starting: Sandbox._of(_wait(starting)), AsyncClient.start)
+    start = _returning(lambda starting: Sandbox._of(wait(starting)), AsyncClient.start)
     read_feed = _blocking(AsyncClient.read_feed)
     close = _blocking(AsyncClient.close)
 

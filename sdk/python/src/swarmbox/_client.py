@@ -7,10 +7,12 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
 
+from ._execs import Execs
 from ._proto import api_pb2 as pb
+from ._reader import reading
 from ._run import AsyncRun
 from ._sandbox import AsyncSandbox
-from ._transport import CALL_TIMEOUT_S, Transport
+from ._transport import Transport
 from ._types import Job, Page, from_result, to_request
 
 IDLE = Job(["sleep", "infinity"])
@@ -46,6 +48,7 @@ class AsyncClient:
         if token and not ca:
             raise ValueError("a token is sent only over TLS: give ca_file (SWARMBOX_CA) too")
         self._transport = Transport(schedulers, token, ca, patience_s)
+        self._execs = Execs(self._transport)
 
     def run(self, name: str | None = None, *, cursor: str = "", max_reruns: int = 2) -> AsyncRun:
         """Open a run, which groups jobs and scopes their keys.
@@ -65,7 +68,7 @@ class AsyncClient:
 
     def attach(self, sandbox_id: str) -> AsyncSandbox:
         """Use a sandbox that was started elsewhere."""
-        return AsyncSandbox(self._transport, sandbox_id)
+        return AsyncSandbox(self._transport, self._execs, sandbox_id)
 
     async def read_feed(
         self,
@@ -80,8 +83,7 @@ class AsyncClient:
         request = pb.ReadFeedRequest(
             run=run, cursor=cursor, partition=partition, partitions=partitions, wait_s=wait_s
         )
-        timeout_s = wait_s + CALL_TIMEOUT_S
-        page = await self._transport.call("ReadFeed", request, pb.ReadFeedResponse, timeout_s)
+        page = await self._transport.call("ReadFeed", request, pb.ReadFeedResponse, reading(wait_s))
         results = [from_result(result, result.key) for result in page.results]
         return Page(results, list(page.lost), list(page.result_lost), page.cursor)
 

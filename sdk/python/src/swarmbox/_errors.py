@@ -1,6 +1,13 @@
 """One exception for each error code of the API."""
 
+import typing
+from collections.abc import Iterable
+from typing import cast
+
 import grpc
+from google.protobuf.any_pb2 import Any
+from google.protobuf.empty_pb2 import Empty
+from google.protobuf.unknown_fields import UnknownFieldSet
 
 from ._proto import api_pb2 as pb
 
@@ -9,6 +16,8 @@ class SwarmboxError(Exception):
     """The platform could not do what was asked. A program's own failure is never one of these."""
 
     retryable = False
+    retry_after_s = 0.0
+    """How long the cluster asked to be left alone, if it did."""
     key: str | None = None
     """The job that it is about, if a run raised it for one job."""
 
@@ -67,17 +76,35 @@ _BY_API_CODE = {code: kind for code, _, kind in _CODES}
 _BY_GRPC_CODE = {code: kind for _, code, kind in _CODES}
 
 
+_DETAILS = "grpc-status-details-bin"
+
+
 def from_answer(error: pb.Error) -> SwarmboxError:
-    return _BY_API_CODE.get(error.code, Unavailable)(error.message)
+    failure = _BY_API_CODE.get(error.code, Unavailable)(error.message)
+    failure.retry_after_s = error.retry_after_s
+    return failure
 
 
 def from_grpc(error: grpc.aio.AioRpcError) -> SwarmboxError:
+    if sent := _sent_error(error):
+        return from_answer(sent)
     kind = _BY_GRPC_CODE.get(error.code(), Unavailable)
-    if kind is Refused and not from_scheduler(error):
+    if kind is Refused:
         kind = BadRequest  # gRPC itself says this of a message that is too large
     return kind(error.details() or error.code().name)
 
 
 def from_scheduler(error: grpc.aio.AioRpcError) -> bool:
     """Tell a scheduler's answer from a timeout or a broken connection."""
-    return "grpc-status-details-bin" in (error.trailing_metadata() or ())
+    return _DETAILS in (error.trailing_metadata() or ())
+
+
+def _sent_error(error: grpc.aio.AioRpcError) -> pb.Error | None:
+    """Unpack a google.rpc.Status, whose field 3 holds ours. That spares us a dependency."""
+    if not from_scheduler(error):
+        return None
+    status = Empty.FromString(cast(bytes, error.trailing_metadata()[_DETAILS]))
+    fields = cast(Iterable[typing.Any], UnknownFieldSet(status))
+    details = [Any.FromString(f.data) for f in fields if f.field_number == 3]
+    sent = pb.Error()
+    return sent if any(detail.Unpack(sent) for detail in details) else None

@@ -8,10 +8,10 @@ is back.
 import asyncio
 import itertools
 import time
-from typing import NamedTuple
 
-from ._errors import Expired
+from ._errors import Expired, SandboxLost
 from ._proto import api_pb2 as pb
+from ._reader import reading
 from ._tracker import Tracker
 from ._transport import Transport
 
@@ -24,21 +24,18 @@ _STORED_WITHIN_S = 60.0
 _LOOK_AGAIN_S = 300.0
 
 
-class _Doubt(NamedTuple):
-    due_at: float
-    behind_cursor: bool
-
-
 class Lookup:
     def __init__(self, transport: Transport, tracker: Tracker) -> None:
         self._transport = transport
         self._tracker = tracker
-        self._doubts: dict[str, _Doubt] = {}  # by ID
+        # When each is due, and whether it may lie behind the cursor. Plain tuples, since the
+        # garbage collector learns to pass over those.
+        self._doubts: dict[str, tuple[float, bool]] = {}  # by ID
         self._fetches = asyncio.Semaphore(_MAX_FETCHES_IN_FLIGHT)
 
     def add(self, sandbox_id: str, *, behind_cursor: bool) -> None:
         delay_s = 0 if behind_cursor else _LOST_WITHIN_S
-        self._doubts[sandbox_id] = _Doubt(time.monotonic() + delay_s, behind_cursor)
+        self._doubts[sandbox_id] = time.monotonic() + delay_s, behind_cursor
         if len(self._doubts) > 2 * len(self._tracker.live) + _MAX_IDS:
             self._forget_finished()
 
@@ -46,13 +43,14 @@ class Lookup:
         """Look up those that are due. It is for when the feed has nothing new."""
         self._forget_finished()
         now = time.monotonic()
-        due = iter([(i, doubt) for i, doubt in self._doubts.items() if doubt.due_at <= now])
-        while batch := dict(itertools.islice(due, _MAX_IDS)):
+        due = iter([i for i, (due_at, _) in self._doubts.items() if due_at <= now])
+        while batch := list(itertools.islice(due, _MAX_IDS)):
             request = pb.GetBatchRequest(ids=batch)
             reply = await self._transport.call("GetBatch", request, pb.Answers)
-            await asyncio.gather(*map(self._settle, batch, batch.values(), reply.answers))
+            await asyncio.gather(*map(self._settle, batch, reply.answers))
 
-    async def _settle(self, sandbox_id: str, doubt: _Doubt, answer: pb.Answer) -> None:
+    async def _settle(self, sandbox_id: str, answer: pb.Answer) -> None:
+        due_at, behind_cursor = self._doubts.get(sandbox_id, (0, False))
         sandbox = answer.sandbox
         if answer.error.retryable or sandbox.state == pb.accepted:
             return
@@ -62,20 +60,24 @@ class Lookup:
             await self._fetch(sandbox_id)
         elif sandbox.state == pb.lost or sandbox.result_lost:
             self._tracker.loss(sandbox_id, "lost" if sandbox.state == pb.lost else "result_lost")
-        elif doubt.behind_cursor and sandbox.state != pb.running:
+        elif behind_cursor and sandbox.state != pb.running:
             # A store that is down for longer than it should be is the platform's fault too.
-            if time.monotonic() - doubt.due_at < _STORED_WITHIN_S:
+            if time.monotonic() - due_at < _STORED_WITHIN_S:
                 return
             self._tracker.loss(sandbox_id, "result_lost")
-        self._doubts[sandbox_id] = _Doubt(time.monotonic() + _LOOK_AGAIN_S, behind_cursor=False)
+        self._doubts[sandbox_id] = time.monotonic() + _LOOK_AGAIN_S, False
 
     async def _fetch(self, sandbox_id: str) -> None:
         async with self._fetches:
             try:
                 request = pb.WaitRequest(id=sandbox_id)
-                self._tracker.result(await self._transport.call("GetResult", request, pb.Result))
+                self._tracker.result(
+                    await self._transport.call("GetResult", request, pb.Result, reading(0))
+                )
             except Expired:
                 self._tracker.expire(sandbox_id)
+            except SandboxLost:
+                self._tracker.loss(sandbox_id, "result_lost")
 
     def _forget_finished(self) -> None:
         self._doubts = {i: doubt for i, doubt in self._doubts.items() if i in self._tracker.live}

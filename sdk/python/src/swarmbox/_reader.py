@@ -1,15 +1,26 @@
-"""Follows a run's feed for its tracker, one page ahead."""
+"""Follows a run's feed for its tracker, a little ahead."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable
 
 from ._errors import Expired
 from ._proto import api_pb2 as pb
+from ._scheduler import Manner, Scheduler
 from ._tracker import Tracker
-from ._transport import CALL_TIMEOUT_S, Transport
+from ._transport import Transport
 
 FEED_WAIT_S = 1.0
+_PAGES_AHEAD = 4  # or pieces of one
+# A reader stays with one scheduler, which is cheapest for both, and moves on after this long so
+# that a few do not carry all the bytes.
+_STAY_S = 5.0
+
+
+def reading(wait_s: float) -> Manner:
+    """A page that is on its way is worth waiting for, in case its scheduler was only busy."""
+    return Manner(wait_s, grace_s=1, bulk=True)
 
 
 class Reader:
@@ -33,35 +44,26 @@ class Reader:
         self._run = run
         self._arrived = arrived
         self._began_us = time.time() * 1e6
-        self._next_page: asyncio.Task[pb.ReadFeedResponse] | None = None
+        self._recent: list[bool] = []  # for each result of the page so far
+        self._pages: asyncio.Queue[pb.ReadFeedResponse] = asyncio.Queue(_PAGES_AHEAD)
+        self._following: asyncio.Task[None] | None = None
 
     def take_page(self) -> bool:
         """Give the tracker the next page, if it has arrived. If not, `arrived` is called later."""
-        next_page = self._next_page or self._read_ahead()
-        if not next_page.done():
-            return False
-        self._next_page = None
-        try:
-            page = next_page.result()
-        except Expired:
-            if not self.cursor:
-                raise
-            self.rewind()
+        following = self._following or self._start()
+        if not self._pages.empty():
+            self._take(self._pages.get_nowait())
             return True
-
-        self.cursor = page.cursor
-        self.dry = not (page.results or page.lost or page.result_lost)
-        if not self.caught_up:  # a busy feed is never dry
-            recent = [result.ended_us > self._began_us for result in page.results]
-            self.caught_up = self.dry or (any(recent) and all(recent))
-        self._read_ahead()
-        for result in page.results:
-            self._tracker.result(result)
-        for sandbox_id in page.lost:
-            self._tracker.loss(sandbox_id, "lost")
-        for sandbox_id in page.result_lost:
-            self._tracker.loss(sandbox_id, "result_lost")
-        return True
+        if following.done():
+            self._following = None
+            try:
+                following.result()
+            except Expired:
+                if not self.cursor:
+                    raise
+                self.rewind()
+            self._start()
+        return False
 
     def rewind(self) -> None:
         """Read again all that is kept. The tracker ignores what it has had."""
@@ -70,15 +72,55 @@ class Reader:
         self._began_us = time.time() * 1e6
 
     def stop(self) -> None:
-        next_page, self._next_page = self._next_page, None
-        if next_page and not next_page.cancel():
-            next_page.exception()  # or asyncio would report that nobody had looked
+        following, self._following = self._following, None
+        self._pages = asyncio.Queue(_PAGES_AHEAD)
+        if following and not following.cancel():
+            with contextlib.suppress(asyncio.CancelledError):
+                following.exception()  # or asyncio would report that nobody had looked
 
-    def _read_ahead(self) -> asyncio.Task[pb.ReadFeedResponse]:
-        wait_s = FEED_WAIT_S if self.caught_up else 0
-        request = pb.ReadFeedRequest(run=self._run, cursor=self.cursor, wait_s=wait_s)
-        timeout_s = wait_s + CALL_TIMEOUT_S
-        call = self._transport.call("ReadFeed", request, pb.ReadFeedResponse, timeout_s)
-        self._next_page = asyncio.create_task(call)
-        self._next_page.add_done_callback(lambda _: self._arrived())
-        return self._next_page
+    def _take(self, page: pb.ReadFeedResponse) -> None:
+        self.cursor = page.cursor or self.cursor
+        self.dry = not (page.results or page.lost or page.result_lost)
+        if not self.caught_up:
+            self._recent += (result.ended_us > self._began_us for result in page.results)
+            if page.cursor:  # a busy feed is never dry
+                self.caught_up = self.dry or (any(self._recent) and all(self._recent))
+                self._recent.clear()
+        for result in page.results:
+            self._tracker.result(result)
+        for sandbox_id in page.lost:
+            self._tracker.loss(sandbox_id, "lost")
+        for sandbox_id in page.result_lost:
+            self._tracker.loss(sandbox_id, "result_lost")
+
+    def _start(self) -> asyncio.Task[None]:
+        self._following = self._transport.spawn(self._follow())
+        self._following.add_done_callback(lambda _: self._arrived())
+        return self._following
+
+    async def _follow(self) -> None:
+        request = pb.ReadFeedRequest(run=self._run, cursor=self.cursor, in_pieces=True)
+        scheduler: Scheduler | None = None
+        leave_at = 0.0
+
+        async def attempt() -> None:
+            nonlocal scheduler, leave_at
+            if not scheduler or scheduler.silent or time.monotonic() > leave_at:
+                scheduler, leave_at = self._transport.pick(), time.monotonic() + _STAY_S
+            chosen, scheduler = scheduler, None
+            await self._read_stream(chosen, request)
+            scheduler = chosen
+
+        while True:
+            await self._transport.retry(attempt)
+
+    async def _read_stream(self, scheduler: Scheduler, request: pb.ReadFeedRequest) -> None:
+        request.wait_s = max(request.wait_s, FEED_WAIT_S if self.caught_up else 0)
+        encoded, how = request.SerializeToString(), reading(request.wait_s)
+        with scheduler.stream("ReadFeedStream", encoded, pb.ReadFeedResponse, how) as stream:
+            while page := await stream.read():
+                request.cursor = page.cursor or request.cursor
+                if not page.results:
+                    request.wait_s = FEED_WAIT_S
+                await self._pages.put(page)
+                self._arrived()

@@ -12,6 +12,7 @@ from ._lookup import Lookup
 from ._progress import Progress
 from ._proto import api_pb2 as pb
 from ._reader import FEED_WAIT_S, Reader
+from ._scheduler import Manner
 from ._submitter import MAX_BATCH_JOBS, Submitter
 from ._tags import stamp
 from ._tracker import Tracker
@@ -19,6 +20,7 @@ from ._transport import Transport
 from ._types import Job, Outcome, to_request
 
 MAX_UNANSWERED_JOBS = 100_000  # submit waits above this
+_KILLING = Manner(wait_s=1)  # it waits to hear from every worker
 
 
 class AsyncRun:
@@ -32,13 +34,14 @@ class AsyncRun:
         self.cursor = cursor
         """Save this beside the outcomes that you have, to resume from after a crash."""
         self._transport = transport
-        self._submitter = Submitter(transport, self._answered)
+        self._changed = asyncio.Event()
+        self._submitter = Submitter(transport, self._answered, self._changed.set)
         self._tracker = Tracker(max_reruns, self._submitter.send)
         self._lookup = Lookup(transport, self._tracker)
         self._resumed = bool(cursor)
         self._life = secrets.token_bytes(8)
-        self._changed = asyncio.Event()
         self._reader = Reader(transport, self._tracker, self.name, cursor, self._changed.set)
+        self._reader.caught_up = self._private
         self._looked_back = False
         self._cancelled = False
 
@@ -82,7 +85,7 @@ class AsyncRun:
         if self._private and not self._tracker.live and not self._submitter.unanswered:
             return
         request = pb.KillRunRequest(run=self.name, key=secrets.token_hex(16))
-        await self._transport.call("KillRun", request, pb.Empty)
+        await self._transport.call("KillRun", request, pb.Empty, _KILLING)
 
     async def __aenter__(self) -> Self:
         return self
@@ -130,7 +133,6 @@ class AsyncRun:
         else:
             self._tracker.accepted(key, answer)
             self._lookup.add(answer, behind_cursor=self._resumed or self._tracker.skipped_results)
-        self._changed.set()
 
     async def _until_unanswered(self, at_most: int) -> None:
         while self._submitter.unanswered > at_most and not self._cancelled:

@@ -1,13 +1,17 @@
 """One live sandbox, for multi-turn rollouts."""
 
 import contextlib
+import math
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Mapping, Sequence
 from typing import Self, TypedDict, Unpack
 
-from ._errors import Conflict, NotFound, SandboxLost, Unavailable
+from ._errors import Conflict, NotFound, SandboxLost, SwarmboxError, Unavailable
+from ._execs import Execs
 from ._proto import api_pb2 as pb
-from ._transport import CALL_TIMEOUT_S, Transport
+from ._reader import reading
+from ._scheduler import Manner
+from ._transport import ENDLESS, Transport
 from ._types import (
     REASONS,
     ExecResult,
@@ -20,7 +24,9 @@ from ._types import (
     to_bytes,
 )
 
-_FILE_TIMEOUT_S = 60.0  # for up to 100 MiB
+_FILE_WAIT_S = 60.0  # for up to 100 MiB
+# A write that lands late could undo a later one, so it stays with its scheduler.
+_WRITING = Manner(_FILE_WAIT_S, grace_s=math.inf, bulk=True)
 _RESULT_WAIT_S = 2.0
 _LOST_WITHIN_S = 16.0  # the platform's promise, and a margin
 
@@ -38,9 +44,10 @@ class ExecOptions(TypedDict, total=False):
 class AsyncSandbox:
     """Made by `AsyncClient.start` or `attach`. Leaving its `with` block kills it."""
 
-    def __init__(self, transport: Transport, sandbox_id: str) -> None:
+    def __init__(self, transport: Transport, execs: Execs, sandbox_id: str) -> None:
         self.id = sandbox_id
         self._transport = transport
+        self._execs = execs
 
     async def exec(
         self,
@@ -53,44 +60,33 @@ class AsyncSandbox:
 
         It is never sent twice: after `Unavailable`, it may or may not have run.
         """
-        stdout, stderr, truncated = bytearray(), bytearray(), False
-        async with contextlib.aclosing(self.stream(command, **options)) as events:
-            async for event in events:
-                if isinstance(event, Exit):
-                    code, reason = event.exit_code, event.reason
-                    return ExecResult(code, reason, bytes(stdout), bytes(stderr), truncated)
-                for kept, piece in (stdout, event.stdout), (stderr, event.stderr):
-                    truncated |= len(kept) + len(piece) > max_output_bytes
-                    kept.extend(piece[: max_output_bytes - len(kept)])
-        raise AssertionError("a stream ends with an exit or an error")
+        try:
+            return await self._execs.run(self._exec_request(command, options), max_output_bytes)
+        except (Conflict, Unavailable) as error:
+            await self._raise_if_lost(error)
+            raise
 
     async def stream(
         self, command: Sequence[str], **options: Unpack[ExecOptions]
     ) -> AsyncGenerator[Output | Exit, None]:
         """Like `exec`, but yield output as it is printed, then the exit. Closing this kills it."""
-        request = pb.ExecRequest(
-            id=self.id,
-            command=to_argv(command),
-            stdin=to_bytes(options.get("stdin", b"")),
-            cwd=options.get("cwd"),
-            env=options.get("env"),
-            timeout_s=options.get("timeout_s"),
-        )
-        call = await self._transport.exec(request)
-        async with self._telling_loss(), contextlib.aclosing(call):
-            async for event in call:
-                if event.stdout or event.stderr:
-                    yield Output(event.stdout, event.stderr)
-                if event.HasField("exit"):
-                    yield Exit(event.exit.exit_code, REASONS[event.exit.reason])
-                    return
+        request = self._exec_request(command, options).SerializeToString()
+        scheduler = await self._transport.answering()
+        async with self._telling_loss():
+            with scheduler.stream("Exec", request, pb.ExecEvent, ENDLESS) as stream:
+                while event := await stream.read():
+                    if event.stdout or event.stderr:
+                        yield Output(event.stdout, event.stderr)
+                    if event.HasField("exit"):
+                        yield Exit(event.exit.exit_code, REASONS[event.exit.reason])
+                        return
             raise Unavailable("the command's output ended before its exit")
 
     async def read_file(self, path: str) -> bytes:
         """Read a file of up to 100 MiB, as the sandbox's user."""
         request = pb.ReadFileRequest(id=self.id, path=path)
         async with self._telling_loss():
-            file = await self._transport.call("ReadFile", request, pb.File, _FILE_TIMEOUT_S)
+            file = await self._transport.call("ReadFile", request, pb.File, reading(_FILE_WAIT_S))
         return file.content
 
     async def write_file(
@@ -100,7 +96,7 @@ class AsyncSandbox:
         file = pb.File(path=path, content=to_bytes(content), executable=executable)
         request = pb.WriteFileRequest(id=self.id, file=file)
         async with self._telling_loss():
-            await self._transport.call("WriteFile", request, pb.Empty, _FILE_TIMEOUT_S)
+            await self._transport.call("WriteFile", request, pb.Empty, _WRITING)
 
     async def state(self) -> State:
         return State(pb.State.Name((await self._get()).state))
@@ -108,11 +104,11 @@ class AsyncSandbox:
     async def result(self) -> Result:
         """Wait for the sandbox's own command to end, and for its result to be stored."""
         request = pb.WaitRequest(id=self.id, wait_s=_RESULT_WAIT_S)
-        timeout_s = _RESULT_WAIT_S + CALL_TIMEOUT_S
+        how = reading(_RESULT_WAIT_S)
         exited_at = None
         while True:
             with contextlib.suppress(NotFound):
-                result = await self._transport.call("GetResult", request, pb.Result, timeout_s)
+                result = await self._transport.call("GetResult", request, pb.Result, how)
                 return from_result(result, result.key)
             sandbox = await self._get()
             if not sandbox.result_stored and (sandbox.state == pb.lost or sandbox.result_lost):
@@ -141,11 +137,20 @@ class AsyncSandbox:
         try:
             yield
         except (Conflict, Unavailable) as error:
-            # A dead worker breaks calls at once, but its sandboxes are declared lost only later.
-            request = pb.WaitRequest(id=self.id, wait_s=_LOST_WITHIN_S)
-            timeout_s = _LOST_WITHIN_S + CALL_TIMEOUT_S
-            with contextlib.suppress(Unavailable):
-                sandbox = await self._transport.call_once("Wait", request, pb.Sandbox, timeout_s)
-                if sandbox.state == pb.lost:
-                    raise SandboxLost(f"sandbox {self.id} was lost") from error
+            await self._raise_if_lost(error)
             raise
+
+    async def _raise_if_lost(self, error: SwarmboxError) -> None:
+        # A dead worker breaks calls at once, but its sandboxes are declared lost only later.
+        request = pb.WaitRequest(id=self.id, wait_s=_LOST_WITHIN_S)
+        with contextlib.suppress(Unavailable):
+            how = Manner(_LOST_WITHIN_S)
+            if (await self._transport.call_once("Wait", request, pb.Sandbox, how)).state == pb.lost:
+                raise SandboxLost(f"sandbox {self.id} was lost") from error
+
+    def _exec_request(self, command: Sequence[str], options: ExecOptions) -> pb.ExecRequest:
+        if stdin := options.get("stdin"):
+            options["stdin"] = to_bytes(stdin)
+        else:
+            options.pop("stdin", None)
+        return pb.ExecRequest(id=self.id, command=to_argv(command), **options)  # type: ignore[arg-type]

@@ -1,31 +1,46 @@
 """Sends a run's creates in batches, and sends them again with the same keys until answered."""
 
 import asyncio
+import copy
 import time
 from collections import deque
 from collections.abc import Callable
 
-from ._errors import SwarmboxError, from_answer
+from ._errors import Refused, SwarmboxError, Unavailable, from_answer
 from ._proto import api_pb2 as pb
-from ._transport import Transport, back_off
+from ._scheduler import Manner
+from ._transport import Transport, field, pause_s
 
 MAX_BATCH_JOBS = 1000
-_MIN_BATCH_JOBS = 8
-_MAX_BATCH_BYTES = 4 << 20  # a larger job goes alone
-_MAX_BATCHES_IN_FLIGHT = 4
+_MAX_BATCH_BYTES = 1 << 20  # a larger job goes alone
+_BULK_BYTES = 256 << 10
+_MAX_BYTES_IN_FLIGHT = 32 << 20
+# The window is how many creates may be unanswered at once. It follows what the cluster takes, so
+# that a full or busy one is not offered the whole queue over and over.
+_MIN_WINDOW, _MAX_WINDOW = 32, 8000
+_BATCHES_PER_WINDOW = 4
 
 
 class Submitter:
     def __init__(
-        self, transport: Transport, answered: Callable[[str, str | SwarmboxError], None]
+        self,
+        transport: Transport,
+        answered: Callable[[str, str | SwarmboxError], None],
+        changed: Callable[[], None],
     ) -> None:
         """`answered` is given each key once, with its sandbox's ID or a final error."""
         self.unanswered = 0
         self._transport = transport
         self._answered = answered
+        self._changed = changed
         self._queue: deque[pb.CreateRequest] = deque()
-        self._senders: set[asyncio.Task[None]] = set()
+        self._window = _MAX_WINDOW // 4
+        self._in_flight = 0
+        self._bytes_in_flight = 0
+        self._pump_is_due = False
+        self._calls: set[asyncio.Task[None]] = set()
         self._stopped = False
+        self._failures = 0
         self._last_error: SwarmboxError | None = None
         self._last_progress = 0.0
 
@@ -34,14 +49,15 @@ class Submitter:
             self._made_progress()
         self.unanswered += 1
         self._queue.append(request)
-        if len(self._senders) < _MAX_BATCHES_IN_FLIGHT:
-            self._senders.add(asyncio.create_task(self._send_all()))
+        if not self._pump_is_due:
+            self._pump_is_due = True
+            asyncio.get_running_loop().call_soon(self._pump)
 
     def raise_if_stalled(self) -> None:
         """Raise the latest error if nothing was accepted for too long. The retries go on."""
-        for sender in self._senders:
-            if sender.done():  # one that ends well removes itself
-                sender.result()
+        for call in self._calls:
+            if call.done():  # one that ends well removes itself
+                call.result()
         stalled_s = time.monotonic() - self._last_progress
         if (
             self.unanswered
@@ -54,53 +70,97 @@ class Submitter:
     async def stop(self) -> None:
         """Wait for the calls in flight, so that no sandbox appears after the run is killed."""
         self._stopped = True
-        await asyncio.gather(*self._senders)
+        await asyncio.gather(*self._calls)
 
-    async def _send_all(self) -> None:
-        limit, failures = MAX_BATCH_JOBS // _MAX_BATCHES_IN_FLIGHT, 0
-        while self._queue and not self._stopped:
-            batch = self._take(limit)
-            answered = await self._send_batch(batch)
-            if answered == len(batch):
-                limit, failures = min(2 * limit, MAX_BATCH_JOBS), 0
-                continue
-            # Offer a full fleet about what it takes, and not the whole queue over and over.
-            limit, failures = max(answered, _MIN_BATCH_JOBS), 0 if answered else failures + 1
-            await back_off(failures)
-        # Not in a done callback, which would run late enough for send to count on this task.
-        self._senders.discard(asyncio.current_task())
+    def _pump(self) -> None:
+        self._pump_is_due = False
+        while self._queue and not (self._stopped or self._transport.closed):
+            count = min(len(self._queue), self._window // _BATCHES_PER_WINDOW, MAX_BATCH_JOBS)
+            full = self._in_flight + count > self._window
+            if full or self._bytes_in_flight > _MAX_BYTES_IN_FLIGHT:
+                return
+            batch, encoded = self._take(count)
+            self._in_flight += len(batch)
+            self._bytes_in_flight += len(encoded)
+            self._calls.add(self._transport.spawn(self._offer(batch, encoded)))
 
-    def _take(self, limit: int) -> list[pb.CreateRequest]:
-        batch: list[pb.CreateRequest] = []
+    def _take(self, count: int) -> tuple[dict[int, pb.CreateRequest], bytes]:
+        batch: dict[int, pb.CreateRequest] = {}
+        fields: list[bytes] = []
         size_bytes = 0
-        while self._queue and len(batch) < limit:
-            size_bytes += self._queue[0].ByteSize()
+        for index in range(count):
+            encoded = self._queue[0].SerializeToString()
+            size_bytes += len(encoded)
             if batch and size_bytes > _MAX_BATCH_BYTES:
                 break
-            batch.append(self._queue.popleft())
-        return batch
+            batch[index] = self._queue.popleft()
+            fields += field(1, encoded)
+        return batch, b"".join(fields)
 
-    async def _send_batch(self, batch: list[pb.CreateRequest]) -> int:
-        answers: list[str | SwarmboxError]
+    async def _offer(self, batch: dict[int, pb.CreateRequest], encoded: bytes) -> None:
+        """Make one call. Each answer is acted on as it comes, so none waits for a slower one."""
+        how = Manner(bulk=len(encoded) >= _BULK_BYTES)
         try:
-            request = pb.CreateBatchRequest(requests=batch)
-            reply = await self._transport.call_once("CreateBatch", request, pb.Answers)
-            answers = [a.sandbox.id or from_answer(a.error) for a in reply.answers]
+            scheduler = self._transport.pick()
+            with scheduler.stream("CreateStream", encoded, pb.SomeAnswers, how) as stream:
+                while batch and (some := await stream.read()):
+                    self._take_answers(batch, some)
+            if batch:
+                raise Unavailable("a scheduler left some creates unanswered")
         except SwarmboxError as error:
-            answers = [type(error)(*error.args) for _ in batch]
-
-        answered = 0
-        for create, answer in zip(batch, answers, strict=True):
-            if isinstance(answer, SwarmboxError) and answer.retryable:
-                self._last_error = answer
-                self._queue.append(create)  # at the back, so that a large job holds up no others
+            if error.retryable:
+                self._send_again(list(batch.values()), error, hold_window=True)
             else:
-                answered += 1
-                self.unanswered -= 1
-                self._answered(create.key, answer)
-        if answered:
+                self._in_flight -= len(batch)
+                self.unanswered -= len(batch)
+                for request in batch.values():
+                    self._answered(request.key, copy.copy(error))
+        self._bytes_in_flight -= len(encoded)
+        self._calls.discard(asyncio.current_task())
+        self._changed()
+        self._pump()
+
+    def _take_answers(self, batch: dict[int, pb.CreateRequest], some: pb.SomeAnswers) -> None:
+        again: dict[tuple[int, float], tuple[pb.Error, list[pb.CreateRequest]]] = {}
+        settled = 0
+        for index, answer in zip(some.indexes, some.answers, strict=True):
+            request = batch.pop(index)
+            if sandbox_id := answer.sandbox.id:
+                self._answered(request.key, sandbox_id)
+            elif (error := answer.error).retryable:
+                alike = again.setdefault((error.code, error.retry_after_s), (error, []))
+                alike[1].append(request)
+                continue
+            else:
+                self._answered(request.key, from_answer(error))
+            settled += 1
+        self._in_flight -= settled
+        self.unanswered -= settled
+        self._window = min(self._window + (settled + 1) // 2, _MAX_WINDOW)
+        for error, requests in again.values():
+            self._send_again(requests, from_answer(error), hold_window=not settled)
+        if settled:
             self._made_progress()
-        return answered
+            self._changed()
+            self._pump()
+
+    def _send_again(
+        self, requests: list[pb.CreateRequest], error: SwarmboxError, *, hold_window: bool
+    ) -> None:
+        """If nothing is being accepted, no other job takes their place in the window meanwhile."""
+
+        def resume() -> None:
+            self._in_flight -= held
+            self._queue.extend(requests)  # at the back, so that a large job holds up no others
+            self._pump()
+
+        held = len(requests) if hold_window else 0
+        self._in_flight -= len(requests) - held
+        if isinstance(error, Refused) or error.retry_after_s:
+            self._window = max(self._window - len(requests), _MIN_WINDOW)
+        asyncio.get_running_loop().call_later(pause_s(error, self._failures), resume)
+        self._last_error = error
+        self._failures += hold_window
 
     def _made_progress(self) -> None:
-        self._last_error, self._last_progress = None, time.monotonic()
+        self._last_error, self._last_progress, self._failures = None, time.monotonic(), 0

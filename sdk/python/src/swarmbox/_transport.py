@@ -1,108 +1,45 @@
 """gRPC calls to any of several schedulers, with retries and failover."""
 
 import asyncio
-import contextlib
+import functools
+import math
 import random
 import time
-from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
-from typing import Self, TypeVar
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from typing import TypeVar
 
-import grpc
 from google.protobuf.message import Message
 
-from ._errors import Refused, SwarmboxError, Unavailable, from_grpc, from_scheduler
+from ._errors import Refused, SwarmboxError, Unavailable
 from ._proto import api_pb2 as pb
+from ._scheduler import Manner, Reply, Scheduler, Shared
 
 T = TypeVar("T")
-Reply = TypeVar("Reply", bound=Message)
 
-CALL_TIMEOUT_S = 10.0
-_PROBE_TIMEOUT_S = 3.0
-_PROBE_EVERY_S = 1.0
-_CERTIFIED_NAME = "scheduler.swarmbox"  # whatever address is dialled
-_SERVICE = "/swarmbox.v1.Swarmbox/"
-_CHANNEL_OPTIONS = [
-    ("grpc.max_receive_message_length", 128 << 20),
-    ("grpc.enable_http_proxy", 0),
-    ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.max_reconnect_backoff_ms", 1000),
-    # An exec may be silent for hours, so only pings can show that its scheduler has gone.
-    ("grpc.keepalive_time_ms", 10_000),
-    ("grpc.http2.ping_timeout_ms", 20_000),
-    ("grpc.http2.max_pings_without_data", 0),
-]
+QUICK = Manner()
+ENDLESS = Manner(wait_s=math.inf, grace_s=math.inf, bulk=True)
+"""For a call that may last for hours, and cannot be made again."""
+# A scheduler that was heard from this lately is taken to be answering.
+_FRESH_S = 0.05
 
 
-async def back_off(failures: int) -> None:
-    """Sleep for longer after each failure, with jitter so that clients do not move in step."""
-    await asyncio.sleep(min(0.01 * 2 ** min(failures, 10), 0.5) * random.uniform(0.5, 1.5))
+def pause_s(error: SwarmboxError, failures: int) -> float:
+    """As the cluster asks, or else longer after each failure, and never in step with others."""
+    return (error.retry_after_s or min(0.01 * 2 ** min(failures, 10), 0.5)) * random.uniform(1, 1.5)
 
 
-class _Scheduler:
-    """One connection. After a call gets no answer, it is suspect until it answers a probe."""
+def field(number: int, message: bytes) -> tuple[bytes, bytes]:
+    """Return the pieces of a field that holds an encoded message. Joining many copies each once."""
+    return _field_head(number, len(message)), message
 
-    def __init__(self, address: str, token: str | None, ca: bytes | None) -> None:
-        self._address = address.rstrip("/").rpartition("://")[2]
-        self._metadata = (("authorization", f"Bearer {token}"),) if token else ()
-        self._probing: asyncio.Task[None] | None = None
-        if ca:
-            credentials = grpc.ssl_channel_credentials(ca)
-            options = [*_CHANNEL_OPTIONS, ("grpc.ssl_target_name_override", _CERTIFIED_NAME)]
-            self._channel = grpc.aio.secure_channel(self._address, credentials, options)
-        else:
-            self._channel = grpc.aio.insecure_channel(self._address, _CHANNEL_OPTIONS)
 
-    @property
-    def suspect(self) -> bool:
-        return self._probing is not None and not self._probing.done()
-
-    async def call(
-        self, method: str, request: Message, reply: type[Reply], timeout_s: float
-    ) -> Reply:
-        stub = self._channel.unary_unary(
-            _SERVICE + method, type(request).SerializeToString, reply.FromString
-        )
-        try:
-            return await stub(request, timeout=timeout_s, metadata=self._metadata)
-        except grpc.aio.AioRpcError as error:
-            raise self._failure(error) from None
-
-    async def exec(self, request: pb.ExecRequest) -> AsyncGenerator[pb.ExecEvent, None]:
-        stub = self._channel.unary_stream(
-            _SERVICE + "Exec", pb.ExecRequest.SerializeToString, pb.ExecEvent.FromString
-        )
-        call = stub(request, metadata=self._metadata)
-        try:
-            async for event in call:
-                yield event
-        except grpc.aio.AioRpcError as error:
-            raise self._failure(error) from None
-        finally:
-            call.cancel()
-
-    async def probe(self) -> Self:
-        await self.call("GetFleet", pb.GetFleetRequest(cells_only=True), pb.Fleet, _PROBE_TIMEOUT_S)
-        return self
-
-    async def close(self) -> None:
-        if self._probing:
-            self._probing.cancel()
-        await self._channel.close(None)
-
-    def _failure(self, error: grpc.aio.AioRpcError) -> SwarmboxError:
-        failure = from_grpc(error)
-        if from_scheduler(error) or not isinstance(failure, Unavailable):
-            return failure
-        if not self.suspect:
-            self._probing = asyncio.create_task(self._probe_until_answered())
-        return Unavailable(f"scheduler {self._address}: {failure}")
-
-    async def _probe_until_answered(self) -> None:
-        while True:
-            await asyncio.sleep(_PROBE_EVERY_S)
-            with contextlib.suppress(SwarmboxError):
-                await self.probe()
-                return
+@functools.lru_cache(maxsize=4096)
+def _field_head(number: int, length: int) -> bytes:
+    head = bytearray((number << 3 | 2,))
+    while length >= 0x80:
+        head.append(length & 0x7F | 0x80)
+        length >>= 7
+    return bytes((*head, length))
 
 
 class Transport:
@@ -112,46 +49,75 @@ class Transport:
         self, addresses: Sequence[str], token: str | None, ca: bytes | None, patience_s: float
     ) -> None:
         self.patience_s = patience_s
+        self.closed = False
         self._addresses = random.sample(addresses, len(addresses))
-        self._credentials = token, ca
-        self._schedulers: list[_Scheduler] = []
+        self._shared = Shared(token, ca, lambda: any(not s.silent for s in self._schedulers))
+        self._schedulers: list[Scheduler] = []
         self._turn = 0
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def pick(self) -> Scheduler:
+        """Return the next scheduler that is not silent, if there is one."""
+        if not self._schedulers:
+            self.closed = False
+            self._schedulers = [Scheduler(a, self._shared) for a in self._addresses]
+        for _ in self._schedulers:
+            self._turn = (self._turn + 1) % len(self._schedulers)
+            if not self._schedulers[self._turn].silent:
+                return self._schedulers[self._turn]
+        return random.choice(self._schedulers)
 
     async def call_once(
-        self, method: str, request: Message, reply: type[Reply], timeout_s: float = CALL_TIMEOUT_S
+        self, method: str, request: Message, reply: type[Reply], how: Manner = QUICK
     ) -> Reply:
-        return await self._next().call(method, request, reply, timeout_s)
+        return await self.pick().call(method, request.SerializeToString(), reply, how)
 
     async def call(
-        self, method: str, request: Message, reply: type[Reply], timeout_s: float = CALL_TIMEOUT_S
+        self, method: str, request: Message, reply: type[Reply], how: Manner = QUICK
     ) -> Reply:
         """Make a call that is safe to repeat, until it gets an answer or patience runs out."""
-        return await self._retry(lambda: self.call_once(method, request, reply, timeout_s))
+        return await self.retry(lambda: self.call_once(method, request, reply, how))
 
-    async def exec(self, request: pb.ExecRequest) -> AsyncGenerator[pb.ExecEvent, None]:
-        """An exec may not be safe to repeat, so first find a scheduler that is answering."""
-        return (await self._retry(lambda: self._next().probe())).exec(request)
+    async def answering(self) -> Scheduler:
+        """Find a scheduler that is answering, for a call that is not safe to repeat."""
 
-    async def close(self) -> None:
-        schedulers, self._schedulers = self._schedulers, []
-        for scheduler in schedulers:
-            await scheduler.close()
+        async def attempt() -> Scheduler:
+            scheduler = self.pick()
+            if scheduler.silent or time.monotonic() - scheduler.heard_at > _FRESH_S:
+                await scheduler.call("GetBatch", b"", pb.Answers, QUICK)
+            return scheduler
 
-    async def _retry(self, attempt: Callable[[], Awaitable[T]]) -> T:
+        return await self.retry(attempt)
+
+    async def retry(self, attempt: Callable[[], Awaitable[T]]) -> T:
         give_up_at = time.monotonic() + self.patience_s
-        failures = 0
+        failures, unknown = 0, False
         while True:
             try:
                 return await attempt()
-            except (Refused, Unavailable):
-                if time.monotonic() >= give_up_at:
+            except (Refused, Unavailable) as error:
+                unknown |= isinstance(error, Unavailable)
+                if time.monotonic() < give_up_at:
+                    delay_s = pause_s(error, failures)
+                elif unknown and isinstance(error, Refused):  # which speaks only for its own try
+                    raise Unavailable(f"a try went unanswered, and then: {error}") from None
+                else:
                     raise
-            await back_off(failures)
+            await asyncio.sleep(delay_s)
             failures += 1
 
-    def _next(self) -> _Scheduler:
-        if not self._schedulers:
-            self._schedulers = [_Scheduler(a, *self._credentials) for a in self._addresses]
-        trusted = [s for s in self._schedulers if not s.suspect] or self._schedulers
-        self._turn += 1
-        return trusted[self._turn % len(trusted)]
+    def spawn(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
+        """Run a task in the background, until the client is closed at the latest."""
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+    async def close(self) -> None:
+        self.closed = True
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        schedulers, self._schedulers = self._schedulers, []
+        for scheduler in schedulers:
+            await scheduler.close()

@@ -144,38 +144,40 @@ def to_argv(command: Sequence[str]) -> Sequence[str]:
 
 
 def to_request(job: Job, run: str, key: str) -> pb.CreateRequest:
-    return pb.CreateRequest(
-        run=run,
-        key=key,
-        command=to_argv(job.command),
-        env=job.env,
-        stdin=to_bytes(job.stdin),
-        # Sorted, so that a job built again in another order is still the same request.
-        files=[
-            pb.File(path=path, content=to_bytes(job.files[path]), executable=path in job.executable)
-            for path in sorted(job.files)
-        ],
-        output_files=job.output_files,
-        cpu_millis=job.cpu_millis,
-        memory_mib=job.memory_mib,
-        labels=job.labels,
-        timeout_s=job.timeout_s,
-        max_result_bytes=job.max_result_bytes,
-        root=job.root,
-        writable_root=job.writable_root,
-    )
+    # A field costs about as much to set empty as full, so the seldom used are looked at first.
+    request = pb.CreateRequest(run=run, key=key, command=to_argv(job.command))
+    if job.stdin:
+        request.stdin = to_bytes(job.stdin)
+    for name, value in job.labels.items():
+        request.labels[name] = value
+    for name, value in job.env.items():
+        request.env[name] = value
+    # Sorted, so that a job built again in another order is still the same request.
+    for path in sorted(job.files):
+        content = to_bytes(job.files[path])
+        request.files.add(path=path, content=content, executable=path in job.executable)
+    if job.output_files:
+        request.output_files.extend(job.output_files)
+    if job.cpu_millis or job.memory_mib:
+        request.cpu_millis, request.memory_mib = job.cpu_millis, job.memory_mib
+    if job.timeout_s or job.max_result_bytes:
+        request.timeout_s, request.max_result_bytes = job.timeout_s, job.max_result_bytes
+    if job.root or job.writable_root:
+        request.root, request.writable_root = job.root, job.writable_root
+    return request
 
 
 def from_result(result: pb.Result, key: str) -> Result:
+    labels, files, started_us = result.labels, result.files, result.started_us
     return Result(
-        exit_code=result.exit_code,
-        reason=REASONS[result.reason],
-        stdout=result.stdout,
-        stderr=result.stderr,
-        truncated=result.truncated,
-        id=result.id,
-        key=key,
-        labels=dict(result.labels),
-        files={file.path: file.content for file in result.files},
-        duration_s=(result.ended_us - result.started_us) / 1e6 if result.started_us else 0,
+        result.exit_code,
+        REASONS[result.reason],
+        result.stdout,
+        result.stderr,
+        result.truncated,
+        result.id,
+        key,
+        {name: labels[name] for name in labels} if labels else {},
+        {file.path: file.content for file in files} if files else {},
+        (result.ended_us - started_us) / 1e6 if started_us else 0,
     )

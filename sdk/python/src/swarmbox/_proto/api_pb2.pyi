@@ -290,6 +290,37 @@ class ExecEvent(_message.Message):
     exit: ExecEvent.Exit
     def __init__(self, stdout: _Optional[bytes] = ..., stderr: _Optional[bytes] = ..., exit: _Optional[_Union[ExecEvent.Exit, _Mapping]] = ...) -> None: ...
 
+class ExecBatchRequest(_message.Message):
+    __slots__ = ("name", "requests")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    REQUESTS_FIELD_NUMBER: _ClassVar[int]
+    name: bytes
+    requests: _containers.RepeatedCompositeFieldContainer[ExecRequest]
+    def __init__(self, name: _Optional[bytes] = ..., requests: _Optional[_Iterable[_Union[ExecRequest, _Mapping]]] = ...) -> None: ...
+
+class ExecBatchEvents(_message.Message):
+    __slots__ = ("events",)
+    class Item(_message.Message):
+        __slots__ = ("index", "event", "error")
+        INDEX_FIELD_NUMBER: _ClassVar[int]
+        EVENT_FIELD_NUMBER: _ClassVar[int]
+        ERROR_FIELD_NUMBER: _ClassVar[int]
+        index: int
+        event: ExecEvent
+        error: Error
+        def __init__(self, index: _Optional[int] = ..., event: _Optional[_Union[ExecEvent, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
+    EVENTS_FIELD_NUMBER: _ClassVar[int]
+    events: _containers.RepeatedCompositeFieldContainer[ExecBatchEvents.Item]
+    def __init__(self, events: _Optional[_Iterable[_Union[ExecBatchEvents.Item, _Mapping]]] = ...) -> None: ...
+
+class CancelExecRequest(_message.Message):
+    __slots__ = ("batch", "index")
+    BATCH_FIELD_NUMBER: _ClassVar[int]
+    INDEX_FIELD_NUMBER: _ClassVar[int]
+    batch: bytes
+    index: int
+    def __init__(self, batch: _Optional[bytes] = ..., index: _Optional[int] = ...) -> None: ...
+
 class ReadFileRequest(_message.Message):
     __slots__ = ("id", "path")
     ID_FIELD_NUMBER: _ClassVar[int]
@@ -373,18 +404,20 @@ class KillRunRequest(_message.Message):
     def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ...) -> None: ...
 
 class ReadFeedRequest(_message.Message):
-    __slots__ = ("run", "cursor", "partition", "partitions", "wait_s")
+    __slots__ = ("run", "cursor", "partition", "partitions", "wait_s", "in_pieces")
     RUN_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     PARTITION_FIELD_NUMBER: _ClassVar[int]
     PARTITIONS_FIELD_NUMBER: _ClassVar[int]
     WAIT_S_FIELD_NUMBER: _ClassVar[int]
+    IN_PIECES_FIELD_NUMBER: _ClassVar[int]
     run: str
     cursor: str
     partition: int
     partitions: int
     wait_s: float
-    def __init__(self, run: _Optional[str] = ..., cursor: _Optional[str] = ..., partition: _Optional[int] = ..., partitions: _Optional[int] = ..., wait_s: _Optional[float] = ...) -> None: ...
+    in_pieces: bool
+    def __init__(self, run: _Optional[str] = ..., cursor: _Optional[str] = ..., partition: _Optional[int] = ..., partitions: _Optional[int] = ..., wait_s: _Optional[float] = ..., in_pieces: bool = ...) -> None: ...
 
 class ReadFeedResponse(_message.Message):
     __slots__ = ("results", "lost", "result_lost", "cursor")

@@ -1,0 +1,133 @@
+package scheduler
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	maxExecBatch = 100
+	// An event of a batch waits eventLinger for others to share its message, unless that is full.
+	eventLinger       = time.Millisecond
+	eventMessageBytes = 64 << 10
+)
+
+// Exec implements the API.
+func (s *Scheduler) Exec(req *apiv1.ExecRequest, out apiv1.Swarmbox_ExecServer) error {
+	return s.exec(out.Context(), req, out.Send)
+}
+
+func (s *Scheduler) exec(ctx context.Context, req *apiv1.ExecRequest, emit func(*apiv1.ExecEvent) error) error {
+	if err := sandbox.CheckExec(req); err != nil {
+		return err
+	}
+	address, err := s.owner(ctx, req.Id)
+	if err != nil {
+		return err
+	}
+	ctx, stop := s.untilLost(ctx, req.Id)
+	defer stop()
+	in, err := nodev1.NewWorkerClient(s.execPeers.Conn(address)).Exec(ctx, req)
+	for err == nil {
+		var event *apiv1.ExecEvent
+		if event, err = in.Recv(); err == nil {
+			err = emit(event)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return workerError(ctx, err)
+}
+
+// An execBatch is a call of ExecBatch: a way to kill each of its commands.
+type execBatch []context.CancelFunc
+
+// ExecBatch implements the API.
+func (s *Scheduler) ExecBatch(req *apiv1.ExecBatchRequest, out apiv1.Swarmbox_ExecBatchServer) error {
+	if len(req.Requests) > maxExecBatch {
+		return sandbox.BadRequest("a batch may have %d commands, and this has %d", maxExecBatch, len(req.Requests))
+	}
+	var commands sync.WaitGroup
+	defer commands.Wait()
+	ctx, cancel := context.WithCancel(out.Context())
+	defer cancel()
+
+	items := make(chan *apiv1.ExecBatchEvents_Item)
+	tell := func(item *apiv1.ExecBatchEvents_Item) error {
+		select {
+		case items <- item:
+		case <-ctx.Done():
+		}
+		return ctx.Err()
+	}
+	batch := make(execBatch, len(req.Requests))
+	for i, one := range req.Requests {
+		var running context.Context
+		running, batch[i] = context.WithCancel(ctx)
+		commands.Go(func() {
+			index, exited := uint32(i), false
+			err := s.exec(running, one, func(event *apiv1.ExecEvent) error {
+				exited = event.Exit != nil
+				return tell(&apiv1.ExecBatchEvents_Item{Index: index, Event: event})
+			})
+			if !exited {
+				failure := cmp.Or(apiv1.ErrorOf(err), sandbox.Unavailable("the command's output ended before its exit"))
+				_ = tell(&apiv1.ExecBatchEvents_Item{Index: index, Error: failure})
+			}
+		})
+	}
+	if name := string(req.Name); name != "" {
+		s.execBatches.Store(name, &batch)
+		defer s.execBatches.CompareAndDelete(name, &batch)
+	}
+	return sendEvents(ctx, len(batch), items, out.Send)
+}
+
+// sendEvents passes items on, several to a message, until so many commands have ended.
+func sendEvents(ctx context.Context, running int, items <-chan *apiv1.ExecBatchEvents_Item, send func(*apiv1.ExecBatchEvents) error) error {
+	for running > 0 {
+		some, bytes := &apiv1.ExecBatchEvents{}, 0
+		var due <-chan time.Time
+		for running > 0 && bytes < eventMessageBytes {
+			select {
+			case item := <-items:
+				some.Events, bytes = append(some.Events, item), bytes+item.SizeVT()
+				if item.Error != nil || item.Event.Exit != nil {
+					running--
+				}
+				if due == nil {
+					due = time.After(eventLinger)
+				}
+				continue
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-due:
+			}
+			break
+		}
+		if err := send(some); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CancelExec implements the API.
+func (s *Scheduler) CancelExec(_ context.Context, req *apiv1.CancelExecRequest) (*apiv1.Empty, error) {
+	found, _ := s.execBatches.Load(string(req.Batch))
+	batch, ok := found.(*execBatch)
+	if !ok || int(req.Index) >= len(*batch) {
+		return nil, sandbox.NotFound("this scheduler is running no such command")
+	}
+	(*batch)[req.Index]()
+	return &apiv1.Empty{}, nil
+}
