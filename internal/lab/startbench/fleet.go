@@ -34,6 +34,7 @@ func (b *bench) newRoot() (string, error) {
 
 // A fleet is runtimes that share the host as workers' would, though here in one process.
 type fleet struct {
+	roots      []string
 	runtimes   []runtime.Runtime
 	enclosures []runtime.Enclosure
 	turn       atomic.Uint64
@@ -59,7 +60,7 @@ func (b *bench) withFleet(workers, slotsEach int, f func(*fleet) error) (err err
 		if err != nil {
 			return err
 		}
-		all.runtimes = append(all.runtimes, r)
+		all.roots, all.runtimes = append(all.roots, root), append(all.runtimes, r)
 		e, err := r.Enclose(time.Now().Add(time.Hour))
 		if err != nil {
 			return err

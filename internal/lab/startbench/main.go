@@ -4,6 +4,7 @@
 //	startbench rate     starts a second, beside bubblewrap and runc
 //	startbench burst    time to running for 300 starts at once, on an empty host and on a full one
 //	startbench memory   what an idle sandbox costs, kernel included
+//	startbench fence    how long a full, busy host takes to kill all of its sandboxes
 package main
 
 import (
@@ -21,18 +22,19 @@ import (
 )
 
 var (
-	lean    = flag.Bool("lean", false, "measure lean sandboxes")
-	spares  = flag.Int("spares", linux.DefaultSpares, "slots that each runtime keeps ready")
-	seconds = flag.Float64("seconds", 5, "rate: how long each contender runs")
-	atOnce  = flag.Int("at-once", 2*goruntime.NumCPU(), "rate: sandboxes in flight")
-	rivals  = flag.Bool("rivals", true, "rate: run bubblewrap and runc too")
-	burst   = flag.Int("burst", 300, "burst: starts at once")
-	workers = flag.Int("workers", 30, "burst: runtimes that share the full host")
-	live    = flag.Int("live", 10_000, "burst: sandboxes on the full host")
-	idle    = flag.Int("idle", 1000, "memory: sandboxes to measure")
+	lean     = flag.Bool("lean", false, "measure lean sandboxes")
+	spares   = flag.Int("spares", linux.DefaultSpares, "slots that each runtime keeps ready")
+	seconds  = flag.Float64("seconds", 5, "rate: how long each contender runs")
+	atOnce   = flag.Int("at-once", 2*goruntime.NumCPU(), "rate: sandboxes in flight")
+	rivals   = flag.Bool("rivals", true, "rate: run bubblewrap and runc too")
+	burst    = flag.Int("burst", 300, "burst: starts at once")
+	workers  = flag.Int("workers", 30, "burst, fence: runtimes that share the full host")
+	live     = flag.Int("live", 10_000, "burst, fence: sandboxes on the full host")
+	spinners = flag.Int("spinners", 3*goruntime.NumCPU(), "fence: other programs that want a whole CPU")
+	idle     = flag.Int("idle", 1000, "memory: sandboxes to measure")
 )
 
-var measures = map[string]func(*bench) error{"rate": rate, "burst": bursts, "memory": memory}
+var measures = map[string]func(*bench) error{"rate": rate, "burst": bursts, "memory": memory, "fence": fences}
 
 func main() {
 	flag.Parse()
