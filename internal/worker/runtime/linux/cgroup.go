@@ -101,12 +101,13 @@ func (c *cgroups) make() error {
 			return err
 		}
 	}
-	// However many sandboxes spin, together they weigh no more than the worker does on each CPU. On v2
-	// that is the default, since the worker is in one group beside theirs.
-	all := filepath.Dir(c.cpuDir())
+	// A fence changes these weights for a moment, and may have been killed in it.
+	all, w := filepath.Dir(c.cpuDir()), c.weights()
+	weigh := func() error {
+		return cmp.Or(apply(all, setting{file: w.file, value: w.all}), apply(c.cpuDir(), setting{file: w.file, value: w.own}))
+	}
 	if !c.v2 {
-		return cmp.Or(apply(all, setting{file: "cpu.shares", value: sandboxShares(filepath.Dir(all))}),
-			apply(c.memoryDir(), setting{file: "memory.swappiness", value: 0}))
+		return cmp.Or(weigh(), apply(c.memoryDir(), setting{file: "memory.swappiness", value: 0}))
 	}
 	enable := setting{file: "cgroup.subtree_control", value: "+memory +cpu"}
 	inherited := filepath.Dir(all)
@@ -120,7 +121,23 @@ func (c *cgroups) make() error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(apply(all, enable), apply(c.cpuDir(), enable))
+	return cmp.Or(apply(all, enable), apply(c.cpuDir(), enable), weigh())
+}
+
+// weights are for the CPU: the usual ones of a worker's cgroup and of all workers' together, and
+// the highest that there is.
+type weights struct {
+	file              string
+	own, all, highest int
+}
+
+// However many sandboxes spin, together they weigh no more than the worker does on each CPU. On v2
+// that is the default, since the worker is in one group beside theirs.
+func (c *cgroups) weights() weights {
+	if c.v2 {
+		return weights{"cpu.weight", 100, 100, 10_000}
+	}
+	return weights{"cpu.shares", 1024, sandboxShares(filepath.Dir(filepath.Dir(c.cpuDir()))), 1 << 18}
 }
 
 // sandboxShares is for v1, where each of a worker's threads has 1024 shares, unless the kernel groups

@@ -20,6 +20,9 @@ import (
 
 const cpusPerSpawner, maxSpawners = 8, 4
 
+// holderPatience outlasts a holder's fence, unless it has been stopped: see MAX_HURRY_MS in helper.h.
+const holderPatience = 1200 * time.Millisecond
+
 // An enclosure is a holder, its spawner, and the pid namespace that the spawner is pid 1 of.
 type enclosure struct {
 	*linuxRuntime
@@ -102,7 +105,7 @@ func (e *enclosure) startHolder() (err error) {
 		defer close(e.reaped)
 		err := e.holder.Start()
 		if started <- err; err == nil {
-			_ = e.holder.Wait() // it always ends by being killed
+			_ = e.holder.Wait() // how it ended makes no difference
 		}
 	}()
 	if err = <-started; err != nil {
@@ -122,6 +125,7 @@ func (e *enclosure) setUp() error {
 		q.recipe(e.roots[name].template)
 	}
 	_, err := e.spawner.call(q)
+	_ = e.lease.send(hurryRequest(e.slots.cgroups)) // if the holder has gone, the next call says so
 	// The holder's answer also shows that it was alive when the spawner tied its life to it.
 	pid, holderErr := e.setTimer(e.deadline)
 	if _, failed := errors.AsType[*failure](holderErr); failed {
@@ -139,7 +143,19 @@ func (e *enclosure) setUp() error {
 	return nil
 }
 
-// setTimer tells the holder when to die. It answers with the spawner's pid.
+// hurryRequest writes what hurry_deaths reads, in helper/src/hurry.c.
+func hurryRequest(c *cgroups) *request {
+	q := newRequest()
+	if q.flag(c != nil); c != nil {
+		w := c.weights()
+		for _, text := range []any{c.cpuDir(), w.file, w.highest, w.own, w.all} {
+			q.text(fmt.Sprint(text))
+		}
+	}
+	return q
+}
+
+// setTimer tells the holder when to fence. It answers with the spawner's pid.
 func (e *enclosure) setTimer(deadline time.Time) (pid int, err error) {
 	// Reading the kernel's clock first means that a pause here makes the fence early, never late.
 	now := clockNs(unix.CLOCK_BOOTTIME)
@@ -219,14 +235,18 @@ func (e *enclosure) use() error {
 
 func (e *enclosure) closeLocked() {
 	e.closed = true
-	raw, _ := e.pidfd.SyscallConn()
-	_ = raw.Control(func(fd uintptr) { _ = unix.PidfdSendSignal(int(fd), unix.SIGKILL, nil, 0) })
+	e.lease.hangUp() // which the holder takes for its deadline
 }
 
 func (e *enclosure) Close() error {
 	e.mu.Lock()
 	e.closeLocked()
 	e.mu.Unlock()
+	select {
+	case <-e.reaped:
+	case <-time.After(holderPatience):
+		_ = e.holder.Process.Kill()
+	}
 	<-e.empty
 	e.users.Wait()
 	e.endHolder()

@@ -3,7 +3,7 @@
 // every part:
 //
 //	worker
-//	└─ holder         the fence: the kernel kills it at the deadline          holder.c
+//	└─ holder         the fence: it ends them all at the deadline             holder.c
 //	   └─ spawner     pid 1 of the enclosure; forks an init for each start    spawner.c
 //	      └─ init     pid 1 of one sandbox; keeps its output and timeout      init.c
 //	         ├─ the sandbox's program, with its own uid and cgroups           program.c

@@ -13,6 +13,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/param.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -70,6 +71,14 @@ static inline long must(long result, const char *what) {
 }
 void *grow(void *memory, size_t size);
 int64_t now_us(clockid_t);
+
+// ---- holder.c and hurry.c: the fence ----
+
+enum { MAX_HURRY_MS = 1000 };
+extern int lifeline; // a pipe that the holder closes before it kills anything
+// Never returns if the fence has begun: what it kills has not ended, and must not be reported.
+void yield_to_fence(void);
+void hurry_deaths(struct request *cgroups, pid_t spawner);
 
 // ---- spawner.c ----
 

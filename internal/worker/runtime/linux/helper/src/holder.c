@@ -1,32 +1,73 @@
-// The holder is the fence. The kernel kills it at the deadline, whether or not anything is
-// running; that kills its child, the spawner, which is pid 1 of the namespace that holds every
-// sandbox; and that kills them. (A pid 1 would ignore a SIGKILL from its own timer.)
+// The holder is the fence. Its child, the spawner, is pid 1 of the namespace that holds every
+// sandbox, and dies with it; that kills them. (A pid 1 would ignore a SIGKILL from its own timer.)
+//
+// At the deadline the holder ends the programs (hurry.c), and then exits. If it cannot run, the kernel
+// kills it a moment later, whether or not anything is running.
 #include "helper.h"
+#include <sys/timerfd.h>
+
+enum { BACKSTOP_MS = 200 };
+
+int lifeline;
+static timer_t backstop;
+
+void yield_to_fence(void) {
+    if (poll(&(struct pollfd){lifeline, POLLIN, 0}, 1, 0) > 0)
+        for (;;) pause();
+}
+
+static struct itimerspec at(int64_t ns) {
+    return (struct itimerspec){.it_value = {ns / 1000000000, ns % 1000000000}};
+}
+
+static void die_soon_after(int64_t ns) {
+    struct itimerspec death = at(ns + BACKSTOP_MS * 1000000L);
+    must(timer_settime(backstop, TIMER_ABSTIME, &death, NULL), "set the fence's backstop");
+}
+
+// Returns at the deadline, or when the worker hangs up.
+static void keep_deadlines(pid_t spawner) {
+    // This clock runs on while the machine is suspended.
+    struct sigevent death = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGKILL};
+    must(timer_create(CLOCK_BOOTTIME, &death, &backstop), "make the fence's backstop");
+    int timer = must(timerfd_create(CLOCK_BOOTTIME, 0), "make the fence's timer");
+    struct pollfd events[] = {{timer, POLLIN, 0}, {channel, POLLIN | POLLRDHUP, 0}};
+    while (must(poll(events, 2, -1), "poll") && !events[0].revents && events[1].revents == POLLIN) {
+        struct request request = receive_request();
+        int64_t deadline_ns = take_number(&request);
+        free(request.buffer);
+        die_soon_after(deadline_ns);
+        struct itimerspec deadline = at(deadline_ns);
+        must(timerfd_settime(timer, TFD_TIMER_ABSTIME, &deadline, NULL), "set the fence's timer");
+        send_frame(FRAME_OK, spawner, NULL, 0);
+    }
+}
 
 int main(void) {
     channel = LEASE_FD;
-    close(EXECUTABLE_FD);
     prctl(PR_SET_NAME, "swarmbox-helper");
     prctl(PR_SET_TIMERSLACK, 50000); // the usual, whatever the worker's thread had
     signal(SIGCHLD, SIG_IGN);        // the spawner leaves no zombie
+    int ends[2];
+    must(pipe2(ends, O_CLOEXEC), "pipe");
+    lifeline = ends[0];
+    close(EXECUTABLE_FD);
     pid_t spawner =
         must(syscall(SYS_clone, CLONE_NEWPID | SIGCHLD, 0, 0, 0, 0), "make a pid namespace");
     if (spawner == 0) {
+        close(ends[1]);
         close(LEASE_FD);
         run_spawner();
     }
     close(SPAWN_FD);
+    // Where this is not allowed, the holder takes its turn as any process does.
+    sched_setscheduler(0, SCHED_FIFO, &(struct sched_param){.sched_priority = 1});
+    struct request cgroups = receive_request();
 
-    // This clock runs on while the machine is suspended.
-    timer_t timer;
-    struct sigevent death = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGKILL};
-    must(timer_create(CLOCK_BOOTTIME, &death, &timer), "make the fence's timer");
-    for (;;) {
-        struct request request = receive_request();
-        int64_t deadline_ns = take_number(&request);
-        free(request.buffer);
-        struct itimerspec at = {.it_value = {deadline_ns / 1000000000, deadline_ns % 1000000000}};
-        must(timer_settime(timer, TIMER_ABSTIME, &at, NULL), "set the fence's timer");
-        send_frame(FRAME_OK, spawner, NULL, 0);
-    }
+    keep_deadlines(spawner);
+    close(ends[1]);
+    close(LEASE_FD);
+    die_soon_after((now_us(CLOCK_BOOTTIME) + MAX_HURRY_MS * 1000) * 1000);
+    hurry_deaths(&cgroups, spawner);
+    return 0;
 }

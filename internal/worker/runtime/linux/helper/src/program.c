@@ -1,7 +1,6 @@
 // Running a program as the sandbox's user, and watching it. An init does this for the sandbox's
 // own program, and a visitor for each further command.
 #include "helper.h"
-#include <sys/param.h>
 #include <sys/signalfd.h>
 
 // A program could make orphans as fast as they are reaped, so the clock is read after this many.
@@ -69,9 +68,7 @@ void kill_program(struct program *program) {
     kill(-program->pid, SIGKILL);
 }
 
-// Returns when the program ends, its time is up, or the worker hangs up, which asks for a kill.
-// It waits on nothing that the program can hold.
-enum reason watch_program(struct program *program) {
+static enum reason await_reason(struct program *program) {
     struct output *output = program->output;
     // Most programs print and end, and so never need a reader.
     for (int64_t reader_at_us = INT64_MAX;;) {
@@ -102,6 +99,14 @@ enum reason watch_program(struct program *program) {
         if (events[2].revents || events[3].revents)
             reader_at_us = now_us(CLOCK_MONOTONIC) + OUTPUT_REST_US;
     }
+}
+
+// Returns when the program ends, its time is up, or the worker hangs up, which asks for a kill.
+// It waits on nothing that the program can hold.
+enum reason watch_program(struct program *program) {
+    enum reason reason = await_reason(program);
+    yield_to_fence();
+    return reason;
 }
 
 void send_ending(struct program *program, enum reason reason, bool truncated,
