@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	goruntime "runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -101,15 +100,11 @@ func (c *cgroups) make() error {
 			return err
 		}
 	}
-	// A fence changes these weights for a moment, and may have been killed in it.
-	all, w := filepath.Dir(c.cpuDir()), c.weights()
-	weigh := func() error {
-		return cmp.Or(apply(all, setting{file: w.file, value: w.all}), apply(c.cpuDir(), setting{file: w.file, value: w.own}))
-	}
 	if !c.v2 {
-		return cmp.Or(weigh(), apply(c.memoryDir(), setting{file: "memory.swappiness", value: 0}))
+		return cmp.Or(c.weigh(), apply(c.memoryDir(), setting{file: "memory.swappiness", value: 0}))
 	}
 	enable := setting{file: "cgroup.subtree_control", value: "+memory +cpu"}
+	all := filepath.Dir(c.cpuDir())
 	inherited := filepath.Dir(all)
 	err := retryWhile(unix.EBUSY, func() error {
 		err := apply(inherited, enable)
@@ -121,35 +116,7 @@ func (c *cgroups) make() error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(apply(all, enable), apply(c.cpuDir(), enable), weigh())
-}
-
-// weights are for the CPU: the usual ones of a worker's cgroup and of all workers' together, and
-// the highest that there is.
-type weights struct {
-	file              string
-	own, all, highest int
-}
-
-// However many sandboxes spin, together they weigh no more than the worker does on each CPU. On v2
-// that is the default, since the worker is in one group beside theirs.
-func (c *cgroups) weights() weights {
-	if c.v2 {
-		return weights{"cpu.weight", 100, 100, 10_000}
-	}
-	return weights{"cpu.shares", 1024, sandboxShares(filepath.Dir(filepath.Dir(c.cpuDir()))), 1 << 18}
-}
-
-// sandboxShares is for v1, where each of a worker's threads has 1024 shares, unless the kernel groups
-// them by session. Then they have 1024 in all, and sandboxes with more would cost the worker its lease.
-func sandboxShares(inherited string) int {
-	const shares = 1024
-	autogroups, _ := readNumber("/proc/sys/kernel/sched_autogroup_enabled", "") // absent if the kernel has none
-	// Sessions are grouped only in the root cgroup, and only the root has this file.
-	if autogroups == 1 && unix.Access(inherited+"/release_agent", unix.F_OK) == nil {
-		return shares
-	}
-	return shares * goruntime.NumCPU()
+	return cmp.Or(apply(all, enable), apply(c.cpuDir(), enable), c.weigh())
 }
 
 func moveProcessesDown(dir string) error {

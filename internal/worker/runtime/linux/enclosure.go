@@ -20,7 +20,7 @@ import (
 
 const cpusPerSpawner, maxSpawners = 8, 4
 
-// holderPatience outlasts a holder's fence, unless it has been stopped: see MAX_HURRY_MS in helper.h.
+// holderPatience outlasts a holder's fence, unless it has been stopped: see helper/src/holder.c.
 const holderPatience = 1200 * time.Millisecond
 
 // An enclosure is a holder, its spawner, and the pid namespace that the spawner is pid 1 of.
@@ -143,18 +143,6 @@ func (e *enclosure) setUp() error {
 	return nil
 }
 
-// hurryRequest writes what hurry_deaths reads, in helper/src/hurry.c.
-func hurryRequest(c *cgroups) *request {
-	q := newRequest()
-	if q.flag(c != nil); c != nil {
-		w := c.weights()
-		for _, text := range []any{c.cpuDir(), w.file, w.highest, w.own, w.all} {
-			q.text(fmt.Sprint(text))
-		}
-	}
-	return q
-}
-
 // setTimer tells the holder when to fence. It answers with the spawner's pid.
 func (e *enclosure) setTimer(deadline time.Time) (pid int, err error) {
 	// Reading the kernel's clock first means that a pause here makes the fence early, never late.
@@ -251,6 +239,9 @@ func (e *enclosure) Close() error {
 	e.users.Wait()
 	e.endHolder()
 	e.pidfd.Close()
+	if c := e.slots.cgroups; c != nil && !e.holder.ProcessState.Success() {
+		_ = c.weigh() // it may have been killed with them raised; the next fence would also do this
+	}
 	if e.rootless { // they belong to the holder's user namespace
 		return e.closeNetworks()
 	}

@@ -8,12 +8,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
@@ -138,6 +140,58 @@ func TestFenceKillsWhileEverythingIsStopped(t *testing.T) {
 	require.Equal(t, fencedResult, w.ask("wait"))
 }
 
+// The programs die first, so their inits and visitors live to see it.
+func TestWhatTheFenceKillsIsNeverReportedAsAnEnding(t *testing.T) {
+	t.Parallel()
+	h, mark := enclose(t, linux.Config{}), marker()
+	var all []*runtimetest.Sandbox
+	exits := make(chan apiv1.Reason, runtimetest.Slots)
+	for range runtimetest.Slots {
+		s := h.Begin(runtimetest.Shell("sleep " + mark + "; exit 0"))
+		all = append(all, s)
+		go func() {
+			var exit *apiv1.ExecEvent_Exit
+			_ = s.Exec(t.Context(), shell("sleep "+mark+"; exit 0"), func(event *apiv1.ExecEvent) error {
+				exit = event.Exit
+				return nil
+			})
+			exits <- exit.GetReason()
+		}()
+	}
+	awaitSleepers(t, mark, 2*len(all))
+	_ = h.Extend(time.Now()) // it may be too late already
+	for _, s := range all {
+		require.Nil(t, s.Wait())
+		require.Zero(t, <-exits)
+	}
+}
+
+func TestAFenceRaisesItsProgramsWeightAndPutsItBack(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h, mark := enclose(t, linux.Config{}), marker()
+	h.Begin(runtimetest.Command("sleep", mark))
+	workers := filepath.Dir(cgroupOf(awaitSleepers(t, mark, 1)[0], "cpu"))
+	file := workers + "/cpu.shares"
+	if _, err := os.Stat(file); err != nil {
+		file = workers + "/cpu.weight"
+	}
+	usual, err := os.ReadFile(file)
+	require.NoError(t, err)
+	watcher, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
+	require.NoError(t, err)
+	defer unix.Close(watcher)
+	_, err = unix.InotifyAddWatch(watcher, file, unix.IN_MODIFY|unix.IN_CLOSE_WRITE) // like events in a row would merge
+	require.NoError(t, err)
+
+	require.NoError(t, h.Close())
+	size, _ := unix.Read(watcher, make([]byte, 1024))
+	require.Equal(t, 2, size/(2*unix.SizeofInotifyEvent), "writes")
+	now, err := os.ReadFile(file)
+	require.NoError(t, err)
+	require.Equal(t, usual, now)
+}
+
 func TestAnExitBeforeTheFenceKeepsItsResult(t *testing.T) {
 	t.Parallel()
 	w, gate := startWorker(t), marker()
@@ -230,10 +284,12 @@ func seatOwner(path string) string {
 	return owner
 }
 
-func memoryCgroup(pid int) string {
+func memoryCgroup(pid int) string { return cgroupOf(pid, "memory") }
+
+func cgroupOf(pid int, controller string) string {
 	lines := procFile(pid, "cgroup")
-	if _, rest, v1 := strings.Cut(lines, ":memory:"); v1 {
-		return "/sys/fs/cgroup/memory" + strings.Fields(rest)[0]
+	if v1 := regexp.MustCompile(`[:,]` + controller + `(?:,\w+)*:(.*)`).FindStringSubmatch(lines); v1 != nil {
+		return "/sys/fs/cgroup/" + controller + v1[1]
 	}
 	return "/sys/fs/cgroup" + strings.TrimSpace(strings.TrimPrefix(lines, "0::"))
 }

@@ -74,11 +74,10 @@ int64_t now_us(clockid_t);
 
 // ---- holder.c and hurry.c: the fence ----
 
-enum { MAX_HURRY_MS = 1000 };
 extern int lifeline; // a pipe that the holder closes before it kills anything
 // Never returns if the fence has begun: what it kills has not ended, and must not be reported.
 void yield_to_fence(void);
-void hurry_deaths(struct request *cgroups, pid_t spawner);
+void hurry_deaths(struct request *cgroups, int64_t until_us);
 
 // ---- spawner.c ----
 

@@ -4,9 +4,10 @@
 // At the deadline the holder ends the programs (hurry.c), and then exits. If it cannot run, the kernel
 // kills it a moment later, whether or not anything is running.
 #include "helper.h"
+#include <sys/resource.h>
 #include <sys/timerfd.h>
 
-enum { BACKSTOP_MS = 200 };
+enum { BACKSTOP_MS = 200, MAX_HURRY_MS = 800 };
 
 int lifeline;
 static timer_t backstop;
@@ -14,6 +15,14 @@ static timer_t backstop;
 void yield_to_fence(void) {
     if (poll(&(struct pollfd){lifeline, POLLIN, 0}, 1, 0) > 0)
         for (;;) pause();
+}
+
+// A host's holders are ahead of all ordinary work, and one that has to beat its backstop is ahead of
+// those that have. Where that is not allowed, they take what they can get.
+enum priority { KILLING = 1, WAKING };
+static void take_priority(enum priority priority) {
+    if (sched_setscheduler(0, SCHED_FIFO, &(struct sched_param){.sched_priority = priority}) < 0)
+        setpriority(PRIO_PROCESS, 0, PRIO_MIN);
 }
 
 static struct itimerspec at(int64_t ns) {
@@ -60,14 +69,15 @@ int main(void) {
         run_spawner();
     }
     close(SPAWN_FD);
-    // Where this is not allowed, the holder takes its turn as any process does.
-    sched_setscheduler(0, SCHED_FIFO, &(struct sched_param){.sched_priority = 1});
+    take_priority(WAKING);
     struct request cgroups = receive_request();
 
     keep_deadlines(spawner);
     close(ends[1]);
     close(LEASE_FD);
-    die_soon_after((now_us(CLOCK_BOOTTIME) + MAX_HURRY_MS * 1000) * 1000);
-    hurry_deaths(&cgroups, spawner);
+    int64_t until_us = now_us(CLOCK_BOOTTIME) + MAX_HURRY_MS * 1000;
+    die_soon_after(until_us * 1000);
+    take_priority(KILLING);
+    hurry_deaths(&cgroups, until_us);
     return 0;
 }

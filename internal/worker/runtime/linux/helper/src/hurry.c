@@ -3,17 +3,15 @@
 // fence kills the programs alone, while their inits keep the namespaces, and gives their cgroups the
 // highest weight until they are dead. See journal/fence-by-design.md.
 #include "helper.h"
+#include <ctype.h>
 #include <dirent.h>
 #include <sys/file.h>
-
-// A program can fork faster than it is found, so after this long the inits are killed too.
-enum { ORDERLY_MS = 250, FIRST_PAUSE_MS = 2, LONGEST_PAUSE_MS = 32 };
+#include <sys/resource.h>
 
 // The worker's cgroup, and its parent, which has those of all the host's workers.
 static struct weights {
     const char *file, *highest, *usual_own, *usual_all;
     int own, all;
-    bool raised;
 } weights;
 
 // A fence goes on whatever fails.
@@ -25,7 +23,6 @@ static void set_weight(int cgroup, const char *weight) {
 
 // The fences of a host share a lock on the parent, and the last to end puts its weight back.
 static void raise_weights(void) {
-    weights.raised = true;
     weights.all = openat(weights.own, "..", O_RDONLY);
     flock(weights.all, LOCK_SH);
     set_weight(weights.own, weights.highest);
@@ -38,24 +35,30 @@ static void restore_weights(void) {
     close(weights.all);
 }
 
-// Returns whether the cgroup had a process.
-static bool kill_members(const char *cgroup) {
+static int *victims, victim_count; // pidfds, or -1 for one that was gone or had no room
+
+static void kill_members(const char *cgroup) {
     char path[NAME_MAX + sizeof "/cgroup.procs"];
     snprintf(path, sizeof path, "%s/cgroup.procs", cgroup);
     FILE *members = fdopen(openat(weights.own, path, O_RDONLY), "r");
-    if (!members) return false;
-    bool any = false;
-    for (pid_t pid; fscanf(members, "%d", &pid) == 1; any = true) {
-        if (!weights.raised) raise_weights();
-        if (pid > 0) kill(pid, SIGKILL);
+    if (!members) return;
+    for (pid_t pid; fscanf(members, "%d", &pid) == 1 && pid > 0;) {
+        victims = grow(victims, (victim_count + 1) * sizeof *victims);
+        victims[victim_count++] = syscall(SYS_pidfd_open, pid, 0);
+        kill(pid, SIGKILL);
     }
     fclose(members);
-    return any;
 }
 
-static int is_numbered(const struct dirent *entry) { return entry->d_name[0] >= '0' && entry->d_name[0] <= '9'; }
+static void await_victims(int64_t until_us) {
+    for (int i = 0; i < victim_count; i++) {
+        int wait_ms = MAX(0, (until_us - now_us(CLOCK_BOOTTIME)) / 1000);
+        if (victims[i] >= 0) poll(&(struct pollfd){victims[i], POLLIN, 0}, 1, wait_ms);
+    }
+}
 
-void hurry_deaths(struct request *request, pid_t spawner) {
+// What forks faster than it is found dies with its namespace, when this returns.
+void hurry_deaths(struct request *request, int64_t until_us) {
     if (!take_number(request)) return; // this user has no cgroups
     const char *path = take_string(request);
     weights.file = take_string(request);
@@ -63,19 +66,15 @@ void hurry_deaths(struct request *request, pid_t spawner) {
     weights.usual_own = take_string(request);
     weights.usual_all = take_string(request);
     weights.own = open(path, O_RDONLY);
-    int spawner_fd = syscall(SYS_pidfd_open, spawner, 0);
+    struct rlimit files;
+    getrlimit(RLIMIT_NOFILE, &files);
+    setrlimit(RLIMIT_NOFILE, &(struct rlimit){files.rlim_max, files.rlim_max});
 
-    int64_t began_us = now_us(CLOCK_BOOTTIME);
-    struct dirent **occupied;
-    int count = scandir(path, &occupied, is_numbered, NULL);
-    for (int pause_ms = FIRST_PAUSE_MS;; pause_ms = MIN(2 * pause_ms, LONGEST_PAUSE_MS)) {
-        int left = 0;
-        for (int i = 0; i < count; i++)
-            if (kill_members(occupied[i]->d_name)) occupied[left++] = occupied[i];
-        int64_t spent_ms = (now_us(CLOCK_BOOTTIME) - began_us) / 1000;
-        if ((count = left) == 0 || spent_ms >= MAX_HURRY_MS) break;
-        if (spent_ms >= ORDERLY_MS) syscall(SYS_pidfd_send_signal, spawner_fd, SIGKILL, NULL, 0);
-        usleep(pause_ms * 1000);
-    }
-    if (weights.raised) restore_weights();
+    DIR *cgroups = opendir(path);
+    for (struct dirent *entry; cgroups && (entry = readdir(cgroups));)
+        if (isdigit(entry->d_name[0])) kill_members(entry->d_name);
+    if (victim_count == 0) return;
+    raise_weights();
+    await_victims(until_us);
+    restore_weights();
 }
