@@ -46,6 +46,17 @@ func (c *collector) Read(ctx context.Context, extent *nodev1.Extent) (*nodev1.Re
 	return &nodev1.ReadResponse{Data: data}, nil
 }
 
+// Recall never waits, so one call can serve many readers.
+func (c *collector) Recall(_ context.Context, req *nodev1.RecallRequest) (*nodev1.RecallResponse, error) {
+	resp, room := &nodev1.RecallResponse{Data: make([][]byte, len(req.Extents))}, maxExtentBytes
+	for i, extent := range req.Extents {
+		if data, ok := c.cache.get(extent); ok && len(data) <= room {
+			resp.Data[i], room = data, room-len(data)
+		}
+	}
+	return resp, nil
+}
+
 // get returns as much of an object's range as there is. Its readers will give up on the rest, so it
 // believes that some is missing only if a store that has the cell's folder says so again.
 func (c *collector) get(ctx context.Context, folder, name string, offset int64, into []byte) ([]byte, error) {
@@ -96,7 +107,7 @@ func (c *cache) add(id *nodev1.Segment, data []byte) {
 func (c *cache) get(extent *nodev1.Extent) ([]byte, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	data := c.segments[cacheKey{extent.Segment.BornMs, extent.Segment.Nonce}]
+	data := c.segments[cacheKey{extent.Segment.GetBornMs(), extent.Segment.GetNonce()}]
 	end := int(extent.Offset) + int(extent.Length)
 	if end > len(data) {
 		return nil, false

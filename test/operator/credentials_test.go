@@ -214,7 +214,7 @@ func (c secured) testPeerPorts(t *testing.T) {
 func (c secured) testRoles(t *testing.T) {
 	for role, methods := range map[cluster.Role]string{
 		cluster.Worker:    "Worker/Place Worker/Kill Worker/Exec Worker/ReadFile Worker/WriteFile Worker/Drain",
-		cluster.Collector: "Collector/Read",
+		cluster.Collector: "Collector/Read Collector/Recall",
 		cluster.Ledger: "Ledger/Watch Ledger/Status Ledger/List Ledger/ListRuns Ledger/CancelRun Ledger/AcceptKeyLoss " +
 			"Ledger/Announce Ledger/Commit Ledger/Feed Ledger/Tail Ledger/File Ledger/NoteDamage Ledger/Garbage",
 	} {

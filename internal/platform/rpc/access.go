@@ -57,8 +57,9 @@ var callers = map[string][]credentials.Role{
 	nodev1.Ledger_NoteDamage_FullMethodName:    {scheduler},
 	nodev1.Ledger_Garbage_FullMethodName:       {collector},
 
-	nodev1.Collector_Ship_FullMethodName: {worker},
-	nodev1.Collector_Read_FullMethodName: {scheduler},
+	nodev1.Collector_Ship_FullMethodName:   {worker},
+	nodev1.Collector_Recall_FullMethodName: {scheduler},
+	nodev1.Collector_Read_FullMethodName:   {scheduler},
 }
 
 // servers says which role may answer each service.

@@ -60,6 +60,8 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 	switch bulk := v.(type) {
 	case *nodev1.ShipRequest:
 		return bulk.UnmarshalVTUnsafe(join(data))
+	case *nodev1.RecallResponse:
+		return bulk.UnmarshalVTUnsafe(join(data))
 	case *nodev1.ReadResponse:
 		return bulk.UnmarshalVTUnsafe(join(data))
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/collector/segment"
 	"github.com/swarmbox/swarmbox/internal/collector/volume"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/platform/budget"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -24,6 +25,9 @@ const (
 
 // Result reads the one result that an extent holds.
 func (r *Reader) Result(ctx context.Context, cell uint32, extent *nodev1.Extent) (*apiv1.Result, error) {
+	if _, err := budget.Take(ctx, copiesHeld*int(extent.Length)); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	switch got := r.results(ctx, cell, extent); {
@@ -42,12 +46,19 @@ type fetched struct {
 	err     error
 }
 
-// startFetch is results in the background. An entry of nothing but losses has no extent.
-func (r *Reader) startFetch(ctx context.Context, cell uint32, extent *nodev1.Extent) <-chan fetched {
+// startFetch is results in the background, unless what was recalled will do. An entry of nothing but
+// losses has no extent.
+func (r *Reader) startFetch(ctx context.Context, cell uint32, extent *nodev1.Extent, recalled []byte) <-chan fetched {
 	done := make(chan fetched, 1)
 	if extent == nil {
 		close(done)
 		return done
+	}
+	if len(recalled) > 0 {
+		if got := decode(cell, extent, recalled); got.damaged == nil {
+			done <- got
+			return done
+		}
 	}
 	go func() { done <- r.results(ctx, cell, extent) }()
 	return done
@@ -164,6 +175,11 @@ func inOrder(writer string, live []string) []string {
 }
 
 func (r *Reader) readFrom(ctx context.Context, address string, extent *nodev1.Extent) ([]byte, error) {
-	resp, err := nodev1.NewCollectorClient(r.peers.Conn(address)).Read(ctx, &nodev1.Extent{Segment: extent.Segment, Offset: extent.Offset, Length: extent.Length})
+	resp, err := nodev1.NewCollectorClient(r.peers.Conn(address)).Read(ctx, rangeOf(extent))
 	return resp.GetData(), err
+}
+
+// rangeOf leaves out what a collector does not need.
+func rangeOf(extent *nodev1.Extent) *nodev1.Extent {
+	return &nodev1.Extent{Segment: extent.Segment, Offset: extent.Offset, Length: extent.Length}
 }

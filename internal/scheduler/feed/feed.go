@@ -32,6 +32,8 @@ type Reader struct {
 	peers       *rpc.Peers
 	collectors  func(cell uint32) []string
 	tails       tails
+	couriers    couriers
+	smallPages  *rate.Limiter
 	health      []health
 	longStreams *semaphore.Weighted
 	seldom      rate.Sometimes
@@ -48,13 +50,18 @@ type health struct {
 func New(cells ledgerclient.Cells, peers *rpc.Peers, collectors func(cell uint32) []string) *Reader {
 	return &Reader{
 		cells: cells, peers: peers, collectors: collectors, seldom: rate.Sometimes{Interval: 10 * time.Second},
-		tails:  tails{ledgers: cells, cells: make([]tail, len(cells)), watches: map[string]*watch{}},
+		tails:      tails{ledgers: cells, cells: make([]tail, len(cells)), watches: map[string]*watch{}},
+		smallPages: rate.NewLimiter(smallPagesPerS, smallPagesPerS/2), couriers: couriers{waiting: map[string][]*errand{}},
 		health: make([]health, len(cells)), longStreams: semaphore.NewWeighted(maxLongStreams),
 	}
 }
 
 // Read returns the next page of a feed. A page is empty only if every cell said it has no more.
 func (r *Reader) Read(ctx context.Context, req *apiv1.ReadFeedRequest) (*apiv1.ReadFeedResponse, error) {
+	return r.read(ctx, req, new(loans)) // the end of the call repays them
+}
+
+func (r *Reader) read(ctx context.Context, req *apiv1.ReadFeedRequest, loans *loans) (*apiv1.ReadFeedResponse, error) {
 	if err := sandbox.CheckRun(req.Run); err != nil {
 		return nil, err
 	}
@@ -71,7 +78,7 @@ func (r *Reader) Read(ctx context.Context, req *apiv1.ReadFeedRequest) (*apiv1.R
 	n := len(at.lanes)
 	p := &page{
 		reader: r, run: req.Run, shareBytes: pageBytes / n, room: semaphore.NewWeighted(pageBytes), favoured: rand.N(n),
-		reports: make(chan report, 2*n), at: at, began: time.Now(), sights: make([]sight, n), lanes: make([]progress, n),
+		reports: make(chan report, 2*n), loans: loans, at: at, began: time.Now(), sights: make([]sight, n), lanes: make([]progress, n),
 	}
 	if req.WaitS > 0 {
 		var leave func()

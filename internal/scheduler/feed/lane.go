@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/platform/budget"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -16,6 +17,8 @@ const (
 	maxFetches    = 16 // for one lane, at once
 	// loadPatience is how long a lane that has its first entry goes on fetching the rest.
 	loadPatience = time.Second
+	// copiesHeld is how many times its size a page may take: as it arrives, once decoded, and as it is sent.
+	copiesHeld = 3
 )
 
 // A report is a lane's final outcome, or its word that the page need not wait for that.
@@ -42,7 +45,7 @@ func (p *page) read(pageCtx context.Context, index int, l lane, listing *nodev1.
 	defer func() { p.reports <- got }()
 	began := time.Now()
 	if listing, got.err = p.list(ctx, listing, &got); got.err == nil && len(listing.Entries) > 0 {
-		bytes := min(sizeOf(listing), pageBytes)
+		bytes := min(sizeOf(listing.Entries), pageBytes)
 		if index == p.favoured {
 			bytes = 0
 		}
@@ -117,8 +120,8 @@ func (p *page) ask(ctx context.Context, l lane) (*nodev1.FeedResponse, error) {
 	return listing, nil
 }
 
-func sizeOf(listing *nodev1.FeedResponse) (bytes int64) {
-	for _, entry := range listing.Entries {
+func sizeOf(entries []*nodev1.FeedEntry) (bytes int64) {
+	for _, entry := range entries {
 		bytes += entry.Bytes()
 	}
 	return bytes
@@ -128,14 +131,27 @@ func sizeOf(listing *nodev1.FeedResponse) (bytes int64) {
 // is slow to come. It starts with one fetch and adds another for each that it has used, so a store
 // that is overloaded still gets the first done, and is given few whose bytes would be thrown away.
 func (p *page) load(ctx context.Context, listing *nodev1.FeedResponse, got *report) {
+	give, err := budget.Take(ctx, copiesHeld*int(sizeOf(listing.Entries)))
+	if got.err = err; err != nil {
+		return
+	}
+	defer func() {
+		if isEmpty(got.found) {
+			give()
+		} else {
+			p.loans.add(give)
+		}
+	}()
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	got.found = &apiv1.ReadFeedResponse{}
+	recalled := p.reader.recall(ctx, listing.Entries)
 	var fetches []<-chan fetched
 	var enough <-chan time.Time
 	for i, entry := range listing.Entries {
 		for len(fetches) < min(i+min(i+1, maxFetches), len(listing.Entries)) {
-			fetches = append(fetches, p.reader.startFetch(ctx, got.lane.cell, listing.Entries[len(fetches)].Results))
+			next := len(fetches)
+			fetches = append(fetches, p.reader.startFetch(ctx, got.lane.cell, listing.Entries[next].Results, recalled[next]))
 		}
 		select {
 		case f := <-fetches[i]:

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -17,6 +18,10 @@ const (
 	// for one that is known to be slow.
 	cellPatience = 2 * time.Second
 	retryAfter   = 200 * time.Millisecond
+	// A page costs far more than a small result. So a scheduler that is giving out more small pages than
+	// this has its readers wait for a common beat, on which they also share their calls to collectors.
+	smallPagesPerS, smallPageBytes = 100, 256 << 10
+	beat                           = 500 * time.Millisecond
 )
 
 // A page is one call of Read. A lane that may have something is read by a goroutine.
@@ -27,6 +32,7 @@ type page struct {
 	room       *semaphore.Weighted
 	favoured   int // this lane needs no room, so that the slowest cell cannot starve
 	reports    chan report
+	loans      *loans
 
 	// These are for gather alone.
 	at     cursor
@@ -51,6 +57,9 @@ type progress struct {
 func (p *page) gather(ctx context.Context, wait time.Duration) (*apiv1.ReadFeedResponse, error) {
 	resp, over := &apiv1.ReadFeedResponse{}, wait == 0
 	timeUp := time.After(wait)
+	if p.shouldLinger() {
+		ctxtime.Sleep(ctx, min(wait, time.Until(p.began.Truncate(beat).Add(beat))))
+	}
 	var retry, impatient <-chan time.Time
 	for {
 		var news <-chan struct{}
@@ -91,6 +100,21 @@ func (p *page) gather(ctx context.Context, wait time.Duration) (*apiv1.ReadFeedR
 			return nil, apiv1.ErrorOf(ctx.Err())
 		}
 	}
+}
+
+// shouldLinger reports whether the reader keeps up, and the scheduler is busy with small pages.
+func (p *page) shouldLinger() bool {
+	if p.watch == nil || p.reader.smallPages.Tokens() >= 1 {
+		return false
+	}
+	p.reader.tails.look(p.watch, p.at.lanes, p.sights)
+	var bytes int64
+	for _, seen := range p.sights {
+		if bytes += sizeOf(seen.entries); seen.behind || bytes >= smallPageBytes {
+			return false
+		}
+	}
+	return true
 }
 
 // startReads reads each lane that may have something, and moves the others up to their tail's head.
@@ -149,6 +173,9 @@ func (p *page) finish(resp *apiv1.ReadFeedResponse) (*apiv1.ReadFeedResponse, er
 	}
 	if failure != nil && isEmpty(resp) {
 		return nil, failure
+	}
+	if !isEmpty(resp) && resp.SizeVT() < smallPageBytes {
+		p.reader.smallPages.Allow()
 	}
 	resp.Cursor = p.at.String()
 	return resp, nil

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"sync"
 
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -11,7 +12,7 @@ const (
 	behindBytes = pageBytes / 4
 	// maxStreamPages ends a stream, so that a reader's bytes move between schedulers.
 	maxStreamPages = 32
-	// maxLongStreams bounds those that go on after their first page. Each holds about three pages,
+	// maxLongStreams bounds those that go on after a large page. Each holds about three pages,
 	// for as long as its reader pauses.
 	maxLongStreams = 8
 	// pieceBytes is small enough for a reader to copy within its processor's cache, in memory that it
@@ -25,22 +26,22 @@ func (r *Reader) Stream(ctx context.Context, req *apiv1.ReadFeedRequest, send fu
 	if req.InPieces {
 		send = inPieces(send)
 	}
-	resp, err := r.Read(ctx, req)
-	if err == nil {
-		err = send(resp)
-	}
-	if err != nil || !r.longStreams.TryAcquire(1) {
-		return err
-	}
-	defer r.longStreams.Release(1)
-	for sent := 1; sent < maxStreamPages && resp.SizeVT() >= behindBytes; sent++ {
-		next := &apiv1.ReadFeedRequest{Run: req.Run, Cursor: resp.Cursor, Partition: req.Partition, Partitions: req.Partitions}
-		if resp, err = r.Read(ctx, next); err != nil || isEmpty(resp) {
+	for sent := 0; sent < maxStreamPages; sent++ {
+		var loans loans
+		resp, err := r.read(ctx, req, &loans)
+		if err == nil && (sent == 0 || !isEmpty(resp)) {
+			err = send(resp)
+		}
+		if loans.repay(); err != nil || resp.SizeVT() < behindBytes {
 			return err
 		}
-		if err := send(resp); err != nil {
-			return err
+		if sent == 0 {
+			if !r.longStreams.TryAcquire(1) {
+				return nil
+			}
+			defer r.longStreams.Release(1)
 		}
+		req = &apiv1.ReadFeedRequest{Run: req.Run, Cursor: resp.Cursor, Partition: req.Partition, Partitions: req.Partitions}
 	}
 	return nil
 }
@@ -59,4 +60,30 @@ func inPieces(send func(*apiv1.ReadFeedResponse) error) func(*apiv1.ReadFeedResp
 		}
 		return send(&apiv1.ReadFeedResponse{Results: page.Results[first:], Lost: page.Lost, ResultLost: page.ResultLost, Cursor: page.Cursor})
 	}
+}
+
+// loans is what a page has taken of the scheduler's memory budget.
+type loans struct {
+	mu     sync.Mutex
+	gives  []func()
+	repaid bool
+}
+
+func (l *loans) add(give func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.repaid { // its lane was too late for the page
+		give()
+	} else {
+		l.gives = append(l.gives, give)
+	}
+}
+
+func (l *loans) repay() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, give := range l.gives {
+		give()
+	}
+	l.gives, l.repaid = nil, true
 }

@@ -3079,6 +3079,95 @@ func (x *ReadResponse) GetData() []byte {
 	return nil
 }
 
+type RecallRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Extents       []*Extent              `protobuf:"bytes,1,rep,name=extents,proto3" json:"extents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecallRequest) Reset() {
+	*x = RecallRequest{}
+	mi := &file_node_v1_node_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallRequest) ProtoMessage() {}
+
+func (x *RecallRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_node_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
+func (*RecallRequest) Descriptor() ([]byte, []int) {
+	return file_node_v1_node_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *RecallRequest) GetExtents() []*Extent {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
+}
+
+type RecallResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each extent. It is empty if that has to be read from the store.
+	Data          [][]byte `protobuf:"bytes,1,rep,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecallResponse) Reset() {
+	*x = RecallResponse{}
+	mi := &file_node_v1_node_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallResponse) ProtoMessage() {}
+
+func (x *RecallResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_node_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallResponse.ProtoReflect.Descriptor instead.
+func (*RecallResponse) Descriptor() ([]byte, []int) {
+	return file_node_v1_node_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *RecallResponse) GetData() [][]byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type Damage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           []*ID                  `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
@@ -3088,7 +3177,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_node_v1_node_proto_msgTypes[41]
+	mi := &file_node_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3100,7 +3189,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[41]
+	mi := &file_node_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3113,7 +3202,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Damage) GetIds() []*ID {
@@ -3134,7 +3223,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[42]
+	mi := &file_node_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3146,7 +3235,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[42]
+	mi := &file_node_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3159,7 +3248,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AnnounceRequest) GetAddress() string {
@@ -3200,7 +3289,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[43]
+	mi := &file_node_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3301,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[43]
+	mi := &file_node_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3225,7 +3314,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AnnounceResponse) GetClockMs() int64 {
@@ -3275,7 +3364,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[44]
+	mi := &file_node_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3287,7 +3376,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[44]
+	mi := &file_node_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3300,7 +3389,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CommitRequest) GetSegment() *Segment {
@@ -3334,7 +3423,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[45]
+	mi := &file_node_v1_node_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3346,7 +3435,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[45]
+	mi := &file_node_v1_node_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3359,7 +3448,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{45}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CommitResponse) GetTooOld() bool {
@@ -3388,7 +3477,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[46]
+	mi := &file_node_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3489,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[46]
+	mi := &file_node_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3502,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{46}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *FeedRequest) GetRun() string {
@@ -3473,7 +3562,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[47]
+	mi := &file_node_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3485,7 +3574,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[47]
+	mi := &file_node_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3498,7 +3587,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{47}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *TailRequest) GetAfter() uint64 {
@@ -3544,7 +3633,7 @@ type FeedEntry struct {
 
 func (x *FeedEntry) Reset() {
 	*x = FeedEntry{}
-	mi := &file_node_v1_node_proto_msgTypes[48]
+	mi := &file_node_v1_node_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3645,7 @@ func (x *FeedEntry) String() string {
 func (*FeedEntry) ProtoMessage() {}
 
 func (x *FeedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[48]
+	mi := &file_node_v1_node_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3658,7 @@ func (x *FeedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEntry.ProtoReflect.Descriptor instead.
 func (*FeedEntry) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{48}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *FeedEntry) GetPosition() uint64 {
@@ -3628,7 +3717,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[49]
+	mi := &file_node_v1_node_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3640,7 +3729,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[49]
+	mi := &file_node_v1_node_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3653,7 +3742,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{49}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *FeedResponse) GetEntries() []*FeedEntry {
@@ -3723,7 +3812,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_node_v1_node_proto_msgTypes[50]
+	mi := &file_node_v1_node_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3735,7 +3824,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[50]
+	mi := &file_node_v1_node_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3748,7 +3837,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{50}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Volume) GetAfter() uint64 {
@@ -3811,7 +3900,7 @@ type Digest_Column struct {
 
 func (x *Digest_Column) Reset() {
 	*x = Digest_Column{}
-	mi := &file_node_v1_node_proto_msgTypes[52]
+	mi := &file_node_v1_node_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3823,7 +3912,7 @@ func (x *Digest_Column) String() string {
 func (*Digest_Column) ProtoMessage() {}
 
 func (x *Digest_Column) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[52]
+	mi := &file_node_v1_node_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3864,7 +3953,7 @@ type Digest_Want struct {
 
 func (x *Digest_Want) Reset() {
 	*x = Digest_Want{}
-	mi := &file_node_v1_node_proto_msgTypes[53]
+	mi := &file_node_v1_node_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3876,7 +3965,7 @@ func (x *Digest_Want) String() string {
 func (*Digest_Want) ProtoMessage() {}
 
 func (x *Digest_Want) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[53]
+	mi := &file_node_v1_node_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3920,7 +4009,7 @@ type CommitRequest_Entry struct {
 
 func (x *CommitRequest_Entry) Reset() {
 	*x = CommitRequest_Entry{}
-	mi := &file_node_v1_node_proto_msgTypes[54]
+	mi := &file_node_v1_node_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3932,7 +4021,7 @@ func (x *CommitRequest_Entry) String() string {
 func (*CommitRequest_Entry) ProtoMessage() {}
 
 func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[54]
+	mi := &file_node_v1_node_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3945,7 +4034,7 @@ func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Entry.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Entry) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{44, 0}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{46, 0}
 }
 
 func (x *CommitRequest_Entry) GetIncarnation() uint32 {
@@ -3995,7 +4084,7 @@ type FeedResponse_Chunk struct {
 
 func (x *FeedResponse_Chunk) Reset() {
 	*x = FeedResponse_Chunk{}
-	mi := &file_node_v1_node_proto_msgTypes[55]
+	mi := &file_node_v1_node_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4007,7 +4096,7 @@ func (x *FeedResponse_Chunk) String() string {
 func (*FeedResponse_Chunk) ProtoMessage() {}
 
 func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[55]
+	mi := &file_node_v1_node_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4020,7 +4109,7 @@ func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse_Chunk.ProtoReflect.Descriptor instead.
 func (*FeedResponse_Chunk) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{49, 0}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{51, 0}
 }
 
 func (x *FeedResponse_Chunk) GetCopies() []*Extent {
@@ -4290,7 +4379,11 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04seqs\x18\x06 \x03(\x04R\x04seqs\x12\x18\n" +
 	"\alengths\x18\a \x03(\rR\alengths\"\"\n" +
 	"\fReadResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"0\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"C\n" +
+	"\rRecallRequest\x122\n" +
+	"\aextents\x18\x01 \x03(\v2\x18.swarmbox.node.v1.ExtentR\aextents\"$\n" +
+	"\x0eRecallResponse\x12\x12\n" +
+	"\x04data\x18\x01 \x03(\fR\x04data\"0\n" +
 	"\x06Damage\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\"U\n" +
 	"\x0fAnnounceRequest\x12\x18\n" +
@@ -4387,10 +4480,11 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04File\x12\x18.swarmbox.node.v1.Volume\x1a\x12.swarmbox.v1.Empty\x12:\n" +
 	"\n" +
 	"NoteDamage\x12\x18.swarmbox.node.v1.Damage\x1a\x12.swarmbox.v1.Empty\x12A\n" +
-	"\aGarbage\x12\x1a.swarmbox.node.v1.Segments\x1a\x1a.swarmbox.node.v1.Segments2\x88\x01\n" +
+	"\aGarbage\x12\x1a.swarmbox.node.v1.Segments\x1a\x1a.swarmbox.node.v1.Segments2\xd5\x01\n" +
 	"\tCollector\x129\n" +
 	"\x04Ship\x12\x1d.swarmbox.node.v1.ShipRequest\x1a\x12.swarmbox.v1.Empty\x12@\n" +
-	"\x04Read\x12\x18.swarmbox.node.v1.Extent\x1a\x1e.swarmbox.node.v1.ReadResponseB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
+	"\x04Read\x12\x18.swarmbox.node.v1.Extent\x1a\x1e.swarmbox.node.v1.ReadResponse\x12K\n" +
+	"\x06Recall\x12\x1f.swarmbox.node.v1.RecallRequest\x1a .swarmbox.node.v1.RecallResponseB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
 
 var (
 	file_node_v1_node_proto_rawDescOnce sync.Once
@@ -4405,7 +4499,7 @@ func file_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_node_v1_node_proto_goTypes = []any{
 	(PlaceResponse_Behind)(0),   // 0: swarmbox.node.v1.PlaceResponse.Behind
 	(ClaimResponse_Standing)(0), // 1: swarmbox.node.v1.ClaimResponse.Standing
@@ -4451,175 +4545,180 @@ var file_node_v1_node_proto_goTypes = []any{
 	(*Segments)(nil),            // 41: swarmbox.node.v1.Segments
 	(*Extent)(nil),              // 42: swarmbox.node.v1.Extent
 	(*ReadResponse)(nil),        // 43: swarmbox.node.v1.ReadResponse
-	(*Damage)(nil),              // 44: swarmbox.node.v1.Damage
-	(*AnnounceRequest)(nil),     // 45: swarmbox.node.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),    // 46: swarmbox.node.v1.AnnounceResponse
-	(*CommitRequest)(nil),       // 47: swarmbox.node.v1.CommitRequest
-	(*CommitResponse)(nil),      // 48: swarmbox.node.v1.CommitResponse
-	(*FeedRequest)(nil),         // 49: swarmbox.node.v1.FeedRequest
-	(*TailRequest)(nil),         // 50: swarmbox.node.v1.TailRequest
-	(*FeedEntry)(nil),           // 51: swarmbox.node.v1.FeedEntry
-	(*FeedResponse)(nil),        // 52: swarmbox.node.v1.FeedResponse
-	(*Volume)(nil),              // 53: swarmbox.node.v1.Volume
-	nil,                         // 54: swarmbox.node.v1.Change.LabelsEntry
-	(*Digest_Column)(nil),       // 55: swarmbox.node.v1.Digest.Column
-	(*Digest_Want)(nil),         // 56: swarmbox.node.v1.Digest.Want
-	(*CommitRequest_Entry)(nil), // 57: swarmbox.node.v1.CommitRequest.Entry
-	(*FeedResponse_Chunk)(nil),  // 58: swarmbox.node.v1.FeedResponse.Chunk
-	(*v1.CreateRequest)(nil),    // 59: swarmbox.v1.CreateRequest
-	(*v1.Resources)(nil),        // 60: swarmbox.v1.Resources
-	(v1.State)(0),               // 61: swarmbox.v1.State
-	(v1.Reason)(0),              // 62: swarmbox.v1.Reason
-	(*v1.Counts)(nil),           // 63: swarmbox.v1.Counts
-	(*v1.Sandbox)(nil),          // 64: swarmbox.v1.Sandbox
-	(*v1.Error)(nil),            // 65: swarmbox.v1.Error
-	(*v1.SandboxRequest)(nil),   // 66: swarmbox.v1.SandboxRequest
-	(*v1.ExecRequest)(nil),      // 67: swarmbox.v1.ExecRequest
-	(*v1.ReadFileRequest)(nil),  // 68: swarmbox.v1.ReadFileRequest
-	(*v1.WriteFileRequest)(nil), // 69: swarmbox.v1.WriteFileRequest
-	(*v1.DrainRequest)(nil),     // 70: swarmbox.v1.DrainRequest
-	(*v1.ListRunsRequest)(nil),  // 71: swarmbox.v1.ListRunsRequest
-	(*v1.Empty)(nil),            // 72: swarmbox.v1.Empty
-	(*v1.ExecEvent)(nil),        // 73: swarmbox.v1.ExecEvent
-	(*v1.File)(nil),             // 74: swarmbox.v1.File
-	(*v1.ListRunsResponse)(nil), // 75: swarmbox.v1.ListRunsResponse
+	(*RecallRequest)(nil),       // 44: swarmbox.node.v1.RecallRequest
+	(*RecallResponse)(nil),      // 45: swarmbox.node.v1.RecallResponse
+	(*Damage)(nil),              // 46: swarmbox.node.v1.Damage
+	(*AnnounceRequest)(nil),     // 47: swarmbox.node.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),    // 48: swarmbox.node.v1.AnnounceResponse
+	(*CommitRequest)(nil),       // 49: swarmbox.node.v1.CommitRequest
+	(*CommitResponse)(nil),      // 50: swarmbox.node.v1.CommitResponse
+	(*FeedRequest)(nil),         // 51: swarmbox.node.v1.FeedRequest
+	(*TailRequest)(nil),         // 52: swarmbox.node.v1.TailRequest
+	(*FeedEntry)(nil),           // 53: swarmbox.node.v1.FeedEntry
+	(*FeedResponse)(nil),        // 54: swarmbox.node.v1.FeedResponse
+	(*Volume)(nil),              // 55: swarmbox.node.v1.Volume
+	nil,                         // 56: swarmbox.node.v1.Change.LabelsEntry
+	(*Digest_Column)(nil),       // 57: swarmbox.node.v1.Digest.Column
+	(*Digest_Want)(nil),         // 58: swarmbox.node.v1.Digest.Want
+	(*CommitRequest_Entry)(nil), // 59: swarmbox.node.v1.CommitRequest.Entry
+	(*FeedResponse_Chunk)(nil),  // 60: swarmbox.node.v1.FeedResponse.Chunk
+	(*v1.CreateRequest)(nil),    // 61: swarmbox.v1.CreateRequest
+	(*v1.Resources)(nil),        // 62: swarmbox.v1.Resources
+	(v1.State)(0),               // 63: swarmbox.v1.State
+	(v1.Reason)(0),              // 64: swarmbox.v1.Reason
+	(*v1.Counts)(nil),           // 65: swarmbox.v1.Counts
+	(*v1.Sandbox)(nil),          // 66: swarmbox.v1.Sandbox
+	(*v1.Error)(nil),            // 67: swarmbox.v1.Error
+	(*v1.SandboxRequest)(nil),   // 68: swarmbox.v1.SandboxRequest
+	(*v1.ExecRequest)(nil),      // 69: swarmbox.v1.ExecRequest
+	(*v1.ReadFileRequest)(nil),  // 70: swarmbox.v1.ReadFileRequest
+	(*v1.WriteFileRequest)(nil), // 71: swarmbox.v1.WriteFileRequest
+	(*v1.DrainRequest)(nil),     // 72: swarmbox.v1.DrainRequest
+	(*v1.ListRunsRequest)(nil),  // 73: swarmbox.v1.ListRunsRequest
+	(*v1.Empty)(nil),            // 74: swarmbox.v1.Empty
+	(*v1.ExecEvent)(nil),        // 75: swarmbox.v1.ExecEvent
+	(*v1.File)(nil),             // 76: swarmbox.v1.File
+	(*v1.ListRunsResponse)(nil), // 77: swarmbox.v1.ListRunsResponse
 }
 var file_node_v1_node_proto_depIdxs = []int32{
-	59, // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
-	9,  // 1: swarmbox.node.v1.PlaceRequest.panel:type_name -> swarmbox.node.v1.Panel
-	7,  // 2: swarmbox.node.v1.Placement.winner:type_name -> swarmbox.node.v1.Binding
-	5,  // 3: swarmbox.node.v1.PlaceResponse.placements:type_name -> swarmbox.node.v1.Placement
-	60, // 4: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
-	0,  // 5: swarmbox.node.v1.PlaceResponse.behind:type_name -> swarmbox.node.v1.PlaceResponse.Behind
-	60, // 6: swarmbox.node.v1.PlaceResponse.undecided:type_name -> swarmbox.v1.Resources
-	3,  // 7: swarmbox.node.v1.Binding.id:type_name -> swarmbox.node.v1.ID
-	8,  // 8: swarmbox.node.v1.Panel.seats:type_name -> swarmbox.node.v1.Seat
-	8,  // 9: swarmbox.node.v1.Panel.sources:type_name -> swarmbox.node.v1.Seat
-	9,  // 10: swarmbox.node.v1.RelayRequest.panel:type_name -> swarmbox.node.v1.Panel
-	7,  // 11: swarmbox.node.v1.RelayRequest.claims:type_name -> swarmbox.node.v1.Binding
-	7,  // 12: swarmbox.node.v1.Outcome.other:type_name -> swarmbox.node.v1.Binding
-	11, // 13: swarmbox.node.v1.RelayResponse.outcomes:type_name -> swarmbox.node.v1.Outcome
-	9,  // 14: swarmbox.node.v1.RelayResponse.panel:type_name -> swarmbox.node.v1.Panel
-	7,  // 15: swarmbox.node.v1.ClaimRequest.claims:type_name -> swarmbox.node.v1.Binding
-	1,  // 16: swarmbox.node.v1.ClaimResponse.standing:type_name -> swarmbox.node.v1.ClaimResponse.Standing
-	7,  // 17: swarmbox.node.v1.ClaimResponse.held:type_name -> swarmbox.node.v1.Binding
-	9,  // 18: swarmbox.node.v1.ClaimResponse.panel:type_name -> swarmbox.node.v1.Panel
-	7,  // 19: swarmbox.node.v1.CopyChunk.bindings:type_name -> swarmbox.node.v1.Binding
-	60, // 20: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
-	17, // 21: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	61, // 22: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
-	62, // 23: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
-	54, // 24: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
-	20, // 25: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	60, // 26: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	60, // 27: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
-	9,  // 28: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
-	17, // 29: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	55, // 30: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	55, // 31: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	55, // 32: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
-	9,  // 33: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	63, // 34: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	56, // 35: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
-	17, // 36: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
-	3,  // 37: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	64, // 38: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	65, // 39: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	42, // 40: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
-	26, // 41: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	61, // 42: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	3,  // 43: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	64, // 44: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	30, // 45: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
-	7,  // 46: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	7,  // 47: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	9,  // 48: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	3,  // 49: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
-	2,  // 50: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	7,  // 51: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	20, // 52: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
-	38, // 53: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
-	40, // 54: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
-	40, // 55: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
-	3,  // 56: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	40, // 57: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	57, // 58: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	42, // 59: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	3,  // 60: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	3,  // 61: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	51, // 62: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	58, // 63: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	40, // 64: swarmbox.node.v1.Volume.copies:type_name -> swarmbox.node.v1.Segment
-	60, // 65: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	20, // 66: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	42, // 67: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	4,  // 68: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
-	66, // 69: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	67, // 70: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	68, // 71: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	69, // 72: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	70, // 73: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	10, // 74: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
-	13, // 75: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
-	15, // 76: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
-	18, // 77: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	21, // 78: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	23, // 79: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	25, // 80: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	28, // 81: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	71, // 82: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	72, // 83: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	31, // 84: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	32, // 85: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	34, // 86: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	35, // 87: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	37, // 88: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	72, // 89: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	45, // 90: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	47, // 91: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	49, // 92: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	50, // 93: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	53, // 94: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.Volume
-	44, // 95: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	41, // 96: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	39, // 97: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	42, // 98: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	6,  // 99: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	72, // 100: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	73, // 101: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	74, // 102: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.v1.File
-	72, // 103: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	72, // 104: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	12, // 105: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
-	14, // 106: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	16, // 107: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	19, // 108: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	22, // 109: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	24, // 110: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	27, // 111: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	29, // 112: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	75, // 113: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	30, // 114: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	72, // 115: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	33, // 116: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	16, // 117: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	36, // 118: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	72, // 119: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	72, // 120: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	46, // 121: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	48, // 122: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	52, // 123: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	52, // 124: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	72, // 125: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	72, // 126: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	41, // 127: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	72, // 128: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.v1.Empty
-	43, // 129: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	99, // [99:130] is the sub-list for method output_type
-	68, // [68:99] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	61,  // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
+	9,   // 1: swarmbox.node.v1.PlaceRequest.panel:type_name -> swarmbox.node.v1.Panel
+	7,   // 2: swarmbox.node.v1.Placement.winner:type_name -> swarmbox.node.v1.Binding
+	5,   // 3: swarmbox.node.v1.PlaceResponse.placements:type_name -> swarmbox.node.v1.Placement
+	62,  // 4: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
+	0,   // 5: swarmbox.node.v1.PlaceResponse.behind:type_name -> swarmbox.node.v1.PlaceResponse.Behind
+	62,  // 6: swarmbox.node.v1.PlaceResponse.undecided:type_name -> swarmbox.v1.Resources
+	3,   // 7: swarmbox.node.v1.Binding.id:type_name -> swarmbox.node.v1.ID
+	8,   // 8: swarmbox.node.v1.Panel.seats:type_name -> swarmbox.node.v1.Seat
+	8,   // 9: swarmbox.node.v1.Panel.sources:type_name -> swarmbox.node.v1.Seat
+	9,   // 10: swarmbox.node.v1.RelayRequest.panel:type_name -> swarmbox.node.v1.Panel
+	7,   // 11: swarmbox.node.v1.RelayRequest.claims:type_name -> swarmbox.node.v1.Binding
+	7,   // 12: swarmbox.node.v1.Outcome.other:type_name -> swarmbox.node.v1.Binding
+	11,  // 13: swarmbox.node.v1.RelayResponse.outcomes:type_name -> swarmbox.node.v1.Outcome
+	9,   // 14: swarmbox.node.v1.RelayResponse.panel:type_name -> swarmbox.node.v1.Panel
+	7,   // 15: swarmbox.node.v1.ClaimRequest.claims:type_name -> swarmbox.node.v1.Binding
+	1,   // 16: swarmbox.node.v1.ClaimResponse.standing:type_name -> swarmbox.node.v1.ClaimResponse.Standing
+	7,   // 17: swarmbox.node.v1.ClaimResponse.held:type_name -> swarmbox.node.v1.Binding
+	9,   // 18: swarmbox.node.v1.ClaimResponse.panel:type_name -> swarmbox.node.v1.Panel
+	7,   // 19: swarmbox.node.v1.CopyChunk.bindings:type_name -> swarmbox.node.v1.Binding
+	62,  // 20: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	17,  // 21: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	63,  // 22: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
+	64,  // 23: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
+	56,  // 24: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
+	20,  // 25: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
+	62,  // 26: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	62,  // 27: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	9,   // 28: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
+	17,  // 29: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
+	57,  // 30: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	57,  // 31: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	57,  // 32: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	9,   // 33: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
+	65,  // 34: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	58,  // 35: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	17,  // 36: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
+	3,   // 37: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	66,  // 38: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	67,  // 39: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	42,  // 40: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	26,  // 41: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
+	63,  // 42: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	3,   // 43: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	66,  // 44: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	30,  // 45: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
+	7,   // 46: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	7,   // 47: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	9,   // 48: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	3,   // 49: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	2,   // 50: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
+	7,   // 51: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	20,  // 52: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
+	38,  // 53: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
+	40,  // 54: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
+	40,  // 55: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
+	42,  // 56: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
+	3,   // 57: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
+	40,  // 58: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	59,  // 59: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	42,  // 60: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	3,   // 61: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	3,   // 62: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	53,  // 63: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	60,  // 64: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	40,  // 65: swarmbox.node.v1.Volume.copies:type_name -> swarmbox.node.v1.Segment
+	62,  // 66: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	20,  // 67: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	42,  // 68: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	4,   // 69: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
+	68,  // 70: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
+	69,  // 71: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	70,  // 72: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	71,  // 73: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	72,  // 74: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	10,  // 75: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
+	13,  // 76: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
+	15,  // 77: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
+	18,  // 78: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	21,  // 79: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	23,  // 80: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	25,  // 81: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	28,  // 82: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	73,  // 83: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	74,  // 84: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	31,  // 85: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	32,  // 86: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	34,  // 87: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	35,  // 88: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	37,  // 89: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	74,  // 90: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	47,  // 91: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	49,  // 92: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	51,  // 93: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	52,  // 94: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	55,  // 95: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.Volume
+	46,  // 96: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	41,  // 97: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	39,  // 98: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	42,  // 99: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	44,  // 100: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
+	6,   // 101: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	74,  // 102: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	75,  // 103: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	76,  // 104: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.v1.File
+	74,  // 105: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	74,  // 106: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	12,  // 107: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
+	14,  // 108: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	16,  // 109: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	19,  // 110: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	22,  // 111: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	24,  // 112: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	27,  // 113: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	29,  // 114: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	77,  // 115: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	30,  // 116: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	74,  // 117: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	33,  // 118: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	16,  // 119: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	36,  // 120: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	74,  // 121: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	74,  // 122: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	48,  // 123: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	50,  // 124: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	54,  // 125: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	54,  // 126: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	74,  // 127: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	74,  // 128: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	41,  // 129: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	74,  // 130: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.v1.Empty
+	43,  // 131: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	45,  // 132: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	101, // [101:133] is the sub-list for method output_type
+	69,  // [69:101] is the sub-list for method input_type
+	69,  // [69:69] is the sub-list for extension type_name
+	69,  // [69:69] is the sub-list for extension extendee
+	0,   // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_node_proto_init() }
@@ -4633,7 +4732,7 @@ func file_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_node_proto_rawDesc), len(file_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   56,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

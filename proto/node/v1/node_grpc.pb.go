@@ -1373,8 +1373,9 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Collector_Ship_FullMethodName = "/swarmbox.node.v1.Collector/Ship"
-	Collector_Read_FullMethodName = "/swarmbox.node.v1.Collector/Read"
+	Collector_Ship_FullMethodName   = "/swarmbox.node.v1.Collector/Ship"
+	Collector_Read_FullMethodName   = "/swarmbox.node.v1.Collector/Read"
+	Collector_Recall_FullMethodName = "/swarmbox.node.v1.Collector/Recall"
 )
 
 // CollectorClient is the client API for Collector service.
@@ -1385,6 +1386,8 @@ type CollectorClient interface {
 	Ship(ctx context.Context, in *ShipRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 	// Read returns the bytes of one extent of a committed segment.
 	Read(ctx context.Context, in *Extent, opts ...grpc.CallOption) (*ReadResponse, error)
+	// Recall returns the bytes of many extents, as far as the collector has them in memory.
+	Recall(ctx context.Context, in *RecallRequest, opts ...grpc.CallOption) (*RecallResponse, error)
 }
 
 type collectorClient struct {
@@ -1415,6 +1418,16 @@ func (c *collectorClient) Read(ctx context.Context, in *Extent, opts ...grpc.Cal
 	return out, nil
 }
 
+func (c *collectorClient) Recall(ctx context.Context, in *RecallRequest, opts ...grpc.CallOption) (*RecallResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecallResponse)
+	err := c.cc.Invoke(ctx, Collector_Recall_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CollectorServer is the server API for Collector service.
 // All implementations must embed UnimplementedCollectorServer
 // for forward compatibility.
@@ -1423,6 +1436,8 @@ type CollectorServer interface {
 	Ship(context.Context, *ShipRequest) (*v1.Empty, error)
 	// Read returns the bytes of one extent of a committed segment.
 	Read(context.Context, *Extent) (*ReadResponse, error)
+	// Recall returns the bytes of many extents, as far as the collector has them in memory.
+	Recall(context.Context, *RecallRequest) (*RecallResponse, error)
 	mustEmbedUnimplementedCollectorServer()
 }
 
@@ -1438,6 +1453,9 @@ func (UnimplementedCollectorServer) Ship(context.Context, *ShipRequest) (*v1.Emp
 }
 func (UnimplementedCollectorServer) Read(context.Context, *Extent) (*ReadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Read not implemented")
+}
+func (UnimplementedCollectorServer) Recall(context.Context, *RecallRequest) (*RecallResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Recall not implemented")
 }
 func (UnimplementedCollectorServer) mustEmbedUnimplementedCollectorServer() {}
 func (UnimplementedCollectorServer) testEmbeddedByValue()                   {}
@@ -1496,6 +1514,24 @@ func _Collector_Read_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Collector_Recall_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecallRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CollectorServer).Recall(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Collector_Recall_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CollectorServer).Recall(ctx, req.(*RecallRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Collector_ServiceDesc is the grpc.ServiceDesc for Collector service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1510,6 +1546,10 @@ var Collector_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Read",
 			Handler:    _Collector_Read_Handler,
+		},
+		{
+			MethodName: "Recall",
+			Handler:    _Collector_Recall_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

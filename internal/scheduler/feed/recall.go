@@ -1,0 +1,107 @@
+package feed
+
+import (
+	"context"
+	"sync"
+
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	// An extent larger than this has paid for a call of its own.
+	maxRecalledBytes = 256 << 10
+	// A call of Recall takes no more errands once it is this large.
+	fullRecallBytes = 2 << 20
+)
+
+// couriers fetch small extents from the collectors' memory. With many runs nearly every result is an
+// extent, so each collector has one call at a time, for all that was asked of it during the last.
+type couriers struct {
+	mu      sync.Mutex
+	waiting map[string][]*errand // by collector, for as long as its courier is out
+}
+
+// An errand is what one lane wants of one collector.
+type errand struct {
+	extents []*nodev1.Extent
+	entries []int // the index of each
+	bytes   int
+	data    chan [][]byte
+}
+
+// recall returns the bytes of each entry whose writer still has them, and nil for the others.
+func (r *Reader) recall(ctx context.Context, entries []*nodev1.FeedEntry) [][]byte {
+	errands := map[string]*errand{}
+	for i, entry := range entries {
+		if e := entry.Results; e.GetCollector() != "" && e.Length <= maxRecalledBytes {
+			to := errands[e.Collector]
+			if to == nil {
+				to = &errand{data: make(chan [][]byte, 1)}
+				errands[e.Collector] = to
+			}
+			to.extents, to.entries, to.bytes = append(to.extents, rangeOf(e)), append(to.entries, i), to.bytes+int(e.Length)
+		}
+	}
+	for address, e := range errands {
+		r.couriers.mu.Lock()
+		waiting, out := r.couriers.waiting[address]
+		r.couriers.waiting[address] = append(waiting, e)
+		if r.couriers.mu.Unlock(); !out {
+			go r.runErrands(address)
+		}
+	}
+	recalled := make([][]byte, len(entries))
+	for _, e := range errands {
+		select {
+		case data := <-e.data:
+			for i := range data {
+				recalled[e.entries[i]] = data[i]
+			}
+		case <-ctx.Done():
+		}
+	}
+	return recalled
+}
+
+func (r *Reader) runErrands(address string) {
+	for failed := false; ; {
+		errands := r.couriers.take(address)
+		if errands == nil {
+			return
+		}
+		req := &nodev1.RecallRequest{}
+		for _, e := range errands {
+			req.Extents = append(req.Extents, e.extents...)
+		}
+		var resp *nodev1.RecallResponse
+		if !failed { // or else those who waited meanwhile would wait as long again
+			ctx, cancel := context.WithTimeout(context.Background(), collectorPatience)
+			resp, _ = nodev1.NewCollectorClient(r.peers.Conn(address)).Recall(ctx, req)
+			cancel()
+		}
+		data := resp.GetData()
+		if failed = len(data) != len(req.Extents); failed {
+			data = make([][]byte, len(req.Extents))
+		}
+		for _, e := range errands {
+			e.data <- data[:len(e.extents)]
+			data = data[len(e.extents):]
+		}
+	}
+}
+
+// take returns a collector's next errands. If there are none, its courier must end.
+func (c *couriers) take(address string) []*errand {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	waiting, n := c.waiting[address], 0
+	if len(waiting) == 0 {
+		delete(c.waiting, address)
+		return nil
+	}
+	for bytes := 0; n < len(waiting) && bytes < fullRecallBytes; n++ {
+		bytes += waiting[n].bytes
+	}
+	c.waiting[address] = waiting[n:]
+	return waiting[:n]
+}
