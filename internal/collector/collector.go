@@ -49,6 +49,7 @@ type collector struct {
 	ledger *ledgerclient.Cell
 	store  store.Store
 	cache  cache
+	turns  *turns
 	reads  chan struct{} // holds a token for each read of the store
 
 	admittedBytes atomic.Int64
@@ -59,7 +60,7 @@ type collector struct {
 	inUse    bool // the folder has been written to, so if it is missing then the store is
 	latest   *nodev1.AnnounceResponse
 	packer   packer
-	due      *time.Timer // calls the packer again; nil if it asked for no call
+	due      *time.Timer // calls the packer again
 	storeErr error       // why the store is taken to be down
 	probing  bool
 }
@@ -85,7 +86,10 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 
-	c := &collector{Config: config, ctx: ctx, ledger: cells[config.Cell], store: objects, reads: make(chan struct{}, maxReads)}
+	c := &collector{Config: config, ctx: ctx, ledger: cells[config.Cell], store: objects, turns: newTurns(), reads: make(chan struct{}, maxReads)}
+	c.mu.Lock()
+	c.due = time.AfterFunc(0, c.writeWhenDue)
+	c.mu.Unlock()
 	for replica := range c.ledger.Addresses() {
 		go func() { stop(c.announceLoop(replica)) }()
 	}

@@ -29,13 +29,13 @@ const patience, poll = time.Minute, 10 * time.Millisecond
 // A cell stands in for a ledger, and can hang its store.
 type cell struct {
 	nodev1.UnimplementedLedgerServer
-	objects     store.Store
-	ledger, dir string
-	announces   atomic.Int32
-	tooOld      atomic.Bool
-	windowShut  atomic.Bool // segments that are not committed never will be
-	putHangs    atomic.Bool // after it has written the object
-	hungPuts    atomic.Int32
+	objects                store.Store
+	ledger, dir            string
+	announces              atomic.Int32
+	tooOld                 atomic.Bool
+	windowShut             atomic.Bool // segments that are not committed never will be
+	putHangs               atomic.Bool // after it has written the object
+	hungPuts, timedOutPuts atomic.Int32
 
 	mu      sync.Mutex
 	commits []*nodev1.CommitRequest
@@ -95,6 +95,7 @@ func (s hangingStore) Put(ctx context.Context, folder, name string, data []byte)
 	if s.cell.putHangs.Load() {
 		s.cell.hungPuts.Add(1)
 		<-ctx.Done()
+		s.cell.timedOutPuts.Add(1)
 		return ctx.Err()
 	}
 	return err
@@ -228,6 +229,16 @@ func TestHungStoreGivesRefusalsAndThenRecovers(t *testing.T) {
 	c.putHangs.Store(false)
 	require.Error(t, <-answer)
 	require.NoError(t, collector.await(true).ship("a"))
+}
+
+func TestAStoreThatIsBackIsSeenWhileAnEarlierProbeStillHangs(t *testing.T) {
+	c := newCell(t)
+	c.putHangs.Store(true)
+	collector := c.start(t)
+	require.Eventually(t, func() bool { return c.hungPuts.Load() > 0 }, patience, poll)
+	c.putHangs.Store(false)
+	collector.await(true)
+	require.Zero(t, c.timedOutPuts.Load())
 }
 
 func TestCallsAreRefusedUnreadWhileOthersHoldTheMemory(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A segment that is not full is written at most this often on average. A short burst of them
-	// goes at once, so that an idle cluster answers quickly.
+	// A segment that is not full is written at most this often on average, unless results come one at
+	// a time. A short burst of them goes at once, so that an idle cluster answers quickly.
 	segmentEvery = 400 * time.Millisecond
 	segmentBurst = 4
 	// maxSegmentBytes stops a segment from taking another request.
@@ -25,7 +25,12 @@ const (
 type parcel struct {
 	request *nodev1.ShipRequest
 	bytes   int
-	done    chan error
+	done    chan outcome
+}
+
+type outcome struct {
+	crowded bool
+	err     error
 }
 
 // A packer decides which requests make a segment, and when to write it. It does no I/O.
@@ -36,6 +41,7 @@ type packer struct {
 	writes        int       // under way
 	progressAt    time.Time // when a write last ended, or began with none under way
 	creditAt      time.Time // when a segment that is not full may next be written
+	loneAt        time.Time // when one result may be written by itself; zero unless the last was
 }
 
 // refusal says why no request can be taken now, or returns "".
@@ -62,8 +68,15 @@ func (p *packer) next(now time.Time) (parcels []parcel, wait time.Duration) {
 		return nil, 0
 	}
 	full := p.queuedBytes >= shipment.SegmentBytes || p.queuedResults >= shipment.SegmentResults
-	if !full && now.Before(p.creditAt) {
-		return nil, p.creditAt.Sub(now)
+	lone, due := p.queuedResults == 1, p.creditAt
+	if lone && !p.loneAt.IsZero() && p.loneAt.Before(due) {
+		due = p.loneAt
+	}
+	if !full && now.Before(due) {
+		return nil, due.Sub(now)
+	}
+	if p.loneAt = (time.Time{}); lone {
+		p.loneAt = now.Add(shipment.LoneEvery)
 	}
 	if saved := now.Add(-(segmentBurst - 1) * segmentEvery); p.creditAt.Before(saved) {
 		p.creditAt = saved

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -39,6 +40,41 @@ func TestIdleResultsDoNotWaitAndBusyOnesShareSegments(t *testing.T) {
 		segments, longest := offer(perS)
 		require.LessOrEqual(t, longest, segmentEvery)
 		require.LessOrEqual(t, segments, segmentBurst+max(int(time.Minute/segmentEvery), 60*perS*20_000/shipment.SegmentBytes))
+	}
+}
+
+func TestJobsThatWaitForEachOtherDoNotWaitForCompany(t *testing.T) {
+	var p packer
+	now := time.Now()
+	for range 100 {
+		p.add(parcelOf(20_000))
+		parcels, wait := p.next(now)
+		require.LessOrEqual(t, wait, shipment.LoneEvery)
+		if now = now.Add(wait); parcels == nil {
+			parcels, _ = p.next(now)
+		}
+		require.Len(t, parcels, 1)
+		p.finished(now)
+		now = now.Add(5 * time.Millisecond)
+	}
+}
+
+func TestRandomArrivalsAtAnyRateGiveFewSegments(t *testing.T) {
+	const seconds = 600
+	// A trickle often looks like jobs that wait for each other.
+	for perS, most := range map[float64]float64{2: 2.1, 5: 5, 10: 7, 20: 3, 50: 2.6, 500: 2.6} {
+		var p packer
+		random, start, segments := rand.New(rand.NewPCG(1, 2)), time.Now(), 0
+		for now, arrival := start, start; now.Sub(start) < seconds*time.Second; now = now.Add(time.Millisecond) {
+			for ; !arrival.After(now); arrival = arrival.Add(time.Duration(random.ExpFloat64() / perS * float64(time.Second))) {
+				p.add(parcelOf(2_000))
+			}
+			if parcels, _ := p.next(now); parcels != nil {
+				segments++
+				p.finished(now)
+			}
+		}
+		require.Less(t, float64(segments)/seconds, most, "segments a second, for %v results", perS)
 	}
 }
 

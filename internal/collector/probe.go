@@ -11,10 +11,12 @@ import (
 
 const (
 	probeEvery = 250 * time.Millisecond
-	probeName  = "probe"
+	// A probe that hangs is left to it, and another is sent, so that a store is seen as soon as it is back.
+	probePatience, maxProbes = time.Second, int(putTimeout/probePatience) + 1
+	probeName                = "probe"
 )
 
-var errNotTried = errors.New("it has not been tried yet")
+var errNotTried, errNoAnswer = errors.New("it has not been tried yet"), errors.New("it does not answer")
 
 // storeDown refuses shipments until a probe has been written. The caller holds mu.
 func (c *collector) storeDown(err error) {
@@ -26,12 +28,24 @@ func (c *collector) storeDown(err error) {
 }
 
 func (c *collector) probeLoop(cause error) {
+	outcomes, out := make(chan error, maxProbes), 0
 	for reported := false; cause == errNotTried || ctxtime.Sleep(c.ctx, probeEvery); {
 		if cause != errNotTried && !reported {
 			c.Logger.Error("the store is down; results wait on the workers' disks", "error", cause)
 			reported = true
 		}
-		cause = c.probe()
+		if out < maxProbes {
+			out++
+			go func() { outcomes <- c.probe() }()
+		}
+		select {
+		case cause = <-outcomes:
+			for out--; cause != nil && len(outcomes) > 0; out-- {
+				cause = <-outcomes
+			}
+		case <-time.After(probePatience):
+			cause = errNoAnswer
+		}
 		c.mu.Lock()
 		c.storeErr, c.probing, c.inUse = cause, cause != nil, c.inUse || cause == nil
 		c.mu.Unlock()

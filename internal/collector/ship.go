@@ -37,7 +37,7 @@ func (c *collector) admit(ctx context.Context, method string, size int) error {
 }
 
 // Ship returns once the results are stored and committed. With none, it says whether to send some.
-func (c *collector) Ship(ctx context.Context, req *nodev1.ShipRequest) (*apiv1.Empty, error) {
+func (c *collector) Ship(ctx context.Context, req *nodev1.ShipRequest) (*nodev1.ShipResponse, error) {
 	for _, sh := range req.Shipments {
 		if sh.Exit == nil {
 			return nil, sandbox.BadRequest("a shipment has no exit")
@@ -46,13 +46,19 @@ func (c *collector) Ship(ctx context.Context, req *nodev1.ShipRequest) (*apiv1.E
 			return nil, apiv1.Errorf(apiv1.Error_forbidden, "%s shipped a result that is not that of its exit", req.Worker)
 		}
 	}
-	p := parcel{request: req, bytes: req.SizeVT(), done: make(chan error, 1)}
-	if err := c.enqueue(p); err != nil || len(req.Shipments) == 0 {
-		return &apiv1.Empty{}, err
+	if len(req.Shipments) > 0 {
+		defer c.turns.begin(req.Worker)()
+	}
+	p := parcel{request: req, bytes: req.SizeVT(), done: make(chan outcome, 1)}
+	if err := c.enqueue(p); err != nil {
+		return nil, err
+	}
+	if len(req.Shipments) == 0 {
+		return &nodev1.ShipResponse{NotYet: !c.turns.await(ctx, req.Worker, int64(req.WantsBytes))}, nil
 	}
 	select {
-	case err := <-p.done:
-		return &apiv1.Empty{}, err
+	case got := <-p.done:
+		return &nodev1.ShipResponse{Crowded: got.crowded}, got.err
 	case <-ctx.Done():
 		return nil, c.unavailable(ctx.Err())
 	}
@@ -91,14 +97,16 @@ func (c *collector) startWrites() {
 	for ; parcels != nil; parcels, wait = c.packer.next(time.Now()) {
 		go c.deliver(parcels)
 	}
-	if wait > 0 && c.due == nil {
-		c.due = time.AfterFunc(wait, func() {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.due = nil
-			c.startWrites()
-		})
+	if wait > 0 {
+		c.due.Reset(wait)
 	}
+}
+
+// writeWhenDue calls the packer again when it has asked for that.
+func (c *collector) writeWhenDue() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.startWrites()
 }
 
 // deliver writes one segment and answers its parcels.
@@ -112,7 +120,7 @@ func (c *collector) deliver(parcels []parcel) {
 		err = c.unavailable(err)
 	}
 	for _, p := range parcels {
-		p.done <- err
+		p.done <- outcome{len(parcels) > 1, err}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -152,7 +160,9 @@ func (c *collector) put(folder, name string, data []byte) error {
 func (c *collector) commit(req *nodev1.CommitRequest) error {
 	ctx, cancel := context.WithTimeout(c.ctx, commitTimeout)
 	defer cancel()
+	began := time.Now()
 	resp, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Commit, req)
+	c.turns.committed(time.Since(began))
 	if err == nil && resp.TooOld {
 		err = errors.New("the segment took too long to write")
 	}

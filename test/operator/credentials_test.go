@@ -249,7 +249,7 @@ func (c secured) testImpersonation(t *testing.T) {
 		return ledgerclient.Call(ctx, cells[0], nodev1.LedgerClient.Publish,
 			&nodev1.PublishRequest{Name: name, Incarnation: id.Incarnation, Number: 1 << 40, Changes: []*nodev1.Change{exit}, Leaving: true})
 	}
-	ship := func(name string, incarnation uint32) (*apiv1.Empty, error) {
+	ship := func(name string, incarnation uint32) (*nodev1.ShipResponse, error) {
 		return collector.Ship(ctx, &nodev1.ShipRequest{Worker: name, Shipments: []*nodev1.Shipment{{Incarnation: incarnation, Exit: exit, Result: forged}}})
 	}
 	forbidden := func(_ any, err error) {

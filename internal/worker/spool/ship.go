@@ -22,6 +22,8 @@ const (
 	bufferBytes    = shipment.SegmentBytes * 5 / 4
 	// A batch this large has already paid for its call.
 	lingerBelowBytes = 256 << 10
+	// crowdedFor is how long a collector's word that it is busy holds.
+	crowdedFor = 20 * time.Second
 	// tidyAfter bounds how long shipped results stay on disk, to be shipped again after a restart.
 	tidyAfter = 20 * time.Second
 )
@@ -32,7 +34,7 @@ type Shipping struct {
 	Peers  *rpc.Peers
 	// Collectors returns the addresses of the cell's collectors, as far as they are known.
 	Collectors func() []string
-	// Linger, if set, returns how long a small batch should be given to grow.
+	// Linger, if set, returns how long a small batch should be given to grow, while the cell is busy.
 	Linger func() time.Duration
 	// Unreadable is told of each exit that this Spool recorded and cannot read back.
 	Unreadable func(incarnation uint32, exit *nodev1.Change)
@@ -43,6 +45,9 @@ type shipper struct {
 	spool *Spool
 	route route
 	tidy  <-chan time.Time // set while shipped results are on disk
+
+	crowdedAt  time.Time // zero if its last results had their segment to themselves
+	catchingUp bool      // from a failure until its backlog has gone
 }
 
 // A batch is the intact records of a stretch of the log.
@@ -57,7 +62,9 @@ type batch struct {
 func (s *Spool) Ship(ctx context.Context, to Shipping) {
 	sh := &shipper{Shipping: to, spool: s, route: newRoute(to.Worker)}
 	for sh.awaitWork(ctx) {
-		if to.Linger != nil && s.Bytes() < lingerBelowBytes {
+		small := s.Bytes() < lingerBelowBytes
+		sh.catchingUp = sh.route.failures > 0 || sh.catchingUp && !small
+		if to.Linger != nil && small && time.Since(sh.crowdedAt) < crowdedFor {
 			select {
 			case <-time.After(to.Linger()):
 			case <-ctx.Done():
@@ -104,11 +111,13 @@ func (sh *shipper) shipBatch(ctx context.Context) error {
 		return errors.New("the cell has no collector")
 	}
 	collector := nodev1.NewCollectorClient(sh.Peers.Conn(address))
-	if sh.route.failures > 0 {
-		// Ask with no results first, or a fleet would send its whole backlog at every try.
-		if err := sh.send(ctx, collector, nil, probeTimeout); err != nil {
+	// Ask for a turn first, or a fleet would read and send its whole backlog at every try.
+	for waiting := sh.catchingUp; waiting; {
+		resp, err := sh.send(ctx, collector, &nodev1.ShipRequest{WantsBytes: uint32(min(sh.spool.Bytes(), fullBatchBytes))}, probeTimeout)
+		if err != nil {
 			return err
 		}
+		waiting = resp.NotYet
 	}
 	buffer := buffers.Pool.Get(int(min(sh.spool.Bytes(), bufferBytes)))
 	defer buffers.Pool.Put(buffer)
@@ -118,21 +127,25 @@ func (sh *shipper) shipBatch(ctx context.Context) error {
 	}
 	if len(b.shipments) > 0 {
 		start := time.Now()
-		if err := sh.send(ctx, collector, b.shipments, sh.route.timeout); err != nil {
+		resp, err := sh.send(ctx, collector, &nodev1.ShipRequest{Shipments: b.shipments}, sh.route.timeout)
+		if err != nil {
 			sh.route.waited(time.Since(start))
 			return err
 		}
 		sh.route.succeeded(time.Since(start))
+		if sh.crowdedAt = (time.Time{}); resp.Crowded {
+			sh.crowdedAt = time.Now()
+		}
 	}
 	sh.acknowledged(b)
 	return nil
 }
 
-func (sh *shipper) send(ctx context.Context, to nodev1.CollectorClient, shipments []*nodev1.Shipment, timeout time.Duration) error {
+func (sh *shipper) send(ctx context.Context, to nodev1.CollectorClient, req *nodev1.ShipRequest, timeout time.Duration) (*nodev1.ShipResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	_, err := to.Ship(ctx, &nodev1.ShipRequest{Worker: sh.Worker, Shipments: shipments})
-	return err
+	req.Worker = sh.Worker
+	return to.Ship(ctx, req)
 }
 
 func (sh *shipper) acknowledged(b batch) {

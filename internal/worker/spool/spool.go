@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/swarmbox/swarmbox/internal/collector/shipment"
 	"github.com/swarmbox/swarmbox/internal/platform/buffers"
 	"github.com/swarmbox/swarmbox/internal/platform/wal"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -141,11 +142,11 @@ func (s *Spool) Close() {
 func (s *Spool) writeLoop() {
 	defer close(s.closed)
 	var retry <-chan time.Time
-	pace := rate.NewLimiter(syncsPerS, syncBurst)
+	pace := pace{limiter: rate.NewLimiter(syncsPerS, syncBurst)}
 	for {
 		select {
 		case <-s.appended:
-			time.Sleep(pace.Reserve().Delay())
+			pace.wait(s.countWaiting)
 		case <-retry:
 		case <-s.closing:
 			s.write()
@@ -156,6 +157,30 @@ func (s *Spool) writeLoop() {
 			retry = time.After(retryWriteAfter)
 		}
 	}
+}
+
+// A pace holds a spool to syncsPerS, unless its results come one at a time.
+type pace struct {
+	limiter *rate.Limiter
+	loneAt  time.Time // when one result may be synced by itself; zero unless the last was
+}
+
+func (p *pace) wait(waiting func() int) {
+	if !p.limiter.Allow() {
+		time.Sleep(time.Until(p.loneAt))
+		if p.loneAt.IsZero() || waiting() > 1 {
+			time.Sleep(p.limiter.Reserve().Delay())
+		}
+	}
+	if p.loneAt = (time.Time{}); waiting() <= 1 {
+		p.loneAt = time.Now().Add(shipment.LoneEvery)
+	}
+}
+
+func (s *Spool) countWaiting() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.waiting)
 }
 
 // write syncs the log, and tells those who were waiting for it.

@@ -18,7 +18,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/platform/rpc/rpctest"
 	"github.com/swarmbox/swarmbox/internal/platform/wal/waltest"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
-	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -31,9 +30,10 @@ const (
 // A collector takes what it is sent, unless it is told to refuse or hang.
 type collector struct {
 	nodev1.UnimplementedCollectorServer
-	address       string
-	refuses, hung atomic.Bool
-	calls, loaded atomic.Int32 // all calls, and those that had results
+	address         string
+	refuses, hung   atomic.Bool
+	notYet, crowded atomic.Bool
+	calls, loaded   atomic.Int32 // all calls, and those that had results
 
 	mu   sync.Mutex
 	seqs []uint64
@@ -45,7 +45,7 @@ func newCollector(t *testing.T) *collector {
 	return c
 }
 
-func (c *collector) Ship(ctx context.Context, req *nodev1.ShipRequest) (*apiv1.Empty, error) {
+func (c *collector) Ship(ctx context.Context, req *nodev1.ShipRequest) (*nodev1.ShipResponse, error) {
 	c.loaded.Add(int32(min(len(req.Shipments), 1)))
 	c.calls.Add(1)
 	if c.hung.Load() {
@@ -63,7 +63,7 @@ func (c *collector) Ship(ctx context.Context, req *nodev1.ShipRequest) (*apiv1.E
 		}
 		c.seqs = append(c.seqs, sh.Exit.Seq)
 	}
-	return &apiv1.Empty{}, nil
+	return &nodev1.ShipResponse{NotYet: len(req.Shipments) == 0 && c.notYet.Load(), Crowded: c.crowded.Load()}, nil
 }
 
 func (c *collector) got() []uint64 {
@@ -140,6 +140,60 @@ func TestBacklogSurvivesPowerLossAndIsDeletedOnlyOnceAcknowledged(t *testing.T) 
 	require.Equal(t, want, c.got())
 	names, _ := disk.List(dir)
 	require.Empty(t, names)
+}
+
+func TestABacklogIsSentOnlyInTheWorkersTurns(t *testing.T) {
+	c, s := newCollector(t), open(t, waltest.NewDisk(1))
+	c.refuses.Store(true)
+	c.notYet.Store(true)
+	for seq := range uint64(3) {
+		<-record(s, seq, fullBatchBytes)
+	}
+	ship(t, s, c.address)
+	require.Eventually(t, func() bool { return c.calls.Load() >= 2 }, patience, poll)
+	c.refuses.Store(false)
+	require.Eventually(t, func() bool { return c.calls.Load() >= 20 }, patience, poll)
+	require.Empty(t, c.got())
+	c.notYet.Store(false)
+	awaitShipped(t, s)
+	require.Equal(t, []uint64{0, 1, 2}, c.got())
+}
+
+func TestResultsLingerOnlyWhileTheCollectorIsCrowded(t *testing.T) {
+	c, s := newCollector(t), open(t, waltest.NewDisk(1))
+	var lingers atomic.Int32
+	var running sync.WaitGroup
+	to := Shipping{
+		Peers: rpctest.Peers(t), Collectors: func() []string { return []string{c.address} },
+		Linger: func() time.Duration { lingers.Add(1); return 0 },
+	}
+	running.Go(func() { s.Ship(t.Context(), to) })
+	t.Cleanup(running.Wait)
+	for seq, want := range []int32{0, 0, 1, 1} {
+		c.crowded.Store(seq == 1)
+		<-record(s, uint64(seq), 0)
+		awaitShipped(t, s)
+		require.Equal(t, want, lingers.Load())
+	}
+}
+
+func TestLoneResultsAreRecordedPromptlyAndCrowdsShareTheirSyncs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, waltest.NewDisk(1))
+		began := time.Now()
+		for seq := range uint64(100) {
+			<-record(s, seq, 0)
+		}
+		require.LessOrEqual(t, time.Since(began), 100*shipment.LoneEvery)
+
+		syncs := map[time.Time]bool{}
+		for range 1000 {
+			s.Record(&nodev1.Shipment{Exit: &nodev1.Change{}}, func() { syncs[time.Now()] = true })
+			time.Sleep(10 * time.Millisecond)
+		}
+		s.Close()
+		require.LessOrEqual(t, len(syncs), 10*syncsPerS+syncBurst)
+	})
 }
 
 func TestManySmallResultsGoInBoundedBatches(t *testing.T) {

@@ -2781,9 +2781,11 @@ func (x *Shipment) GetResult() []byte {
 }
 
 type ShipRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Worker        string                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
-	Shipments     []*Shipment            `protobuf:"bytes,2,rep,name=shipments,proto3" json:"shipments,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Worker    string                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Shipments []*Shipment            `protobuf:"bytes,2,rep,name=shipments,proto3" json:"shipments,omitempty"`
+	// With no shipments, it asks for a turn to send so many bytes of a backlog.
+	WantsBytes    uint32 `protobuf:"varint,3,opt,name=wants_bytes,json=wantsBytes,proto3" json:"wants_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2832,6 +2834,67 @@ func (x *ShipRequest) GetShipments() []*Shipment {
 	return nil
 }
 
+func (x *ShipRequest) GetWantsBytes() uint32 {
+	if x != nil {
+		return x.WantsBytes
+	}
+	return 0
+}
+
+type ShipResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The results shared their segment with another request's, so the next may as well wait for company.
+	Crowded bool `protobuf:"varint,1,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	// It is not yet the worker's turn, and it should ask again.
+	NotYet        bool `protobuf:"varint,2,opt,name=not_yet,json=notYet,proto3" json:"not_yet,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShipResponse) Reset() {
+	*x = ShipResponse{}
+	mi := &file_node_v1_node_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShipResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShipResponse) ProtoMessage() {}
+
+func (x *ShipResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_node_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShipResponse.ProtoReflect.Descriptor instead.
+func (*ShipResponse) Descriptor() ([]byte, []int) {
+	return file_node_v1_node_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *ShipResponse) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
+}
+
+func (x *ShipResponse) GetNotYet() bool {
+	if x != nil {
+		return x.NotYet
+	}
+	return false
+}
+
 // Segment names an immutable object in the store.
 type Segment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2846,7 +2909,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_node_v1_node_proto_msgTypes[37]
+	mi := &file_node_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +2921,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[37]
+	mi := &file_node_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +2934,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Segment) GetBornMs() int64 {
@@ -2904,7 +2967,7 @@ type Segments struct {
 
 func (x *Segments) Reset() {
 	*x = Segments{}
-	mi := &file_node_v1_node_proto_msgTypes[38]
+	mi := &file_node_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2916,7 +2979,7 @@ func (x *Segments) String() string {
 func (*Segments) ProtoMessage() {}
 
 func (x *Segments) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[38]
+	mi := &file_node_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2929,7 +2992,7 @@ func (x *Segments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segments.ProtoReflect.Descriptor instead.
 func (*Segments) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Segments) GetSegments() []*Segment {
@@ -2957,7 +3020,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_node_v1_node_proto_msgTypes[39]
+	mi := &file_node_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3032,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[39]
+	mi := &file_node_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3045,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Extent) GetSegment() *Segment {
@@ -3044,7 +3107,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[40]
+	mi := &file_node_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +3119,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[40]
+	mi := &file_node_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3132,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReadResponse) GetData() []byte {
@@ -3088,7 +3151,7 @@ type RecallRequest struct {
 
 func (x *RecallRequest) Reset() {
 	*x = RecallRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[41]
+	mi := &file_node_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3100,7 +3163,7 @@ func (x *RecallRequest) String() string {
 func (*RecallRequest) ProtoMessage() {}
 
 func (x *RecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[41]
+	mi := &file_node_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3113,7 +3176,7 @@ func (x *RecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
 func (*RecallRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RecallRequest) GetExtents() []*Extent {
@@ -3133,7 +3196,7 @@ type RecallResponse struct {
 
 func (x *RecallResponse) Reset() {
 	*x = RecallResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[42]
+	mi := &file_node_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3145,7 +3208,7 @@ func (x *RecallResponse) String() string {
 func (*RecallResponse) ProtoMessage() {}
 
 func (x *RecallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[42]
+	mi := &file_node_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3158,7 +3221,7 @@ func (x *RecallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallResponse.ProtoReflect.Descriptor instead.
 func (*RecallResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RecallResponse) GetData() [][]byte {
@@ -3177,7 +3240,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_node_v1_node_proto_msgTypes[43]
+	mi := &file_node_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3189,7 +3252,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[43]
+	mi := &file_node_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3202,7 +3265,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Damage) GetIds() []*ID {
@@ -3223,7 +3286,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[44]
+	mi := &file_node_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3298,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[44]
+	mi := &file_node_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3311,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AnnounceRequest) GetAddress() string {
@@ -3289,7 +3352,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[45]
+	mi := &file_node_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3301,7 +3364,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[45]
+	mi := &file_node_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3377,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{45}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AnnounceResponse) GetClockMs() int64 {
@@ -3364,7 +3427,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[46]
+	mi := &file_node_v1_node_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3439,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[46]
+	mi := &file_node_v1_node_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3452,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{46}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CommitRequest) GetSegment() *Segment {
@@ -3423,7 +3486,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[47]
+	mi := &file_node_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3435,7 +3498,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[47]
+	mi := &file_node_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3448,7 +3511,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{47}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CommitResponse) GetTooOld() bool {
@@ -3477,7 +3540,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[48]
+	mi := &file_node_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3552,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[48]
+	mi := &file_node_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3565,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{48}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *FeedRequest) GetRun() string {
@@ -3562,7 +3625,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[49]
+	mi := &file_node_v1_node_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3574,7 +3637,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[49]
+	mi := &file_node_v1_node_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3587,7 +3650,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{49}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *TailRequest) GetAfter() uint64 {
@@ -3633,7 +3696,7 @@ type FeedEntry struct {
 
 func (x *FeedEntry) Reset() {
 	*x = FeedEntry{}
-	mi := &file_node_v1_node_proto_msgTypes[50]
+	mi := &file_node_v1_node_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +3708,7 @@ func (x *FeedEntry) String() string {
 func (*FeedEntry) ProtoMessage() {}
 
 func (x *FeedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[50]
+	mi := &file_node_v1_node_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +3721,7 @@ func (x *FeedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEntry.ProtoReflect.Descriptor instead.
 func (*FeedEntry) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{50}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *FeedEntry) GetPosition() uint64 {
@@ -3717,7 +3780,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[51]
+	mi := &file_node_v1_node_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3729,7 +3792,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[51]
+	mi := &file_node_v1_node_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3742,7 +3805,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{51}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *FeedResponse) GetEntries() []*FeedEntry {
@@ -3812,7 +3875,7 @@ type Volume struct {
 
 func (x *Volume) Reset() {
 	*x = Volume{}
-	mi := &file_node_v1_node_proto_msgTypes[52]
+	mi := &file_node_v1_node_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3824,7 +3887,7 @@ func (x *Volume) String() string {
 func (*Volume) ProtoMessage() {}
 
 func (x *Volume) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[52]
+	mi := &file_node_v1_node_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3837,7 +3900,7 @@ func (x *Volume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volume.ProtoReflect.Descriptor instead.
 func (*Volume) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{52}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Volume) GetAfter() uint64 {
@@ -3900,7 +3963,7 @@ type Digest_Column struct {
 
 func (x *Digest_Column) Reset() {
 	*x = Digest_Column{}
-	mi := &file_node_v1_node_proto_msgTypes[54]
+	mi := &file_node_v1_node_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3912,7 +3975,7 @@ func (x *Digest_Column) String() string {
 func (*Digest_Column) ProtoMessage() {}
 
 func (x *Digest_Column) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[54]
+	mi := &file_node_v1_node_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3953,7 +4016,7 @@ type Digest_Want struct {
 
 func (x *Digest_Want) Reset() {
 	*x = Digest_Want{}
-	mi := &file_node_v1_node_proto_msgTypes[55]
+	mi := &file_node_v1_node_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3965,7 +4028,7 @@ func (x *Digest_Want) String() string {
 func (*Digest_Want) ProtoMessage() {}
 
 func (x *Digest_Want) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[55]
+	mi := &file_node_v1_node_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4009,7 +4072,7 @@ type CommitRequest_Entry struct {
 
 func (x *CommitRequest_Entry) Reset() {
 	*x = CommitRequest_Entry{}
-	mi := &file_node_v1_node_proto_msgTypes[56]
+	mi := &file_node_v1_node_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4021,7 +4084,7 @@ func (x *CommitRequest_Entry) String() string {
 func (*CommitRequest_Entry) ProtoMessage() {}
 
 func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[56]
+	mi := &file_node_v1_node_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4034,7 +4097,7 @@ func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Entry.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Entry) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{46, 0}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{47, 0}
 }
 
 func (x *CommitRequest_Entry) GetIncarnation() uint32 {
@@ -4084,7 +4147,7 @@ type FeedResponse_Chunk struct {
 
 func (x *FeedResponse_Chunk) Reset() {
 	*x = FeedResponse_Chunk{}
-	mi := &file_node_v1_node_proto_msgTypes[57]
+	mi := &file_node_v1_node_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4096,7 +4159,7 @@ func (x *FeedResponse_Chunk) String() string {
 func (*FeedResponse_Chunk) ProtoMessage() {}
 
 func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[57]
+	mi := &file_node_v1_node_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4109,7 +4172,7 @@ func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse_Chunk.ProtoReflect.Descriptor instead.
 func (*FeedResponse_Chunk) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{51, 0}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{52, 0}
 }
 
 func (x *FeedResponse_Chunk) GetCopies() []*Extent {
@@ -4360,10 +4423,15 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\bShipment\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12,\n" +
 	"\x04exit\x18\x02 \x01(\v2\x18.swarmbox.node.v1.ChangeR\x04exit\x12\x16\n" +
-	"\x06result\x18\x03 \x01(\fR\x06result\"_\n" +
+	"\x06result\x18\x03 \x01(\fR\x06result\"\x80\x01\n" +
 	"\vShipRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x128\n" +
-	"\tshipments\x18\x02 \x03(\v2\x1a.swarmbox.node.v1.ShipmentR\tshipments\"N\n" +
+	"\tshipments\x18\x02 \x03(\v2\x1a.swarmbox.node.v1.ShipmentR\tshipments\x12\x1f\n" +
+	"\vwants_bytes\x18\x03 \x01(\rR\n" +
+	"wantsBytes\"A\n" +
+	"\fShipResponse\x12\x18\n" +
+	"\acrowded\x18\x01 \x01(\bR\acrowded\x12\x17\n" +
+	"\anot_yet\x18\x02 \x01(\bR\x06notYet\"N\n" +
 	"\aSegment\x12\x17\n" +
 	"\aborn_ms\x18\x01 \x01(\x03R\x06bornMs\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
@@ -4480,9 +4548,9 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04File\x12\x18.swarmbox.node.v1.Volume\x1a\x12.swarmbox.v1.Empty\x12:\n" +
 	"\n" +
 	"NoteDamage\x12\x18.swarmbox.node.v1.Damage\x1a\x12.swarmbox.v1.Empty\x12A\n" +
-	"\aGarbage\x12\x1a.swarmbox.node.v1.Segments\x1a\x1a.swarmbox.node.v1.Segments2\xd5\x01\n" +
-	"\tCollector\x129\n" +
-	"\x04Ship\x12\x1d.swarmbox.node.v1.ShipRequest\x1a\x12.swarmbox.v1.Empty\x12@\n" +
+	"\aGarbage\x12\x1a.swarmbox.node.v1.Segments\x1a\x1a.swarmbox.node.v1.Segments2\xe1\x01\n" +
+	"\tCollector\x12E\n" +
+	"\x04Ship\x12\x1d.swarmbox.node.v1.ShipRequest\x1a\x1e.swarmbox.node.v1.ShipResponse\x12@\n" +
 	"\x04Read\x12\x18.swarmbox.node.v1.Extent\x1a\x1e.swarmbox.node.v1.ReadResponse\x12K\n" +
 	"\x06Recall\x12\x1f.swarmbox.node.v1.RecallRequest\x1a .swarmbox.node.v1.RecallResponseB3Z1github.com/swarmbox/swarmbox/proto/node/v1;nodev1b\x06proto3"
 
@@ -4499,7 +4567,7 @@ func file_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_node_v1_node_proto_goTypes = []any{
 	(PlaceResponse_Behind)(0),   // 0: swarmbox.node.v1.PlaceResponse.Behind
 	(ClaimResponse_Standing)(0), // 1: swarmbox.node.v1.ClaimResponse.Standing
@@ -4541,53 +4609,54 @@ var file_node_v1_node_proto_goTypes = []any{
 	(*AdoptRequest)(nil),        // 37: swarmbox.node.v1.AdoptRequest
 	(*Shipment)(nil),            // 38: swarmbox.node.v1.Shipment
 	(*ShipRequest)(nil),         // 39: swarmbox.node.v1.ShipRequest
-	(*Segment)(nil),             // 40: swarmbox.node.v1.Segment
-	(*Segments)(nil),            // 41: swarmbox.node.v1.Segments
-	(*Extent)(nil),              // 42: swarmbox.node.v1.Extent
-	(*ReadResponse)(nil),        // 43: swarmbox.node.v1.ReadResponse
-	(*RecallRequest)(nil),       // 44: swarmbox.node.v1.RecallRequest
-	(*RecallResponse)(nil),      // 45: swarmbox.node.v1.RecallResponse
-	(*Damage)(nil),              // 46: swarmbox.node.v1.Damage
-	(*AnnounceRequest)(nil),     // 47: swarmbox.node.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),    // 48: swarmbox.node.v1.AnnounceResponse
-	(*CommitRequest)(nil),       // 49: swarmbox.node.v1.CommitRequest
-	(*CommitResponse)(nil),      // 50: swarmbox.node.v1.CommitResponse
-	(*FeedRequest)(nil),         // 51: swarmbox.node.v1.FeedRequest
-	(*TailRequest)(nil),         // 52: swarmbox.node.v1.TailRequest
-	(*FeedEntry)(nil),           // 53: swarmbox.node.v1.FeedEntry
-	(*FeedResponse)(nil),        // 54: swarmbox.node.v1.FeedResponse
-	(*Volume)(nil),              // 55: swarmbox.node.v1.Volume
-	nil,                         // 56: swarmbox.node.v1.Change.LabelsEntry
-	(*Digest_Column)(nil),       // 57: swarmbox.node.v1.Digest.Column
-	(*Digest_Want)(nil),         // 58: swarmbox.node.v1.Digest.Want
-	(*CommitRequest_Entry)(nil), // 59: swarmbox.node.v1.CommitRequest.Entry
-	(*FeedResponse_Chunk)(nil),  // 60: swarmbox.node.v1.FeedResponse.Chunk
-	(*v1.CreateRequest)(nil),    // 61: swarmbox.v1.CreateRequest
-	(*v1.Resources)(nil),        // 62: swarmbox.v1.Resources
-	(v1.State)(0),               // 63: swarmbox.v1.State
-	(v1.Reason)(0),              // 64: swarmbox.v1.Reason
-	(*v1.Counts)(nil),           // 65: swarmbox.v1.Counts
-	(*v1.Sandbox)(nil),          // 66: swarmbox.v1.Sandbox
-	(*v1.Error)(nil),            // 67: swarmbox.v1.Error
-	(*v1.SandboxRequest)(nil),   // 68: swarmbox.v1.SandboxRequest
-	(*v1.ExecRequest)(nil),      // 69: swarmbox.v1.ExecRequest
-	(*v1.ReadFileRequest)(nil),  // 70: swarmbox.v1.ReadFileRequest
-	(*v1.WriteFileRequest)(nil), // 71: swarmbox.v1.WriteFileRequest
-	(*v1.DrainRequest)(nil),     // 72: swarmbox.v1.DrainRequest
-	(*v1.ListRunsRequest)(nil),  // 73: swarmbox.v1.ListRunsRequest
-	(*v1.Empty)(nil),            // 74: swarmbox.v1.Empty
-	(*v1.ExecEvent)(nil),        // 75: swarmbox.v1.ExecEvent
-	(*v1.File)(nil),             // 76: swarmbox.v1.File
-	(*v1.ListRunsResponse)(nil), // 77: swarmbox.v1.ListRunsResponse
+	(*ShipResponse)(nil),        // 40: swarmbox.node.v1.ShipResponse
+	(*Segment)(nil),             // 41: swarmbox.node.v1.Segment
+	(*Segments)(nil),            // 42: swarmbox.node.v1.Segments
+	(*Extent)(nil),              // 43: swarmbox.node.v1.Extent
+	(*ReadResponse)(nil),        // 44: swarmbox.node.v1.ReadResponse
+	(*RecallRequest)(nil),       // 45: swarmbox.node.v1.RecallRequest
+	(*RecallResponse)(nil),      // 46: swarmbox.node.v1.RecallResponse
+	(*Damage)(nil),              // 47: swarmbox.node.v1.Damage
+	(*AnnounceRequest)(nil),     // 48: swarmbox.node.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),    // 49: swarmbox.node.v1.AnnounceResponse
+	(*CommitRequest)(nil),       // 50: swarmbox.node.v1.CommitRequest
+	(*CommitResponse)(nil),      // 51: swarmbox.node.v1.CommitResponse
+	(*FeedRequest)(nil),         // 52: swarmbox.node.v1.FeedRequest
+	(*TailRequest)(nil),         // 53: swarmbox.node.v1.TailRequest
+	(*FeedEntry)(nil),           // 54: swarmbox.node.v1.FeedEntry
+	(*FeedResponse)(nil),        // 55: swarmbox.node.v1.FeedResponse
+	(*Volume)(nil),              // 56: swarmbox.node.v1.Volume
+	nil,                         // 57: swarmbox.node.v1.Change.LabelsEntry
+	(*Digest_Column)(nil),       // 58: swarmbox.node.v1.Digest.Column
+	(*Digest_Want)(nil),         // 59: swarmbox.node.v1.Digest.Want
+	(*CommitRequest_Entry)(nil), // 60: swarmbox.node.v1.CommitRequest.Entry
+	(*FeedResponse_Chunk)(nil),  // 61: swarmbox.node.v1.FeedResponse.Chunk
+	(*v1.CreateRequest)(nil),    // 62: swarmbox.v1.CreateRequest
+	(*v1.Resources)(nil),        // 63: swarmbox.v1.Resources
+	(v1.State)(0),               // 64: swarmbox.v1.State
+	(v1.Reason)(0),              // 65: swarmbox.v1.Reason
+	(*v1.Counts)(nil),           // 66: swarmbox.v1.Counts
+	(*v1.Sandbox)(nil),          // 67: swarmbox.v1.Sandbox
+	(*v1.Error)(nil),            // 68: swarmbox.v1.Error
+	(*v1.SandboxRequest)(nil),   // 69: swarmbox.v1.SandboxRequest
+	(*v1.ExecRequest)(nil),      // 70: swarmbox.v1.ExecRequest
+	(*v1.ReadFileRequest)(nil),  // 71: swarmbox.v1.ReadFileRequest
+	(*v1.WriteFileRequest)(nil), // 72: swarmbox.v1.WriteFileRequest
+	(*v1.DrainRequest)(nil),     // 73: swarmbox.v1.DrainRequest
+	(*v1.ListRunsRequest)(nil),  // 74: swarmbox.v1.ListRunsRequest
+	(*v1.Empty)(nil),            // 75: swarmbox.v1.Empty
+	(*v1.ExecEvent)(nil),        // 76: swarmbox.v1.ExecEvent
+	(*v1.File)(nil),             // 77: swarmbox.v1.File
+	(*v1.ListRunsResponse)(nil), // 78: swarmbox.v1.ListRunsResponse
 }
 var file_node_v1_node_proto_depIdxs = []int32{
-	61,  // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
+	62,  // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
 	9,   // 1: swarmbox.node.v1.PlaceRequest.panel:type_name -> swarmbox.node.v1.Panel
 	7,   // 2: swarmbox.node.v1.Placement.winner:type_name -> swarmbox.node.v1.Binding
 	5,   // 3: swarmbox.node.v1.PlaceResponse.placements:type_name -> swarmbox.node.v1.Placement
-	62,  // 4: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
+	63,  // 4: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
 	0,   // 5: swarmbox.node.v1.PlaceResponse.behind:type_name -> swarmbox.node.v1.PlaceResponse.Behind
-	62,  // 6: swarmbox.node.v1.PlaceResponse.undecided:type_name -> swarmbox.v1.Resources
+	63,  // 6: swarmbox.node.v1.PlaceResponse.undecided:type_name -> swarmbox.v1.Resources
 	3,   // 7: swarmbox.node.v1.Binding.id:type_name -> swarmbox.node.v1.ID
 	8,   // 8: swarmbox.node.v1.Panel.seats:type_name -> swarmbox.node.v1.Seat
 	8,   // 9: swarmbox.node.v1.Panel.sources:type_name -> swarmbox.node.v1.Seat
@@ -4601,31 +4670,31 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	7,   // 17: swarmbox.node.v1.ClaimResponse.held:type_name -> swarmbox.node.v1.Binding
 	9,   // 18: swarmbox.node.v1.ClaimResponse.panel:type_name -> swarmbox.node.v1.Panel
 	7,   // 19: swarmbox.node.v1.CopyChunk.bindings:type_name -> swarmbox.node.v1.Binding
-	62,  // 20: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	63,  // 20: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
 	17,  // 21: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	63,  // 22: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
-	64,  // 23: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
-	56,  // 24: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
+	64,  // 22: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
+	65,  // 23: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
+	57,  // 24: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
 	20,  // 25: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	62,  // 26: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	62,  // 27: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	63,  // 26: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	63,  // 27: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
 	9,   // 28: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
 	17,  // 29: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	57,  // 30: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	57,  // 31: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	57,  // 32: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	58,  // 30: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	58,  // 31: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	58,  // 32: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
 	9,   // 33: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	65,  // 34: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	58,  // 35: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	66,  // 34: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	59,  // 35: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
 	17,  // 36: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
 	3,   // 37: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	66,  // 38: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	67,  // 39: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	42,  // 40: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	67,  // 38: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	68,  // 39: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	43,  // 40: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
 	26,  // 41: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	63,  // 42: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	64,  // 42: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
 	3,   // 43: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	66,  // 44: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	67,  // 44: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
 	30,  // 45: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
 	7,   // 46: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
 	7,   // 47: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
@@ -4635,27 +4704,27 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	7,   // 51: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
 	20,  // 52: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
 	38,  // 53: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
-	40,  // 54: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
-	40,  // 55: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
-	42,  // 56: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
+	41,  // 54: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
+	41,  // 55: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
+	43,  // 56: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
 	3,   // 57: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	40,  // 58: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	59,  // 59: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	42,  // 60: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	41,  // 58: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	60,  // 59: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	43,  // 60: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
 	3,   // 61: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
 	3,   // 62: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	53,  // 63: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	60,  // 64: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	40,  // 65: swarmbox.node.v1.Volume.copies:type_name -> swarmbox.node.v1.Segment
-	62,  // 66: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	54,  // 63: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	61,  // 64: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	41,  // 65: swarmbox.node.v1.Volume.copies:type_name -> swarmbox.node.v1.Segment
+	63,  // 66: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
 	20,  // 67: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	42,  // 68: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	43,  // 68: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
 	4,   // 69: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
-	68,  // 70: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	69,  // 71: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	70,  // 72: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	71,  // 73: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	72,  // 74: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	69,  // 70: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
+	70,  // 71: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	71,  // 72: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	72,  // 73: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	73,  // 74: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
 	10,  // 75: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
 	13,  // 76: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
 	15,  // 77: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
@@ -4664,30 +4733,30 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	23,  // 80: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
 	25,  // 81: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
 	28,  // 82: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	73,  // 83: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	74,  // 84: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	74,  // 83: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	75,  // 84: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
 	31,  // 85: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
 	32,  // 86: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
 	34,  // 87: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
 	35,  // 88: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
 	37,  // 89: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	74,  // 90: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	47,  // 91: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	49,  // 92: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	51,  // 93: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	52,  // 94: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	55,  // 95: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.Volume
-	46,  // 96: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	41,  // 97: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	75,  // 90: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	48,  // 91: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	50,  // 92: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	52,  // 93: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	53,  // 94: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	56,  // 95: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.Volume
+	47,  // 96: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	42,  // 97: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
 	39,  // 98: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	42,  // 99: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	44,  // 100: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
+	43,  // 99: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	45,  // 100: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
 	6,   // 101: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	74,  // 102: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	75,  // 103: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	76,  // 104: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.v1.File
-	74,  // 105: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	74,  // 106: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	75,  // 102: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	76,  // 103: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	77,  // 104: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.v1.File
+	75,  // 105: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	75,  // 106: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
 	12,  // 107: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
 	14,  // 108: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
 	16,  // 109: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
@@ -4696,24 +4765,24 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	24,  // 112: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
 	27,  // 113: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
 	29,  // 114: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	77,  // 115: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	78,  // 115: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
 	30,  // 116: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	74,  // 117: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	75,  // 117: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
 	33,  // 118: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
 	16,  // 119: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
 	36,  // 120: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	74,  // 121: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	74,  // 122: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	48,  // 123: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	50,  // 124: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	54,  // 125: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	54,  // 126: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	74,  // 127: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	74,  // 128: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	41,  // 129: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	74,  // 130: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.v1.Empty
-	43,  // 131: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	45,  // 132: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	75,  // 121: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	75,  // 122: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	49,  // 123: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	51,  // 124: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	55,  // 125: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	55,  // 126: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	75,  // 127: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	75,  // 128: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	42,  // 129: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	40,  // 130: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	44,  // 131: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	46,  // 132: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
 	101, // [101:133] is the sub-list for method output_type
 	69,  // [69:101] is the sub-list for method input_type
 	69,  // [69:69] is the sub-list for extension type_name
@@ -4732,7 +4801,7 @@ func file_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_node_proto_rawDesc), len(file_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   58,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

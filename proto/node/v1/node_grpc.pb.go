@@ -1383,7 +1383,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type CollectorClient interface {
 	// Ship returns once every result is durable in the store and committed to the ledger.
-	Ship(ctx context.Context, in *ShipRequest, opts ...grpc.CallOption) (*v1.Empty, error)
+	Ship(ctx context.Context, in *ShipRequest, opts ...grpc.CallOption) (*ShipResponse, error)
 	// Read returns the bytes of one extent of a committed segment.
 	Read(ctx context.Context, in *Extent, opts ...grpc.CallOption) (*ReadResponse, error)
 	// Recall returns the bytes of many extents, as far as the collector has them in memory.
@@ -1398,9 +1398,9 @@ func NewCollectorClient(cc grpc.ClientConnInterface) CollectorClient {
 	return &collectorClient{cc}
 }
 
-func (c *collectorClient) Ship(ctx context.Context, in *ShipRequest, opts ...grpc.CallOption) (*v1.Empty, error) {
+func (c *collectorClient) Ship(ctx context.Context, in *ShipRequest, opts ...grpc.CallOption) (*ShipResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(v1.Empty)
+	out := new(ShipResponse)
 	err := c.cc.Invoke(ctx, Collector_Ship_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -1433,7 +1433,7 @@ func (c *collectorClient) Recall(ctx context.Context, in *RecallRequest, opts ..
 // for forward compatibility.
 type CollectorServer interface {
 	// Ship returns once every result is durable in the store and committed to the ledger.
-	Ship(context.Context, *ShipRequest) (*v1.Empty, error)
+	Ship(context.Context, *ShipRequest) (*ShipResponse, error)
 	// Read returns the bytes of one extent of a committed segment.
 	Read(context.Context, *Extent) (*ReadResponse, error)
 	// Recall returns the bytes of many extents, as far as the collector has them in memory.
@@ -1448,7 +1448,7 @@ type CollectorServer interface {
 // pointer dereference when methods are called.
 type UnimplementedCollectorServer struct{}
 
-func (UnimplementedCollectorServer) Ship(context.Context, *ShipRequest) (*v1.Empty, error) {
+func (UnimplementedCollectorServer) Ship(context.Context, *ShipRequest) (*ShipResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Ship not implemented")
 }
 func (UnimplementedCollectorServer) Read(context.Context, *Extent) (*ReadResponse, error) {
