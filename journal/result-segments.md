@@ -146,7 +146,6 @@ So one slow cell now slows every page that includes it. A reader that minds can 
 
 ## Still weak
 
-- A segment that the store has corrupted stops that cell's part of a feed, with an error that names
-  the object. Nothing skips or repairs it.
+- Nothing repairs a segment that the store has corrupted. Its results [read `result_lost`](feed-index.md#damage).
 - Damage to a log's last write cannot be told from a torn tail.
 - A file of the spool that can never be read (an I/O error, not bad bytes) holds up those behind it.
