@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -109,12 +110,22 @@ func (n *Node) spawn() (*exec.Cmd, error) {
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
-	if n.Role == Ledger {
-		// One session among a thousand workers' is too small a share for what keeps all their leases.
-		// This needs root, and a kernel that groups sessions; without them there is nothing to do.
-		_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", cmd.Process.Pid), []byte("-15"), 0)
+	if n.Role == Ledger || n.Role == Scheduler {
+		Favour(cmd.Process.Pid)
 	}
 	return cmd, nil
+}
+
+// Favour gives a process's session a larger share of a busy machine, unless it has been given another
+// share already. One among a thousand workers' is too small for what serves them all. This needs root,
+// and a kernel that groups sessions; without them there is nothing to do.
+func Favour(pid int) (undo func()) {
+	path := fmt.Sprintf("/proc/%d/autogroup", pid)
+	if now, _ := os.ReadFile(path); !bytes.HasSuffix(now, []byte(" nice 0\n")) {
+		return func() {}
+	}
+	_ = os.WriteFile(path, []byte("-15"), 0)
+	return func() { _ = os.WriteFile(path, []byte("0"), 0) }
 }
 
 // Kill ends the process with SIGKILL, and returns when it is gone.

@@ -38,6 +38,10 @@ const (
 	localClockError = time.Millisecond
 )
 
+// A load of more calls than this needs more than one node's share of a busy machine. Real clients
+// have machines of their own, and would not be slowed by the cluster that they flood.
+const busyCallsPerS = 5000
+
 // Config describes a run on this machine.
 type Config struct {
 	Workload *workload.Workload
@@ -119,6 +123,9 @@ func (r *run) record(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { r.notes.Machine = new(meter.Stop()) }()
+	if peak, _ := r.Workload.PeakPhase(); peak.Flood || peak.CreatesPerS/float64(peak.Batch) > busyCallsPerS {
+		defer cluster.Favour(os.Getpid())()
+	}
 	return r.offer(ctx)
 }
 
@@ -275,6 +282,14 @@ func newMeta(s *report.Setting, end history.Time, clockError time.Duration) *his
 		}
 		return *of
 	}
+	var floods [][2]time.Duration
+	var at time.Duration
+	for _, phase := range s.Workload.Phases {
+		from := at
+		if at += phase.Seconds.Duration(); phase.Flood {
+			floods = append(floods, [2]time.Duration{from, at})
+		}
+	}
 	e := s.Workload.Expect
 	return &history.Meta{
 		Name: s.Workload.Name, Runtime: s.Runtime, Start: s.Start, End: end, ClockError: clockError,
@@ -282,7 +297,7 @@ func newMeta(s *report.Setting, end history.Time, clockError time.Duration) *his
 		Expect: history.Expect{
 			AcceptP99Ms: limit(e.AcceptP99Ms), RunningP99Ms: limit(e.RunningP99Ms), RefuseP99Ms: limit(e.RefuseP99Ms),
 			ResultP99Ms: limit(e.ResultP99Ms), MinAcceptedFraction: limit(e.MinAcceptedFraction), MinShapeFraction: limit(e.MinShapeFraction),
-			WorstSecondFraction: limit(e.WorstSecondFraction), AttemptsPerCreate: limit(e.MaxAttempts),
+			WorstSecondFraction: limit(e.WorstSecondFraction), AttemptsPerCreate: limit(e.MaxAttempts), Floods: floods,
 		},
 	}
 }

@@ -36,6 +36,8 @@ type Expect struct {
 	MinShapeFraction    float64 `json:"min_shape_fraction,omitempty"`
 	WorstSecondFraction float64 `json:"worst_second_fraction,omitempty"`
 	AttemptsPerCreate   float64 `json:"attempts_per_create,omitempty"`
+	// Floods are when more is offered than can be started, from and until so long after the start.
+	Floods [][2]time.Duration `json:"floods_ns,omitzero"`
 }
 
 // Roles of nodes.

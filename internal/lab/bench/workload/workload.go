@@ -90,6 +90,8 @@ type Phase struct {
 	Arrivals    Arrivals `json:"arrivals"`
 	// Batch is creates per call.
 	Batch int `json:"batch"`
+	// Flood says that it offers more than the cluster can start, so refusals are expected though there is room.
+	Flood bool `json:"flood,omitempty"`
 }
 
 // A Shape is a size of sandbox, and how often it is asked for.
@@ -208,6 +210,14 @@ func (w *Workload) fillDefaults() {
 	for i := range w.Phases {
 		if w.Phases[i].Batch == 0 {
 			w.Phases[i].Batch = 1
+		}
+	}
+	// A workload that times its refusals, and asks for no share to be accepted, has its peak as a flood.
+	if e := w.Expect; e.RefuseP99Ms != nil && e.MinAcceptedFraction == nil && e.MinShapeFraction == nil && e.WorstSecondFraction == nil &&
+		!slices.ContainsFunc(w.Phases, func(p Phase) bool { return p.Flood }) {
+		peak, _ := w.PeakPhase()
+		for i := range w.Phases {
+			w.Phases[i].Flood = w.Phases[i].CreatesPerS == peak.CreatesPerS
 		}
 	}
 }

@@ -3,6 +3,7 @@ package workload
 import (
 	"encoding/json"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -34,6 +35,17 @@ func TestShippedWorkloadsSurviveARoundTrip(t *testing.T) {
 		again, err := Parse(text)
 		require.NoError(t, err)
 		require.Equal(t, w, again)
+	}
+}
+
+func TestOnlyAWorkloadThatAsksForNoShareIsAFloodWithoutSayingSo(t *testing.T) {
+	text, err := os.ReadFile("../../../../workloads/flood.json")
+	require.NoError(t, err)
+	unsaid := strings.Replace(string(text), `, "flood": true`, "", 1)
+	for expect, want := range map[string]bool{`"refuse_p99_ms"`: true, `"result_p99_ms"`: false, `"min_accepted_fraction": 0.1, "refuse_p99_ms"`: false} {
+		w, err := Parse([]byte(strings.Replace(unsaid, `"refuse_p99_ms"`, expect, 1)))
+		require.NoError(t, err)
+		require.Equal(t, []bool{false, want, false}, []bool{w.Phases[0].Flood, w.Phases[1].Flood, w.Phases[2].Flood}, expect)
 	}
 }
 

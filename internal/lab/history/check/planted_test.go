@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,7 +28,7 @@ var scenes = map[string]scene{
 	"one sandbox": oneSandbox, "retries": retries, "reads": reads, "kills": kills, "a full fleet": fullFleet,
 	"a long cut": longCut, "a short cut": shortCut, "a crash": crash, "two crashes": twoCrashes, "a crash loop": crashLoop,
 	"a lost quorum": lostQuorum, "harmless faults": harmlessFaults, "a wiped disk": wipedDisk, "a lost machine": lostMachine,
-	"a frozen host": frozenHost, "the store down": storeDown, "steady load": steadyLoad,
+	"a frozen host": frozenHost, "the store down": storeDown, "steady load": steadyLoad, "a flood": flood,
 }
 
 func TestEachPlantedBugIsCaught(t *testing.T) {
@@ -192,6 +193,20 @@ func fullFleet(s *story) bugs {
 		"expect: unanswered calls count as very slow": func() { refusal.Code = unavailable },
 		"expect: a shape starves":                     func() { s.meta.Expect.MinShapeFraction = 0.999 },
 		"expect: too few are accepted":                func() { s.meta.Expect.MinAcceptedFraction = 0.999 },
+	}
+}
+
+func flood(s *story) bugs {
+	a := s.run("w0", 1, 50)
+	s.meta.Expect.Floods = [][2]time.Duration{{20 * time.Second, 30 * time.Second}}
+	refusal := s.refuse(20)
+	s.refuse(31.9)
+	return bugs{
+		"P5.room: before the flood":           func() { s.refuse(19.9) },
+		"P5.room: 2 s after the flood":        func() { s.refuse(32) },
+		"P5.room: no flood was declared":      func() { s.meta.Expect.Floods = nil },
+		"P5.answered: a flood gets no answer": func() { refusal.Code = unavailable },
+		"P3.retry-finds: a retry is shed":     func() { refusal.Run, refusal.Key, refusal.Purpose = a.create.Run, a.create.Key, history.Repeat },
 	}
 }
 

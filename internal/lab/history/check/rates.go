@@ -3,6 +3,8 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"time"
 )
 
 // Figures are what a report needs. Latencies are rounded up by at most 1%.
@@ -109,6 +111,13 @@ func (f *Findings) hasRoom(i int) bool {
 	return f.Seconds[i].fits()
 }
 
+// flooded says whether second i was part of a declared flood, or of the time that it may take to drain.
+func (f *Findings) flooded(i int) bool {
+	const drain = 2 * time.Second
+	at := time.Duration(i) * time.Second
+	return slices.ContainsFunc(f.Meta.Expect.Floods, func(flood [2]time.Duration) bool { return at+time.Second > flood[0] && at < flood[1]+drain })
+}
+
 // judgeSeconds applies the rules that need every shard's counts: P5's room, P11 and P12.
 func (f *Findings) judgeSeconds(fig *Figures) {
 	var attempts, accepted int64
@@ -140,7 +149,7 @@ func (f *Findings) judgeSeconds(fig *Figures) {
 		if c.Weather.Calm {
 			attempts, accepted = attempts+c.Attempts, accepted+c.Accepted
 		}
-		if c.Weather.Mild {
+		if c.Weather.Mild && !f.flooded(i) {
 			r := roomAccepts
 			if c.Weather.StoreDown {
 				r = storeOutage

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
 	"slices"
 	"strings"
 )
@@ -39,7 +40,7 @@ func Conclude(shards ...*Findings) (*Verdict, error) {
 	}
 	seen := map[int]bool{}
 	for _, f := range shards {
-		if f.Meta != all.Meta || f.Sources != all.Sources || len(f.Seconds) != len(all.Seconds) {
+		if !reflect.DeepEqual(f.Meta, all.Meta) || f.Sources != all.Sources || len(f.Seconds) != len(all.Seconds) {
 			return nil, errors.New("the findings are not all of the same history, with all its parts")
 		}
 		if f.Shard.Count != len(shards) || f.Shard.Index < 0 || f.Shard.Index >= len(shards) || seen[f.Shard.Index] {
