@@ -95,6 +95,7 @@ SEEDS ?= 300
 test: simulate
 simulate:
 	GOGC=400 go test -count=1 -timeout 0 ./internal/lab/simulation -seeds $(SEEDS)
+	go test -count=1 ./internal/lab/simulation/traffic
 
 MODEL_SIZES ?= models/small.txt
 test: models

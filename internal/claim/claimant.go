@@ -3,12 +3,12 @@ package claim
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/claim/round"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/platform/rpc"
+	"github.com/swarmbox/swarmbox/internal/platform/turns"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -23,7 +23,7 @@ type Claimant struct {
 	peers   *rpc.Peers
 	keeper  *Keeper // this process's own, if it is a worker
 
-	mu      sync.Mutex
+	turns   turns.Lock
 	machine *round.Claimant
 }
 
@@ -34,24 +34,18 @@ func NewClaimant(ledgers ledgerclient.Cells, peers *rpc.Peers) *Claimant {
 	return c
 }
 
-func (c *Claimant) locked(step func()) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	step()
-}
-
 // Learn takes a panel from anywhere.
-func (c *Claimant) Learn(panel *nodev1.Panel) { c.locked(func() { c.machine.Learn(panel) }) }
+func (c *Claimant) Learn(panel *nodev1.Panel) { c.turns.Do(func() { c.machine.Learn(panel) }) }
 
 // Panel returns the latest panel of a cell that the claimant has heard of, or nil.
 func (c *Claimant) Panel(cell uint32) (panel *nodev1.Panel) {
-	c.locked(func() { panel = c.machine.Panel(cell) })
+	c.turns.Do(func() { panel = c.machine.Panel(cell) })
 	return panel
 }
 
 // Stuck reports whether claims are waiting on a cell none of whose witnesses will vote.
 func (c *Claimant) Stuck(cell uint32) (stuck bool) {
-	c.locked(func() { stuck = c.machine.Stuck(cell) })
+	c.turns.Do(func() { stuck = c.machine.Stuck(cell) })
 	return stuck
 }
 
@@ -64,7 +58,7 @@ func (c *Claimant) Resolve(ctx context.Context, home uint32, claims []*nodev1.Bi
 	}
 	outcomes := make(chan outcome, len(claims))
 	var giveUp func()
-	c.locked(func() {
+	c.turns.Do(func() {
 		giveUp = c.machine.Resolve(home, claims, func(i int, winner *nodev1.Binding) { outcomes <- outcome{i, winner} })
 	})
 	for range claims {
@@ -72,7 +66,7 @@ func (c *Claimant) Resolve(ctx context.Context, home uint32, claims []*nodev1.Bi
 		case o := <-outcomes:
 			decided(o.index, o.winner)
 		case <-ctx.Done():
-			c.locked(giveUp)
+			c.turns.Do(giveUp)
 			return sandbox.Unavailable("the witnesses of cell %d have not decided the key", home)
 		}
 	}
@@ -82,21 +76,11 @@ func (c *Claimant) Resolve(ctx context.Context, home uint32, claims []*nodev1.Bi
 // world implements round.World.
 type world struct{ *Claimant }
 
-func (world) Now() time.Time { return time.Now() }
-
 func (world) Jitter(d time.Duration) time.Duration { return rand.N(d) }
 
-func (w world) After(d time.Duration, then func()) (stop func()) {
-	stopped := false // it may have fired, and be waiting for the lock
-	timer := time.AfterFunc(d, func() {
-		w.locked(func() {
-			if !stopped {
-				then()
-			}
-		})
-	})
-	return func() { stopped = true; timer.Stop() }
-}
+func (w world) Now() time.Time { return time.Now() }
+
+func (w world) After(d time.Duration, then func()) (stop func()) { return w.turns.After(d, then) }
 
 func (w world) Relay(seat *nodev1.Seat, req *nodev1.RelayRequest, timeout time.Duration, then func(*nodev1.RelayResponse)) {
 	go call(w, timeout, then, func(ctx context.Context) (*nodev1.RelayResponse, error) {
@@ -130,5 +114,5 @@ func call[Resp any](w world, timeout time.Duration, then func(*Resp), do func(co
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	resp, _ := do(ctx) // any error is no answer
-	w.locked(func() { then(resp) })
+	w.turns.Do(func() { then(resp) })
 }

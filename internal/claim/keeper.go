@@ -54,7 +54,7 @@ func (k *Keeper) Relay(ctx context.Context, req *nodev1.RelayRequest) (*nodev1.R
 		return nil, err // it waited too long, perhaps while this process was paused
 	}
 	reply := make(chan *nodev1.RelayResponse, 1)
-	k.claimant.locked(func() { k.relay.Take(req, func(resp *nodev1.RelayResponse) { reply <- resp }) })
+	k.claimant.turns.Do(func() { k.relay.Take(req, func(resp *nodev1.RelayResponse) { reply <- resp }) })
 	select {
 	case resp := <-reply:
 		return resp, nil

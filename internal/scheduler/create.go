@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/scheduler/placing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -36,49 +37,31 @@ func unwrap(answer *apiv1.Sandbox, err *apiv1.Error) (*apiv1.Sandbox, error) {
 
 func (s *Scheduler) CreateBatch(ctx context.Context, req *apiv1.CreateBatchRequest) (*apiv1.Answers, error) {
 	answers := &apiv1.Answers{Answers: make([]*apiv1.Answer, len(req.Requests))}
-	if err := s.createAll(ctx, req.Requests, func(c *create) { answers.Answers[c.index] = c.answer }); err != nil {
+	err := s.createAll(ctx, req.Requests, func(some *apiv1.SomeAnswers) error {
+		for n, i := range some.Indexes {
+			answers.Answers[i] = some.Answers[n]
+		}
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
 	return answers, nil
 }
 
 func (s *Scheduler) CreateStream(req *apiv1.CreateBatchRequest, stream apiv1.Swarmbox_CreateStreamServer) error {
-	answered := make(chan *create, min(len(req.Requests), maxCreateBatch))
-	var failure error
-	go func() {
-		defer close(answered)
-		failure = s.createAll(stream.Context(), req.Requests, func(c *create) { answered <- c })
-	}()
-	for some := gather(answered); len(some.Answers) > 0; some = gather(answered) {
-		if err := stream.Send(some); err != nil {
-			return err
-		}
-	}
-	return failure
+	return s.createAll(stream.Context(), req.Requests, stream.Send)
 }
 
-// gather waits for an answer, and then briefly for more. It returns none when there will be no more.
-func gather(answered <-chan *create) *apiv1.SomeAnswers {
-	some := &apiv1.SomeAnswers{}
-	var due <-chan time.Time
-	for {
-		select {
-		case c, ok := <-answered:
-			if !ok {
-				return some
-			}
-			some.Indexes, some.Answers = append(some.Indexes, uint32(c.index)), append(some.Answers, c.answer)
-			if due == nil {
-				due = time.After(answerLinger)
-			}
-		case <-due:
-			return some
-		}
-	}
+// A create is one request of a call.
+type create struct {
+	placing.Create
+	index  uint32
+	answer *apiv1.Answer // nil until all is known
 }
 
-// createAll calls answered once for each request, from any goroutine, unless it fails as a whole.
-func (s *Scheduler) createAll(ctx context.Context, specs []*sandbox.Spec, answered func(*create)) error {
+// createAll sends one answer for each request, as they come, unless it fails as a whole.
+func (s *Scheduler) createAll(ctx context.Context, specs []*sandbox.Spec, send func(*apiv1.SomeAnswers) error) error {
 	if len(specs) > maxCreateBatch {
 		return sandbox.BadRequest("a batch may have %d requests, and this has %d", maxCreateBatch, len(specs))
 	}
@@ -89,103 +72,110 @@ func (s *Scheduler) createAll(ctx context.Context, specs []*sandbox.Spec, answer
 		// Not a refusal, which would say that the keys are not bound.
 		return sandbox.Unavailable("this scheduler is overloaded; try another")
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 
-	blind := !s.view.Complete() // before placing, since a view that arrives later was not searched
-	creates, homes := make([]*create, len(specs)), make([]int, len(specs))
+	ended := make(chan *create, len(specs))
+	var valid []*placing.Create
 	for i, spec := range specs {
-		c := &create{index: i, spec: spec, answer: &apiv1.Answer{}, blind: blind}
-		creates[i], homes[i] = c, -1
+		c := &create{Create: placing.Create{Spec: spec}, index: uint32(i)}
 		if err := sandbox.Normalize(spec); err != nil {
-			c.answer.Error = apiv1.ErrorOf(err)
-			answered(c)
+			c.Error = apiv1.ErrorOf(err)
+			ended <- c
 			continue
 		}
-		c.key = sandbox.KeyOf(spec)
-		homes[i] = int(c.key.Home(len(s.ledgers)))
+		c.Key, c.Done = sandbox.KeyOf(spec), func() { ended <- c }
+		valid = append(valid, &c.Create)
 	}
-	s.byCell(homes, func(home uint32, indexes []int) {
-		group := make([]*create, len(indexes))
-		for j, i := range indexes {
-			group[j] = creates[i]
+	s.placer.Do(func() { s.placer.core.Place(valid) })
+	giveUp := func() { s.placer.Do(func() { s.placer.core.GiveUp(valid) }) }
+	defer time.AfterFunc(callTimeout, giveUp).Stop()
+
+	for left := len(specs); left > 0; {
+		some := s.gather(ctx, ended, left)
+		err := ctx.Err()
+		if left -= len(some.Answers); err == nil {
+			err = send(some)
 		}
-		rest := s.place(ctx, home, group, func(c *create) {
-			c.answerWithWinner()
-			answered(c)
-		})
-		s.answer(ctx, rest)
-		for _, c := range rest {
-			answered(c)
+		if err != nil {
+			giveUp()
+			return err
 		}
-	})
+	}
 	return nil
 }
 
-func (c *create) answerWithWinner() {
-	c.answer.Sandbox = &apiv1.Sandbox{
-		Id: sandbox.IDOf(c.winner.Id).String(), Worker: c.winner.Worker, Stale: !c.fresh, Run: c.spec.Run, Labels: c.spec.Labels,
-	}
-	if c.fresh {
-		c.answer.Sandbox.State = apiv1.State_accepted
-	}
-}
-
-// answer says what became of creates that made no new sandbox.
-func (s *Scheduler) answer(ctx context.Context, creates []*create) {
+// gather waits for an answer, and then briefly for the rest.
+func (s *Scheduler) gather(ctx context.Context, ended chan *create, left int) *apiv1.SomeAnswers {
+	some := &apiv1.SomeAnswers{}
 	var retries []*create
-	var ids []string
-	for _, c := range creates {
-		switch {
-		case c.winner == nil:
-			c.answer.Error = s.whyNot(c)
-		case c.winner.Expired:
-			c.answer.Error = sandbox.Expired("the sandbox of key %.64q has expired, and the key will soon be free", c.spec.Key)
-		case c.winner.SpecHash != sandbox.SpecHash(c.spec):
-			c.answer.Error = sandbox.Conflict("key %.64q of run %s was used for a different request, which made sandbox %s",
-				c.spec.Key, c.spec.Run, sandbox.IDOf(c.winner.Id))
-		default:
-			c.answerWithWinner()
-			retries, ids = append(retries, c), append(ids, c.answer.Sandbox.Id)
+	var due <-chan time.Time
+	for len(some.Answers) < left {
+		if len(retries) > 0 && len(ended) == 0 {
+			go s.findStates(ctx, retries, ended)
+			retries = nil
+		}
+		if due == nil && len(some.Answers) > 0 {
+			due = time.After(answerLinger)
+		}
+		select {
+		case c := <-ended:
+			if c.answer == nil && c.makeAnswer() {
+				retries = append(retries, c)
+			} else {
+				some.Indexes, some.Answers = append(some.Indexes, c.index), append(some.Answers, c.answer)
+			}
+		case <-due:
+			left = 0
+		case <-ctx.Done():
+			left = 0
 		}
 	}
-	if len(retries) == 0 {
-		return
+	if len(retries) > 0 {
+		go s.findStates(ctx, retries, ended)
 	}
+	return some
+}
+
+// makeAnswer reports whether the create is a retry, whose sandbox's state has yet to be found.
+func (c *create) makeAnswer() (retry bool) {
+	c.answer = &apiv1.Answer{Error: c.Error, Attempts: c.Attempts}
+	switch {
+	case c.Winner == nil:
+	case c.Winner.Expired:
+		c.answer.Error = sandbox.Expired("the sandbox of key %.64q has expired, and the key will soon be free", c.Spec.Key)
+	case !c.Fresh && c.Winner.SpecHash != sandbox.SpecHash(c.Spec):
+		c.answer.Error = sandbox.Conflict("key %.64q of run %s was used for a different request, which made sandbox %s",
+			c.Spec.Key, c.Spec.Run, sandbox.IDOf(c.Winner.Id))
+	default:
+		c.answer.Sandbox = &apiv1.Sandbox{
+			Id: sandbox.IDOf(c.Winner.Id).String(), Worker: c.Winner.Worker, Stale: !c.Fresh, Run: c.Spec.Run, Labels: c.Spec.Labels,
+		}
+		if c.Fresh {
+			c.answer.Sandbox.State = apiv1.State_accepted
+		}
+		return !c.Fresh
+	}
+	return false
+}
+
+func (s *Scheduler) findStates(ctx context.Context, retries []*create, ended chan<- *create) {
 	ctx, cancel := context.WithTimeout(ctx, retryStatusTimeout)
 	defer cancel()
+	ids := make([]string, len(retries))
+	for i, c := range retries {
+		ids[i] = c.answer.Sandbox.Id
+	}
 	for i, status := range s.statuses(ctx, ids, retryStatusTimeout/4) {
 		retries[i].takeStatus(status)
+		ended <- retries[i]
 	}
 }
 
 func (c *create) takeStatus(status *nodev1.Status) {
 	switch {
 	case status.Sandbox != nil:
-		status.Sandbox.Run, status.Sandbox.Labels = c.spec.Run, c.spec.Labels // unknown to the ledger until it starts
+		status.Sandbox.Run, status.Sandbox.Labels = c.Spec.Run, c.Spec.Labels // unknown to the ledger until it starts
 		c.answer.Sandbox = status.Sandbox
 	case status.Error.GetCode() == apiv1.Error_expired:
 		c.answer.Sandbox, c.answer.Error = nil, status.Error
 	}
-}
-
-// whyNot gives a definite error only if nothing can start from this call and the key is not bound.
-func (s *Scheduler) whyNot(c *create) *apiv1.Error {
-	switch {
-	case c.unknown || c.outstanding > 0:
-		return sandbox.Unavailable("no worker answered in time, and one may yet start it; retry with the same key")
-	case !c.unbound || c.witnessesStuck:
-		return sandbox.Unavailable("the key's cell is slow or out of reach; retry with the same key")
-	case c.blind:
-		return sandbox.Unavailable("this scheduler has yet to hear from every cell, so there may be room; try another")
-	case s.view.NeverFits(c.spec):
-		root := ""
-		if c.spec.Root != "" {
-			root = " and the root " + c.spec.Root
-		}
-		return sandbox.BadRequest("no worker has %d cpu_millis and %d memory_mib%s, even when it is empty", c.spec.CpuMillis, c.spec.MemoryMib, root)
-	case c.refusal != "":
-		return sandbox.Refused("no worker has room; the last of %d refused because %s", c.answer.Attempts, c.refusal)
-	}
-	return sandbox.Refused("no worker has room")
 }

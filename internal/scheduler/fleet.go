@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -14,7 +15,7 @@ func (s *Scheduler) GetFleet(_ context.Context, req *apiv1.GetFleetRequest) (*ap
 	fleet := &apiv1.Fleet{}
 	for number := range uint32(len(s.ledgers)) {
 		panel := s.claimant.Panel(number)
-		cell, workers := s.view.Describe(number, !req.CellsOnly, panel.GetSeats())
+		cell, workers := s.view.Describe(time.Now(), number, !req.CellsOnly, panel.GetSeats())
 		cell.Ledgers, cell.Witnesses, cell.Epoch, cell.FastPath = s.cfg.Ledgers[number], panel.SeatNames(), panel.GetEpoch(), panel.GetFast()
 		fleet.Cells, fleet.Workers = append(fleet.Cells, cell), append(fleet.Workers, workers...)
 	}

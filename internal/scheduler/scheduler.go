@@ -1,15 +1,15 @@
 // Package scheduler serves the public API. It holds nothing durable: a cached view of the fleet,
 // from which it offers sandboxes straight to workers.
 //
-// A create reads from create.go to place.go; hedge.go and overload.go say what to do when workers
-// are slow. sandboxes.go, exec.go, runs.go and fleet.go route the other calls to the ledger or the worker that
-// can answer them.
+// A create reads from create.go to package placing, whose I/O is in place.go. sandboxes.go, exec.go,
+// runs.go and fleet.go route the other calls to the ledger or the worker that can answer them.
 package scheduler
 
 import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -24,6 +24,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/platform/topology"
 	"github.com/swarmbox/swarmbox/internal/scheduler/feed"
 	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
+	"github.com/swarmbox/swarmbox/internal/scheduler/placing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -56,10 +57,8 @@ type Scheduler struct {
 	feed        *feed.Reader
 	execPeers   *rpc.Peers
 	execBatches sync.Map // by name
-	hedge       hedgeDelay
+	placer      *placer
 	pings       singleflight.Group
-	hedges      *hedgeBudget
-	backlogs    backlogs
 	creating    chan struct{} // a place for each call that is creating
 }
 
@@ -69,12 +68,12 @@ func New(cfg Config) *Scheduler {
 		cfg:      cfg,
 		ledgers:  ledgerclient.New(cfg.Network, cfg.Ledgers),
 		peers:    rpc.NewPeers(cfg.Network),
-		view:     placement.NewView(len(cfg.Ledgers), func(address string) placement.Conn { return cfg.Network.DialNode(address) }),
-		hedges:   newHedgeBudget(),
-		backlogs: backlogs{cells: make([]backlog, len(cfg.Ledgers))},
 		creating: make(chan struct{}, maxCreatingCalls),
 	}
 	s.execPeers = rpc.NewListeningPeers(cfg.Network)
+	s.view = placement.NewView(len(cfg.Ledgers), rand.New(rand.NewPCG(rand.Uint64(), 0)), s.dialWorker)
+	s.placer = &placer{Scheduler: s}
+	s.placer.core = placing.New(s.placer, s.view, len(cfg.Ledgers))
 	s.claimant = claim.NewClaimant(s.ledgers, s.peers)
 	s.feed = feed.New(s.ledgers, s.peers, s.view.Collectors)
 	return s
@@ -93,7 +92,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 		group.Go(func() error {
 			for d := range held {
 				ctxtime.Sleep(ctx, time.Until(d.due))
-				s.view.Update(cell, d.digest, d.first)
+				s.view.Update(time.Now(), cell, d.digest, d.first)
 			}
 			return nil
 		})

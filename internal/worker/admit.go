@@ -1,12 +1,11 @@
 package worker
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -28,89 +27,45 @@ func (w *worker) Place(ctx context.Context, req *nodev1.PlaceRequest) (*nodev1.P
 		}
 		home = cell
 	}
-	if req.LastResort && len(boxes) > 0 {
-		w.awaitUndecided(ctx, boxes[0].shape)
-	}
 	if err := ctx.Err(); err != nil {
 		return nil, err // it waited too long, perhaps while this process was paused
 	}
 	w.claimant.Learn(req.Panel)
 
-	resp := &nodev1.PlaceResponse{Placements: make([]*nodev1.Placement, len(boxes))}
-	inc, admitted := w.admit(home, boxes, resp)
+	inc, admitted, resp := w.admit(req, home, boxes)
 	if len(admitted) > 0 {
 		await(ctx, w.claim(inc, home, boxes, admitted), len(admitted), resp.Placements)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	free := w.free(w.current)
-	resp.Free, resp.Undecided = free.Proto(), w.freeSoon(w.current).Minus(free).Proto()
+	w.desk.Reply(w.conditions(), resp)
 	return resp, nil
 }
 
-// admit checks and reserves in one step, and returns the indexes of the boxes that it admitted.
-func (w *worker) admit(home uint32, boxes []*box, resp *nodev1.PlaceResponse) (inc *incarnation, admitted []int) {
+// admit returns the indexes of the boxes that it admitted.
+func (w *worker) admit(req *nodev1.PlaceRequest, home uint32, boxes []*box) (inc *incarnation, admitted []int, resp *nodev1.PlaceResponse) {
+	stuck := w.claimant.Stuck(home)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	inc, now := w.current, time.Now()
-	closed := w.closedBecause(inc, now)
-	switch {
-	case closed != "":
-	case w.claimant.Stuck(home):
-		closed, resp.Behind = "its claims are stuck", nodev1.PlaceResponse_CLAIMS // more would only tie up more room
-	case w.startsAreLate(now):
-		closed, resp.Behind = "its starts are late", nodev1.PlaceResponse_STARTS
-	}
-
-	for i, b := range boxes {
-		w.wanted.note(b.shape, w.cfg.Capacity, now)
-		refusal := cmp.Or(closed, w.noRoomBecause(b))
-		if refusal == "" {
-			refusal = w.reserveStart(b, len(admitted), resp)
-		}
-		if resp.Placements[i] = (&nodev1.Placement{Refusal: refusal}); refusal == "" {
-			w.reserve(inc, b, now)
-			admitted = append(admitted, i)
+	tickets, resp := w.desk.Admit(w.conditions(), req, stuck)
+	for i, ticket := range tickets {
+		if b := boxes[i]; ticket != nil {
+			b.ticket, b.id = ticket, ticket.ID
+			w.current.boxes[b.id.Seq], admitted = b, append(admitted, i)
 		} else {
-			refusalsMetric.WithLabelValues(refusal).Inc()
+			refusalsMetric.WithLabelValues(resp.Placements[i].Refusal).Inc()
 		}
 	}
-	return inc, admitted
+	return w.current, admitted, resp
 }
 
-// closedBecause says why the worker accepts nothing at all, if it does not.
-func (w *worker) closedBecause(inc *incarnation, now time.Time) string {
-	switch {
-	case inc == nil || inc.enclosure == nil || !inc.lease.Accepting(now):
-		return "it has no lease"
-	case w.draining:
-		return "it is draining"
-	case !w.spool.Healthy() || w.spool.Stalled():
-		return "its disk is full or failing"
-	case w.spool.Bytes()+w.reservedBytes >= w.cfg.SpoolBytes:
-		return "its spool is full"
+// conditions is called with mu held.
+func (w *worker) conditions() admission.Conditions {
+	c := admission.Conditions{Now: time.Now(), Draining: w.draining, DiskFailing: !w.spool.Healthy() || w.spool.Stalled(), SpoolBytes: w.spool.Bytes()}
+	if inc := w.current; inc != nil {
+		c.Lease, c.Incarnation = inc.lease, inc.number
 	}
-	return ""
-}
-
-func (w *worker) noRoomBecause(b *box) string {
-	switch {
-	case !w.cfg.Capacity.Minus(w.used).Fits(b.shape):
-		return "it is full"
-	case w.spool.Bytes()+w.reservedBytes+b.resultBytes > w.cfg.SpoolBytes:
-		return "its spool is full"
-	case b.spec.Root != "" && !slices.Contains(w.info.Roots, b.spec.Root):
-		return "it does not have that root"
-	}
-	return ""
-}
-
-// free is the room that the worker offers.
-func (w *worker) free(inc *incarnation) sandbox.Resources {
-	if w.closedBecause(inc, time.Now()) != "" {
-		return sandbox.Resources{}
-	}
-	return w.cfg.Capacity.Minus(w.used)
+	return c
 }
 
 type decision struct {

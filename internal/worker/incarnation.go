@@ -150,13 +150,13 @@ func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
 	default:
 	}
 	req := inc.lease.Next(time.Now())
-	req.Free, req.Draining, req.KillingRuns = w.freeSoon(inc).Proto(), w.draining, inc.kills.runs()
+	req.Draining, req.KillingRuns = w.draining, inc.kills.runs()
 	stalled = stalled || inc.kills.dyingFor(stuckKill) > 0
-	req.Wanted = w.wanted.recent(time.Now())
+	w.desk.Report(w.conditions(), req)
 	if inc.lease.Waiting() {
 		w.tell()
 	}
-	usedSlotsMetric.Set(float64(w.used.Slots))
+	usedSlotsMetric.Set(float64(w.desk.Used().Slots))
 	w.mu.Unlock()
 
 	spoolBytesMetric.Set(float64(w.spool.Bytes()))
@@ -247,7 +247,7 @@ func (w *worker) fence(inc *incarnation) error {
 
 func (w *worker) drained(inc *incarnation) bool {
 	w.mu.Lock()
-	empty := w.used.Slots == 0 && !inc.lease.Waiting()
+	empty := w.desk.Used().Slots == 0 && !inc.lease.Waiting()
 	w.mu.Unlock()
 	return empty && w.spool.Bytes() == 0 && !w.keeper.Needed()
 }

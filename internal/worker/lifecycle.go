@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -13,8 +14,7 @@ import (
 // exitFailedToStart is the code that a shell would give for a program that never ran.
 const exitFailedToStart = 127
 
-// A box is one sandbox, from its reservation until its result is recorded. It holds its room for
-// all of that time, so sandboxes that are starting or dying count against capacity.
+// A box is one sandbox, from its reservation until its result is recorded.
 type box struct {
 	id          sandbox.ID
 	key         sandbox.Key
@@ -22,26 +22,22 @@ type box struct {
 	run, rawKey string
 	labels      map[string]string
 	tag         []byte
-	shape       sandbox.Resources
-	resultBytes int64
-	acceptedAt  time.Time
+	ticket      *admission.Ticket
 	spec        *sandbox.Spec // dropped at the start, since it can be large
 
 	// Guarded by the worker's mu.
-	releaseStart func() // gives back its place among the host's starts; nil once it has
-	process      runtime.Process
-	started      chan struct{} // made by a call that waits for the start
-	undecided    bool          // its key may yet go to another candidate
-	killed       bool
-	cancelled    bool // it is among its incarnation's kills
-	ended        bool
-	released     bool
+	process   runtime.Process
+	started   chan struct{} // made by a call that waits for the start
+	killed    bool
+	cancelled bool // it is among its incarnation's kills
+	ended     bool
+	released  bool
 }
 
 func newBox(spec *sandbox.Spec) *box {
 	return &box{
 		key: sandbox.KeyOf(spec), specHash: sandbox.SpecHash(spec), run: spec.Run, rawKey: spec.Key, labels: spec.Labels, tag: spec.Tag,
-		shape: sandbox.Shape(spec), resultBytes: int64(spec.MaxResultBytes), spec: spec,
+		spec: spec,
 	}
 }
 
@@ -51,65 +47,37 @@ func (b *box) change(state apiv1.State) *nodev1.Change {
 
 // startIsOver is called when the sandbox has started, or never will.
 func (b *box) startIsOver() {
-	if b.releaseStart != nil {
-		b.releaseStart()
-		b.releaseStart = nil
-	}
 	if b.started != nil {
 		close(b.started)
 		b.started = nil
 	}
 }
 
-// reserve is called with mu held.
-func (w *worker) reserve(inc *incarnation, b *box, now time.Time) {
-	b.id = sandbox.ID{Cell: uint32(w.cfg.Cell), Incarnation: inc.number, Seq: inc.lease.Mint()}
-	b.acceptedAt = now
-	inc.boxes[b.id.Seq] = b
-	w.used = w.used.Plus(b.shape)
-	w.undecided.add(b)
-	w.reservedBytes += b.resultBytes
-}
-
-// release undoes reserve, and publishes the sandbox's last step if it has one.
+// release frees a box's room, and publishes the sandbox's last step if it has one.
 func (w *worker) release(inc *incarnation, b *box, last *nodev1.Change) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	b.released = true
 	b.startIsOver()
 	delete(inc.boxes, b.id.Seq)
-	w.used = w.used.Minus(b.shape)
-	w.undecided.remove(b)
-	w.reservedBytes -= b.resultBytes
+	w.desk.Release(b.ticket)
 	if last != nil {
 		inc.lease.Note(last)
 	}
 	w.tellLater()
 }
 
-// decide acts on the winner of a candidate's key. This is the only way to a start.
+// decide acts on the winner of a candidate's key.
 func (w *worker) decide(inc *incarnation, b *box, winner *nodev1.Binding) *nodev1.Placement {
-	won := sandbox.IDOf(winner.Id) == b.id
 	w.mu.Lock()
-	fenced := w.current != inc || !time.Now().Before(inc.lease.Deadline())
-	if !won {
-		inc.lease.Void(b.id.Seq)
-	} else if !fenced {
-		b.acceptedAt = time.Now()
-		w.starting[b] = struct{}{}
-		w.undecided.remove(b)
-	}
+	placed := w.desk.Decide(w.conditions(), b.ticket, winner)
 	w.mu.Unlock()
-
-	if won && !fenced {
+	if placed.Fresh {
 		go w.start(inc, b)
 	} else {
 		w.release(inc, b, nil)
 	}
-	if won && fenced {
-		return &nodev1.Placement{}
-	}
-	return &nodev1.Placement{Fresh: won, Winner: &nodev1.Binding{Id: winner.Id, SpecHash: winner.SpecHash, Worker: winner.Worker}}
+	return placed
 }
 
 func (w *worker) start(inc *incarnation, b *box) {
@@ -125,8 +93,8 @@ func (w *worker) start(inc *incarnation, b *box) {
 	}
 
 	w.mu.Lock()
-	delete(w.starting, b)
-	startSecondsMetric.Observe(time.Since(b.acceptedAt).Seconds())
+	w.desk.Started(time.Now(), b.ticket)
+	startSecondsMetric.Observe(time.Since(b.ticket.WonAt).Seconds())
 	if process != nil && !b.released {
 		b.process, killed = process, b.killed
 		b.startIsOver()
@@ -161,7 +129,7 @@ func (w *worker) finish(inc *incarnation, b *box, result *apiv1.Result) {
 		return
 	}
 	result.Id, result.Run, result.Key, result.Labels, result.Tag = b.id.String(), b.run, b.rawKey, b.labels, b.tag
-	result.AcceptedUs = b.acceptedAt.UnixMicro()
+	result.AcceptedUs = b.ticket.WonAt.UnixMicro()
 	encoded, _ := result.MarshalVT() // it cannot fail
 
 	exitsMetric.WithLabelValues(result.Reason.String()).Inc()

@@ -1,6 +1,6 @@
 // Package worker runs sandboxes, and is the only source of truth about them and its capacity.
 //
-// A create reads from admit.go to lifecycle.go, and starts.go bounds how fast they come.
+// A create reads from admit.go to lifecycle.go, and package admission says what to accept.
 // incarnation.go keeps the lease, and calls.go and kill.go serve calls on live sandboxes.
 package worker
 
@@ -26,6 +26,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/platform/topology"
 	"github.com/swarmbox/swarmbox/internal/platform/wal"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/spool"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -71,22 +72,18 @@ type worker struct {
 
 	// mu guards what follows, and the incarnation with its lease and sandboxes. It is never held
 	// over I/O.
-	mu            sync.Mutex
-	current       *incarnation // nil between incarnations
-	used          sandbox.Resources
-	undecided     undecided // a part of used
-	reservedBytes int64
-	starting      map[*box]struct{}
-	wanted        wanted
-	draining      bool
-	newsFrom      time.Time   // until when news of sandboxes lingers
-	newsTimer     *time.Timer // set while some does
+	mu        sync.Mutex
+	current   *incarnation // nil between incarnations
+	desk      *admission.Desk
+	draining  bool
+	newsFrom  time.Time   // until when news of sandboxes lingers
+	newsTimer *time.Timer // set while some does
 }
 
 // Run serves until ctx ends, or until the worker has drained.
 func Run(ctx context.Context, cfg Config) error {
 	cfg.SpoolBytes = cmp.Or(cfg.SpoolBytes, cfg.Capacity.Slots*sandbox.DefaultResultBytes+backlogBytes)
-	w := &worker{cfg: cfg, news: make(chan struct{}, 1), starting: map[*box]struct{}{}, wanted: wanted{}}
+	w := &worker{cfg: cfg, news: make(chan struct{}, 1)}
 	w.collectors.Store(new([]string))
 	var err error
 	if w.disk, err = openDisk(cfg); err != nil {
@@ -102,6 +99,9 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer w.spool.Close()
 
+	w.desk = admission.New(admission.Config{
+		Cell: uint32(cfg.Cell), Capacity: cfg.Capacity, SpoolBytes: cfg.SpoolBytes, Roots: w.runtime.Roots(), Host: w.runtime.Host(),
+	})
 	w.info = &nodev1.WorkerInfo{
 		Name: cfg.Name, Address: cmp.Or(cfg.Advertise, cfg.Listener.Addr().String()), Boot: rand.Uint64(), Host: cfg.Host,
 		Capacity: cfg.Capacity.Proto(), Roots: w.runtime.Roots(), Runtime: w.runtime.Name(), PreferredWitness: cfg.PreferredWitness,

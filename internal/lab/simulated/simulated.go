@@ -11,6 +11,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/lab/payload"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -19,10 +20,17 @@ import (
 // uses only the payload's, to report to its observer.
 func New(roots map[string]string) runtime.Runtime { return simulator{roots} }
 
+// cores is how large a host each worker seems to have.
+const cores = 16
+
 type simulator struct{ roots map[string]string }
 
-func (simulator) Name() string         { return "simulated" }
-func (simulator) ReserveStart() func() { return func() {} }
+func (simulator) Name() string { return "simulated" }
+
+// Host is the worker's alone, since its starts share nothing.
+func (simulator) Host() admission.Host {
+	return admission.Host{Starts: new(admission.Starts), Cores: cores, Boot: time.Now()}
+}
 
 func (s simulator) Roots() []string { return slices.Sorted(maps.Keys(s.roots)) }
 func (simulator) Close() error      { return nil }

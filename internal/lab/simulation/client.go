@@ -6,6 +6,8 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/collector/segment"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/scheduler/placing"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -19,20 +21,21 @@ var runs = []string{"red", "blue"}
 // A client is the trainers and the schedulers together. It is the one process that never fails.
 type client struct {
 	*claimant
-	keys []request
+	schedulers []*scheduler
+	keys       []request
 	// newKeys is the share of creates that have a new key. The fewer, the more race with expiry.
 	newKeys float64
 }
 
 type request struct {
-	key sandbox.Key
-	run string
+	key       sandbox.Key
+	run, name string
 }
 
 func (w *world) addClient() {
 	w.addMachine("client", func(p *process) {
 		c := &client{claimant: newClaimant(p), newKeys: pick(w, []float64{0.02, 0.25, 0.5})}
-		w.client = c
+		w.client, c.schedulers = c, []*scheduler{p.addScheduler(time.Second), p.addScheduler(4 * time.Second), p.addScheduler(30 * time.Second)}
 		for _, cell := range w.cells {
 			for _, run := range runs {
 				p.spawn(func() { c.followFeed(cell, run) })
@@ -46,8 +49,8 @@ func (w *world) addClient() {
 }
 
 func (c *client) newKey() request {
-	run := pick(c.world, runs)
-	c.keys = append(c.keys, request{sandbox.KeyOf(&sandbox.Spec{Run: run, Key: fmt.Sprint(len(c.keys))}), run})
+	run, name := pick(c.world, runs), fmt.Sprint(len(c.keys))
+	c.keys = append(c.keys, request{sandbox.KeyOf(&sandbox.Spec{Run: run, Key: name}), run, name})
 	return c.keys[len(c.keys)-1]
 }
 
@@ -72,17 +75,19 @@ func (c *client) createOrLookUp() {
 	}
 }
 
-// create offers a key to one worker, or to several at once as hedges and retries do.
+// create sends a key to one scheduler, or to several at once as retries do.
 func (c *client) create(req request, answered func(sandbox.ID)) {
-	sentAt, panel := c.now, c.rounds.Panel(req.key.Home(len(c.cells)))
+	sentAt := c.now
 	for again := true; again; again = c.chance(0.35) {
-		ask(c.process, pick(c.world, c.hosts).address, func(w *worker) *nodev1.Binding { return w.place(req.key, req.run, panel) },
-			func(winner *nodev1.Binding) {
-				if winner != nil {
-					c.told(req.key, sandbox.IDOf(winner.Id), sentAt)
-					answered(sandbox.IDOf(winner.Id))
-				}
-			})
+		spec := &sandbox.Spec{Run: req.run, Key: req.name, CpuMillis: 1, MemoryMib: 1}
+		pick(c.world, c.schedulers).create(spec, func(done *placing.Create) {
+			if done.Winner != nil {
+				c.told(req.key, sandbox.IDOf(done.Winner.Id), sentAt)
+				answered(sandbox.IDOf(done.Winner.Id))
+			} else if done.Error.Code == apiv1.Error_refused {
+				c.wasRefused(spec, sentAt)
+			}
+		})
 	}
 }
 

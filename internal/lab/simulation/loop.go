@@ -1,57 +1,24 @@
 package simulation
 
 import (
-	"container/heap"
 	"errors"
 	"iter"
 	"time"
+
+	"github.com/swarmbox/swarmbox/internal/lab/simulation/timeline"
 )
 
 // A loop runs events in order of time. Tasks are coroutines, so only one thing ever runs at once.
 type loop struct {
-	now     time.Duration
-	events  events
-	serial  uint64
-	running *task
-	tasks   map[*task]struct{}
+	now      time.Duration
+	timeline timeline.Timeline
+	running  *task
+	tasks    map[*task]struct{}
 }
 
-type event struct {
-	at     time.Duration
-	serial uint64
-	run    func()
-}
+func (l *loop) schedule(after time.Duration, run func()) { l.timeline.Add(l.now+after, run) }
 
-type events []*event
-
-func (e events) Len() int      { return len(e) }
-func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
-func (e events) Less(i, j int) bool {
-	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].serial < e[j].serial
-}
-func (e *events) Push(x any) { *e = append(*e, x.(*event)) }
-func (e *events) Pop() any {
-	last := (*e)[len(*e)-1]
-	*e = (*e)[:len(*e)-1]
-	return last
-}
-
-func (l *loop) schedule(after time.Duration, run func()) {
-	l.serial++
-	heap.Push(&l.events, &event{l.now + after, l.serial, run})
-}
-
-func (l *loop) runUntil(end time.Duration, stop func() bool) {
-	for !stop() {
-		if l.events[0].at > end {
-			l.now = end
-			return
-		}
-		e := heap.Pop(&l.events).(*event)
-		l.now = e.at
-		e.run()
-	}
-}
+func (l *loop) runUntil(end time.Duration, stop func() bool) { l.timeline.Run(&l.now, end, stop) }
 
 // maxDrift is how much faster or slower than true time a machine's clock may run.
 const maxDrift = 0.02

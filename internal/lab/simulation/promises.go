@@ -24,13 +24,18 @@ type truth struct {
 	minted  []*box
 	told    []*box
 	winners map[sandbox.Key][]*box // each key's sandboxes, one after another as they expire
+	// What became of each call.
+	startedBy, refused map[*sandbox.Spec]bool
 }
 
-func newTruth() truth { return truth{boxes: map[sandbox.ID]*box{}, winners: map[sandbox.Key][]*box{}} }
+func newTruth() truth {
+	return truth{boxes: map[sandbox.ID]*box{}, winners: map[sandbox.Key][]*box{}, startedBy: map[*sandbox.Spec]bool{}, refused: map[*sandbox.Spec]bool{}}
+}
 
 // A box is a candidate, and the sandbox that it may become. A time of zero means never.
 type box struct {
 	id       sandbox.ID
+	spec     *sandbox.Spec // of the call that it was minted for
 	key      sandbox.Key
 	run      string
 	inc      *incarnation
@@ -49,9 +54,10 @@ type box struct {
 
 func (b *box) unfinished() bool { return b.read < apiv1.State_exited && !b.readExpired }
 
-func (w *world) minted(id sandbox.ID, key sandbox.Key, run string, inc *incarnation) *box {
+func (w *world) minted(id sandbox.ID, spec *sandbox.Spec, inc *incarnation) *box {
+	key, run := sandbox.KeyOf(spec), spec.Run
 	w.require(w.truth.boxes[id] == nil, "P2", "%s was minted twice", id)
-	b := &box{id: id, key: key, run: run, inc: inc, exitCode: w.random.Int32N(256)}
+	b := &box{id: id, spec: spec, key: key, run: run, inc: inc, exitCode: w.random.Int32N(256)}
 	w.truth.boxes[id], w.truth.minted = b, append(w.truth.minted, b)
 	w.note("minted", "%s for key %x on %s", id, key[:4], inc.worker.name)
 	return b
@@ -92,13 +98,22 @@ func (w *world) won(b *box) {
 
 func (w *world) started(b *box) {
 	w.note("started", "%s", b.id)
-	b.startedAt = w.now
+	b.startedAt, w.truth.startedBy[b.spec] = w.now, true
+	w.require(!w.truth.refused[b.spec], "P5", "%s started from a call that was refused", b.id)
 	if b.keyLost { // it has won again, among the new witnesses
 		b.keyLost, b.wonAt = false, 0
 		w.truth.winners[b.key] = slices.DeleteFunc(w.truth.winners[b.key], func(other *box) bool { return other == b })
 	}
 	w.won(b)
 	w.require(b.read < apiv1.State_lost, "P9", "%s started after it read lost", b.id)
+}
+
+// wasRefused takes a 429, which says that the call started nothing and that the key was free.
+func (w *world) wasRefused(spec *sandbox.Spec, sentAt time.Duration) {
+	w.note("refused", "%s", spec.Key)
+	w.truth.refused[spec] = true
+	w.require(!w.truth.startedBy[spec], "P5", "key %s was refused after the call had started it", spec.Key)
+	w.told(sandbox.KeyOf(spec), sandbox.ID{}, sentAt)
 }
 
 func (w *world) voided(b *box) {

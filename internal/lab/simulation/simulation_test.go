@@ -67,7 +67,7 @@ func TestPromisesHold(t *testing.T) {
 		t.Logf("%9d %s", totals[kind], kind)
 	}
 	if *seeds >= 100 {
-		for _, kind := range []string{"fast path", "slow path", "fenced", "adopted", "copied a disk", "old disk", "handed over", "key used again", "restored"} {
+		for _, kind := range []string{"fast path", "slow path", "refused", "fenced", "adopted", "copied a disk", "old disk", "handed over", "key used again", "restored"} {
 			require.Positive(t, totals[kind], "no run got as far as: %s", kind)
 		}
 	}

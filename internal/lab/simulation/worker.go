@@ -9,6 +9,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/platform/wal/waltest"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/timing"
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/lease"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
@@ -16,11 +17,12 @@ import (
 )
 
 const (
-	slots       = 12
 	maxLifetime = 30 * time.Second
 	// publishPace is the least time between publishes.
 	publishPace = 200 * time.Millisecond
 )
+
+var capacity = sandbox.Resources{Slots: 12, CPUMillis: 12, MemoryMiB: 12}
 
 // A host is a worker's machine, with what outlasts its process.
 type host struct {
@@ -45,17 +47,17 @@ func (h *host) fsyncDelay() {
 	h.sleep(h.between(time.Millisecond, 5*time.Millisecond))
 }
 
-// A worker stands in for package worker.
+// A worker does the I/O of package worker.
 type worker struct {
 	*process
 	host     *host
 	info     *nodev1.WorkerInfo
+	desk     *admission.Desk
 	claimant *claimant
 	keeper   *keeper
 	spool    *spool
 
 	current   *incarnation
-	used      int64
 	draining  bool
 	stopping  bool
 	news      bool
@@ -75,7 +77,10 @@ func (inc *incarnation) enclosed() bool { return inc.worker.alive() && inc.worke
 
 func (h *host) runWorker(p *process) {
 	w := &worker{process: p, host: h, claimant: newClaimant(p), publisher: p.running}
-	w.info = &nodev1.WorkerInfo{Name: h.name, Host: h.name, Address: h.address, Boot: p.random.Uint64()}
+	w.info = &nodev1.WorkerInfo{Name: h.name, Host: h.name, Address: h.address, Boot: p.random.Uint64(), Capacity: capacity.Proto()}
+	w.desk = admission.New(admission.Config{
+		Cell: h.cell.number, Capacity: capacity, SpoolBytes: 1, Host: admission.Host{Starts: new(admission.Starts), Cores: 1, Boot: p.clock()},
+	})
 	h.disk.Delay = h.fsyncDelay
 	keys, err := witness.Open(h.disk, "/witness", h.name, w.info.Boot)
 	log, spoolErr := wal.Open(h.disk, "/spool", func([]byte) {})
@@ -147,7 +152,8 @@ func (w *worker) keepLease(inc *incarnation) (leaving bool) {
 
 func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
 	req := inc.lease.Next(w.clock())
-	req.Free, req.Draining, req.Stalled = &apiv1.Resources{Slots: slots - w.used}, w.draining, w.spool.stalled()
+	w.desk.Report(w.conditions(), req)
+	req.Draining, req.Stalled = w.draining, w.spool.stalled()
 	w.keeper.report(req)
 	w.news = false
 	return req
@@ -167,7 +173,7 @@ func (w *worker) publish(inc *incarnation, req *nodev1.PublishRequest) *nodev1.P
 }
 
 func (w *worker) drained(inc *incarnation) bool {
-	return w.used == 0 && !inc.lease.Waiting() && w.spool.empty() && !w.keeper.needed()
+	return w.desk.Used().Slots == 0 && !inc.lease.Waiting() && w.spool.empty() && !w.keeper.needed()
 }
 
 func (w *worker) leave(inc *incarnation) {
@@ -181,33 +187,56 @@ func (w *worker) leave(inc *incarnation) {
 	}, func(*bool) {})
 }
 
-// place returns the key's sandbox, or nil for a refusal or an unknown outcome.
-func (w *worker) place(key sandbox.Key, run string, panel *nodev1.Panel) *nodev1.Binding {
-	w.claimant.rounds.Learn(panel)
-	inc := w.current
-	if inc == nil || !inc.lease.Accepting(w.clock()) || w.draining || w.used == slots {
-		return nil
+func (w *worker) conditions() admission.Conditions {
+	c := admission.Conditions{Now: w.clock(), Draining: w.draining}
+	if inc := w.current; inc != nil {
+		c.Lease, c.Incarnation = inc.lease, inc.number
 	}
-	w.used++
-	id := sandbox.ID{Cell: w.host.cell.number, Incarnation: inc.number, Seq: inc.lease.Mint()}
-	b := w.minted(id, key, run, inc)
-	candidate := &nodev1.Binding{Key: key[:], Id: id.Proto(), Run: run, Worker: w.name}
-	winner := w.claimant.resolve(candidate, func() bool { return w.current == inc })
-	switch {
-	case winner != nil && sandbox.IDOf(winner.Id) != id:
-		inc.lease.Void(id.Seq)
-		w.voided(b)
-	case winner != nil && inc.enclosed():
-		w.started(b)
-		inc.lease.Note(b.change(apiv1.State_running))
-		w.tell()
-		w.spawn(func() { w.awaitExit(b) })
-		return winner
-	default:
-		winner = nil
+	return c
+}
+
+func (w *worker) place(home uint32, req *nodev1.PlaceRequest) *nodev1.PlaceResponse {
+	w.claimant.rounds.Learn(req.Panel)
+	tickets, resp := w.desk.Admit(w.conditions(), req, w.claimant.rounds.Stuck(home))
+	undecided, caller := 0, w.running
+	for i, ticket := range tickets {
+		if ticket != nil {
+			undecided++
+			b := w.minted(ticket.ID, req.Specs[i], w.current)
+			w.spawn(func() {
+				resp.Placements[i] = w.claim(b, ticket)
+				undecided--
+				caller.wake(0)
+			})
+		}
 	}
-	w.used--
-	return winner
+	w.await(createTimeout, func() bool { return undecided == 0 })
+	w.desk.Reply(w.conditions(), resp)
+	return resp.CloneVT()
+}
+
+// claim starts a candidate if it wins its key.
+func (w *worker) claim(b *box, ticket *admission.Ticket) *nodev1.Placement {
+	placed, candidate := &nodev1.Placement{}, &nodev1.Binding{Key: b.key[:], Id: b.id.Proto(), Run: b.run, Worker: w.name}
+	if winner := w.claimant.resolve(candidate, func() bool { return w.current == b.inc }); winner != nil {
+		placed = w.desk.Decide(w.conditions(), ticket, winner)
+	}
+	if !placed.Fresh {
+		if w.desk.Release(ticket); placed.Winner != nil {
+			w.voided(b)
+		}
+		return placed
+	}
+	w.require(b.inc.enclosed(), "P8", "%s was started after its fence", b.id)
+	w.desk.Started(w.clock(), ticket)
+	w.started(b)
+	b.inc.lease.Note(b.change(apiv1.State_running))
+	w.tell()
+	w.spawn(func() {
+		w.awaitExit(b)
+		w.desk.Release(ticket)
+	})
+	return placed
 }
 
 func (w *worker) awaitExit(b *box) {
@@ -219,7 +248,6 @@ func (w *worker) awaitExit(b *box) {
 		b.inc.lease.Note(exit)
 		w.tell()
 	}
-	w.used--
 }
 
 func (b *box) change(state apiv1.State) *nodev1.Change {

@@ -1,19 +1,12 @@
 package placement
 
-import (
-	"sync"
-
-	"github.com/swarmbox/swarmbox/internal/sandbox"
-)
+import "github.com/swarmbox/swarmbox/internal/sandbox"
 
 // Doubt is how much less room workers have than the view says. Each offer costs eight messages
 // however many sandboxes are in it, so an offer should take all the room that is surely there, and
 // no more. Every reply measures the view's error, refusal or not, so offers shrink before refusals
 // begin, and stay large on a full fleet whose view is good.
-type doubt struct {
-	mu                 sync.Mutex
-	slots, cpu, memory shortfall
-}
+type doubt struct{ slots, cpu, memory shortfall }
 
 // A shortfall is a moving mean of how much was missing. Room to spare counts as none missing.
 type shortfall float64
@@ -38,8 +31,6 @@ func (s shortfall) sure(room, unit int64) int64 {
 
 // learn takes how much room a worker lacked, of what was expected of it.
 func (d *doubt) learn(missing sandbox.Resources) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
 	d.slots.add(missing.Slots)
 	d.cpu.add(missing.CPUMillis)
 	d.memory.add(missing.MemoryMiB)
@@ -47,8 +38,6 @@ func (d *doubt) learn(missing sandbox.Resources) {
 
 // sure returns the part of some room that is very likely there.
 func (d *doubt) sure(room sandbox.Resources) sandbox.Resources {
-	d.mu.Lock()
-	defer d.mu.Unlock()
 	return sandbox.Resources{
 		Slots:     d.slots.sure(room.Slots, 1),
 		CPUMillis: d.cpu.sure(room.CPUMillis, sandbox.DefaultCPUMillis),

@@ -1,22 +1,18 @@
 package placement
 
 import (
-	"slices"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-const (
-	maxOffer = 64
-	shunFor  = time.Second
-)
+const maxOffer = 64
 
 // An Offer is some specs for one worker. It counts against the worker's room until it is answered.
 type Offer struct {
 	Specs []*sandbox.Spec
-	// LastResort asks the worker to wait for its undecided candidates, which hold the room.
+	// LastResort says that no trusted worker has room.
 	LastResort bool
 
 	cell     *cell
@@ -44,46 +40,40 @@ func (c *cell) take(w *worker, specs []*sandbox.Spec, limit sandbox.Resources) *
 // Conn is the connection to the offer's worker.
 func (o *Offer) Conn() Conn { return o.link.conn }
 
-// Slow keeps other calls away from the worker for a while, unless it answers.
-func (o *Offer) Slow() {
-	o.cell.mu.Lock()
-	defer o.cell.mu.Unlock()
-	o.link.shunned = time.Now().Add(shunFor)
-	o.worker.host.wasBusy(time.Now())
+// Slow is for an offer that should have been answered by now.
+func (o *Offer) Slow(now time.Time) {
+	o.cell.view.mu.Lock()
+	defer o.cell.view.mu.Unlock()
+	o.link.slowAt, o.worker.host.slowAt = now, now
 }
 
 // Answered ends the offer, with the worker's reply or with nil if there was none.
-func (o *Offer) Answered(resp *nodev1.PlaceResponse) {
-	o.cell.mu.Lock()
-	defer o.cell.mu.Unlock()
-	l, now := o.link, time.Now()
+func (o *Offer) Answered(now time.Time, resp *nodev1.PlaceResponse) {
+	v, l := o.cell.view, o.link
+	v.mu.Lock()
+	defer v.mu.Unlock()
 	l.offers, l.offered = l.offers-1, l.offered.Minus(o.shape)
-	if l.repliedAt.IsZero() && !slices.ContainsFunc(resp.GetPlacements(), (*nodev1.Placement).GetFresh) {
-		o.cell.view.gambles.AllowN(now, 1) // it was dialled for nothing
-	}
 	if resp != nil {
-		l.free, l.freeSoon, l.repliedAt = sandbox.ResourcesOf(resp.Free), sandbox.Resources{}, now
-		if resp.Behind == nodev1.PlaceResponse_NOTHING {
-			l.freeSoon = l.free.Plus(sandbox.ResourcesOf(resp.Undecided))
-		}
+		l.free, l.repliedAt = sandbox.ResourcesOf(resp.Free), now
 	}
-	if resp == nil || resp.Behind != nodev1.PlaceResponse_NOTHING {
-		l.shunned = now.Add(shunFor)
-	} else {
-		l.shunned = time.Time{}
-		o.cell.view.doubt.learn(o.expected.Minus(o.roomFound(resp)))
+	taken := o.taken(resp)
+	v.budget.earn(earnedPerSandbox * float64(taken.Slots))
+	switch {
+	case resp == nil || resp.Behind == nodev1.PlaceResponse_CLAIMS:
+		l.slowAt = now
+	case resp.Behind == nodev1.PlaceResponse_STARTS:
+		l.slowAt, o.worker.host.slowAt = now, now
+	default:
+		l.record, *o.worker.host = record{}, record{}
+		v.doubt.learn(o.expected.Minus(l.free).Minus(taken))
 	}
-	if resp.GetBehind() == nodev1.PlaceResponse_STARTS {
-		o.worker.host.wasBusy(now)
-	}
-	l.closeIfDone()
+	l.dropIfDone()
 }
 
-// roomFound is the room that the worker had before the offer took any.
-func (o *Offer) roomFound(resp *nodev1.PlaceResponse) sandbox.Resources {
-	room := sandbox.ResourcesOf(resp.Free)
-	for i, placed := range resp.Placements[:min(len(resp.Placements), len(o.Specs))] {
-		if placed.GetFresh() {
+// taken is the room of the sandboxes that the offer made.
+func (o *Offer) taken(resp *nodev1.PlaceResponse) (room sandbox.Resources) {
+	for i, placed := range resp.GetPlacements() {
+		if i < len(o.Specs) && placed.GetFresh() {
 			room = room.Plus(sandbox.Shape(o.Specs[i]))
 		}
 	}

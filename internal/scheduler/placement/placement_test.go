@@ -2,9 +2,9 @@ package placement
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +14,16 @@ import (
 )
 
 var small = &sandbox.Spec{CpuMillis: 1000, MemoryMib: 512}
+
+var now = time.Unix(1e9, 0)
+
+type noConn struct{}
+
+func (noConn) Drop() {}
+
+func newView(cells int) *View {
+	return NewView(cells, rand.New(rand.NewPCG(1, 0)), func(string) Conn { return noConn{} })
+}
 
 func columnsOf(free []uint32) *nodev1.Digest {
 	return &nodev1.Digest{
@@ -36,10 +46,10 @@ func digestOf(free ...uint32) *nodev1.Digest {
 }
 
 func viewOf(t *testing.T, digests ...*nodev1.Digest) *View {
-	v := NewView(len(digests), dialNothing)
+	v := newView(len(digests))
 	t.Cleanup(v.Close)
 	for cell, digest := range digests {
-		v.Update(uint32(cell), digest, true)
+		v.Update(now, uint32(cell), digest, true)
 	}
 	return v
 }
@@ -51,17 +61,17 @@ func TestOneSchedulerCanOfferEverySlotThroughABoundedPool(t *testing.T) {
 	}
 	v := viewOf(t, digestOf(free...))
 	for range 2 * len(free) {
-		offer := v.Search(0).next([]*sandbox.Spec{small})
+		offer := v.Search(0).next(now, []*sandbox.Spec{small})
 		require.Positive(t, free[offer.worker.index])
 		free[offer.worker.index]-- // the digest shares this slice, so the view is never stale
-		offer.Answered(&nodev1.PlaceResponse{Placements: []*nodev1.Placement{{Fresh: true}}, Free: v.cells[0].published(offer.worker).Proto()})
+		offer.Answered(now, &nodev1.PlaceResponse{Placements: []*nodev1.Placement{{Fresh: true}}, Free: v.cells[0].published(offer.worker).Proto()})
 		require.LessOrEqual(t, len(v.cells[0].pool), maxPool)
 	}
 }
 
 func TestAFullHomeCellSpillsIntoAnother(t *testing.T) {
 	v := viewOf(t, digestOf(0, 0), digestOf(0, 1))
-	offer := v.Search(0).next([]*sandbox.Spec{small, small})
+	offer := v.Search(0).next(now, []*sandbox.Spec{small, small})
 	require.Same(t, v.cells[1], offer.cell)
 	require.Equal(t, "w2", offer.worker.name)
 	require.Len(t, offer.Specs, 1)
@@ -69,44 +79,17 @@ func TestAFullHomeCellSpillsIntoAnother(t *testing.T) {
 
 func TestASearchDoesNotGoBackToAWorkerThatFailedIt(t *testing.T) {
 	search := viewOf(t, digestOf(70)).Search(0)
-	search.Avoid(search.next([]*sandbox.Spec{small}))
-	require.Nil(t, search.next([]*sandbox.Spec{small}))
-}
-
-func TestRoomThatAnUndecidedCandidateHoldsIsAskedForLastAndOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		v := viewOf(t, digestOf(1, 1))
-		search, specs := v.Search(0), []*sandbox.Spec{small}
-		refuse := func(offer *Offer, undecided sandbox.Resources) {
-			offer.Answered(&nodev1.PlaceResponse{Undecided: undecided.Proto()})
-			search.Avoid(offer)
-		}
-		held := search.next(specs)
-		refuse(held, sandbox.Shape(small))
-		full := search.next(specs)
-		require.False(t, held.LastResort || full.LastResort)
-		refuse(full, sandbox.Resources{})
-
-		again := search.next(specs)
-		require.True(t, again.LastResort)
-		require.Same(t, held.worker, again.worker)
-		refuse(again, sandbox.Shape(small))
-		require.Nil(t, search.next(specs))
-
-		for range probesPerS - 2 { // that search spent two
-			v.Search(0).next(specs).Answered(&nodev1.PlaceResponse{Undecided: sandbox.Shape(small).Proto()})
-		}
-		require.Nil(t, v.Search(0).next(specs), "they are as few as probes")
-	})
+	search.Avoid(search.next(now, []*sandbox.Spec{small}))
+	require.Nil(t, search.next(now, []*sandbox.Spec{small}))
 }
 
 func TestWorkersLeaveAndJoin(t *testing.T) {
 	v := viewOf(t, digestOf(1, 2, 3))
 	next := digestOf(1, 3, 4)
 	next.Left, next.Joined = []uint32{2}, digestOf(0, 0, 0, 0).Joined[3:]
-	v.Update(0, next, false)
+	v.Update(now, 0, next, false)
 	require.Empty(t, v.Owner(sandbox.ID{Incarnation: 2}))
-	_, workers := v.Describe(0, true, nil)
+	_, workers := v.Describe(now, 0, true, nil)
 	require.Len(t, workers, 3)
 	for _, w := range workers {
 		require.Equal(t, fmt.Sprint("w", w.Free.Slots), w.Name)
@@ -114,48 +97,64 @@ func TestWorkersLeaveAndJoin(t *testing.T) {
 }
 
 func TestNeverFitsNeedsTheWholeFleetInView(t *testing.T) {
-	v := NewView(2, dialNothing)
+	v := newView(2)
 	defer v.Close()
 	huge := &sandbox.Spec{CpuMillis: 71_000, MemoryMib: 512}
-	v.Update(0, digestOf(0), true)
+	v.Update(now, 0, digestOf(0), true)
 	require.False(t, v.NeverFits(huge))
-	v.Update(1, digestOf(), true)
+	v.Update(now, 1, digestOf(), true)
 	require.True(t, v.NeverFits(huge))
 	require.False(t, v.NeverFits(small))
 }
 
 func TestABusyHostIsPassedOverUnlessItHasTheOnlyRoom(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		digest := digestOf(70, 70, 70, 1)
-		digest.Joined[3].Host = "another"
-		search := viewOf(t, digest).Search(0)
-		busy := search.view.cells[0].take(search.view.cells[0].workers[0], []*sandbox.Spec{small}, sandbox.Resources{})
-		busy.Answered(&nodev1.PlaceResponse{Behind: nodev1.PlaceResponse_STARTS})
-		require.Equal(t, "w4", search.next([]*sandbox.Spec{small}).worker.name)
-		require.Contains(t, []string{"w2", "w3"}, search.next([]*sandbox.Spec{small}).worker.name)
-	})
+	digest := digestOf(70, 70, 70, 1)
+	digest.Joined[3].Host = "another"
+	search := viewOf(t, digest).Search(0)
+	busy := search.view.cells[0].take(search.view.cells[0].workers[0], []*sandbox.Spec{small}, sandbox.Resources{})
+	busy.Answered(now, &nodev1.PlaceResponse{Behind: nodev1.PlaceResponse_STARTS})
+	require.Equal(t, "w4", search.next(now, []*sandbox.Spec{small}).worker.name)
+	last := search.next(now, []*sandbox.Spec{small})
+	require.Contains(t, []string{"w2", "w3"}, last.worker.name)
+	require.True(t, last.LastResort)
+	require.False(t, search.next(now.Add(forgiveAfter), []*sandbox.Spec{small}).LastResort)
 }
 
 func TestAReplyOutranksADigestThatMayBeOlder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		v := viewOf(t, digestOf(5))
-		c := v.cells[0]
-		v.Search(0).next([]*sandbox.Spec{small}).Answered(&nodev1.PlaceResponse{})
-		for _, believed := range []int64{0, 5} {
-			time.Sleep(time.Second)
-			digest := columnsOf([]uint32{5})
-			digest.LingerMs = 1000
-			v.Update(0, digest, false)
-			require.Equal(t, believed, c.room(c.workers[0]).Slots)
-		}
-	})
+	v := viewOf(t, digestOf(5))
+	c := v.cells[0]
+	v.Search(0).next(now, []*sandbox.Spec{small}).Answered(now, &nodev1.PlaceResponse{})
+	for i, believed := range []int64{0, 5} {
+		digest := columnsOf([]uint32{5})
+		digest.LingerMs = 1000
+		v.Update(now.Add(time.Duration(i+1)*time.Second), 0, digest, false)
+		require.Equal(t, believed, c.room(c.workers[0]).Slots)
+	}
+}
+
+func TestGuessesLeaveBudgetForHedgesAndSandboxesEarnMore(t *testing.T) {
+	v := viewOf(t, digestOf(0))
+	for range maxSaved / 2 {
+		v.Search(0).next(now, []*sandbox.Spec{small}).Answered(now, &nodev1.PlaceResponse{})
+	}
+	require.Nil(t, v.Search(0).next(now, []*sandbox.Spec{small}), "probes are bounded")
+	for range maxSaved / 2 {
+		require.True(t, v.Afford(now))
+	}
+	require.False(t, v.Afford(now))
+
+	c := v.cells[0]
+	fresh := &nodev1.PlaceResponse{Placements: slices.Repeat([]*nodev1.Placement{{Fresh: true}}, 6)}
+	c.take(c.workers[0], slices.Repeat([]*sandbox.Spec{small}, 6), c.workers[0].capacity).Answered(now, fresh)
+	require.True(t, v.Afford(now))
+	require.False(t, v.Afford(now))
 }
 
 func TestRoomIsKeptOnTheWorkerNearestToHavingIt(t *testing.T) {
 	digest := digestOf(3, 20, 2)
-	digest.Wanted = []*nodev1.Digest_Want{{Shape: sandbox.Shape(specOf(32)).Proto(), Workers: 1}}
+	digest.Wanted = []*nodev1.Digest_Want{{Shape: sandbox.Resources{Slots: 1, CPUMillis: 32_000, MemoryMiB: 32 * 512}.Proto(), Workers: 1}}
 	var offered int
-	for _, offer := range viewOf(t, digest).Search(0).Offers(slices.Repeat([]*sandbox.Spec{small}, 25)) {
+	for _, offer := range viewOf(t, digest).Search(0).Offers(now, slices.Repeat([]*sandbox.Spec{small}, 25)) {
 		if offer != nil {
 			require.NotEqual(t, "w2", offer.worker.name)
 			offered++
@@ -172,7 +171,7 @@ func TestSchedulersThatStartBeforeTheFleetDoNotAllHoldItsFirstWorkers(t *testing
 		for joined := first; joined < all; joined += first {
 			next := digestOf(make([]uint32, joined+first)...)
 			next.Joined = next.Joined[joined:]
-			v.Update(0, next, false)
+			v.Update(now, 0, next, false)
 		}
 		require.Len(t, v.cells[0].pool, minPool)
 		for _, w := range v.cells[0].pool {

@@ -1,11 +1,8 @@
 package placement
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
-
-	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
@@ -13,36 +10,27 @@ import (
 // A scheduler talks to a bounded pool of workers, which moves on as they fill. A full mesh would be
 // millions of connections.
 const (
-	maxPool        = 1024
-	minPool        = 64
+	minPool, maxPool = 64, 1024
+	// However many cells there are, each has this many, and may have four times as many.
 	minPoolPerCell = 8
-	maxPoolPerCell = 32 // the least that the bound can be, however many cells there are
-	// dialsPerS bounds how fast the pool moves while it still has room in it. It moves only to a
-	// worker with over dialGain times the room.
-	dialsPerS = 64
-	dialGain  = 2
-	// When the pool has no room, a worker whose room is sure is always dialled. The rest are gambles,
-	// which on an overloaded fleet are mostly lost. These bound the lost ones.
-	gamblesPerS     = 64
-	maxSavedGambles = 256
+	// While the pool has room in it, it moves only to a worker with over this many times the room.
+	dialGain = 2
 )
 
 // A Conn is a connection to a worker.
 type Conn interface {
-	grpc.ClientConnInterface
-	Connect()
-	Close() error
+	// Drop closes it, without waiting.
+	Drop()
 }
 
 // A link is a connection to a worker, and what the scheduler has learnt over it.
 type link struct {
+	record
 	conn      Conn
 	offers    int // unanswered
 	offered   sandbox.Resources
 	free      sandbox.Resources
-	freeSoon  sandbox.Resources // if its undecided candidates all lose
 	repliedAt time.Time
-	shunned   time.Time // until when, for being slow or unreachable
 	dropped   bool
 }
 
@@ -58,11 +46,13 @@ func (c *cell) room(w *worker) sandbox.Resources {
 	}
 }
 
+func (c *cell) anyWorker() *worker { return c.workers[c.view.random.IntN(len(c.workers))] }
+
 // fillPool dials ahead, so that the first creates do not wait for connections.
 func (c *cell) fillPool() {
 	want := min(max(minPool/len(c.view.cells), minPoolPerCell), len(c.workers))
 	for len(c.pool) < want {
-		c.connect(c.workers[rand.N(len(c.workers))])
+		c.connect(c.anyWorker())
 	}
 }
 
@@ -70,7 +60,7 @@ func (c *cell) fillPool() {
 // started before the fleet would all hold its first few workers, and send them the first creates.
 func (c *cell) resample(newcomers []*worker) {
 	for _, w := range slices.Clone(c.pool) {
-		if i := rand.N(len(c.workers)); i < len(newcomers) && w.link.repliedAt.IsZero() && w.link.offers == 0 {
+		if i := c.view.random.IntN(len(c.workers)); i < len(newcomers) && w.link.repliedAt.IsZero() && w.link.offers == 0 {
 			c.disconnect(w)
 			c.connect(newcomers[i])
 		}
@@ -81,11 +71,10 @@ func (c *cell) connect(w *worker) {
 	if w.link != nil {
 		return
 	}
-	if len(c.pool) >= max(maxPool/len(c.view.cells), maxPoolPerCell) {
+	if len(c.pool) >= max(maxPool/len(c.view.cells), 4*minPoolPerCell) {
 		c.disconnect(slices.MinFunc(c.pool, func(a, b *worker) int { return int(c.room(a).Slots - c.room(b).Slots) }))
 	}
 	w.link = &link{conn: c.view.dial(w.address)}
-	w.link.conn.Connect()
 	c.pool = append(c.pool, w)
 }
 
@@ -95,12 +84,12 @@ func (c *cell) disconnect(w *worker) {
 	}
 	c.pool = slices.DeleteFunc(c.pool, func(other *worker) bool { return other == w })
 	w.link.dropped = true
-	w.link.closeIfDone()
+	w.link.dropIfDone()
 	w.link = nil
 }
 
-func (l *link) closeIfDone() {
+func (l *link) dropIfDone() {
 	if l.dropped && l.offers == 0 {
-		go l.conn.Close()
+		l.conn.Drop()
 	}
 }

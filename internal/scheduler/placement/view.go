@@ -2,16 +2,16 @@
 //
 // The view is always somewhat stale, and shared with no other scheduler. So choices are random,
 // leaning towards room, and a worker that turns out to be full simply refuses. choose.go picks a
-// worker, doubt.go says how much to offer it, and keep.go leaves room for large sandboxes.
+// worker, trust.go passes over those that are slow, doubt.go says how much to offer, keep.go leaves room
+// for large sandboxes, and budget.go bounds the guesses. It does no I/O and reads no clock.
 package placement
 
 import (
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -26,23 +26,20 @@ const digestLag = 200 * time.Millisecond
 
 // A View is safe for concurrent use.
 type View struct {
-	dial    func(address string) Conn
-	cells   []*cell
-	heard   atomic.Int32 // cells that have a digest
-	doubt   doubt
-	hosts   hosts
-	gambles *rate.Limiter
+	dial  func(address string) Conn
+	cells []*cell
 
-	mu    sync.RWMutex // taken after a cell's
-	kinds []*kind      // all that it has seen, or that a ledger remembered
+	mu     sync.Mutex // guards the cells too
+	random *rand.Rand
+	heard  int     // cells that have a digest
+	kinds  []*kind // all that it has seen, or that a ledger remembered
+	doubt  doubt
+	hosts  hosts
+	budget budget
 }
 
 type cell struct {
-	view   *View
-	probes *rate.Limiter
-	dials  *rate.Limiter
-
-	mu      sync.Mutex
+	view    *View
 	digest  *nodev1.Digest
 	heardAt time.Time
 	asOf    time.Time // when the oldest news in the digest may have been true
@@ -52,24 +49,20 @@ type cell struct {
 	pool    []*worker      // those that it is connected to
 }
 
-// NewView returns a view that knows no workers.
-func NewView(cells int, dial func(address string) Conn) *View {
-	v := &View{dial: dial, gambles: rate.NewLimiter(gamblesPerS, maxSavedGambles)}
+// NewView returns a view that knows no workers. dial must not wait.
+func NewView(cells int, random *rand.Rand, dial func(address string) Conn) *View {
+	v := &View{dial: dial, random: random}
 	for range cells {
-		v.cells = append(v.cells, &cell{
-			view:   v,
-			probes: rate.NewLimiter(probesPerS, probesPerS),
-			dials:  rate.NewLimiter(rate.Limit(dialsPerS)/rate.Limit(cells), minPoolPerCell),
-		})
+		v.cells = append(v.cells, &cell{view: v})
 	}
 	return v
 }
 
 // Update takes a cell's next digest. The first of a stream replaces the list of workers.
-func (v *View) Update(number uint32, digest *nodev1.Digest, first bool) {
+func (v *View) Update(now time.Time, number uint32, digest *nodev1.Digest, first bool) {
 	c := v.cells[number]
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	v.mu.Lock()
+	defer v.mu.Unlock()
 	if first || len(digest.Joined)+len(digest.Left) > 0 {
 		c.updateWorkers(digest, first)
 	}
@@ -78,9 +71,9 @@ func (v *View) Update(number uint32, digest *nodev1.Digest, first bool) {
 	}
 	digest.Joined, digest.Left, digest.Absent = nil, nil, nil
 	if c.digest == nil {
-		v.heard.Add(1)
+		v.heard++
 	}
-	c.digest, c.heardAt = digest, time.Now()
+	c.digest, c.heardAt = digest, now
 	c.asOf = c.heardAt.Add(-digestLag - time.Duration(digest.LingerMs)*time.Millisecond)
 	c.most = sandbox.Resources{Slots: most(digest.Slots), CPUMillis: most(digest.CpuMillis), MemoryMiB: most(digest.MemoryMib)}
 	c.fillPool()
@@ -108,8 +101,8 @@ func (c *cell) updateWorkers(digest *nodev1.Digest, first bool) {
 		delete(gone, info.Incarnation)
 		c.workers = append(c.workers, w)
 	}
-	for _, w := range gone {
-		c.disconnect(w)
+	for _, number := range slices.Sorted(maps.Keys(gone)) {
+		c.disconnect(gone[number])
 	}
 	for i, w := range c.workers {
 		w.index = i
@@ -138,30 +131,31 @@ func (c *cell) published(w *worker) sandbox.Resources {
 // NeverFits reports whether no worker that this scheduler has heard of, up or down, could run the spec,
 // even when empty. It says false unless it has the whole fleet in view.
 func (v *View) NeverFits(spec *sandbox.Spec) bool {
-	v.mu.RLock()
-	never := len(v.kinds) > 0 && !slices.ContainsFunc(v.kinds, func(k *kind) bool { return k.suits(spec) })
-	v.mu.RUnlock()
-	return never && v.Complete()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.heard == len(v.cells) && len(v.kinds) > 0 && !slices.ContainsFunc(v.kinds, func(k *kind) bool { return k.suits(spec) })
 }
 
 // Complete reports whether every cell has been heard from at some time.
 func (v *View) Complete() bool {
-	return int(v.heard.Load()) == len(v.cells)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.heard == len(v.cells)
 }
 
 // Collectors returns the addresses of a cell's collectors.
 func (v *View) Collectors(cell uint32) []string {
 	c := v.cells[cell]
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	v.mu.Lock()
+	defer v.mu.Unlock()
 	return c.digest.GetCollectors()
 }
 
 // Owner returns the address of a sandbox's worker, or "" if its incarnation is not in view.
 func (v *View) Owner(id sandbox.ID) string {
 	c := v.cells[id.Cell]
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	v.mu.Lock()
+	defer v.mu.Unlock()
 	i, found := slices.BinarySearchFunc(c.workers, id.Incarnation, func(w *worker, n uint32) int { return int(w.incarnation) - int(n) })
 	if !found {
 		return ""
@@ -170,10 +164,10 @@ func (v *View) Owner(id sandbox.ID) string {
 }
 
 // Describe returns what the view has of one cell, and of its workers if they are wanted.
-func (v *View) Describe(number uint32, withWorkers bool, seats []*nodev1.Seat) (*apiv1.Fleet_Cell, []*apiv1.Fleet_Worker) {
+func (v *View) Describe(now time.Time, number uint32, withWorkers bool, seats []*nodev1.Seat) (*apiv1.Fleet_Cell, []*apiv1.Fleet_Worker) {
 	c := v.cells[number]
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	v.mu.Lock()
+	defer v.mu.Unlock()
 	var workers []*apiv1.Fleet_Worker
 	var capacity, free sandbox.Resources
 	for _, w := range c.workers {
@@ -187,18 +181,18 @@ func (v *View) Describe(number uint32, withWorkers bool, seats []*nodev1.Seat) (
 		}
 	}
 	return &apiv1.Fleet_Cell{
-		Cell: number, Reachable: time.Since(c.heardAt) < SilentAfter, Leader: c.digest.GetLeader(), Collectors: c.digest.GetCollectors(),
+		Cell: number, Reachable: now.Sub(c.heardAt) < SilentAfter, Leader: c.digest.GetLeader(), Collectors: c.digest.GetCollectors(),
 		Workers: uint32(len(c.workers)), Capacity: capacity.Proto(), Free: free.Proto(), Counts: c.digest.GetCounts(), Backlog: c.digest.GetBacklog(),
 	}, workers
 }
 
 // Close closes every connection.
 func (v *View) Close() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
 	for _, c := range v.cells {
-		c.mu.Lock()
 		for len(c.pool) > 0 {
 			c.disconnect(c.pool[0])
 		}
-		c.mu.Unlock()
 	}
 }

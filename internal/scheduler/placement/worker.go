@@ -10,7 +10,7 @@ import (
 // A worker is one incarnation in view. There are tens of thousands, so they share what they can.
 type worker struct {
 	*kind
-	host             *host
+	host             *record
 	name, address    string
 	boot             uint64
 	incarnation, pid uint32
@@ -35,8 +35,6 @@ func (v *View) newWorker(info *nodev1.WorkerInfo) *worker {
 }
 
 func (v *View) kindOf(info *nodev1.WorkerInfo) *kind {
-	v.mu.Lock()
-	defer v.mu.Unlock()
 	capacity := sandbox.ResourcesOf(info.Capacity)
 	for _, k := range v.kinds {
 		if k.capacity == capacity && slices.Equal(k.roots, info.Roots) && k.runtime == info.Runtime {

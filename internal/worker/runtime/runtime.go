@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -17,9 +18,6 @@ var ErrFenced = errors.New("the enclosure is fenced")
 // ErrEnded is the conflict that a Process answers with once its sandbox has ended.
 var ErrEnded = sandbox.Conflict("the sandbox has ended")
 
-// MaxStartWait is how long a start may take before the worker stops accepting more.
-const MaxStartWait = 400 * time.Millisecond
-
 // A Runtime belongs to one worker. By the time it is open, whatever an earlier run of that worker
 // left behind is dead.
 type Runtime interface {
@@ -27,9 +25,8 @@ type Runtime interface {
 	Name() string
 	// Roots names the root filesystems that a spec may ask for, besides the default.
 	Roots() []string
-	// ReserveStart takes a place among the starts that all the workers of this host have yet to make.
-	// It returns nil if those are too many or are running late, and otherwise what gives the place back.
-	ReserveStart() (release func())
+	// Host counts the starts of all the workers that share this kernel.
+	Host() admission.Host
 	// Enclose makes an empty enclosure. A worker has at most one open at a time.
 	Enclose(deadline time.Time) (Enclosure, error)
 	Close() error

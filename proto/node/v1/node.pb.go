@@ -24,13 +24,15 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// What a worker is so far behind with that it refuses, though it may have room.
+// What a worker is behind with. If it refused because of that, it may accept a moment later.
 type PlaceResponse_Behind int32
 
 const (
 	PlaceResponse_NOTHING PlaceResponse_Behind = 0
 	PlaceResponse_STARTS  PlaceResponse_Behind = 1
 	PlaceResponse_CLAIMS  PlaceResponse_Behind = 2
+	// Candidates that may yet lose their keys hold the room. It is counted as free.
+	PlaceResponse_DECISIONS PlaceResponse_Behind = 3
 )
 
 // Enum value maps for PlaceResponse_Behind.
@@ -39,11 +41,13 @@ var (
 		0: "NOTHING",
 		1: "STARTS",
 		2: "CLAIMS",
+		3: "DECISIONS",
 	}
 	PlaceResponse_Behind_value = map[string]int32{
-		"NOTHING": 0,
-		"STARTS":  1,
-		"CLAIMS":  2,
+		"NOTHING":   0,
+		"STARTS":    1,
+		"CLAIMS":    2,
+		"DECISIONS": 3,
 	}
 )
 
@@ -247,7 +251,7 @@ type PlaceRequest struct {
 	Specs []*v1.CreateRequest `protobuf:"bytes,1,rep,name=specs,proto3" json:"specs,omitempty"`
 	// The home cell's panel, as the scheduler knows it.
 	Panel *Panel `protobuf:"bytes,2,opt,name=panel,proto3" json:"panel,omitempty"`
-	// No other worker has room. If undecided candidates hold this one's, it waits a moment for them.
+	// No worker that has been prompt has room, so this one is to accept even if its starts are late.
 	LastResort    bool `protobuf:"varint,3,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -369,12 +373,10 @@ func (x *Placement) GetRefusal() string {
 }
 
 type PlaceResponse struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Placements []*Placement           `protobuf:"bytes,1,rep,name=placements,proto3" json:"placements,omitempty"`
-	Free       *v1.Resources          `protobuf:"bytes,2,opt,name=free,proto3" json:"free,omitempty"`
-	Behind     PlaceResponse_Behind   `protobuf:"varint,3,opt,name=behind,proto3,enum=swarmbox.node.v1.PlaceResponse_Behind" json:"behind,omitempty"`
-	// Room that is held by candidates which may yet lose their keys.
-	Undecided     *v1.Resources `protobuf:"bytes,4,opt,name=undecided,proto3" json:"undecided,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Placements    []*Placement           `protobuf:"bytes,1,rep,name=placements,proto3" json:"placements,omitempty"`
+	Free          *v1.Resources          `protobuf:"bytes,2,opt,name=free,proto3" json:"free,omitempty"`
+	Behind        PlaceResponse_Behind   `protobuf:"varint,3,opt,name=behind,proto3,enum=swarmbox.node.v1.PlaceResponse_Behind" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,13 +430,6 @@ func (x *PlaceResponse) GetBehind() PlaceResponse_Behind {
 		return x.Behind
 	}
 	return PlaceResponse_NOTHING
-}
-
-func (x *PlaceResponse) GetUndecided() *v1.Resources {
-	if x != nil {
-		return x.Undecided
-	}
-	return nil
 }
 
 // Binding ties a key to a sandbox. With no ID it only names the key.
@@ -4206,20 +4201,20 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\tPlacement\x121\n" +
 	"\x06winner\x18\x01 \x01(\v2\x19.swarmbox.node.v1.BindingR\x06winner\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\"\x9d\x02\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"\xfc\x01\n" +
 	"\rPlaceResponse\x12;\n" +
 	"\n" +
 	"placements\x18\x01 \x03(\v2\x1b.swarmbox.node.v1.PlacementR\n" +
 	"placements\x12*\n" +
 	"\x04free\x18\x02 \x01(\v2\x16.swarmbox.v1.ResourcesR\x04free\x12>\n" +
-	"\x06behind\x18\x03 \x01(\x0e2&.swarmbox.node.v1.PlaceResponse.BehindR\x06behind\x124\n" +
-	"\tundecided\x18\x04 \x01(\v2\x16.swarmbox.v1.ResourcesR\tundecided\"-\n" +
+	"\x06behind\x18\x03 \x01(\x0e2&.swarmbox.node.v1.PlaceResponse.BehindR\x06behind\"<\n" +
 	"\x06Behind\x12\v\n" +
 	"\aNOTHING\x10\x00\x12\n" +
 	"\n" +
 	"\x06STARTS\x10\x01\x12\n" +
 	"\n" +
-	"\x06CLAIMS\x10\x02\"\xb6\x01\n" +
+	"\x06CLAIMS\x10\x02\x12\r\n" +
+	"\tDECISIONS\x10\x03J\x04\b\x04\x10\x05\"\xb6\x01\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12$\n" +
 	"\x02id\x18\x02 \x01(\v2\x14.swarmbox.node.v1.IDR\x02id\x12\x1b\n" +
@@ -4656,138 +4651,137 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	5,   // 3: swarmbox.node.v1.PlaceResponse.placements:type_name -> swarmbox.node.v1.Placement
 	63,  // 4: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
 	0,   // 5: swarmbox.node.v1.PlaceResponse.behind:type_name -> swarmbox.node.v1.PlaceResponse.Behind
-	63,  // 6: swarmbox.node.v1.PlaceResponse.undecided:type_name -> swarmbox.v1.Resources
-	3,   // 7: swarmbox.node.v1.Binding.id:type_name -> swarmbox.node.v1.ID
-	8,   // 8: swarmbox.node.v1.Panel.seats:type_name -> swarmbox.node.v1.Seat
-	8,   // 9: swarmbox.node.v1.Panel.sources:type_name -> swarmbox.node.v1.Seat
-	9,   // 10: swarmbox.node.v1.RelayRequest.panel:type_name -> swarmbox.node.v1.Panel
-	7,   // 11: swarmbox.node.v1.RelayRequest.claims:type_name -> swarmbox.node.v1.Binding
-	7,   // 12: swarmbox.node.v1.Outcome.other:type_name -> swarmbox.node.v1.Binding
-	11,  // 13: swarmbox.node.v1.RelayResponse.outcomes:type_name -> swarmbox.node.v1.Outcome
-	9,   // 14: swarmbox.node.v1.RelayResponse.panel:type_name -> swarmbox.node.v1.Panel
-	7,   // 15: swarmbox.node.v1.ClaimRequest.claims:type_name -> swarmbox.node.v1.Binding
-	1,   // 16: swarmbox.node.v1.ClaimResponse.standing:type_name -> swarmbox.node.v1.ClaimResponse.Standing
-	7,   // 17: swarmbox.node.v1.ClaimResponse.held:type_name -> swarmbox.node.v1.Binding
-	9,   // 18: swarmbox.node.v1.ClaimResponse.panel:type_name -> swarmbox.node.v1.Panel
-	7,   // 19: swarmbox.node.v1.CopyChunk.bindings:type_name -> swarmbox.node.v1.Binding
-	63,  // 20: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
-	17,  // 21: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	64,  // 22: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
-	65,  // 23: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
-	57,  // 24: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
-	20,  // 25: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	63,  // 26: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	63,  // 27: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
-	9,   // 28: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
-	17,  // 29: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	58,  // 30: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	58,  // 31: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	58,  // 32: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
-	9,   // 33: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	66,  // 34: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	59,  // 35: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
-	17,  // 36: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
-	3,   // 37: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	67,  // 38: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	68,  // 39: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	43,  // 40: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
-	26,  // 41: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	64,  // 42: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	3,   // 43: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	67,  // 44: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	30,  // 45: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
-	7,   // 46: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	7,   // 47: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	9,   // 48: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	3,   // 49: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
-	2,   // 50: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	7,   // 51: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	20,  // 52: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
-	38,  // 53: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
-	41,  // 54: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
-	41,  // 55: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
-	43,  // 56: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
-	3,   // 57: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	41,  // 58: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	60,  // 59: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	43,  // 60: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	3,   // 61: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	3,   // 62: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	54,  // 63: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	61,  // 64: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	41,  // 65: swarmbox.node.v1.Volume.copies:type_name -> swarmbox.node.v1.Segment
-	63,  // 66: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	20,  // 67: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	43,  // 68: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	4,   // 69: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
-	69,  // 70: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	70,  // 71: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	71,  // 72: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	72,  // 73: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	73,  // 74: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	10,  // 75: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
-	13,  // 76: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
-	15,  // 77: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
-	18,  // 78: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	21,  // 79: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	23,  // 80: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	25,  // 81: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	28,  // 82: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	74,  // 83: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	75,  // 84: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	31,  // 85: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	32,  // 86: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	34,  // 87: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	35,  // 88: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	37,  // 89: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	75,  // 90: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	48,  // 91: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	50,  // 92: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	52,  // 93: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	53,  // 94: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	56,  // 95: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.Volume
-	47,  // 96: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	42,  // 97: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	39,  // 98: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	43,  // 99: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	45,  // 100: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
-	6,   // 101: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	75,  // 102: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	76,  // 103: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	77,  // 104: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.v1.File
-	75,  // 105: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	75,  // 106: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	12,  // 107: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
-	14,  // 108: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	16,  // 109: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	19,  // 110: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	22,  // 111: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	24,  // 112: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	27,  // 113: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	29,  // 114: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	78,  // 115: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	30,  // 116: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	75,  // 117: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	33,  // 118: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	16,  // 119: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	36,  // 120: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	75,  // 121: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	75,  // 122: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	49,  // 123: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	51,  // 124: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	55,  // 125: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	55,  // 126: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	75,  // 127: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	75,  // 128: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	42,  // 129: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	40,  // 130: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
-	44,  // 131: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	46,  // 132: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
-	101, // [101:133] is the sub-list for method output_type
-	69,  // [69:101] is the sub-list for method input_type
-	69,  // [69:69] is the sub-list for extension type_name
-	69,  // [69:69] is the sub-list for extension extendee
-	0,   // [0:69] is the sub-list for field type_name
+	3,   // 6: swarmbox.node.v1.Binding.id:type_name -> swarmbox.node.v1.ID
+	8,   // 7: swarmbox.node.v1.Panel.seats:type_name -> swarmbox.node.v1.Seat
+	8,   // 8: swarmbox.node.v1.Panel.sources:type_name -> swarmbox.node.v1.Seat
+	9,   // 9: swarmbox.node.v1.RelayRequest.panel:type_name -> swarmbox.node.v1.Panel
+	7,   // 10: swarmbox.node.v1.RelayRequest.claims:type_name -> swarmbox.node.v1.Binding
+	7,   // 11: swarmbox.node.v1.Outcome.other:type_name -> swarmbox.node.v1.Binding
+	11,  // 12: swarmbox.node.v1.RelayResponse.outcomes:type_name -> swarmbox.node.v1.Outcome
+	9,   // 13: swarmbox.node.v1.RelayResponse.panel:type_name -> swarmbox.node.v1.Panel
+	7,   // 14: swarmbox.node.v1.ClaimRequest.claims:type_name -> swarmbox.node.v1.Binding
+	1,   // 15: swarmbox.node.v1.ClaimResponse.standing:type_name -> swarmbox.node.v1.ClaimResponse.Standing
+	7,   // 16: swarmbox.node.v1.ClaimResponse.held:type_name -> swarmbox.node.v1.Binding
+	9,   // 17: swarmbox.node.v1.ClaimResponse.panel:type_name -> swarmbox.node.v1.Panel
+	7,   // 18: swarmbox.node.v1.CopyChunk.bindings:type_name -> swarmbox.node.v1.Binding
+	63,  // 19: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	17,  // 20: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	64,  // 21: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
+	65,  // 22: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
+	57,  // 23: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
+	20,  // 24: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
+	63,  // 25: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	63,  // 26: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	9,   // 27: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
+	17,  // 28: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
+	58,  // 29: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	58,  // 30: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	58,  // 31: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	9,   // 32: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
+	66,  // 33: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	59,  // 34: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	17,  // 35: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
+	3,   // 36: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	67,  // 37: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	68,  // 38: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	43,  // 39: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	26,  // 40: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
+	64,  // 41: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	3,   // 42: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	67,  // 43: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	30,  // 44: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
+	7,   // 45: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	7,   // 46: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	9,   // 47: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	3,   // 48: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	2,   // 49: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
+	7,   // 50: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	20,  // 51: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
+	38,  // 52: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
+	41,  // 53: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
+	41,  // 54: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
+	43,  // 55: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
+	3,   // 56: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
+	41,  // 57: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	60,  // 58: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	43,  // 59: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	3,   // 60: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	3,   // 61: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	54,  // 62: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	61,  // 63: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	41,  // 64: swarmbox.node.v1.Volume.copies:type_name -> swarmbox.node.v1.Segment
+	63,  // 65: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	20,  // 66: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	43,  // 67: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	4,   // 68: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
+	69,  // 69: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
+	70,  // 70: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	71,  // 71: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	72,  // 72: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	73,  // 73: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	10,  // 74: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
+	13,  // 75: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
+	15,  // 76: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
+	18,  // 77: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	21,  // 78: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	23,  // 79: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	25,  // 80: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	28,  // 81: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	74,  // 82: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	75,  // 83: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	31,  // 84: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	32,  // 85: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	34,  // 86: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	35,  // 87: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	37,  // 88: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	75,  // 89: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	48,  // 90: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	50,  // 91: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	52,  // 92: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	53,  // 93: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	56,  // 94: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.Volume
+	47,  // 95: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	42,  // 96: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	39,  // 97: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	43,  // 98: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	45,  // 99: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
+	6,   // 100: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	75,  // 101: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	76,  // 102: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	77,  // 103: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.v1.File
+	75,  // 104: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	75,  // 105: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	12,  // 106: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
+	14,  // 107: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	16,  // 108: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	19,  // 109: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	22,  // 110: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	24,  // 111: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	27,  // 112: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	29,  // 113: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	78,  // 114: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	30,  // 115: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	75,  // 116: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	33,  // 117: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	16,  // 118: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	36,  // 119: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	75,  // 120: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	75,  // 121: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	49,  // 122: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	51,  // 123: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	55,  // 124: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	55,  // 125: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	75,  // 126: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	75,  // 127: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	42,  // 128: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	40,  // 129: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	44,  // 130: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	46,  // 131: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	100, // [100:132] is the sub-list for method output_type
+	68,  // [68:100] is the sub-list for method input_type
+	68,  // [68:68] is the sub-list for extension type_name
+	68,  // [68:68] is the sub-list for extension extendee
+	0,   // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_node_proto_init() }

@@ -53,8 +53,6 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 }
 
 func (r *linuxRuntime) enclose(deadline time.Time) (*enclosure, error) {
-	// On a host whose workers are all restarting, this is late before any sandbox can be.
-	defer r.gate.finish(r.gate.begin())
 	e := &enclosure{
 		linuxRuntime: r, deadline: deadline,
 		reaped: make(chan struct{}), empty: make(chan struct{}),

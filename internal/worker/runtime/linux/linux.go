@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/helper"
 )
@@ -50,6 +51,7 @@ type linuxRuntime struct {
 	dirLock  *os.File
 	seat     *seat
 	gate     *gate
+	host     admission.Host
 	program  *os.File // the helper's executable
 	slots    *slotPool
 	networks chan *os.File // namespaces that are as good as new
@@ -116,6 +118,9 @@ func (r *linuxRuntime) joinHost(hostDir, dir string) (err error) {
 	r.undo = append(r.undo, r.dirLock.Close)
 	owner, err := ownerOf(r.dirLock)
 	if err != nil {
+		return err
+	}
+	if r.host, err = openStarts(hostDir); err != nil {
 		return err
 	}
 	if r.gate, err = openGate(hostDir); err != nil {
@@ -196,7 +201,7 @@ func sealedFile(name string, content []byte) (*os.File, error) {
 
 func (r *linuxRuntime) Name() string { return "linux" }
 
-func (r *linuxRuntime) ReserveStart() func() { return r.gate.reserve() }
+func (r *linuxRuntime) Host() admission.Host { return r.host }
 
 func (r *linuxRuntime) Roots() []string {
 	return slices.Sorted(maps.Keys(r.roots))[1:] // the default's name is empty

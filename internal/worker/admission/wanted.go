@@ -1,6 +1,8 @@
-package worker
+package admission
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -31,8 +33,8 @@ func (w wanted) note(shape, capacity sandbox.Resources, now time.Time) {
 }
 
 func (w wanted) recent(now time.Time) (shapes []*apiv1.Resources) {
-	for class, want := range w {
-		if now.After(want.until) {
+	for _, class := range slices.Sorted(maps.Keys(w)) {
+		if want := w[class]; now.After(want.until) {
 			delete(w, class)
 		} else {
 			shapes = append(shapes, want.shape.Proto())

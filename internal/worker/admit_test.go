@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"testing"
 	"time"
 
@@ -32,32 +33,37 @@ func (l slowLedger) Decide(ctx context.Context, req *nodev1.DecideRequest) (*nod
 	return l.yesLedger.Decide(ctx, req)
 }
 
-func TestALastResortGetsTheRoomThatALoserHeld(t *testing.T) {
+func TestTheRoomThatALoserHoldsIsPromisedAndThenGiven(t *testing.T) {
 	ledger := slowLedger{lose: make(chan struct{})}
 	worker := startWorker(t, ledger, sandbox.Resources{Slots: 1, CPUMillis: 1000, MemoryMiB: 512})
-	request := func(run string, lastResort bool) *nodev1.PlaceRequest {
+	request := func(run string) *nodev1.PlaceRequest {
 		spec := &sandbox.Spec{Run: run, Key: "k", Command: []string{"sleep", "600"}}
 		require.NoError(t, sandbox.Normalize(spec))
-		return &nodev1.PlaceRequest{Specs: []*sandbox.Spec{spec}, LastResort: lastResort}
+		return &nodev1.PlaceRequest{Specs: []*sandbox.Spec{spec}}
 	}
-	place := func(run string, lastResort bool) *nodev1.PlaceResponse {
-		resp, err := worker.Place(t.Context(), request(run, lastResort))
+	place := func(run string) *nodev1.PlaceResponse {
+		resp, err := worker.Place(t.Context(), request(run))
 		require.NoError(t, err)
 		return resp
 	}
-	go worker.Place(t.Context(), request("raced", false))
+	var raced sync.WaitGroup
+	raced.Go(func() { _, _ = worker.Place(t.Context(), request("raced")) })
 	require.Eventually(t, func() bool {
 		resp, _ := worker.Place(t.Context(), &nodev1.PlaceRequest{})
-		return resp.GetUndecided().GetSlots() == 1
+		return resp.GetFree().GetSlots() == 0
 	}, time.Minute, time.Millisecond)
-	require.NotEmpty(t, place("next", false).Placements[0].Refusal)
+	early := place("next")
+	require.NotEmpty(t, early.Placements[0].Refusal)
+	require.Equal(t, nodev1.PlaceResponse_DECISIONS, early.Behind)
+	require.EqualValues(t, 1, early.Free.Slots)
 
-	time.AfterFunc(maxUndecidedWait/25, func() { close(ledger.lose) })
-	require.True(t, place("next", true).Placements[0].Fresh)
+	close(ledger.lose)
+	raced.Wait()
+	require.True(t, place("next").Placements[0].Fresh)
 
-	full := place("excess", true)
+	full := place("excess")
 	require.Equal(t, "it is full", full.Placements[0].Refusal)
-	require.Zero(t, full.Undecided.Slots)
+	require.Equal(t, nodev1.PlaceResponse_NOTHING, full.Behind)
 }
 
 // startWorker returns once a worker with simulated sandboxes has its lease.

@@ -1,0 +1,82 @@
+package traffic
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/scheduler/placing"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// offerLoad schedules every call, open loop, and returns when the last phase ends.
+func (w *world) offerLoad() (end time.Duration) {
+	for _, phase := range w.Phases {
+		from, until := end, end+phase.Length
+		var next func(at time.Duration)
+		next = func(at time.Duration) {
+			if at += w.about(time.Duration(float64(time.Second) * float64(phase.Batch) / phase.PerS)); at < until {
+				w.timeline.Add(from+(at-from).Truncate(phase.Every), func() {
+					w.call(w.newJobs(phase.Batch))
+					next(at)
+				})
+			}
+		}
+		if end = until; phase.PerS > 0 {
+			next(from)
+		}
+	}
+	return end
+}
+
+func (w *world) newJobs(n int) []*Job {
+	parts := 0
+	for _, shape := range w.Shapes {
+		parts += shape.Count
+	}
+	for range n {
+		job := &Job{Size: 1, SentAt: w.now}
+		for i, draw := 0, w.random.IntN(max(parts, 1)); draw >= 0 && parts > 0; i++ {
+			job.Size, draw = w.Shapes[i].Size, draw-w.Shapes[i].Count
+		}
+		binary.BigEndian.PutUint64(job.key[:], w.random.Uint64())
+		binary.BigEndian.PutUint64(job.key[8:], uint64(len(w.Jobs)))
+		job.Home, w.Jobs = int(job.key.Home(w.Cells)), append(w.Jobs, job)
+	}
+	return w.Jobs[len(w.Jobs)-n:]
+}
+
+func (w *world) jobOf(key []byte) *Job { return w.Jobs[binary.BigEndian.Uint64(key[8:])] }
+
+// call sends jobs to any scheduler. Those that are to be sent again go together, once all are answered.
+func (w *world) call(jobs []*Job) {
+	s, left := w.schedulers[w.random.IntN(len(w.schedulers))], len(jobs)
+	var again []*Job
+	wait := 100 * time.Millisecond
+	answered := func(job *Job, c *placing.Create) {
+		job.AnsweredAt, job.Code = w.now, c.Error.GetCode()
+		if job.Code == apiv1.Error_unavailable || job.Code == apiv1.Error_refused && w.Insist {
+			job.Errors, again, wait = job.Errors+1, append(again, job), max(wait, sandbox.Seconds(c.Error.RetryAfterS))
+		}
+		if left--; len(again) > 0 && left == 0 {
+			w.after(wait+time.Duration(w.random.Int64N(int64(wait/2))), func() { w.call(again) })
+		}
+	}
+	creates := make([]*placing.Create, len(jobs))
+	for i, job := range jobs {
+		c := &placing.Create{Spec: shapeOf(job.Size), Key: job.key}
+		c.Done = func() {
+			delete(w.jobs, c.Spec)
+			s.cpu.do(callCPU/time.Duration(len(jobs)), func() { answered(job, c) })
+		}
+		creates[i], w.jobs[c.Spec] = c, job
+	}
+	s.cpu.do(callCPU+time.Duration(len(jobs))*itemCPU, func() {
+		s.placer.Place(creates)
+		w.after(callTimeout, func() {
+			if left > 0 {
+				s.placer.GiveUp(creates)
+			}
+		})
+	})
+}

@@ -1,0 +1,98 @@
+//go:build !race
+
+package traffic
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// These are failures in which something is slow or silent. The numbered bugs are in journal/bugs-found.md.
+
+func TestASilentHostIsHedgedAround(t *testing.T) {
+	s := fleet(steady(8*second, 2000, 1)).with(Fault{HostPaused, 2 * second, 5 * second, 1})
+	check(t, s, func(t *testing.T, o *Outcome) {
+		require.Equal(t, 1.0, accepted(o.Jobs))
+		require.Less(t, o.ToAnswer(99), 100*ms)
+		require.Less(t, o.ToAnswer(100), 250*ms)
+	})
+}
+
+// Bug 7.
+func TestAHedgeDoesNotMakeACreateNeedAFrozenLedger(t *testing.T) {
+	s := fleet(steady(3*second, 100, 1)).with(Fault{LedgerPaused, second, 5 * second, 0}, Fault{WitnessesPaused, 2 * second, 250 * ms, 0})
+	check(t, s, func(t *testing.T, o *Outcome) {
+		require.Equal(t, 1.0, accepted(o.Jobs))
+		require.Less(t, o.ToAnswer(100), 300*ms)
+	})
+}
+
+// Bug 3.
+func TestWaitingForWitnessesIsNotARefusal(t *testing.T) {
+	s := fleet(steady(10*second, 200, 1)).with(Fault{WitnessesPaused, 2 * second, 5 * second, 0})
+	check(t, s, func(t *testing.T, o *Outcome) { require.Equal(t, 1.0, accepted(o.Jobs)) })
+}
+
+func TestACellWithoutWitnessesHoldsUpNoOther(t *testing.T) {
+	s := fleet(steady(10*second, 2000, 1)).with(Fault{WitnessesPaused, 2 * second, 6 * second, 0})
+	s.Cells = 2
+	check(t, s, func(t *testing.T, o *Outcome) {
+		require.Less(t, o.Where(func(j *Job) bool { return j.Home == 1 }).ToAnswer(99), 50*ms)
+		require.Equal(t, 1.0, accepted(o.Sent(9*second, 10*second)))
+	})
+}
+
+// Bug 9.
+func TestASchedulerThatHasNotSeenTheFleetRefusesNothing(t *testing.T) {
+	s := fleet(steady(3*second, 100, 1))
+	s.ViewDelay = 4 * second
+	check(t, s, func(t *testing.T, o *Outcome) {
+		require.Positive(t, o.Jobs[0].Errors)
+		require.Equal(t, 1.0, accepted(o.Jobs))
+	})
+}
+
+// Bug 14, and the fault suite on a cold machine.
+func TestTheOnlyHostsShortStallRefusesNothing(t *testing.T) {
+	s := fleet(steady(4*second, 600, 1)).with(Fault{StartsStalled, second, 1500 * ms, 1})
+	s.Schedulers, s.Hosts, s.Cores = 48, 1, 32
+	check(t, s, func(t *testing.T, o *Outcome) { require.Equal(t, 1.0, accepted(o.Jobs)) })
+}
+
+// Bug 6.
+func TestALongStallIsRefusedAndOverWithinASecond(t *testing.T) {
+	s := fleet(steady(9*second, 1500, 10)).with(Fault{StartsStalled, 2 * second, 4 * second, 1})
+	s.Hosts = 1
+	check(t, s, func(t *testing.T, o *Outcome) {
+		require.Zero(t, o.Share(func(j *Job) bool { return j.Accepted() && j.AnsweredAt > 3100*ms && j.AnsweredAt < 6*second }))
+		after := o.Sent(7*second, 9*second)
+		require.Equal(t, 1.0, accepted(after))
+		require.Greater(t, o.StartedPerS(6*second, 7*second), 1500.0)
+		require.Less(t, after.ToStart(99), 300*ms)
+	})
+}
+
+// In the first run at the customer's size, one machine went on being sent creates that started 23 s late.
+func TestASickHostIsLeftAloneWithinASecond(t *testing.T) {
+	s := Scenario{Schedulers: 100, Cells: 2, Workers: []Group{{1000, 70}}, Hosts: 10, StartsPerS: 1000, Lifetime: 10 * second}
+	s.Phases = []Phase{steady(12*second, 5000, 1)}
+	check(t, s.with(Fault{StartsSlow, 2 * second, time.Minute, 1}), func(t *testing.T, o *Outcome) {
+		later := o.Sent(3*second, 12*second)
+		t.Logf("of the later creates, it was first offered %.4f and took %.4f",
+			later.Share(func(j *Job) bool { return j.FirstHost == 0 }), later.Share(func(j *Job) bool { return j.Host == 0 }))
+		require.Equal(t, 1.0, accepted(o.Jobs))
+		require.Less(t, later.Share(func(j *Job) bool { return j.Host == 0 }), 0.002)
+		require.Less(t, later.AttemptsEach(), 1.03)
+	})
+}
+
+func TestAHostThatJoinsEmptyIsNotSwamped(t *testing.T) {
+	s := Scenario{Schedulers: 30, Cells: 1, Workers: []Group{{1000, 70}}, Hosts: 5, StartsPerS: 1500, Cores: 8}
+	s = s.holding(0.72, 20*second, 25*second, 10).with(Fault{HostLate, 0, 18 * second, 1})
+	check(t, s, func(t *testing.T, o *Outcome) {
+		require.Equal(t, 1.0, accepted(o.Sent(18*second, 25*second)))
+		require.Less(t, o.ToStart(100), second)
+	})
+}

@@ -1,0 +1,185 @@
+// Package traffic runs the create path under load, from a seed, at up to the customer's size.
+//
+// Schedulers are the production placing.Placer and placement.View, and workers the production
+// admission.Desk and lease.Lease. Around them is a model of what takes time: every message costs CPU at
+// both ends, a machine's CPU is a queue, and so are its kernel's starts. Witnesses and ledgers are only
+// arithmetic here; package simulation runs the real ones, on a few workers, for safety rather than speed.
+package traffic
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/lab/simulation/timeline"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+)
+
+// What things cost, roughly as measured on small virtual machines.
+const (
+	messageCPU = 120 * time.Microsecond // at each end
+	itemCPU    = 5 * time.Microsecond   // more, for each create in a message
+	callCPU    = 40 * time.Microsecond  // for a scheduler to take a client's call, and again to answer it
+	sandboxCPU = 300 * time.Microsecond // for a worker to start one, and again to ship its result
+	oneWay     = 500 * time.Microsecond
+	fsyncTime  = 2 * time.Millisecond
+)
+
+// A Scenario is a fleet, its traffic, and what goes wrong. Sizes are in default sandboxes, and a
+// worker has a slot for each.
+type Scenario struct {
+	Schedulers, Cells int
+	Workers           []Group // of each cell
+	// Hosts share out the workers, and have so many Cores. With OneMachine, all nodes share one's.
+	Hosts, Cores int
+	OneMachine   bool
+	// StartsPerS is how fast a host's kernel can start sandboxes.
+	StartsPerS float64
+	ViewDelay  time.Duration
+
+	Phases   []Phase
+	Shapes   []Group // the default is one of size 1
+	Lifetime time.Duration
+	// Insist has clients send refused creates again, when they are told to. All retry a 503.
+	Insist bool
+	Faults []Fault
+}
+
+// A Group is so many, or so many parts, of one size.
+type Group struct{ Count, Size int }
+
+// A Phase offers creates at one rate. With Every, each such interval's creates come at once.
+type Phase struct {
+	Length, Every time.Duration
+	PerS          float64
+	Batch         int
+}
+
+// A Fault befalls the first Count hosts, or the first cell.
+type Fault struct {
+	Kind      FaultKind
+	At, Lasts time.Duration
+	Count     int
+}
+
+// A FaultKind is what goes wrong.
+type FaultKind int
+
+// The kinds of fault.
+const (
+	HostPaused    FaultKind = iota // nothing on it runs
+	StartsStalled                  // its kernel starts nothing
+	StartsSlow                     // its kernel takes 100 times as long
+	HostLate                       // it joins only when the fault ends
+	WitnessesPaused
+	LedgerPaused
+)
+
+// warmUp is for the fleet to join and be seen. Times are counted from its end.
+const warmUp = 3 * time.Second
+
+type world struct {
+	Scenario
+	Outcome
+	timeline timeline.Timeline
+	now      time.Duration
+	random   *rand.Rand
+
+	hosts      []*host
+	cells      []*cell
+	schedulers []*scheduler
+	workers    map[string]*worker
+	jobs       map[*sandbox.Spec]*Job // that are on their way
+}
+
+// Run gives the same outcome for the same scenario and seed.
+func (s Scenario) Run(seed uint64) *Outcome {
+	w := &world{
+		Scenario: s, now: -warmUp, random: rand.New(rand.NewPCG(seed, 0)),
+		workers: map[string]*worker{}, jobs: map[*sandbox.Spec]*Job{},
+	}
+	for range s.Hosts {
+		w.hosts = append(w.hosts, w.newHost())
+	}
+	for range s.Schedulers {
+		w.schedulers = append(w.schedulers, w.newScheduler())
+	}
+	for range s.Cells {
+		w.addCell()
+	}
+	for _, fault := range s.Faults {
+		w.inject(fault)
+	}
+	w.timeline.Run(&w.now, w.offerLoad()+callTimeout+time.Second, func() bool { return false })
+	return &w.Outcome
+}
+
+func (w *world) inject(f Fault) {
+	until, hosts := f.At+f.Lasts, w.hosts[:f.Count]
+	if f.Kind == HostLate {
+		for _, h := range hosts {
+			h.joinAt = until
+		}
+	}
+	w.timeline.Add(f.At, func() {
+		for _, h := range hosts {
+			switch f.Kind {
+			case HostPaused:
+				h.cpu.pausedUntil, h.kernel.pausedUntil = until, until
+			case StartsStalled:
+				h.kernel.pausedUntil = until
+			case StartsSlow:
+				h.slowUntil = until
+			}
+		}
+		switch f.Kind {
+		case WitnessesPaused:
+			w.cells[0].witnessesBackAt = until
+		case LedgerPaused:
+			w.cells[0].ledgerBackAt = until
+		}
+	})
+}
+
+func (w *world) Now() time.Time { return epoch.Add(w.now) }
+
+var epoch = time.Unix(1e9, 0)
+
+func (w *world) after(d time.Duration, run func()) { w.timeline.Add(w.now+max(d, 0), run) }
+
+// about draws from an exponential distribution.
+func (w *world) about(mean time.Duration) time.Duration {
+	return time.Duration(w.random.ExpFloat64() * float64(mean))
+}
+
+// A queue does one piece of work at a time, as fast as all its servers together.
+type queue struct {
+	*world
+	servers             int
+	freeAt, pausedUntil time.Duration
+}
+
+func (w *world) newCPU() *queue {
+	if w.OneMachine && len(w.hosts) > 0 {
+		return w.hosts[0].cpu
+	}
+	return &queue{world: w, servers: cmp.Or(w.Cores, 8), freeAt: w.now, pausedUntil: w.now}
+}
+
+// book returns how soon some more work will be done.
+func (q *queue) book(work time.Duration) time.Duration {
+	q.freeAt = max(q.freeAt, q.now, q.pausedUntil) + q.about(work)/time.Duration(q.servers)
+	return q.freeAt - q.now
+}
+
+func (q *queue) do(work time.Duration, then func()) { q.after(q.book(work), then) }
+
+// send carries a message about so many creates from one machine's CPU to another's.
+func (q *queue) send(to *queue, items int, then func()) {
+	work := messageCPU + time.Duration(items)*itemCPU
+	q.after(q.book(work)+oneWay, func() { to.do(work, then) })
+}
+
+func sized(n int) sandbox.Resources {
+	return sandbox.Resources{Slots: int64(n), CPUMillis: int64(n) * sandbox.DefaultCPUMillis, MemoryMiB: int64(n) * sandbox.DefaultMemoryMiB}
+}

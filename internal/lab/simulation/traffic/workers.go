@@ -1,0 +1,133 @@
+package traffic
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
+	"github.com/swarmbox/swarmbox/internal/worker/lease"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+type host struct {
+	admission.Host
+	number            int
+	cpu, kernel       *queue
+	joinAt, slowUntil time.Duration
+}
+
+func (w *world) newHost() *host {
+	h := &host{number: len(w.hosts), cpu: w.newCPU(), joinAt: w.now, slowUntil: w.now}
+	h.kernel = &queue{world: w, servers: 1, freeAt: w.now, pausedUntil: w.now}
+	h.Host = admission.Host{Starts: new(admission.Starts), Cores: h.cpu.servers, Boot: w.Now()}
+	return h
+}
+
+// A worker drives a desk and a lease, as package worker does.
+type worker struct {
+	*world
+	host      *host
+	cell      *cell
+	info      *nodev1.WorkerInfo
+	desk      *admission.Desk
+	lease     *lease.Lease // nil once it is lost
+	published *nodev1.PublishRequest
+	claiming  map[*cell][]time.Duration // since when, for each claim that is out
+}
+
+func (c *cell) addWorker(size int) {
+	h, name := c.hosts[len(c.world.workers)%len(c.hosts)], fmt.Sprint(len(c.world.workers))
+	w := &worker{world: c.world, host: h, cell: c, published: &nodev1.PublishRequest{}, claiming: map[*cell][]time.Duration{}}
+	w.info = &nodev1.WorkerInfo{Name: name, Address: name, Host: fmt.Sprint(h.number), Capacity: sized(size).Proto()}
+	w.desk = admission.New(admission.Config{Cell: c.number, Capacity: sized(size), SpoolBytes: 1, Host: h.Host})
+	w.lease, w.workers[name] = lease.New(name, &nodev1.JoinResponse{}), w
+	w.after(time.Duration(w.random.Int64N(int64(time.Second))), func() {
+		w.after(h.joinAt-w.now, func() {
+			c.members, w.info.Incarnation = append(c.members, w), uint32(len(c.members)+1)
+			w.publish()
+		})
+	})
+}
+
+func (w *worker) conditions() admission.Conditions {
+	return admission.Conditions{Now: w.Now(), Lease: w.lease, Incarnation: w.info.Incarnation}
+}
+
+func (w *worker) publish() {
+	req := w.lease.Next(w.Now())
+	w.desk.Report(w.conditions(), req)
+	w.host.cpu.send(w.cell.ledger, 0, func() {
+		w.after(w.cell.ledgerBackAt-w.now, func() {
+			w.published = req
+			w.cell.ledger.send(w.host.cpu, 0, func() {
+				if w.lease.Acknowledged(&nodev1.PublishResponse{Renewed: true, Number: req.Number}, w.Now()) {
+					w.after(w.cell.linger(), w.publish)
+				} else {
+					w.Fenced, w.lease, w.published = w.Fenced+1, nil, &nodev1.PublishRequest{}
+				}
+			})
+		})
+	})
+}
+
+func (w *worker) place(home *cell, req *nodev1.PlaceRequest, jobs []*Job, reply func(*nodev1.PlaceResponse)) {
+	out := w.claiming[home]
+	tickets, resp := w.desk.Admit(w.conditions(), req, len(out) > 0 && w.now-out[0] > time.Second && w.now < home.witnessesBackAt)
+	var admitted []int
+	var claimed []*Job
+	var candidates []*nodev1.Binding
+	for i, ticket := range tickets {
+		if ticket != nil {
+			admitted, claimed = append(admitted, i), append(claimed, jobs[i])
+			candidates = append(candidates, &nodev1.Binding{Id: ticket.ID.Proto()})
+		}
+	}
+	finish := func() {
+		w.desk.Reply(w.conditions(), resp)
+		reply(resp)
+	}
+	if len(admitted) == 0 {
+		finish()
+		return
+	}
+	w.claiming[home] = append(out, w.now)
+	home.claim(w.host.cpu, claimed, candidates, func(winners []*nodev1.Binding) {
+		w.claiming[home] = w.claiming[home][1:]
+		for j, i := range admitted {
+			if resp.Placements[i] = w.desk.Decide(w.conditions(), tickets[i], winners[j]); resp.Placements[i].Fresh {
+				w.start(tickets[i], jobs[i])
+			} else {
+				w.desk.Release(tickets[i])
+			}
+		}
+		finish()
+	})
+}
+
+func (w *worker) start(ticket *admission.Ticket, job *Job) {
+	h, size := w.host, int64(job.Size)
+	job.Host = h.number
+	w.lease.Void(ticket.ID.Seq) // which is as good as publishing it, here
+	work := time.Duration(float64(time.Second) / cmp.Or(w.StartsPerS, 1e6))
+	if w.now < h.slowUntil {
+		work *= 100
+	}
+	w.after(max(h.cpu.book(sandboxCPU), h.kernel.book(work)), func() {
+		w.desk.Started(w.Now(), ticket)
+		job.StartedAt, job.Starts = w.now, job.Starts+1
+		w.live += size
+		w.PeakLive = max(w.PeakLive, w.live)
+		w.after(w.about(w.Lifetime), func() {
+			h.cpu.do(sandboxCPU, func() {
+				w.live -= size
+				w.desk.Release(ticket)
+			})
+		})
+	})
+}
+
+func shapeOf(size int) *sandbox.Spec {
+	return &sandbox.Spec{CpuMillis: uint32(sized(size).CPUMillis), MemoryMib: uint32(sized(size).MemoryMiB)}
+}

@@ -1,0 +1,201 @@
+// Package admission is a worker's account of its room and its starts: what to accept, and what becomes
+// of it. It does no I/O and reads no clock.
+//
+// A spec is admitted with a ticket, which holds its room. The ticket's key is then decided, and if it
+// has won, the sandbox is started. However it ends, the ticket is released.
+package admission
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/lease"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// stuckAfter is how long one of a worker's own starts may wait before it refuses even as a last resort.
+const stuckAfter = time.Second
+
+// Config is what does not change in a worker's life.
+type Config struct {
+	Cell     uint32
+	Capacity sandbox.Resources
+	// SpoolBytes bounds unshipped results, together with the most that live sandboxes could return.
+	SpoolBytes int64
+	Roots      []string
+	Host       Host
+}
+
+// Conditions are how the rest of the worker stands at one moment.
+type Conditions struct {
+	Now         time.Time
+	Lease       *lease.Lease // nil between incarnations
+	Incarnation uint32
+	Draining    bool
+	DiskFailing bool
+	SpoolBytes  int64
+}
+
+// A Desk admits sandboxes to one worker. It is not safe for concurrent use.
+type Desk struct {
+	cfg         Config
+	used        sandbox.Resources
+	undecided   sandbox.Resources // a part of used
+	resultBytes int64
+	starting    []*Ticket // in the order that they won; the first has yet to start
+	wanted      wanted
+}
+
+// A Ticket holds one sandbox's room until its result is recorded, so those that are starting or
+// dying count against capacity.
+type Ticket struct {
+	ID    sandbox.ID
+	WonAt time.Time // zero while its key is undecided
+
+	lease       *lease.Lease
+	shape       sandbox.Resources
+	resultBytes int64
+	waitsSince  time.Time // as its host counts it; zero unless it is starting
+}
+
+// New returns the desk of an empty worker.
+func New(cfg Config) *Desk { return &Desk{cfg: cfg, wanted: wanted{}} }
+
+// Admit checks and reserves in one step. Each spec gets a ticket, or else nil and a refusal in the
+// response. claimsStuck says that no witness of the specs' home cell is answering.
+func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) ([]*Ticket, *nodev1.PlaceResponse) {
+	tickets := make([]*Ticket, len(req.Specs))
+	resp := &nodev1.PlaceResponse{Placements: make([]*nodev1.Placement, len(req.Specs))}
+	closed, others := d.closedBecause(c), d.undecided
+	starts, late := d.cfg.Host.Allows(c.Now)
+	switch waited := d.longestWait(c.Now); {
+	case closed != "":
+	case claimsStuck: // more would only tie up more room
+		closed, resp.Behind = "its claims are stuck", nodev1.PlaceResponse_CLAIMS
+	case late || waited > lateAfter:
+		if resp.Behind = nodev1.PlaceResponse_STARTS; !req.LastResort || waited > stuckAfter {
+			closed = "its starts are late"
+		}
+	}
+
+	for i, spec := range req.Specs {
+		shape := sandbox.Shape(spec)
+		d.wanted.note(shape, d.cfg.Capacity, c.Now)
+		refusal := closed
+		switch free := d.cfg.Capacity.Minus(d.used); {
+		case closed != "":
+		case !free.Fits(shape):
+			if refusal = "it is full"; free.Plus(others).Fits(shape) {
+				resp.Behind = cmp.Or(resp.Behind, nodev1.PlaceResponse_DECISIONS)
+			}
+		case c.SpoolBytes+d.resultBytes+int64(spec.MaxResultBytes) > d.cfg.SpoolBytes:
+			refusal = "its spool is full"
+		case spec.Root != "" && !slices.Contains(d.cfg.Roots, spec.Root):
+			refusal = "it does not have that root"
+		case starts <= 0:
+			refusal, resp.Behind = "its host has too many starts waiting", nodev1.PlaceResponse_STARTS
+		default:
+			tickets[i], starts = d.reserve(c, shape, int64(spec.MaxResultBytes)), starts-1
+		}
+		resp.Placements[i] = &nodev1.Placement{Refusal: refusal}
+	}
+	return tickets, resp
+}
+
+// closedBecause says why the worker accepts nothing at all, if it does not.
+func (d *Desk) closedBecause(c Conditions) string {
+	switch {
+	case c.Lease == nil || !c.Lease.Accepting(c.Now):
+		return "it has no lease"
+	case c.Draining:
+		return "it is draining"
+	case c.DiskFailing:
+		return "its disk is full or failing"
+	case c.SpoolBytes+d.resultBytes >= d.cfg.SpoolBytes:
+		return "its spool is full"
+	}
+	return ""
+}
+
+func (d *Desk) longestWait(now time.Time) time.Duration {
+	if len(d.starting) == 0 {
+		return 0
+	}
+	return now.Sub(d.starting[0].WonAt)
+}
+
+func (d *Desk) reserve(c Conditions, shape sandbox.Resources, resultBytes int64) *Ticket {
+	d.used, d.undecided, d.resultBytes = d.used.Plus(shape), d.undecided.Plus(shape), d.resultBytes+resultBytes
+	id := sandbox.ID{Cell: d.cfg.Cell, Incarnation: c.Incarnation, Seq: c.Lease.Mint()}
+	return &Ticket{ID: id, lease: c.Lease, shape: shape, resultBytes: resultBytes}
+}
+
+// Decide takes the winner of a ticket's key. If the answer is fresh the sandbox must be started, and
+// this is the only way to a start. Otherwise the ticket must be released.
+func (d *Desk) Decide(c Conditions, t *Ticket, winner *nodev1.Binding) *nodev1.Placement {
+	won := sandbox.IDOf(winner.Id) == t.ID
+	switch {
+	case !won:
+		t.lease.Void(t.ID.Seq)
+	case c.Lease != t.lease || !c.Now.Before(t.lease.Deadline()):
+		return &nodev1.Placement{} // it is fenced, and will read lost
+	default:
+		t.WonAt, t.waitsSince = c.Now, c.Now
+		d.undecided, d.starting = d.undecided.Minus(t.shape), append(d.starting, t)
+		d.cfg.Host.Wait(c.Now, 1)
+	}
+	return &nodev1.Placement{Fresh: won, Winner: &nodev1.Binding{Id: winner.Id, SpecHash: winner.SpecHash, Worker: winner.Worker, Expired: winner.Expired}}
+}
+
+// Started is for a sandbox that has started, or never will.
+func (d *Desk) Started(now time.Time, t *Ticket) {
+	d.cfg.Host.Wait(t.waitsSince, -1)
+	d.cfg.Host.done(now)
+	t.waitsSince = time.Time{}
+	for len(d.starting) > 0 && d.starting[0].waitsSince.IsZero() {
+		d.starting[0], d.starting = nil, d.starting[1:]
+	}
+}
+
+// Release gives a ticket's room back.
+func (d *Desk) Release(t *Ticket) {
+	d.used, d.resultBytes = d.used.Minus(t.shape), d.resultBytes-t.resultBytes
+	if t.WonAt.IsZero() {
+		d.undecided = d.undecided.Minus(t.shape)
+	}
+}
+
+// Used is the room of all tickets.
+func (d *Desk) Used() sandbox.Resources { return d.used }
+
+// Reply completes a response, once its keys are decided.
+func (d *Desk) Reply(c Conditions, resp *nodev1.PlaceResponse) {
+	resp.Free = d.free(c, resp.Behind == nodev1.PlaceResponse_DECISIONS).Proto()
+}
+
+// Report fills in a publish. Undecided room counts as free, since a digest is believed for far longer
+// than a decision takes.
+func (d *Desk) Report(c Conditions, req *nodev1.PublishRequest) {
+	req.Free, req.Wanted = d.free(c, true).Proto(), d.wanted.recent(c.Now)
+	// This worker lives, so its host must not forget the starts that are stuck.
+	for _, t := range d.starting {
+		if since := c.Now.Add(-stuckAfter); !t.waitsSince.IsZero() && t.waitsSince.Before(since) {
+			d.cfg.Host.Wait(t.waitsSince, -1)
+			d.cfg.Host.Wait(since, 1)
+			t.waitsSince = since
+		}
+	}
+}
+
+func (d *Desk) free(c Conditions, withUndecided bool) sandbox.Resources {
+	switch free := d.cfg.Capacity.Minus(d.used); {
+	case d.closedBecause(c) != "":
+		return sandbox.Resources{}
+	case withUndecided:
+		return free.Plus(d.undecided)
+	default:
+		return free
+	}
+}

@@ -1,0 +1,82 @@
+package admission
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// The workers of a host share its kernel, and so one queue of starts. By Little's law, a queue that
+// holds no more than it served in the last lateAfter is served in about that long. So that, and a
+// burst for a host that has been idle, is what a host allows. It remembers nothing older, and is back
+// to its full rate as soon as a stall is over.
+const (
+	lateAfter     = 300 * time.Millisecond
+	startsPerCore = 32
+
+	// Starts are counted by the tick, and forgotten after so many, since their worker may have died.
+	tick, ticks = lateAfter / 3, 30
+	countBits   = 24
+)
+
+// Starts counts a host's starts. It has no pointers or locks, so that processes can share it.
+type Starts struct {
+	waiting [ticks]counter // by when they began
+	done    [ticks]counter // by when they ended
+}
+
+// A Host is one worker's handle on its host's starts.
+type Host struct {
+	Starts *Starts
+	Cores  int
+	// Boot is a past moment that the host's workers agree on, by this worker's clock.
+	Boot time.Time
+}
+
+func (h Host) tickAt(t time.Time) int64 { return ticks + int64(t.Sub(h.Boot)/tick) }
+
+// Wait adds to the starts that have been waiting since some time, or takes from them.
+func (h Host) Wait(since time.Time, delta int64) {
+	n := h.tickAt(since)
+	h.Starts.waiting[n%ticks].add(n, delta)
+}
+
+func (h Host) done(now time.Time) {
+	n := h.tickAt(now)
+	h.Starts.done[n%ticks].add(n, 1)
+}
+
+// Allows returns how many more starts may wait, and whether more are late than were lately done.
+func (h Host) Allows(now time.Time) (more int64, late bool) {
+	var recent, overdue, done int64
+	for age, last := int64(0), h.tickAt(now); age < ticks; age++ {
+		if n := last - age; age <= int64(lateAfter/tick) {
+			recent, done = recent+h.Starts.waiting[n%ticks].of(n), done+h.Starts.done[n%ticks].of(n)
+		} else {
+			overdue += h.Starts.waiting[n%ticks].of(n)
+		}
+	}
+	return int64(startsPerCore*h.Cores) + done - recent - overdue, overdue > done
+}
+
+// A counter holds the number of a tick, above countBits of count.
+type counter struct{ atomic.Int64 }
+
+func (c *counter) of(tick int64) int64 {
+	if n := c.Load(); n>>countBits == tick {
+		return n & (1<<countBits - 1)
+	}
+	return 0
+}
+
+func (c *counter) add(tick, delta int64) {
+	for {
+		old := c.Load()
+		next := old + delta
+		if old>>countBits != tick {
+			next = tick<<countBits + delta
+		}
+		if next>>countBits != tick || c.CompareAndSwap(old, next) { // or it has been forgotten already
+			return
+		}
+	}
+}
