@@ -12,7 +12,6 @@ import (
 // The rest wait. A burst is worth waiting out, but a queue that stands and is still fed is overload,
 // and then none waits for longer than half a target.
 const (
-	target = 80 * time.Millisecond
 	// leastWindow is shared among a scheduler's lanes. While workers are prompt they get a burst of
 	// this many times as much.
 	leastWindow, burst = 64, 4
@@ -22,7 +21,6 @@ const (
 	patience = time.Second
 	// An offer costs the same however many creates are in it. So while one is out, fewer than this
 	// wait for its reply, and for company.
-	company = 16
 )
 
 // A lane holds the creates of one home cell, so that a cell in trouble holds up no other's.
@@ -30,6 +28,7 @@ type lane struct {
 	*Placer
 	home  uint32
 	least int
+	rivals
 
 	queue           []*Create // not yet offered, oldest first
 	out             int       // offered, and not ended
@@ -64,6 +63,9 @@ func (r *recent) add(now time.Time, ago time.Duration) { r.count = r.at(now) + f
 func faded(after time.Duration) float64 { return math.Exp(-float64(after) / float64(target)) }
 
 func (l *lane) window(now time.Time) int {
+	if n, ok := l.rivalWindow(); ok {
+		return n
+	}
 	promptness := max(0, 1-float64(l.usual)/float64(target))
 	return max(l.least, int(l.placed.at(now)+promptness*float64(burst*l.least)))
 }
@@ -87,7 +89,9 @@ func (l *lane) advance() {
 	}
 
 	excess, longest := 0, patience
-	if l.overloaded(now) {
+	if rival == "codel" {
+		excess = l.rivalExcess(now)
+	} else if rival == "impatient" || rival != "patient" && l.overloaded(now) {
 		longest = target / 2
 	}
 	for excess < len(l.queue) && now.Sub(l.queue[excess].cameAt) >= longest {

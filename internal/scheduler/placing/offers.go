@@ -92,6 +92,7 @@ func (l *lane) takeReply(o *offer, resp *nodev1.PlaceResponse, sent bool) {
 		l.last = nil
 	}
 	if len(resp.GetPlacements()) == len(o.creates) {
+		l.rivalReply(now.Sub(o.sentAt), len(o.creates))
 		l.usual += (min(now.Sub(o.sentAt), l.slowAfter()) - l.usual) / usualOf
 	} else {
 		resp = nil

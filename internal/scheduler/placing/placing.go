@@ -81,6 +81,10 @@ func (p *Placer) Place(creates []*Create) {
 	for _, c := range creates {
 		l := p.lanes[c.Key.Home(len(p.lanes))]
 		c.lane, c.cameAt, c.blind = l, now, blind
+		if rival == "dagor" && !l.rivalAdmits(now) {
+			l.shed([]*Create{c})
+			continue
+		}
 		l.queue = append(l.queue, c)
 		l.arrived.add(now, 0)
 	}
