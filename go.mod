@@ -30,12 +30,9 @@ require (
 	golang.org/x/time v0.16.0
 	google.golang.org/grpc v1.86.0
 	google.golang.org/protobuf v1.36.12
-	storj.io/drpc v1.1.0
 )
 
 require github.com/tidwall/btree v1.8.2
-
-require github.com/zeebo/errs v1.2.2 // indirect
 
 require (
 	github.com/beorn7/perks v1.0.1 // indirect
