@@ -16,6 +16,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/lab/bench"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/report"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
+	"github.com/swarmbox/swarmbox/internal/platform/thrift"
 )
 
 func init() { root.AddCommand(benchCommand()) }
@@ -72,6 +73,7 @@ history. It fails on a broken promise, a missed expectation or a fault that it c
 		}
 		config.Progress = cmd.ErrOrStderr()
 		debug.SetGCPercent(benchGCPercent)
+		config.BeforeCheck = thrift.Start(thrift.Options{}) // the check gets every thread back
 		result, err := bench.Run(cmd.Context(), config)
 		if err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/lab/bench"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/load"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/report"
+	"github.com/swarmbox/swarmbox/internal/platform/thrift"
 )
 
 const historyFlagHelp = "this machine's directory of history files"
@@ -89,6 +90,7 @@ func benchLoadCommand() *cobra.Command {
 		}
 		shard.Start, shard.Progress = time.Unix(*start, 0), cmd.ErrOrStderr()
 		debug.SetGCPercent(benchGCPercent)
+		thrift.Start(thrift.Options{})
 		return shard.Run(cmd.Context())
 	}
 	return requireFlags(cmd, "url", "start", "history")

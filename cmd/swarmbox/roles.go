@@ -18,7 +18,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/ledger"
 	"github.com/swarmbox/swarmbox/internal/platform/credentials"
 	"github.com/swarmbox/swarmbox/internal/platform/rpc"
-	"github.com/swarmbox/swarmbox/internal/platform/sysmon"
+	"github.com/swarmbox/swarmbox/internal/platform/thrift"
 	"github.com/swarmbox/swarmbox/internal/platform/topology"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler"
@@ -52,7 +52,7 @@ func (n *node) command(role, short string, run func(context.Context) error) *cob
 			return err
 		}
 		defer n.listener.Close()
-		sysmon.Calm()
+		thrift.Start(thrift.Options{Blocks: role != "scheduler"})
 		return run(cmd.Context())
 	}
 	flags := cmd.Flags()

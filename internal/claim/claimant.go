@@ -8,6 +8,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/claim/round"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/platform/rpc"
+	"github.com/swarmbox/swarmbox/internal/platform/thrift"
 	"github.com/swarmbox/swarmbox/internal/platform/turns"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -83,7 +84,7 @@ func (w world) Now() time.Time { return time.Now() }
 func (w world) After(d time.Duration, then func()) (stop func()) { return w.turns.After(d, then) }
 
 func (w world) Relay(seat *nodev1.Seat, req *nodev1.RelayRequest, timeout time.Duration, then func(*nodev1.RelayResponse)) {
-	go call(w, timeout, then, func(ctx context.Context) (*nodev1.RelayResponse, error) {
+	call(w, timeout, then, func(ctx context.Context) (*nodev1.RelayResponse, error) {
 		if w.isOwn(seat) {
 			return w.keeper.Relay(ctx, req)
 		}
@@ -92,7 +93,7 @@ func (w world) Relay(seat *nodev1.Seat, req *nodev1.RelayRequest, timeout time.D
 }
 
 func (w world) Vote(seat *nodev1.Seat, req *nodev1.ClaimRequest, timeout time.Duration, then func(*nodev1.ClaimResponse)) {
-	go call(w, timeout, then, func(ctx context.Context) (*nodev1.ClaimResponse, error) {
+	call(w, timeout, then, func(ctx context.Context) (*nodev1.ClaimResponse, error) {
 		if w.isOwn(seat) {
 			return w.keeper.Claim(ctx, req)
 		}
@@ -101,7 +102,7 @@ func (w world) Vote(seat *nodev1.Seat, req *nodev1.ClaimRequest, timeout time.Du
 }
 
 func (w world) Decide(cell uint32, req *nodev1.DecideRequest, timeout time.Duration, then func(*nodev1.DecideResponse)) {
-	go call(w, timeout, then, func(ctx context.Context) (*nodev1.DecideResponse, error) {
+	call(w, timeout, then, func(ctx context.Context) (*nodev1.DecideResponse, error) {
 		return ledgerclient.Hedge(ctx, w.ledgers[cell], ledgerPatience, nodev1.LedgerClient.Decide, req)
 	})
 }
@@ -111,8 +112,10 @@ func (w world) isOwn(seat *nodev1.Seat) bool {
 }
 
 func call[Resp any](w world, timeout time.Duration, then func(*Resp), do func(context.Context) (*Resp, error)) {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	resp, _ := do(ctx) // any error is no answer
-	w.turns.Do(func() { then(resp) })
+	thrift.Go(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
+		defer cancel()
+		resp, _ := do(ctx) // any error is no answer
+		w.turns.Do(func() { then(resp) })
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/platform/metrics"
 	"github.com/swarmbox/swarmbox/internal/platform/rpc/wire"
+	"github.com/swarmbox/swarmbox/internal/platform/thrift"
 	"github.com/swarmbox/swarmbox/internal/platform/turns"
 	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
 	"github.com/swarmbox/swarmbox/internal/scheduler/placing"
@@ -29,14 +30,14 @@ type placer struct {
 
 func (p *placer) Offer(home uint32, offer *placement.Offer, replied func(*nodev1.PlaceResponse, bool)) (cancel func()) {
 	ctx, cancel := context.WithCancel(context.Background()) // it ends with its creates
-	go func() {
+	thrift.Go(func() {
 		defer cancel()
 		metrics.Attempts.Add(float64(len(offer.Specs)))
 		req := &nodev1.PlaceRequest{Specs: offer.Specs, Panel: p.claimant.Panel(home), LastResort: offer.LastResort}
 		var reached peer.Peer
 		resp, _ := nodev1.NewWorkerClient(offer.Conn().(workerConn)).Place(ctx, req, grpc.Peer(&reached)) // any error is no reply
 		p.Do(func() { replied(resp, reached.Addr != nil) })
-	}()
+	})
 	return cancel
 }
 

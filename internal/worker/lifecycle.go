@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/platform/thrift"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
@@ -73,7 +74,7 @@ func (w *worker) decide(inc *incarnation, b *box, winner *nodev1.Binding) *nodev
 	placed := w.desk.Decide(w.conditions(), b.ticket, winner)
 	w.mu.Unlock()
 	if placed.Fresh {
-		go w.start(inc, b)
+		thrift.Go(func() { w.start(inc, b) })
 	} else {
 		w.release(inc, b, nil)
 	}

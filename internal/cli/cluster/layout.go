@@ -141,7 +141,7 @@ func (p Plan) KindOf(index int) Workers {
 }
 
 // threadLimit shares the machine's cores among count nodes. Go would otherwise give each of them
-// threads and caches for every core, which thousands of nodes cannot afford.
+// threads and caches for every core, which thousands of nodes cannot afford. Each uses fewer if it can.
 func threadLimit(count int) []string {
 	const fewestThreads = 2 // so that one busy goroutine cannot hold up a lease
 	cores := runtime.GOMAXPROCS(0)

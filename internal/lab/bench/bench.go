@@ -57,6 +57,8 @@ type Config struct {
 	// Readers is as in load.Config.
 	Readers  int
 	Progress io.Writer
+	// BeforeCheck, if set, is called once the load is over.
+	BeforeCheck func()
 }
 
 // A run is the state of Run.
@@ -90,6 +92,9 @@ func Run(ctx context.Context, config Config) (result *report.Report, err error) 
 		return nil, err
 	}
 	r.progress.say("checking the history")
+	if config.BeforeCheck != nil {
+		config.BeforeCheck()
+	}
 	part, err := history.Open(r.dir.history())
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -82,5 +83,6 @@ func (t *Twin) report(event Event) {
 		return
 	}
 	b := Report{Event: event, Nonce: t.nonce, Lock: t.stage.lock, At: Monotonic(), ID: t.id, Key: t.Key}.encode()
-	_, _ = unix.Write(t.stage.reports, b[:]) // The observer notices when the pipe has been full.
+	// It cannot block, so Go's scheduler need not be woken for it. The observer notices when the pipe has been full.
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(t.stage.reports), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/platform/batch"
 	"github.com/swarmbox/swarmbox/internal/platform/rpc"
 	"github.com/swarmbox/swarmbox/internal/platform/rpc/wire"
+	"github.com/swarmbox/swarmbox/internal/platform/thrift"
 	"github.com/swarmbox/swarmbox/internal/platform/topology"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -118,10 +119,10 @@ func Hedge[Req, Resp any](ctx context.Context, c *Cell, patience time.Duration, 
 			next = (next + 1) % n
 			if !asking[i] {
 				asking[i] = true
-				go func() {
+				thrift.Go(func() {
 					resp, err := method(c.Replica(i), ctx, req)
 					replies <- reply{i, resp, err}
-				}()
+				})
 				return true
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/swarmbox/swarmbox/internal/platform/buffers"
+	"github.com/swarmbox/swarmbox/internal/platform/thrift"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -56,6 +57,7 @@ func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 		return fmt.Errorf("cannot decode a %T", v)
 	}
 	Received.count(data.Len())
+	thrift.Received(data.Len())
 	// These are nearly all results, and short-lived, so their fields can share one copy.
 	switch bulk := v.(type) {
 	case *nodev1.ShipRequest:

@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+
+	"github.com/swarmbox/swarmbox/internal/platform/thrift"
 )
 
 // These bound the handlers that one connection has running, and the bytes of their requests.
@@ -94,7 +96,7 @@ func (s *session) open(id uint32, timeout time.Duration, name []byte) {
 	}
 	s.link.calls[id] = &in.call
 	s.handlers.Add(1)
-	go in.serve()
+	thrift.Go(in.serve)
 }
 
 func (s *session) sendEnd(id uint32, err error) { s.link.write(frame{kindEnd, id, encodeError(err)}) }

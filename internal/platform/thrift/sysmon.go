@@ -1,9 +1,4 @@
-// Package sysmon calms the Go runtime's monitor thread.
-//
-// Whenever a process wakes, that thread polls every 20 µs until the process sleeps again. A node
-// wakes thousands of times a second for very little, and on a virtual machine each of those short
-// timers is an exit to the hypervisor: a quarter of a worker's CPU went on them.
-package sysmon
+package thrift
 
 import (
 	"os"
@@ -15,8 +10,11 @@ import (
 // duties, such as finding other work for a thread that is blocked in a system call.
 const slack = time.Millisecond
 
-// Calm does what it can. Without the right to change a thread's scheduling, that is nothing.
-func Calm() {
+// calmMonitor slows the Go runtime's monitor thread, if this process has the right to.
+//
+// Whenever a process wakes, that thread polls every 20 µs until the process sleeps again. On a virtual
+// machine each of those short timers is an exit to the hypervisor: a quarter of a worker's CPU went on them.
+func calmMonitor() {
 	dir, err := os.Open("/proc/self/task")
 	if err != nil {
 		return
