@@ -77,14 +77,18 @@ type started struct {
 }
 
 // start gives each runtime its turn.
-func (f *fleet) start(program payload.Spec) (s started, err error) {
-	spec := &sandbox.Spec{Key: program.Key, Root: payload.Root, Command: program.Command()}
+func (f *fleet) start(program payload.Spec) (started, error) {
+	return f.startOn(int(f.turn.Add(1)), program, shape{})
+}
+
+func (f *fleet) startOn(worker int, program payload.Spec, s shape) (started, error) {
+	spec := &sandbox.Spec{Key: program.Key, Root: payload.Root, Command: program.Command(), CpuMillis: s.cpuMillis, MemoryMib: s.memoryMiB}
 	if err := sandbox.Normalize(spec); err != nil {
-		return s, err
+		return started{}, err
 	}
-	turn, done := f.turn.Add(1), make(chan *apiv1.Result, 1)
-	process, err := f.enclosures[turn%uint64(len(f.enclosures))].Start(
-		sandbox.ID{Seq: turn}, spec, func(result *apiv1.Result) { done <- result })
+	done := make(chan *apiv1.Result, 1)
+	process, err := f.enclosures[worker%len(f.enclosures)].Start(
+		sandbox.ID{Seq: uint64(worker)}, spec, func(result *apiv1.Result) { done <- result })
 	return started{process, done}, err
 }
 

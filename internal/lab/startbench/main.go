@@ -5,6 +5,7 @@
 //	startbench burst    time to running for 300 starts at once, on an empty host and on a full one
 //	startbench memory   what an idle sandbox costs, kernel included
 //	startbench fence    how long a full, busy host takes to kill all of its sandboxes
+//	startbench launch   time to running and CPU, as a host of many workers fills and then stays full
 package main
 
 import (
@@ -22,19 +23,22 @@ import (
 )
 
 var (
-	lean     = flag.Bool("lean", false, "measure lean sandboxes")
-	spares   = flag.Int("spares", linux.DefaultSpares, "slots that each runtime keeps ready")
-	seconds  = flag.Float64("seconds", 5, "rate: how long each contender runs")
-	atOnce   = flag.Int("at-once", 2*goruntime.NumCPU(), "rate: sandboxes in flight")
-	rivals   = flag.Bool("rivals", true, "rate: run bubblewrap and runc too")
-	burst    = flag.Int("burst", 300, "burst: starts at once")
-	workers  = flag.Int("workers", 30, "burst, fence: runtimes that share the full host")
-	live     = flag.Int("live", 10_000, "burst, fence: sandboxes on the full host")
-	spinners = flag.Int("spinners", 3*goruntime.NumCPU(), "fence: other programs that want a whole CPU")
-	idle     = flag.Int("idle", 1000, "memory: sandboxes to measure")
+	lean      = flag.Bool("lean", false, "measure lean sandboxes")
+	spares    = flag.Int("spares", linux.DefaultSpares, "slots that each runtime keeps ready")
+	seconds   = flag.Float64("seconds", 5, "rate: how long each contender runs")
+	atOnce    = flag.Int("at-once", 2*goruntime.NumCPU(), "rate: sandboxes in flight")
+	rivals    = flag.Bool("rivals", true, "rate: run bubblewrap and runc too")
+	burst     = flag.Int("burst", 300, "burst: starts at once")
+	workers   = flag.Int("workers", 30, "burst, fence, launch: runtimes that share the full host")
+	live      = flag.Int("live", 10_000, "burst, fence, launch: sandboxes on the full host")
+	spinners  = flag.Int("spinners", 3*goruntime.NumCPU(), "fence: other programs that want a whole CPU")
+	perSecond = flag.Int("per-second", 533, "launch: starts a second")
+	mixed     = flag.Bool("mixed", false, "launch: three shapes, and not one")
+	holds     = flag.Int("holds", 4, "launch: how many times to replace half of the sandboxes")
+	idle      = flag.Int("idle", 1000, "memory: sandboxes to measure")
 )
 
-var measures = map[string]func(*bench) error{"rate": rate, "burst": bursts, "memory": memory, "fence": fences}
+var measures = map[string]func(*bench) error{"rate": rate, "burst": bursts, "memory": memory, "fence": fences, "launch": launch}
 
 func main() {
 	flag.Parse()
