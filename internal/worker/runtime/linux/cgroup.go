@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Sandboxes' cgroups are INHERITED/swarmbox/SEAT/SLOT, so whatever limits or freezes a worker does
+// Sandboxes' cgroups are INHERITED/swarmbox/DOCK/BERTH, so whatever limits or freezes a worker does
 // the same to its sandboxes, and all the sandboxes of a host share one weight against its workers.
 const (
 	sandboxesCgroup = "swarmbox"
@@ -83,10 +83,10 @@ func inheritedCgroup(controller string) (string, error) {
 	return "", fmt.Errorf("no cgroup with the %s controller is mounted", controller)
 }
 
-// name turns the inherited directories into those of one seat.
-func (c *cgroups) name(seat int) {
+// name turns the inherited directories into those of one dock.
+func (c *cgroups) name(dock int) {
 	for i, dir := range c.dirs {
-		c.dirs[i] = filepath.Join(dir, sandboxesCgroup, strconv.Itoa(seat))
+		c.dirs[i] = filepath.Join(dir, sandboxesCgroup, strconv.Itoa(dock))
 	}
 }
 
@@ -136,16 +136,16 @@ func moveProcessesDown(dir string) error {
 	return nil
 }
 
-// child returns one slot's cgroups.
-func (c *cgroups) child(slot int) *cgroups {
+// child returns one berth's cgroups.
+func (c *cgroups) child(berth int) *cgroups {
 	child := &cgroups{v2: c.v2}
 	for _, dir := range c.dirs {
-		child.dirs = append(child.dirs, dir+"/"+strconv.Itoa(slot))
+		child.dirs = append(child.dirs, dir+"/"+strconv.Itoa(berth))
 	}
 	return child
 }
 
-// renew replaces a slot's cgroups with new ones.
+// renew replaces a berth's cgroups with new ones.
 func (c *cgroups) renew() error {
 	for _, dir := range c.dirs {
 		err := unix.Mkdir(dir, 0o755)
@@ -159,7 +159,7 @@ func (c *cgroups) renew() error {
 	return nil
 }
 
-// reusable reports whether a slot's cgroups are there already, and as an ordinary sandbox leaves them.
+// reusable reports whether a berth's cgroups are there already, and as an ordinary sandbox leaves them.
 func (c *cgroups) reusable() bool {
 	kills, err := c.outOfMemoryKills()
 	return err == nil && kills == 0 && !slices.ContainsFunc(c.dirs, func(dir string) bool { return checkVacant(dir) != nil })
@@ -174,14 +174,14 @@ func checkVacant(dir string) error {
 	return err
 }
 
-// awaitVacant waits until no slot of a seat's cgroup has a process.
+// awaitVacant waits until no berth of a dock's cgroup has a process.
 func awaitVacant(dir string) error {
-	return eachSlot(dir, func(slot string) error {
-		return retryWhile(unix.EBUSY, func() error { return checkVacant(slot) })
+	return eachBerth(dir, func(berth string) error {
+		return retryWhile(unix.EBUSY, func() error { return checkVacant(berth) })
 	})
 }
 
-func eachSlot(dir string, do func(slot string) error) error {
+func eachBerth(dir string, do func(berth string) error) error {
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
@@ -255,9 +255,9 @@ func (c *cgroups) outOfMemoryKills() (int64, error) {
 	return readNumber(c.memoryDir()+"/memory.oom_control", "\noom_kill ")
 }
 
-// removeCgroups removes a seat's cgroup with its slots, and its parent if no other seat is there.
+// removeCgroups removes a dock's cgroup with its berths, and its parent if no other dock is there.
 func removeCgroups(dir string) error {
-	if err := eachSlot(dir, removeCgroup); err != nil {
+	if err := eachBerth(dir, removeCgroup); err != nil {
 		return err
 	}
 	err := removeCgroup(dir)

@@ -87,7 +87,7 @@ func (e *enclosure) startHolder() (err error) {
 	}
 	e.holder = &exec.Cmd{
 		Path: "/proc/self/fd/7", Args: []string{"swarmbox-helper"}, Env: []string{}, Dir: "/",
-		ExtraFiles:  []*os.File{theirs[0], theirs[1], e.dirLock, e.seat.file, e.program}, // 3 to 7
+		ExtraFiles:  []*os.File{theirs[0], theirs[1], e.dirLock, e.dock.file, e.program}, // 3 to 7
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL},
 	}
 	if attr := e.holder.SysProcAttr; e.rootless {
@@ -123,7 +123,7 @@ func (e *enclosure) setUp() error {
 		q.recipe(e.roots[name].template)
 	}
 	_, err := e.spawner.call(q)
-	_ = e.lease.send(hurryRequest(e.slots.cgroups)) // if the holder has gone, the next call says so
+	_ = e.lease.send(hurryRequest(e.berths.cgroups)) // if the holder has gone, the next call says so
 	// The holder's answer also shows that it was alive when the spawner tied its life to it.
 	pid, holderErr := e.setTimer(e.deadline)
 	if _, failed := errors.AsType[*failure](holderErr); failed {
@@ -237,7 +237,7 @@ func (e *enclosure) Close() error {
 	e.users.Wait()
 	e.endHolder()
 	e.pidfd.Close()
-	if c := e.slots.cgroups; c != nil && !e.holder.ProcessState.Success() {
+	if c := e.berths.cgroups; c != nil && !e.holder.ProcessState.Success() {
 		_ = c.weigh() // it may have been killed with them raised; the next fence would also do this
 	}
 	if e.rootless { // they belong to the holder's user namespace

@@ -256,8 +256,8 @@ func TestClearsUpAfterItsOwnKill(t *testing.T) {
 	mark, pids := w.startSleepers()
 	cgroup := memoryCgroup(pids[0])
 	before, statErr := os.Stat(cgroup)
-	seat := "/dev/shm/swarmbox-0/seat-" + filepath.Base(filepath.Dir(cgroup))
-	owner := seatOwner(seat)
+	dock := "/dev/shm/swarmbox-0/seat-" + filepath.Base(filepath.Dir(cgroup))
+	owner := dockOwner(dock)
 	signalAll(family(w.Process.Pid)[1:], syscall.SIGSTOP) // no helper has to act
 	require.NoError(t, w.Process.Kill())
 
@@ -270,15 +270,15 @@ func TestClearsUpAfterItsOwnKill(t *testing.T) {
 	require.NoError(t, statErr)
 	require.NotEmpty(t, owner)
 	require.NoError(t, r.Close())
-	// Another worker of this host may have been first to the seat, and then the cgroup is its own.
+	// Another worker of this host may have been first to the dock, and then the cgroup is its own.
 	require.Eventually(t, func() bool {
 		after, err := os.Stat(cgroup)
-		next := seatOwner(seat)
+		next := dockOwner(dock)
 		return err != nil || !os.SameFile(before, after) || next != "" && next != owner
 	}, runtimetest.Patience, pollInterval)
 }
 
-func seatOwner(path string) string {
+func dockOwner(path string) string {
 	content, _ := os.ReadFile(path)
 	owner, _, _ := strings.Cut(string(content), "\n")
 	return owner

@@ -1,7 +1,7 @@
 // Package linux runs sandboxes as processes in Linux namespaces. docs/security.md says what they
 // can and cannot do, and package helper draws the processes.
 //
-// A start takes a slot (a uid and its cgroups) and a network namespace from pools, waits its turn
+// A start takes a berth (a uid and its cgroups) and a network namespace from pools, waits its turn
 // at the host's gate, and hands the spawner one end of a socket. Everything else about that
 // sandbox goes over the socket, to and from its init.
 package linux
@@ -49,11 +49,11 @@ type linuxRuntime struct {
 	rootless bool
 	lean     bool
 	dirLock  *os.File
-	seat     *seat
+	dock     *dock
 	gate     *gate
 	host     admission.Host
 	program  *os.File // the helper's executable
-	slots    *slotPool
+	berths   *berthPool
 	networks chan *os.File // namespaces that are as good as new
 	spares   int
 	roots    map[string]*root
@@ -87,25 +87,25 @@ func (r *linuxRuntime) open(config Config) (err error) {
 	if err := r.joinHost(hostDir, config.Dir); err != nil {
 		return err
 	}
-	if r.roots, err = describeRoots(config, r.seat); err != nil {
+	if r.roots, err = describeRoots(config, r.dock); err != nil {
 		return err
 	}
 	cgroups, err := findCgroups()
 	if err != nil && !r.rootless { // others do without, as Unenforced says
 		return err
 	}
-	if err := r.seat.settle(cgroups); err != nil {
+	if err := r.dock.settle(cgroups); err != nil {
 		return err
 	}
-	r.slots, r.networks = newSlotPool(config.Slots, cgroups, r.seat), make(chan *os.File, config.Slots)
+	r.berths, r.networks = newBerthPool(config.Slots, cgroups, r.dock), make(chan *os.File, config.Slots)
 	r.undo = append(r.undo, r.closeNetworks)
 	if err := r.stockUp(); err != nil {
 		return err
 	}
-	sweep := time.AfterFunc(sweepAfter, func() { sweepSeats(hostDir) })
+	sweep := time.AfterFunc(sweepAfter, func() { sweepDocks(hostDir) })
 	r.undo = append(r.undo, func() error {
 		sweep.Stop()
-		sweepSeats(hostDir)
+		sweepDocks(hostDir)
 		return nil
 	})
 	return nil
@@ -126,10 +126,10 @@ func (r *linuxRuntime) joinHost(hostDir, dir string) (err error) {
 	if r.gate, err = openGate(hostDir); err != nil {
 		return err
 	}
-	if r.seat, err = takeSeat(hostDir, owner); err != nil {
+	if r.dock, err = takeDock(hostDir, owner); err != nil {
 		return err
 	}
-	r.undo = append(r.undo, r.seat.leave)
+	r.undo = append(r.undo, r.dock.leave)
 	if r.program, err = loadHelper(hostDir); err != nil {
 		return err
 	}
@@ -155,8 +155,8 @@ func Unenforced() []string {
 // prepareForSlots checks the limit on descriptors, and grows their table now: a process with
 // threads stalls for milliseconds each time that it doubles.
 func prepareForSlots(slots int) error {
-	if slots < 1 || slots > uidsPerSeat {
-		return fmt.Errorf("slots must be between 1 and %d", uidsPerSeat)
+	if slots < 1 || slots > uidsPerDock {
+		return fmt.Errorf("slots must be between 1 and %d", uidsPerDock)
 	}
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {

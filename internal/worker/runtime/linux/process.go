@@ -36,7 +36,7 @@ type process struct {
 	id          sandbox.ID
 	env         map[string]string
 	outputFiles []string
-	slot        *slot
+	berth       *berth
 	init        channel
 	startedUs   int64
 	visits      atomic.Int32
@@ -68,20 +68,20 @@ func (p *process) start(spec *sandbox.Spec) (err error) {
 		return fmt.Errorf("this worker has no root named %q", spec.Root)
 	}
 	pass := e.gate.enter()
-	if p.slot, err = e.slots.take(limits{int64(spec.CpuMillis), int64(spec.MemoryMib) << 20}); err == nil {
+	if p.berth, err = e.berths.take(limits{int64(spec.CpuMillis), int64(spec.MemoryMib) << 20}); err == nil {
 		err = p.launch(spec, root)
 	}
 	e.gate.leave(pass)
 	switch {
-	case err == nil || p.slot == nil:
+	case err == nil || p.berth == nil:
 		return err
 	case p.init.File == nil:
-		e.slots.give(p.slot)
+		e.berths.give(p.berth)
 	default:
 		p.init.hangUp()
 		_, _ = p.collect() // the error that matters is the first
-		p.slot.spoil()
-		e.slots.give(p.slot)
+		p.berth.spoil()
+		e.berths.give(p.berth)
 	}
 	if _, failed := errors.AsType[*failure](err); failed {
 		return err
@@ -98,7 +98,7 @@ func (p *process) launch(spec *sandbox.Spec, root *root) (err error) {
 	q.file(e.takeNetwork())
 	e.noteDrawn()
 	q.flag(true)
-	q.number(int64(p.slot.uid))
+	q.number(int64(p.berth.uid))
 	q.number(MaxProcesses)
 	q.number(int64(spec.MemoryMib) << 20 / scratchFraction)
 	q.number(int64(spec.MaxResultBytes))
@@ -140,7 +140,7 @@ func (p *process) describe(q *request, command *apiv1.ExecRequest, files []*apiv
 	} else {
 		return err
 	}
-	if err := q.cgroups(p.slot.cgroups); err != nil {
+	if err := q.cgroups(p.berth.cgroups); err != nil {
 		return err
 	}
 	q.number(int64(len(files)))
@@ -191,24 +191,24 @@ func (q *request) fileToWrite(file *apiv1.File) {
 
 func (p *process) Kill() { p.init.hangUp() }
 
-// finish waits for the sandbox's end, and gives back its slot. It returns nil if the init did not
+// finish waits for the sandbox's end, and gives back its berth. It returns nil if the init did not
 // live to report: the fence has killed it, or the host has, for want of memory. No sandbox can.
 func (p *process) finish() *apiv1.Result {
-	defer p.enclosure.slots.give(p.slot)
+	defer p.enclosure.berths.give(p.berth)
 	result, err := p.collect()
 	switch {
 	case err == nil:
-		if p.slot.outOfMemoryKills() > 0 {
-			p.slot.spoil()
+		if p.berth.outOfMemoryKills() > 0 {
+			p.berth.spoil()
 			result.Reason = blameMemory(result.Reason, result.ExitCode)
 		}
 		return result
 	case p.enclosure.fenceExplains():
 		p.awaitFence()
-		p.slot.unchecked = true
+		p.berth.unchecked = true
 	default:
-		p.slot.awaitVacant()
-		p.slot.spoil()
+		p.berth.awaitVacant()
+		p.berth.spoil()
 	}
 	return nil
 }
@@ -231,7 +231,7 @@ func (p *process) awaitFence() {
 		case <-p.enclosure.empty:
 			return
 		case <-time.After(slowDeath):
-			p.slot.unthrottle()
+			p.berth.unthrottle()
 		}
 	}
 }
@@ -260,7 +260,7 @@ func (p *process) readResult() (*apiv1.Result, error) {
 			files = append(files, &apiv1.File{Path: p.outputFiles[f.value>>1], Executable: f.value&1 == 1, Content: f.body})
 		case frameSlowToDie:
 			p.ended.Store(true)
-			p.slot.unthrottle()
+			p.berth.unthrottle()
 		case frameEnded:
 			p.enclosure.giveNetwork(f.file)
 			result, err := parseEnding(f.body)

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Making a slot's cgroups and a network namespace takes locks of the whole host, and ten times as
+// Making a berth's cgroups and a network namespace takes locks of the whole host, and ten times as
 // long as using old ones. So both are pooled, and some are made ahead.
 
 // DefaultSpares is enough for a worker that has its host to itself.
@@ -74,9 +74,9 @@ func (e *enclosure) keepSpares() {
 }
 
 func (e *enclosure) restock() {
-	for len(e.slots.free) < e.spares && !e.fenced() && e.slots.addSpare() {
+	for len(e.berths.free) < e.spares && !e.fenced() && e.berths.addSpare() {
 	}
-	for !e.lean && len(e.networks) < min(e.spares, len(e.slots.free)) {
+	for !e.lean && len(e.networks) < min(e.spares, len(e.berths.free)) {
 		network := e.makeNetwork()
 		if network == nil {
 			return

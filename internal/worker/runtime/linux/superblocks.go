@@ -6,7 +6,7 @@ import "golang.org/x/sys/unix"
 // once. Each 64 more make the kernel enlarge all of those tables, under a lock that every mount
 // needs. So the first burst after a boot would be slow, and all the slower for its spare cgroups.
 
-// holdSuperblocks makes as many superblocks as the spare slots will have when they are all in use,
+// holdSuperblocks makes as many superblocks as the spare berths will have when they are all in use,
 // so that the tables grow now. Workers that start together add up. It is only a saving, so it stops
 // at the first failure.
 func (r *linuxRuntime) holdSuperblocks() (release func()) {
@@ -16,7 +16,7 @@ func (r *linuxRuntime) holdSuperblocks() (release func()) {
 	}
 	var limit unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
-	slots := cap(r.slots.free)
+	slots := cap(r.berths.free)
 	var held []int
 	for range min(perSandbox*min(r.spares, slots), int(limit.Cur)-slots-reservedFiles) {
 		fd, err := unix.Fsopen("ramfs", unix.FSOPEN_CLOEXEC)

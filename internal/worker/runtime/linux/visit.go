@@ -85,7 +85,7 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest, emit func(*a
 	exit := func(code int32, reason apiv1.Reason) error {
 		return emit(&apiv1.ExecEvent{Exit: &apiv1.ExecEvent_Exit{ExitCode: code, Reason: reason}})
 	}
-	killsBefore, started := p.slot.outOfMemoryKills(), false
+	killsBefore, started := p.berth.outOfMemoryKills(), false
 	err := p.visit(ctx, q, func(f frame) (bool, error) {
 		started = true
 		switch f.kind {
@@ -98,7 +98,7 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest, emit func(*a
 			if err != nil {
 				return true, err
 			}
-			if p.slot.outOfMemoryKills() > killsBefore {
+			if p.berth.outOfMemoryKills() > killsBefore {
 				result.Reason = blameMemory(result.Reason, result.ExitCode)
 			}
 			return true, exit(result.ExitCode, result.Reason)
@@ -139,7 +139,7 @@ func (p *process) ReadFile(ctx context.Context, path string) (*apiv1.File, error
 func (p *process) WriteFile(ctx context.Context, file *apiv1.File) error {
 	q := newRequest()
 	q.number(visitWriteFile)
-	if err := q.cgroups(p.slot.cgroups); err != nil {
+	if err := q.cgroups(p.berth.cgroups); err != nil {
 		q.close()
 		return p.explain(err)
 	}

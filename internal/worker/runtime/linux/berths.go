@@ -14,8 +14,8 @@ import (
 // again. What is left is usually nothing but cached pages of the root, which make way when needed.
 const maxLeftoverFraction = 16
 
-// A slot is a uid and, unless this user cannot have any, cgroups.
-type slot struct {
+// A berth is a uid and, unless this user cannot have any, cgroups.
+type berth struct {
 	uid     int
 	cgroups *cgroups
 	limits  limits // that the cgroups have; zero if they must be made anew
@@ -26,24 +26,24 @@ type slot struct {
 // inheritedLimits stands for the limits of cgroups that a killed worker left, which could be any.
 var inheritedLimits = limits{-1, -1}
 
-// A slotPool makes slots as they are first needed, and then goes round them in turn, which gives
+// A berthPool makes berths as they are first needed, and then goes round them in turn, which gives
 // the kernel time to free what the last sandbox left.
-type slotPool struct {
-	seat    *seat
+type berthPool struct {
+	dock    *dock
 	cgroups *cgroups
-	free    chan *slot
-	made    atomic.Int64 // may count past the last slot
+	free    chan *berth
+	made    atomic.Int64 // may count past the last berth
 	adding  sync.Mutex   // held while a spare is neither in use nor free
 }
 
-func newSlotPool(slots int, c *cgroups, s *seat) *slotPool {
-	return &slotPool{seat: s, cgroups: c, free: make(chan *slot, slots)}
+func newBerthPool(berths int, c *cgroups, s *dock) *berthPool {
+	return &berthPool{dock: s, cgroups: c, free: make(chan *berth, berths)}
 }
 
-func (p *slotPool) take(l limits) (*slot, error) {
+func (p *berthPool) take(l limits) (*berth, error) {
 	s := p.takeFree()
 	if s == nil {
-		s = p.newSlot()
+		s = p.newBerth()
 	}
 	if s == nil {
 		p.adding.Lock()
@@ -51,7 +51,7 @@ func (p *slotPool) take(l limits) (*slot, error) {
 		p.adding.Unlock()
 	}
 	if s == nil {
-		return nil, errors.New("every slot is in use")
+		return nil, errors.New("every berth is in use")
 	}
 	if err := s.prepare(l); err != nil {
 		p.give(s)
@@ -60,13 +60,13 @@ func (p *slotPool) take(l limits) (*slot, error) {
 	return s, nil
 }
 
-func (p *slotPool) give(s *slot) { p.free <- s }
+func (p *berthPool) give(s *berth) { p.free <- s }
 
-// addSpare makes one more slot, and reports whether there was one to make.
-func (p *slotPool) addSpare() bool {
+// addSpare makes one more berth, and reports whether there was one to make.
+func (p *berthPool) addSpare() bool {
 	p.adding.Lock()
 	defer p.adding.Unlock()
-	s := p.newSlot()
+	s := p.newBerth()
 	if s == nil {
 		return false
 	}
@@ -77,7 +77,7 @@ func (p *slotPool) addSpare() bool {
 	return true
 }
 
-func (p *slotPool) takeFree() *slot {
+func (p *berthPool) takeFree() *berth {
 	select {
 	case s := <-p.free:
 		return s
@@ -86,12 +86,12 @@ func (p *slotPool) takeFree() *slot {
 	}
 }
 
-func (p *slotPool) newSlot() *slot {
+func (p *berthPool) newBerth() *berth {
 	number := int(p.made.Add(1)) - 1
 	if number >= cap(p.free) {
 		return nil
 	}
-	s := &slot{uid: p.seat.uid(number)}
+	s := &berth{uid: p.dock.uid(number)}
 	if p.cgroups != nil {
 		if s.cgroups = p.cgroups.child(number); s.cgroups.reusable() {
 			s.limits = inheritedLimits
@@ -100,7 +100,7 @@ func (p *slotPool) newSlot() *slot {
 	return s
 }
 
-func (s *slot) prepare(l limits) error {
+func (s *berth) prepare(l limits) error {
 	if s.cgroups == nil {
 		return nil
 	}
@@ -130,7 +130,7 @@ func (s *slot) prepare(l limits) error {
 }
 
 // awaitVacant is for a sandbox whose init has died, which kills the rest.
-func (s *slot) awaitVacant() {
+func (s *berth) awaitVacant() {
 	if s.cgroups != nil && checkVacant(s.cgroups.memoryDir()) != nil {
 		s.unthrottle()
 		_ = retryWhile(unix.EBUSY, func() error { return checkVacant(s.cgroups.memoryDir()) }) // none can run again
@@ -138,12 +138,12 @@ func (s *slot) awaitVacant() {
 }
 
 // spoil has the cgroups made anew before they are used again.
-func (s *slot) spoil() { s.limits = limits{} }
+func (s *berth) spoil() { s.limits = limits{} }
 
 // unthrottle is for processes that have been killed: before Linux 6.18 they must wait for their
 // quota even to die. Changing a quota walks every cgroup of the host under one lock, so it is not
 // done for those that are slow only because the host is busy.
-func (s *slot) unthrottle() {
+func (s *berth) unthrottle() {
 	if s.cgroups == nil || s.limits == (limits{}) {
 		return
 	}
@@ -154,7 +154,7 @@ func (s *slot) unthrottle() {
 }
 
 // outOfMemoryKills counts from the sandbox's start, because a cgroup that has had one is replaced.
-func (s *slot) outOfMemoryKills() int64 {
+func (s *berth) outOfMemoryKills() int64 {
 	if s.cgroups == nil {
 		return 0
 	}

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A testHost has seats and cgroups that no other worker of the machine sees.
+// A testHost has docks and cgroups that no other worker of the machine sees.
 type testHost struct {
 	*testing.T
 	dir     string
@@ -37,8 +37,8 @@ func newTestHost(t *testing.T) *testHost {
 	}
 	h := &testHost{t, t.TempDir(), c}
 	t.Cleanup(func() {
-		for _, dir := range c.dirs { // not by a sweep, which passes over a seat that was only closed: see abandon
-			require.NoError(t, eachSlot(filepath.Join(dir, sandboxesCgroup), removeCgroups))
+		for _, dir := range c.dirs { // not by a sweep, which passes over a dock that was only closed: see abandon
+			require.NoError(t, eachBerth(filepath.Join(dir, sandboxesCgroup), removeCgroups))
 			require.NoError(t, removeCgroups(dir))
 		}
 		require.NoError(t, r.Close())
@@ -46,25 +46,25 @@ func newTestHost(t *testing.T) *testHost {
 	return h
 }
 
-// join starts a worker, and returns its first slot.
-func (h *testHost) join(owner string) (*seat, *slot) {
-	s, err := takeSeat(h.dir, owner)
+// join starts a worker, and returns its first berth.
+func (h *testHost) join(owner string) (*dock, *berth) {
+	s, err := takeDock(h.dir, owner)
 	require.NoError(h, err)
 	h.Cleanup(func() { s.file.Close() })
 	c := &cgroups{v2: h.cgroups.v2, dirs: slices.Clone(h.cgroups.dirs)}
 	require.NoError(h, s.settle(c))
-	first, err := newSlotPool(1, c, s).take(someLimits)
+	first, err := newBerthPool(1, c, s).take(someLimits)
 	require.NoError(h, err)
 	return s, first
 }
 
-// abandon frees a seat as a kill does. Closing is not enough: a process that another test is just
+// abandon frees a dock as a kill does. Closing is not enough: a process that another test is just
 // starting holds a copy of every descriptor, and so the lock.
-func (h *testHost) abandon(s *seat) {
+func (h *testHost) abandon(s *dock) {
 	require.NoError(h, unix.Flock(int(s.file.Fd()), unix.LOCK_UN))
 }
 
-func (h *testHost) stat(s *slot) os.FileInfo {
+func (h *testHost) stat(s *berth) os.FileInfo {
 	info, err := os.Stat(s.cgroups.memoryDir())
 	require.NoError(h, err)
 	return info
@@ -94,13 +94,13 @@ func TestAKilledWorkersCgroupsAreUsedAgainWithTheirLimits(t *testing.T) {
 	require.Equal(t, one.number, stranger.number)
 }
 
-func TestASweepClearsOnlyAbandonedSeats(t *testing.T) {
+func TestASweepClearsOnlyAbandonedDocks(t *testing.T) {
 	h := newTestHost(t)
 	_, kept := h.join("a")
 	killed, left := h.join("b")
 	h.abandon(killed)
 
-	sweepSeats(h.dir)
+	sweepDocks(h.dir)
 	for i := range kept.cgroups.dirs {
 		require.DirExists(t, kept.cgroups.dirs[i])
 		require.NoDirExists(t, filepath.Dir(left.cgroups.dirs[i]))
@@ -108,15 +108,15 @@ func TestASweepClearsOnlyAbandonedSeats(t *testing.T) {
 }
 
 func TestAWorkerWaitsForItsLastSandboxesToDie(t *testing.T) {
-	for _, seatIs := range []string{"free", "being swept"} {
-		t.Run("the seat is "+seatIs, func(t *testing.T) {
+	for _, dockIs := range []string{"free", "being swept"} {
+		t.Run("the dock is "+dockIs, func(t *testing.T) {
 			h := newTestHost(t)
 			killed, used := h.join("a")
 			survivor := exec.Command("sleep", "1000")
 			require.NoError(t, survivor.Start())
 			t.Cleanup(func() { _, _ = survivor.Process.Kill(), survivor.Wait() })
 			require.NoError(t, writeValue(used.cgroups.memoryDir()+"/cgroup.procs", survivor.Process.Pid))
-			if seatIs == "free" {
+			if dockIs == "free" {
 				h.abandon(killed)
 			} else {
 				go killed.leave()
@@ -125,13 +125,13 @@ func TestAWorkerWaitsForItsLastSandboxesToDie(t *testing.T) {
 			// However late this is, a worker that waits is right.
 			ended := make(chan struct{})
 			time.AfterFunc(200*time.Millisecond, func() { close(ended); _ = survivor.Process.Kill() })
-			s, err := takeSeat(h.dir, "a")
+			s, err := takeDock(h.dir, "a")
 			require.NoError(t, err)
 			defer s.file.Close()
 			select {
 			case <-ended:
 			default:
-				require.Fail(t, "it took a seat while a sandbox of its last life was alive")
+				require.Fail(t, "it took a dock while a sandbox of its last life was alive")
 			}
 		})
 	}

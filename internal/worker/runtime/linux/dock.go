@@ -1,0 +1,165 @@
+package linux
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	firstUID    = 1 << 30
+	uidsPerDock = 1 << 16
+	maxDocks    = 1 << 14
+	// rootlessUID is what sandboxes see when they all have one uid on the host.
+	rootlessUID = 1000
+
+	// sweepAfter lets workers that were killed together all come back for their docks.
+	sweepAfter = 15 * time.Second
+)
+
+// A dock is a number that one worker of the host has, and with it the uids and cgroups of its berths.
+// Its file names that worker and then lists the cgroups, until none of the worker's sandboxes is alive.
+//
+// A killed worker's cgroups go to whoever takes its dock next, since removing them and making new
+// ones takes locks of the whole host: see journal/restarting-a-full-host.md.
+type dock struct {
+	number int
+	file   *os.File
+	owner  string
+}
+
+// dockPath has the name that older builds use, since they must not hand out the same uids.
+func dockPath(hostDir string, number int) string {
+	return filepath.Join(hostDir, "seat-"+strconv.Itoa(number))
+}
+
+// ownerOf names a worker by the lock on its directory. Names are all of one length, so that one can
+// be written over another.
+func ownerOf(dirLock *os.File) (string, error) {
+	var stat unix.Stat_t
+	err := unix.Fstat(int(dirLock.Fd()), &stat)
+	return fmt.Sprintf("%016x-%016x", stat.Dev, stat.Ino), err
+}
+
+// readDock returns no owner for a dock that has been cleared.
+func readDock(path string) (owner string, cgroupDirs []string, err error) {
+	content, err := os.ReadFile(path)
+	if len(content) == 0 {
+		return "", nil, err
+	}
+	lines := strings.Split(strings.TrimSuffix(string(content), "\n"), "\n")
+	return lines[0], lines[1:], err
+}
+
+// takeDock takes the dock of the owner's last life, or else the first that is free. When it returns,
+// no sandbox is alive of that life, or of whoever had the dock.
+func takeDock(hostDir, owner string) (*dock, error) {
+	if s, err := retakeDock(hostDir, owner); s != nil || err != nil {
+		return s, err
+	}
+	for number := range maxDocks {
+		s, err := tryDock(hostDir, number, owner)
+		if !errors.Is(err, unix.EWOULDBLOCK) && !errors.Is(err, unix.EBUSY) {
+			return s, err
+		}
+	}
+	return nil, fmt.Errorf("this host has %d workers already", maxDocks)
+}
+
+// retakeDock returns nil if no dock has the owner's name.
+func retakeDock(hostDir, owner string) (taken *dock, err error) {
+	for number := 0; taken == nil && err == nil; number++ {
+		// Another worker that holds it takes the name off, once it has seen the sandboxes dead.
+		err = retryWhile(unix.EWOULDBLOCK, func() error {
+			named, _, err := readDock(dockPath(hostDir, number))
+			if named == owner {
+				taken, err = tryDock(hostDir, number, owner)
+			}
+			return err
+		})
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) { // which is past the last dock
+		return nil, fmt.Errorf("wait for the last run's sandboxes to die: %w", err)
+	}
+	return taken, nil
+}
+
+// tryDock fails with EWOULDBLOCK if the dock is held, and with EBUSY if its sandboxes will not die.
+func tryDock(hostDir string, number int, owner string) (*dock, error) {
+	file, err := tryLock(dockPath(hostDir, number))
+	if err != nil {
+		return nil, err
+	}
+	_, dirs, err := readDock(file.Name())
+	if err == nil && len(dirs) > 0 {
+		err = awaitVacant(dirs[0]) // which a sandbox enters first
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return &dock{number, file, owner}, nil
+}
+
+// sweepDocks clears up after workers that were killed and have not come back.
+func sweepDocks(hostDir string) {
+	for number := 0; ; number++ {
+		path := dockPath(hostDir, number)
+		if info, err := os.Stat(path); err != nil {
+			return // that was the last
+		} else if info.Size() == 0 {
+			continue
+		}
+		if file, err := tryLock(path); err == nil {
+			_ = (&dock{file: file}).leave() // the next sweep tries again
+		}
+	}
+}
+
+func (s *dock) uid(berth int) int {
+	if os.Geteuid() != 0 {
+		return rootlessUID
+	}
+	return firstUID + s.number*uidsPerDock + berth
+}
+
+// settle puts the owner's name on the dock, and makes its cgroups, if it may have any.
+func (s *dock) settle(c *cgroups) error {
+	var dirs []string
+	if c != nil {
+		c.name(s.number)
+		dirs = c.dirs
+	}
+	if last, earlier, _ := readDock(s.file.Name()); len(last) != len(s.owner) || !slices.Equal(earlier, dirs) {
+		if err := s.clear(); err != nil {
+			return err
+		}
+	}
+	content := strings.Join(append([]string{s.owner}, dirs...), "\n") + "\n"
+	if _, err := s.file.WriteAt([]byte(content), 0); err != nil || c == nil {
+		return err
+	}
+	return c.make()
+}
+
+func (s *dock) clear() error {
+	_, dirs, err := readDock(s.file.Name())
+	if err != nil {
+		return err
+	}
+	for _, dir := range dirs {
+		if err := removeCgroups(dir); err != nil {
+			return err
+		}
+	}
+	return s.file.Truncate(0)
+}
+
+func (s *dock) leave() error { return errors.Join(s.clear(), s.file.Close()) }
