@@ -19,12 +19,11 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/lab/payload"
-	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
 )
 
 var (
 	lean      = flag.Bool("lean", false, "measure lean sandboxes")
-	spares    = flag.Int("spares", linux.DefaultSpares, "slots that each runtime keeps ready")
+	spares    = flag.Int("spares", 0, "slots that each runtime keeps ready, if not the default")
 	seconds   = flag.Float64("seconds", 5, "rate: how long each contender runs")
 	atOnce    = flag.Int("at-once", 2*goruntime.NumCPU(), "rate: sandboxes in flight")
 	rivals    = flag.Bool("rivals", true, "rate: run bubblewrap and runc too")

@@ -61,13 +61,13 @@ func readDock(path string) (owner string, cgroupDirs []string, err error) {
 // takeDock takes the dock of the owner's last life, or else the first that is free. When it returns,
 // no sandbox is alive of that life, or of whoever had the dock.
 func takeDock(hostDir, owner string) (*dock, error) {
-	if s, err := retakeDock(hostDir, owner); s != nil || err != nil {
-		return s, err
+	if d, err := retakeDock(hostDir, owner); d != nil || err != nil {
+		return d, err
 	}
 	for number := range maxDocks {
-		s, err := tryDock(hostDir, number, owner)
+		d, err := tryDock(hostDir, number, owner)
 		if !errors.Is(err, unix.EWOULDBLOCK) && !errors.Is(err, unix.EBUSY) {
-			return s, err
+			return d, err
 		}
 	}
 	return nil, fmt.Errorf("this host has %d workers already", maxDocks)
@@ -123,34 +123,34 @@ func sweepDocks(hostDir string) {
 	}
 }
 
-func (s *dock) uid(berth int) int {
+func (d *dock) uid(berth int) int {
 	if os.Geteuid() != 0 {
 		return rootlessUID
 	}
-	return firstUID + s.number*uidsPerDock + berth
+	return firstUID + d.number*uidsPerDock + berth
 }
 
 // settle puts the owner's name on the dock, and makes its cgroups, if it may have any.
-func (s *dock) settle(c *cgroups) error {
+func (d *dock) settle(c *cgroups) error {
 	var dirs []string
 	if c != nil {
-		c.name(s.number)
+		c.name(d.number)
 		dirs = c.dirs
 	}
-	if last, earlier, _ := readDock(s.file.Name()); len(last) != len(s.owner) || !slices.Equal(earlier, dirs) {
-		if err := s.clear(); err != nil {
+	if last, earlier, _ := readDock(d.file.Name()); len(last) != len(d.owner) || !slices.Equal(earlier, dirs) {
+		if err := d.clear(); err != nil {
 			return err
 		}
 	}
-	content := strings.Join(append([]string{s.owner}, dirs...), "\n") + "\n"
-	if _, err := s.file.WriteAt([]byte(content), 0); err != nil || c == nil {
+	content := strings.Join(append([]string{d.owner}, dirs...), "\n") + "\n"
+	if _, err := d.file.WriteAt([]byte(content), 0); err != nil || c == nil {
 		return err
 	}
 	return c.make()
 }
 
-func (s *dock) clear() error {
-	_, dirs, err := readDock(s.file.Name())
+func (d *dock) clear() error {
+	_, dirs, err := readDock(d.file.Name())
 	if err != nil {
 		return err
 	}
@@ -159,7 +159,7 @@ func (s *dock) clear() error {
 			return err
 		}
 	}
-	return s.file.Truncate(0)
+	return d.file.Truncate(0)
 }
 
-func (s *dock) leave() error { return errors.Join(s.clear(), s.file.Close()) }
+func (d *dock) leave() error { return errors.Join(d.clear(), d.file.Close()) }

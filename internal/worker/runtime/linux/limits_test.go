@@ -1,6 +1,7 @@
 package linux_test
 
 import (
+	"os"
 	"strconv"
 	"strings"
 	"testing"
@@ -88,6 +89,26 @@ for _ in range(4): os.wait()
 print(sum(os.times()[2:4]) / (time.monotonic() - began))`)
 	spec.CpuMillis = 200
 	require.Less(t, number(t, withNeighbour(t).Output(spec)), 0.25, "the share of a CPU that it got")
+}
+
+// A worker of 8 slots has 9 berths, so the later of these shapes get one that another has had.
+func TestEachShapeGetsItsOwnLimits(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h := enclose(t, linux.Config{Slots: 8})
+	for round := range uint32(24) {
+		mark := marker()
+		spec := runtimetest.Command("sleep", mark)
+		spec.CpuMillis = 100 + 10*(round%12)
+		s := h.Begin(spec)
+		dir := cgroupOf(awaitSleepers(t, mark, 1)[0], "cpu")
+		v1, _ := os.ReadFile(dir + "/cpu.cfs_quota_us")
+		v2, _ := os.ReadFile(dir + "/cpu.max")
+		require.EqualValues(t, 100*spec.CpuMillis, number(t, strings.Fields(string(v1) + string(v2))[0]))
+		require.Equal(t, "sandbox\n", s.Output("whoami"))
+		s.Kill()
+		s.Wait()
+	}
 }
 
 func TestDiskFiller(t *testing.T) {

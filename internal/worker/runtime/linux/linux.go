@@ -34,7 +34,7 @@ type Config struct {
 	// Lean sandboxes have no /proc, sockets or System V IPC. They are contained just as tightly, and
 	// take about half the memory on a host that has thousands: see journal/sandbox-memory.md.
 	Lean bool
-	// Spares is how many unused slots are kept ready; 0 means DefaultSpares. Open makes the first.
+	// Spares is how many unused berths and network namespaces are kept ready; 0 means the defaults. Open makes the first.
 	// A host makes only about 1,500 a second, and each takes up to 0.5 MB of the kernel's memory.
 	Spares int
 }
@@ -55,15 +55,18 @@ type linuxRuntime struct {
 	program  *os.File // the helper's executable
 	berths   *berthPool
 	networks chan *os.File // namespaces that are as good as new
-	spares   int
 	roots    map[string]*root
 	undo     []func() error
+
+	spareBerths, spareNetworks int
+	releaseSuperblocks         func()
 }
 
 // Open prepares to run sandboxes. As root it enforces every limit or fails. As any other user it
 // works through user namespaces, and Unenforced says what that costs.
 func Open(config Config) (runtime.Runtime, error) {
-	r := &linuxRuntime{rootless: os.Geteuid() != 0, lean: config.Lean, spares: cmp.Or(config.Spares, DefaultSpares)}
+	r := &linuxRuntime{rootless: os.Geteuid() != 0, lean: config.Lean}
+	r.spareBerths, r.spareNetworks = cmp.Or(config.Spares, defaultSpareBerths), cmp.Or(config.Spares, defaultSpareNetworks)
 	if err := r.open(config); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the linux runtime: %w", err), r.Close())
 	}

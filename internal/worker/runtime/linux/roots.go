@@ -54,9 +54,9 @@ var hostPaths = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/
 // ownDirectories are made for each sandbox, and hide any that a named root has.
 var ownDirectories = []string{"/dev", "/proc", "/tmp", runtime.WorkDir}
 
-func describeRoots(config Config, s *dock) (map[string]*root, error) {
+func describeRoots(config Config, d *dock) (map[string]*root, error) {
 	stage := filepath.Join(config.Dir, stageName)
-	roots := map[string]*root{"": defaultRoot(stage, config.Slots, s)}
+	roots := map[string]*root{"": defaultRoot(stage, berthsFor(config.Slots), d)}
 	for i, name := range slices.Sorted(maps.Keys(config.Roots)) {
 		if name == "" {
 			return nil, errors.New("a root must have a name")
@@ -70,9 +70,9 @@ func describeRoots(config Config, s *dock) (map[string]*root, error) {
 	return roots, nil
 }
 
-func defaultRoot(stage string, slots int, s *dock) *root {
+func defaultRoot(stage string, berths int, d *dock) *root {
 	var users, groups strings.Builder
-	for uid := s.uid(0); uid <= s.uid(slots-1); uid++ {
+	for uid := d.uid(0); uid <= d.uid(berths-1); uid++ {
 		fmt.Fprintf(&users, "sandbox:x:%d:%[1]d::%s:/bin/sh\n", uid, runtime.WorkDir)
 		fmt.Fprintf(&groups, "sandbox:x:%d:\n", uid)
 	}

@@ -2,14 +2,16 @@ package linux
 
 import (
 	"os"
+	"sync"
 	"time"
 )
 
 // Making a berth's cgroups and a network namespace takes locks of the whole host, and ten times as
 // long as using old ones. So both are pooled, and some are made ahead.
 
-// DefaultSpares is enough for a worker that has its host to itself.
-const DefaultSpares = 16
+// By default a worker of the usual size has all of its berths before it joins: on a host with thousands
+// they cannot be made as fast as a run is launched. Network namespaces cost no more there than anywhere.
+const defaultSpareBerths, defaultSpareNetworks = 128, 16
 
 // restockDelay keeps the making of spares out of the burst that has drawn on them.
 const restockDelay = 200 * time.Millisecond
@@ -45,9 +47,11 @@ func (e *enclosure) noteDrawn() {
 
 // stockUp makes the first spares, in an enclosure of their own, since that may outlast a lease.
 func (r *linuxRuntime) stockUp() error {
-	if r.spares > DefaultSpares { // it costs memory, so it is only for a worker that expects a burst
-		defer r.holdSuperblocks()()
-	}
+	r.releaseSuperblocks = sync.OnceFunc(r.holdSuperblocks())
+	r.undo = append(r.undo, func() error {
+		r.releaseSuperblocks()
+		return nil
+	})
 	e, err := r.enclose(time.Now().Add(time.Hour))
 	if err != nil {
 		return err
@@ -62,6 +66,7 @@ func (e *enclosure) keepSpares() {
 		e.restock()
 		select {
 		case <-e.drawn:
+			e.releaseSuperblocks()
 		case <-e.broken.Done():
 			return
 		}
@@ -74,9 +79,9 @@ func (e *enclosure) keepSpares() {
 }
 
 func (e *enclosure) restock() {
-	for len(e.berths.free) < e.spares && !e.fenced() && e.berths.addSpare() {
+	for e.berths.freeCount() < e.spareBerths && !e.fenced() && e.berths.addSpare() {
 	}
-	for !e.lean && len(e.networks) < min(e.spares, len(e.berths.free)) {
+	for !e.lean && len(e.networks) < min(e.spareNetworks, e.berths.freeCount()) {
 		network := e.makeNetwork()
 		if network == nil {
 			return

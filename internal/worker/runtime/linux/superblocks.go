@@ -7,8 +7,8 @@ import "golang.org/x/sys/unix"
 // needs. So the first burst after a boot would be slow, and all the slower for its spare cgroups.
 
 // holdSuperblocks makes as many superblocks as the spare berths will have when they are all in use,
-// so that the tables grow now. Workers that start together add up. It is only a saving, so it stops
-// at the first failure.
+// so that the tables grow now. They are held until the first start, so that a host's workers add up
+// whenever each began. It is only a saving, so it stops at the first failure.
 func (r *linuxRuntime) holdSuperblocks() (release func()) {
 	perSandbox := 3 // its scratch space, its /proc, and the message queues of its ipc namespace
 	if r.lean {
@@ -16,9 +16,9 @@ func (r *linuxRuntime) holdSuperblocks() (release func()) {
 	}
 	var limit unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
-	slots := cap(r.berths.free)
+	slots := r.berths.slots
 	var held []int
-	for range min(perSandbox*min(r.spares, slots), int(limit.Cur)-slots-reservedFiles) {
+	for range min(perSandbox*min(r.spareBerths, slots), int(limit.Cur)-slots-reservedFiles) {
 		fd, err := unix.Fsopen("ramfs", unix.FSOPEN_CLOEXEC)
 		if err != nil {
 			break

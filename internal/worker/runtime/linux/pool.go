@@ -1,0 +1,130 @@
+package linux
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+)
+
+// berthsFor gives a worker a few more berths than slots, so that even when it is full, one of the
+// right shape is nearly always free. See journal/cold-slots.md.
+func berthsFor(slots int) int { return min(slots+slots/8, uidsPerDock) }
+
+var defaultLimits = limits{sandbox.DefaultCPUMillis, sandbox.DefaultMemoryMiB << 20}
+
+// A berthPool matches berths by their CPU limit, since changing that walks every cgroup of the host
+// under one lock. It goes round those of a limit in turn, which gives the kernel time to free what the
+// last sandbox left.
+type berthPool struct {
+	dock    *dock
+	cgroups *cgroups
+	slots   int
+	adding  sync.Mutex // held while a spare is neither in use nor free; taken before mu
+
+	mu   sync.Mutex
+	free map[int64][]*berth // by limits.cpuMillis, oldest first; none is empty
+	idle int                // how many those are
+	made int
+}
+
+func newBerthPool(slots int, c *cgroups, d *dock) *berthPool {
+	return &berthPool{dock: d, cgroups: c, slots: slots, free: map[int64][]*berth{}}
+}
+
+func (p *berthPool) take(l limits) (*berth, error) {
+	b := p.choose(l.cpuMillis)
+	if b == nil {
+		p.adding.Lock()
+		b = p.choose(l.cpuMillis)
+		p.adding.Unlock()
+	}
+	if b == nil {
+		return nil, errors.New("every berth is in use")
+	}
+	b.used = true
+	if err := b.prepare(l); err != nil {
+		p.give(b)
+		return nil, err
+	}
+	return b, nil
+}
+
+// choose takes a berth from another shape only when no more may be made.
+func (p *berthPool) choose(cpuMillis int64) *berth {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, suitable := range []int64{cpuMillis, inheritedLimits.cpuMillis, 0} {
+		if len(p.free[suitable]) > 0 {
+			return p.pop(suitable)
+		}
+	}
+	if spares := p.free[defaultLimits.cpuMillis]; len(spares) > 0 && !spares[0].used {
+		return p.pop(defaultLimits.cpuMillis)
+	}
+	if p.made < berthsFor(p.slots) {
+		return p.next()
+	}
+	if p.idle == 0 {
+		return nil
+	}
+	var commonest int64
+	for limit, berths := range p.free {
+		if len(berths) > len(p.free[commonest]) {
+			commonest = limit
+		}
+	}
+	return p.pop(commonest)
+}
+
+// pop and next are called with mu held.
+func (p *berthPool) pop(cpuMillis int64) *berth {
+	berths := p.free[cpuMillis]
+	if p.free[cpuMillis] = berths[1:]; len(berths) == 1 {
+		delete(p.free, cpuMillis)
+	}
+	p.idle--
+	return berths[0]
+}
+
+func (p *berthPool) next() *berth {
+	b := &berth{uid: p.dock.uid(p.made)}
+	if p.cgroups != nil {
+		if b.cgroups = p.cgroups.child(p.made); b.cgroups.reusable() {
+			b.limits = inheritedLimits
+		}
+	}
+	p.made++
+	return b
+}
+
+func (p *berthPool) give(b *berth) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.free[b.limits.cpuMillis] = append(p.free[b.limits.cpuMillis], b)
+	p.idle++
+}
+
+func (p *berthPool) freeCount() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.idle
+}
+
+// addSpare makes one more berth, unless every slot has one, and reports whether it did.
+func (p *berthPool) addSpare() bool {
+	p.adding.Lock()
+	defer p.adding.Unlock()
+	p.mu.Lock()
+	if p.made >= p.slots {
+		p.mu.Unlock()
+		return false
+	}
+	b := p.next()
+	p.mu.Unlock()
+	if b.limits != inheritedLimits { // those more likely suit the next sandbox than the default does
+		_ = b.prepare(defaultLimits) // take tries again
+	}
+	p.give(b)
+	return true
+}
