@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/platform/credentials"
+	"github.com/swarmbox/swarmbox/internal/platform/port"
 	"github.com/swarmbox/swarmbox/internal/platform/redial"
 	"github.com/swarmbox/swarmbox/internal/timing"
 )
@@ -30,6 +31,8 @@ const (
 	streamTimeout = timing.SlowRoundTrip * 3 / 2
 	// transferTimeout ends a write to a peer that makes no progress.
 	transferTimeout = streamTimeout + timing.SlowRoundTrip
+	// A message has one large entry, or a megabyte of small ones.
+	maxRaftMessageBytes = 2 * MaxEntryBytes
 )
 
 // etcd sends something on an idle stream three times in each ConnReadTimeout.
@@ -61,15 +64,18 @@ func (c Config) peerURL(replica int) *url.URL {
 }
 
 // listen serves the peer port until the server is closed.
-func listen(cfg Config, handler http.Handler) (*http.Server, error) {
-	listener, err := (&net.ListenConfig{Control: tuneStreams}).Listen(context.Background(), "tcp", cfg.Listen)
-	if err == nil && cfg.Credentials != nil {
-		listener, err = transport.NewTLSListener(listener, new(cfg.peerTLS()))
+func listen(cfg Config, handler http.Handler) (server *http.Server, err error) {
+	private := port.Private{Handler: boundBodies(handler), Name: cfg.peerURL(cfg.Self).Hostname(), Logger: cfg.Logger}
+	if cfg.Credentials != nil {
+		if private.TLS, err = cfg.peerTLS().ServerConfig(); err != nil {
+			return nil, fmt.Errorf("ledger peer port: %w", err)
+		}
 	}
+	listener, err := (&net.ListenConfig{Control: tuneStreams}).Listen(context.Background(), "tcp", cfg.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("ledger peer port: %w", err)
 	}
-	server := &http.Server{Handler: handler, ReadHeaderTimeout: time.Minute}
+	server, listener = private.Server(listener)
 	go server.Serve(listener)
 	return server, nil
 }
@@ -83,6 +89,18 @@ func tuneStreams(_, _ string, socket syscall.RawConn) (err error) {
 		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(transferTimeout.Milliseconds()))
 	})
 	return cmp.Or(controlErr, err)
+}
+
+// boundBodies limits what etcd would read whole, however large. A database goes straight to the disk.
+func boundBodies(next http.Handler) http.Handler {
+	bounded := http.MaxBytesHandler(next, maxRaftMessageBytes)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == rafthttp.RaftSnapshotPrefix {
+			next.ServeHTTP(w, r)
+		} else {
+			bounded.ServeHTTP(w, r)
+		}
+	})
 }
 
 // newTransport returns a transport whose connections end after readTimeout of silence.

@@ -2,23 +2,20 @@ package metrics
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/swarmbox/swarmbox/internal/platform/credentials"
+	"github.com/swarmbox/swarmbox/internal/platform/port"
 	"github.com/swarmbox/swarmbox/internal/platform/rpc"
 )
-
-const headerTimeout = 10 * time.Second
 
 // Serve serves /metrics, /healthz and /debug/pprof/ until ctx ends. Off loopback, a node that has
 // credentials serves them only to the holder of the monitor's certificate.
@@ -29,14 +26,11 @@ func Serve(ctx context.Context, listener net.Listener, role credentials.Role, no
 	routes.HandleFunc("GET /debug/pprof/", pprof.Index)
 	routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	routes.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	server := &http.Server{
-		Handler: routes, ReadHeaderTimeout: headerTimeout,
-		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
-	}
+	private := port.Private{Handler: routes, Logger: logger}
 	if node != nil && !rpc.IsLoopback(listener.Addr().String()) {
-		listener = tls.NewListener(listener, node.MutualTLS())
-		server.Handler = onlyMonitors(routes)
+		private.Handler, private.TLS = onlyMonitors(routes), node.MutualTLS()
 	}
+	server, listener := private.Server(listener)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); ctx.Err() == nil {
 		return fmt.Errorf("serving metrics on %s: %w", listener.Addr(), err)
