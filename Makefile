@@ -13,11 +13,11 @@ demo: build
 	bin/swarmbox demo
 
 # test is everything that must pass, and installs what it needs. It runs as root on Linux.
-test: lint go-test fault-test
+test: lint go-test siege fault-test
 
 # Most packages' tests start whole clusters, so each package gets about four cores.
 TEST_PACKAGES_AT_ONCE ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
-TEST_PACKAGES ?= $(filter-out %/test/faults,$(shell go list ./...))
+TEST_PACKAGES ?= $(filter-out %/test/faults %/test/siege,$(shell go list ./...))
 # These hold real sandboxes to deadlines. Other packages' tests can stall every start on the machine,
 # which no fault of theirs explains, so they come last, one at a time.
 TIMED_PACKAGES := %/internal/lab/bench %/test/e2e %/test/planted
@@ -38,6 +38,11 @@ fault-test: fault-deps
 
 soak: fault-deps weed
 	go test -count=1 -timeout 8h -v ./test/faults -suites scenarios,soak
+
+# This measures a scheduler's memory, which the race detector would multiply.
+.PHONY: siege
+siege:
+	go test -count=1 -v ./test/siege
 
 fault-deps:
 	@scripts/need gcc:gcc nft:nftables mkfs.ext4:e2fsprogs

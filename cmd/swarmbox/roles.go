@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -104,15 +105,22 @@ const advertiseHelp = "HOST:PORT that other nodes dial (default: --listen, or th
 func schedulerCommand() *cobra.Command {
 	var n node
 	var viewDelay time.Duration
+	var memoryMiB int64
 	cmd := n.command("scheduler", "Serve the API, and place sandboxes on workers", func(ctx context.Context) error {
+		if memoryMiB < gateway.MinMemoryBytes>>20 {
+			return fmt.Errorf("--memory-budget-mib must be at least %d", gateway.MinMemoryBytes>>20)
+		}
+		// The gateway bounds what is in use, and this the garbage. It leaves room for the program itself.
+		debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), memoryMiB<<20/5*4))
 		api := scheduler.New(scheduler.Config{Ledgers: n.ledgers, ViewDelay: viewDelay, Network: n.network, Logger: n.logger})
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return api.Run(ctx) })
 		group.Go(func() error {
-			return gateway.Serve(ctx, gateway.Config{Listener: n.listener, API: api, Network: n.network, Logger: n.logger})
+			return gateway.Serve(ctx, gateway.Config{Listener: n.listener, API: api, MemoryBytes: memoryMiB << 20, Network: n.network, Logger: n.logger})
 		})
 		return group.Wait()
 	})
+	cmd.Flags().Int64Var(&memoryMiB, "memory-budget-mib", gateway.DefaultMemoryBytes>>20, "the memory to stay within, whatever clients do")
 	cmd.Flags().DurationVar(&viewDelay, "view-delay", 0, "hold capacity digests back, to test placement on a stale view")
 	return cmd
 }

@@ -38,6 +38,9 @@ const (
 	MaxTimeout      = 7 * 24 * time.Hour
 	MinCPUMillis    = 10
 	MinMemoryMiB    = 4
+	MaxCreateBatch  = 1000
+	MaxExecBatch    = 100
+	MaxGetBatch     = 10_000
 )
 
 // Normalize checks a request and fills in its defaults.

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	maxCreateBatch   = 1000
+	maxCreateBatch   = sandbox.MaxCreateBatch
 	maxCreatingCalls = 8192
 	// retryStatusTimeout is how long a retry waits to hear its sandbox's state. It must not depend
 	// on the ledger, so after that it answers with the state unknown.

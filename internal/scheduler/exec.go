@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	maxExecBatch = 100
 	// An event of a batch waits eventLinger for others to share its message, unless that is full.
 	eventLinger       = time.Millisecond
 	eventMessageBytes = 64 << 10
@@ -53,9 +52,6 @@ type execBatch []context.CancelFunc
 
 // ExecBatch implements the API.
 func (s *Scheduler) ExecBatch(req *apiv1.ExecBatchRequest, out apiv1.Swarmbox_ExecBatchServer) error {
-	if len(req.Requests) > maxExecBatch {
-		return sandbox.BadRequest("a batch may have %d commands, and this has %d", maxExecBatch, len(req.Requests))
-	}
 	var commands sync.WaitGroup
 	defer commands.Wait()
 	ctx, cancel := context.WithCancel(out.Context())

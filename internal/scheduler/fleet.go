@@ -6,16 +6,23 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/platform/budget"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-func (s *Scheduler) GetFleet(_ context.Context, req *apiv1.GetFleetRequest) (*apiv1.Fleet, error) {
+// workerBytes is about what one worker's description takes, on its way to a client.
+const workerBytes = 1 << 10
+
+func (s *Scheduler) GetFleet(ctx context.Context, req *apiv1.GetFleetRequest) (*apiv1.Fleet, error) {
 	fleet := &apiv1.Fleet{}
 	for number := range uint32(len(s.ledgers)) {
 		panel := s.claimant.Panel(number)
 		cell, workers := s.view.Describe(time.Now(), number, !req.CellsOnly, panel.GetSeats())
+		if _, err := budget.Take(ctx, len(workers)*workerBytes); err != nil {
+			return nil, err
+		}
 		cell.Ledgers, cell.Witnesses, cell.Epoch, cell.FastPath = s.cfg.Ledgers[number], panel.SeatNames(), panel.GetEpoch(), panel.GetFast()
 		fleet.Cells, fleet.Workers = append(fleet.Cells, cell), append(fleet.Workers, workers...)
 	}
@@ -25,7 +32,10 @@ func (s *Scheduler) GetFleet(_ context.Context, req *apiv1.GetFleetRequest) (*ap
 func (s *Scheduler) Drain(ctx context.Context, req *apiv1.DrainRequest) (*apiv1.Empty, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	fleet, _ := s.GetFleet(ctx, &apiv1.GetFleetRequest{})   // it cannot fail
+	fleet, err := s.GetFleet(ctx, &apiv1.GetFleetRequest{})
+	if err != nil {
+		return nil, err
+	}
 	for _, worker := range slices.Backward(fleet.Workers) { // a worker's latest incarnation comes last
 		if worker.Name == req.Worker {
 			if _, err := nodev1.NewWorkerClient(s.peers.Conn(worker.Address)).Drain(ctx, req); err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/platform/budget"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -76,6 +77,9 @@ func (s *Scheduler) List(ctx context.Context, req *apiv1.ListRequest) (*apiv1.Li
 	after, err := s.parseID(req.Cursor)
 	if err != nil && req.Cursor != "" {
 		return nil, sandbox.BadRequest("%.64q is not a cursor of this list", req.Cursor)
+	}
+	if _, err := budget.Take(ctx, int(limit)*statusBytes); err != nil {
+		return nil, err
 	}
 
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

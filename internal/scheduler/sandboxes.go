@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/swarmbox/swarmbox/internal/platform/budget"
 	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/timing"
@@ -17,7 +18,10 @@ import (
 )
 
 const (
-	maxGetBatch = 10_000
+	// statusBytes is about the most that one sandbox's status takes, with its labels, on its way to a client.
+	statusBytes = 4 << 10
+	// A file is held as it arrived, decoded, and encoded again.
+	usualFileBytes, fileCopies = 512 << 10, 3
 	// readPatience is how long a read waits for one replica before it also asks another.
 	readPatience = 200 * time.Millisecond
 	verdictPoll  = 500 * time.Millisecond
@@ -85,8 +89,8 @@ func (s *Scheduler) Get(ctx context.Context, req *apiv1.SandboxRequest) (*apiv1.
 }
 
 func (s *Scheduler) GetBatch(ctx context.Context, req *apiv1.GetBatchRequest) (*apiv1.Answers, error) {
-	if len(req.Ids) > maxGetBatch {
-		return nil, sandbox.BadRequest("a batch may have %d IDs, and this has %d", maxGetBatch, len(req.Ids))
+	if _, err := budget.Take(ctx, len(req.Ids)*statusBytes); err != nil {
+		return nil, err
 	}
 	answers := &apiv1.Answers{}
 	for _, status := range s.statuses(ctx, req.Ids, readPatience) {
@@ -209,7 +213,19 @@ func (s *Scheduler) ReadFile(ctx context.Context, req *apiv1.ReadFileRequest) (*
 	if err := sandbox.CheckFile(&apiv1.File{Path: req.Path}); err != nil {
 		return nil, err
 	}
-	return ask(ctx, s, fileTimeout, nodev1.WorkerClient.ReadFile, req)
+	// Its size is not known until it is read, so a large file is read twice. One that grows gets more room each time.
+	for room := uint64(usualFileBytes); ; {
+		give, err := budget.Take(ctx, fileCopies*int(room))
+		if err != nil {
+			return nil, err
+		}
+		resp, err := ask(ctx, s, fileTimeout, nodev1.WorkerClient.ReadFile, &nodev1.ReadFileRequest{Id: req.Id, Path: req.Path, RoomBytes: room})
+		if err != nil || resp.File != nil {
+			return resp.GetFile(), err
+		}
+		give()
+		room = max(resp.Bytes, min(2*room, sandbox.MaxFileBytes))
+	}
 }
 
 func (s *Scheduler) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) (*apiv1.Empty, error) {

@@ -9,6 +9,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // find returns a live sandbox's box. It is called with mu held.
@@ -75,12 +76,17 @@ func (w *worker) fenced(text string) bool {
 	return w.current == nil || w.current.number != id.Incarnation || !time.Now().Before(w.current.lease.Deadline())
 }
 
-func (w *worker) ReadFile(ctx context.Context, req *apiv1.ReadFileRequest) (*apiv1.File, error) {
+func (w *worker) ReadFile(ctx context.Context, req *nodev1.ReadFileRequest) (*nodev1.ReadFileResponse, error) {
 	process, err := w.process(ctx, req.Id)
 	if err != nil {
 		return nil, err
 	}
-	return process.ReadFile(ctx, req.Path)
+	file, err := process.ReadFile(ctx, req.Path)
+	resp := &nodev1.ReadFileResponse{Bytes: uint64(len(file.GetContent()))}
+	if resp.Bytes <= req.RoomBytes {
+		resp.File = file
+	}
+	return resp, err
 }
 
 func (w *worker) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) (*apiv1.Empty, error) {

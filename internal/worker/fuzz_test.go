@@ -51,7 +51,7 @@ func FuzzCalls(f *testing.F) {
 		require.Len(t, resp.Placements, len(req.Specs))
 		for _, placed := range resp.Placements {
 			id := sandbox.IDOf(placed.Winner.GetId()).String()
-			write, read := protofuzz.Fill(source, &apiv1.WriteFileRequest{}), protofuzz.Fill(source, &apiv1.ReadFileRequest{})
+			write, read := protofuzz.Fill(source, &apiv1.WriteFileRequest{}), protofuzz.Fill(source, &nodev1.ReadFileRequest{})
 			exec := protofuzz.Fill(source, &apiv1.ExecRequest{})
 			write.Id, read.Id, exec.Id = id, id, id
 			// Any answer will do, so long as the worker lives.

@@ -58,7 +58,7 @@ func (h *Hold) TryTake(amount int64) bool {
 // Take draws more, and waits a little for room. Its errors are fit for a client.
 func (h *Hold) Take(ctx context.Context, amount int64) error {
 	if most := h.budget.ceiling(Some); amount > most {
-		return apiv1.Errorf(apiv1.Error_bad_request, "this needs %d MiB of memory, and the limit under this node's --memory-mib is %d", amount>>20, most>>20)
+		return apiv1.Errorf(apiv1.Error_bad_request, "this needs %d MiB of memory, and the limit under this node's --memory-budget-mib is %d", amount>>20, most>>20)
 	}
 	if amount <= 0 || h.TryTake(amount) {
 		return nil

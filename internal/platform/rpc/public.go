@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/swarmbox/swarmbox/internal/platform/buffers"
+	"github.com/swarmbox/swarmbox/internal/platform/redial"
 )
 
 const (
@@ -22,13 +23,15 @@ const (
 	writeBufferBytes = 128 << 10
 
 	pingEvery = time.Minute
+	// A scheduler that is crowded with strangers keeps newcomers waiting, and trying again loses the place.
+	connectTimeout = 10 * time.Second
 )
 
 // DialPublic returns a connection to a scheduler. It is made on first use, and made again soon
 // after it breaks.
 func (n Network) DialPublic(address string) *grpc.ClientConn {
 	conn, err := grpc.NewClient("passthrough:///"+address, append(n.dialSecurity(),
-		grpc.WithNoProxy(),
+		grpc.WithContextDialer(redial.Dial),
 		experimental.WithBufferPool(buffers.Pool),
 		grpc.WithWriteBufferSize(writeBufferBytes),
 		grpc.WithDisableServiceConfig(),
@@ -37,7 +40,7 @@ func (n Network) DialPublic(address string) *grpc.ClientConn {
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingEvery, Timeout: deadAfter}),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
-			MinConnectTimeout: 2 * time.Second,
+			MinConnectTimeout: connectTimeout,
 		}),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
 	)...)
@@ -67,11 +70,8 @@ func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]strin
 	return b, nil
 }
 
-// NewPublicServer returns a server that leaves TLS to its listener, and access to its options.
+// NewPublicServer returns a server that leaves TLS to its listener, and access and limits to its options.
 func (n Network) NewPublicServer(options ...grpc.ServerOption) *grpc.Server {
-	if n.Observe != nil {
-		options = append([]grpc.ServerOption{grpc.UnaryInterceptor(n.observe)}, options...)
-	}
 	return grpc.NewServer(append([]grpc.ServerOption{
 		grpc.ForceServerCodecV2(codec{}),
 		experimental.BufferPool(buffers.Pool),
@@ -82,11 +82,4 @@ func (n Network) NewPublicServer(options ...grpc.ServerOption) *grpc.Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * pingEvery, Timeout: 2 * deadAfter}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
 	}, options...)...)
-}
-
-func (n Network) observe(ctx context.Context, request any, info *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
-	began := time.Now()
-	response, err := next(ctx, request)
-	n.Observe(info.FullMethod, time.Since(began), err)
-	return response, err
 }

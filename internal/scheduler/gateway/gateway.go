@@ -2,71 +2,60 @@
 //
 // Connections are told apart once, by their first bytes, so a gRPC call pays nothing for sharing
 // the port. HTTP/2 means gRPC; everything else is HTTP/1.1.
+//
+// door.go decides who gets in, and limits.go what they may make the scheduler hold. http.go applies
+// those limits to one protocol, and grpc.go and meter.go to the other.
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"time"
-
-	"github.com/soheilhy/cmux"
 
 	"github.com/swarmbox/swarmbox/internal/platform/credentials"
 	"github.com/swarmbox/swarmbox/internal/platform/metrics"
+	"github.com/swarmbox/swarmbox/internal/platform/port"
 	"github.com/swarmbox/swarmbox/internal/platform/rpc"
 	"github.com/swarmbox/swarmbox/internal/scheduler/gateway/dashboard"
 	"github.com/swarmbox/swarmbox/internal/scheduler/gateway/runcode"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-const (
-	// headerTimeout bounds the wait for a connection's first bytes, and for a request's headers.
-	headerTimeout  = 10 * time.Second
-	idleTimeout    = 2 * time.Minute
-	maxHeaderBytes = 1 << 20
-)
-
 // Config says what to serve, and where.
 type Config struct {
 	Listener net.Listener
 	API      apiv1.SwarmboxServer
-	Network  rpc.Network
-	Logger   *slog.Logger
+	// MemoryBytes is what the process is to stay within, whatever clients do. Zero means the default.
+	MemoryBytes int64
+	Network     rpc.Network
+	Logger      *slog.Logger
 }
 
 // Serve serves until ctx ends, and closes the listener.
 func Serve(ctx context.Context, config Config) error {
-	defer config.Listener.Close()
-	config.API = measuredAPI{config.API}
-	door := newDoor(config)
-	handler, err := newHandler(config, door)
+	config.API, config.MemoryBytes = measuredAPI{config.API}, cmp.Or(config.MemoryBytes, DefaultMemoryBytes)
+	return newDoor(config).serve(ctx, config)
+}
+
+func (d door) serve(ctx context.Context, config Config) error {
+	listener := d.listener(port.Guard(config.Listener, portLimits(config.MemoryBytes)))
+	defer listener.Close()
+	handler, err := newHandler(config, d)
 	if err != nil {
 		return err
 	}
-	httpServer := &http.Server{
-		Handler:           handler,
-		ReadHeaderTimeout: headerTimeout,
-		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    maxHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
-	}
+	httpServer, httpSide := port.NewHTTPServer(handler, config.Logger), newHandOff(listener.Addr())
 	defer httpServer.Close()
-	grpcServer := config.Network.NewPublicServer(door.grpcOptions()...)
-	apiv1.RegisterSwarmboxServer(grpcServer, config.API)
+	grpcServer, grpcSide := newGRPCServer(config, d), newHandOff(listener.Addr())
 	defer grpcServer.Stop()
 
-	port := cmux.New(door.listener(config.Listener))
-	port.SetReadTimeout(headerTimeout)
-	defer port.Close()
-	grpcListener, httpListener := port.Match(cmux.HTTP2()), port.Match(cmux.Any())
-
 	failed := make(chan error, 3)
-	go func() { failed <- grpcServer.Serve(grpcListener) }()
-	go func() { failed <- httpServer.Serve(httpListener) }()
-	go func() { failed <- port.Serve() }()
+	go func() { failed <- grpcServer.Serve(grpcSide) }()
+	go func() { failed <- httpServer.Serve(httpSide) }()
+	go func() { failed <- split(listener, grpcSide, httpSide) }()
 	select {
 	case <-ctx.Done():
 		return nil
@@ -81,10 +70,17 @@ func newHandler(config Config, door door) (http.Handler, error) {
 	if err != nil {
 		return nil, err
 	}
+	small := http.NewServeMux()
+	small.Handle("/", api)
+	small.Handle("GET /metrics", metrics.Handler(credentials.Scheduler, fleetCollector{config.API}))
 	routes := http.NewServeMux()
-	routes.Handle("/", api)
-	routes.Handle("POST /run_code", runcode.Handler(config.API))
-	routes.Handle("GET /metrics", metrics.Handler(credentials.Scheduler, fleetCollector{config.API}))
+	routes.Handle("/", door.bounded(limit{}, small))
+	routes.Handle("POST /run_code", door.bounded(runCodeLimit, runcode.Handler(config.API)))
+	for _, l := range limits {
+		if l.route != "" {
+			routes.Handle(l.route, door.bounded(l, api))
+		}
+	}
 
 	// These say nothing about the cluster's contents, and probes and browsers bring no token.
 	open := http.NewServeMux()
@@ -92,8 +88,8 @@ func newHandler(config Config, door door) (http.Handler, error) {
 	open.HandleFunc("GET /healthz", metrics.ServeAlive)
 	open.Handle("GET /readyz", readyHandler(config.API))
 	open.HandleFunc("GET /openapi.json", serveOpenAPI)
-	dashboard.Register(open, routes, config.API)
-	return door.refuseOtherSites(boundBodies(open)), nil
+	dashboard.Register(open, small, config.API)
+	return door.admit(open), nil
 }
 
 func serveOpenAPI(w http.ResponseWriter, _ *http.Request) {

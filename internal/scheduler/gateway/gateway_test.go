@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/platform/budget"
 	"github.com/swarmbox/swarmbox/internal/platform/rpc"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -47,7 +48,7 @@ func (fakeAPI) Exec(r *apiv1.ExecRequest, stream apiv1.Swarmbox_ExecServer) erro
 	return stream.Send(&apiv1.ExecEvent{Exit: &apiv1.ExecEvent_Exit{Reason: apiv1.Reason_completed}})
 }
 
-func serve(t *testing.T, config Config) (address string) {
+func serve(t testing.TB, config Config) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	config.Listener, config.API, config.Logger = listener, fakeAPI{}, slog.New(slog.DiscardHandler)
@@ -170,7 +171,8 @@ func FuzzJSON(f *testing.F) {
 			t.Skip()
 		}
 		response := httptest.NewRecorder()
-		boundBodies(handler).ServeHTTP(response, request)
+		hold := callBudget(DefaultMemoryBytes).Open(callBytes, budget.All, nil)
+		serveBounded(response, request, limit{}, hold, handler)
 		if response.Code != http.StatusOK {
 			require.Contains(t, []int{400, 401, 403, 404, 409, 410, 429, 503}, response.Code)
 			requireError(t, response.Code, response.Body.String())

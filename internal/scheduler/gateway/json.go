@@ -8,18 +8,11 @@ import (
 	"io"
 	"math"
 	"net/http"
-	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"github.com/swarmbox/swarmbox/internal/platform/rpc"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
-)
-
-const (
-	maxBodyBytes = rpc.MaxMessageBytes
-	bodyTimeout  = time.Minute
 )
 
 var httpStatuses = map[apiv1.Error_Code]int{
@@ -44,16 +37,18 @@ var jsonFormat = strictJSON{&runtime.JSONPb{
 
 func (f strictJSON) NewDecoder(body io.Reader) runtime.Decoder {
 	return runtime.DecoderFunc(func(v any) error {
-		data, err := io.ReadAll(body)
-		if err != nil {
-			return fmt.Errorf("reading the body: %w", err)
-		}
-		if len(data) == 0 {
+		ready, ok := body.(readyBody)
+		if !ok || ready.Len() == 0 {
 			return io.EOF
 		}
+		data := ready.Bytes()
 		// The library's decoder stops after the first value, and would overlook what follows.
 		if !json.Valid(data) {
 			return fmt.Errorf("the body is not JSON: %w", json.Unmarshal(data, new(struct{})))
+		}
+		if file, ok := v.(**apiv1.File); ok { // which the library would copy three times over
+			*file = &apiv1.File{}
+			v = *file
 		}
 		return f.Unmarshal(data, v)
 	})
@@ -85,24 +80,6 @@ func newJSONHandler(api apiv1.SwarmboxServer) (http.Handler, error) {
 	}
 	// The generated code cannot stream within a process. A later route overrides an earlier one.
 	return mux, mux.HandlePath(http.MethodPost, "/v1/sandboxes/{id}/exec", execHandler(api))
-}
-
-// boundBodies limits the size of each request's body, and the time that it may take to arrive.
-func boundBodies(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.ContentLength > maxBodyBytes {
-			writeError(w, apiv1.Errorf(apiv1.Error_bad_request, "the body is over %d bytes", maxBodyBytes))
-			return
-		}
-		if r.ContentLength != 0 {
-			// The server clears this deadline at the end of the body, so a long call outlives it.
-			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
-			r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
-		}
-		// curl calls its JSON a form, and a form's body would be taken for query parameters.
-		r.Header.Set("Content-Type", "application/json")
-		next.ServeHTTP(w, r)
-	})
 }
 
 func writeError(w http.ResponseWriter, err error) {

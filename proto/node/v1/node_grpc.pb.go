@@ -38,7 +38,7 @@ type WorkerClient interface {
 	Place(ctx context.Context, in *PlaceRequest, opts ...grpc.CallOption) (*PlaceResponse, error)
 	Kill(ctx context.Context, in *v1.SandboxRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 	Exec(ctx context.Context, in *v1.ExecRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[v1.ExecEvent], error)
-	ReadFile(ctx context.Context, in *v1.ReadFileRequest, opts ...grpc.CallOption) (*v1.File, error)
+	ReadFile(ctx context.Context, in *ReadFileRequest, opts ...grpc.CallOption) (*ReadFileResponse, error)
 	WriteFile(ctx context.Context, in *v1.WriteFileRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 	Drain(ctx context.Context, in *v1.DrainRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 }
@@ -90,9 +90,9 @@ func (c *workerClient) Exec(ctx context.Context, in *v1.ExecRequest, opts ...grp
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Worker_ExecClient = grpc.ServerStreamingClient[v1.ExecEvent]
 
-func (c *workerClient) ReadFile(ctx context.Context, in *v1.ReadFileRequest, opts ...grpc.CallOption) (*v1.File, error) {
+func (c *workerClient) ReadFile(ctx context.Context, in *ReadFileRequest, opts ...grpc.CallOption) (*ReadFileResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(v1.File)
+	out := new(ReadFileResponse)
 	err := c.cc.Invoke(ctx, Worker_ReadFile_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -128,7 +128,7 @@ type WorkerServer interface {
 	Place(context.Context, *PlaceRequest) (*PlaceResponse, error)
 	Kill(context.Context, *v1.SandboxRequest) (*v1.Empty, error)
 	Exec(*v1.ExecRequest, grpc.ServerStreamingServer[v1.ExecEvent]) error
-	ReadFile(context.Context, *v1.ReadFileRequest) (*v1.File, error)
+	ReadFile(context.Context, *ReadFileRequest) (*ReadFileResponse, error)
 	WriteFile(context.Context, *v1.WriteFileRequest) (*v1.Empty, error)
 	Drain(context.Context, *v1.DrainRequest) (*v1.Empty, error)
 	mustEmbedUnimplementedWorkerServer()
@@ -150,7 +150,7 @@ func (UnimplementedWorkerServer) Kill(context.Context, *v1.SandboxRequest) (*v1.
 func (UnimplementedWorkerServer) Exec(*v1.ExecRequest, grpc.ServerStreamingServer[v1.ExecEvent]) error {
 	return status.Error(codes.Unimplemented, "method Exec not implemented")
 }
-func (UnimplementedWorkerServer) ReadFile(context.Context, *v1.ReadFileRequest) (*v1.File, error) {
+func (UnimplementedWorkerServer) ReadFile(context.Context, *ReadFileRequest) (*ReadFileResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadFile not implemented")
 }
 func (UnimplementedWorkerServer) WriteFile(context.Context, *v1.WriteFileRequest) (*v1.Empty, error) {
@@ -228,7 +228,7 @@ func _Worker_Exec_Handler(srv interface{}, stream grpc.ServerStream) error {
 type Worker_ExecServer = grpc.ServerStreamingServer[v1.ExecEvent]
 
 func _Worker_ReadFile_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(v1.ReadFileRequest)
+	in := new(ReadFileRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -240,7 +240,7 @@ func _Worker_ReadFile_Handler(srv interface{}, ctx context.Context, dec func(int
 		FullMethod: Worker_ReadFile_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(WorkerServer).ReadFile(ctx, req.(*v1.ReadFileRequest))
+		return srv.(WorkerServer).ReadFile(ctx, req.(*ReadFileRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }

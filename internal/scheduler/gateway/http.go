@@ -1,0 +1,134 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/platform/budget"
+	"github.com/swarmbox/swarmbox/internal/platform/port"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+)
+
+const (
+	bodyTimeout = time.Minute
+	// An answer is written in pieces, to see whether its reader keeps up.
+	writePieceBytes = 64 << 10
+	// firstChunkBytes is the room that a body of unknown length starts with.
+	firstChunkBytes = 1 << 10
+)
+
+// bounded gives a request its hold, and reads and weighs its body before next sees it.
+func (d door) bounded(l limit, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		conn := port.OfRequest(r)
+		hold := l.open(d.calls, conn)
+		if hold == nil {
+			writeError(w, budget.ErrShort)
+			return
+		}
+		defer hold.Close()
+		conn.SetBusy(true)
+		defer conn.SetBusy(false)
+		serveBounded(w, r, l, hold, next)
+	})
+}
+
+func serveBounded(w http.ResponseWriter, r *http.Request, l limit, hold *budget.Hold, next http.Handler) {
+	r = r.WithContext(budget.With(r.Context(), hold))
+	weight := &scale{limit: l}
+	var cost int64
+	if r.ContentLength != 0 {
+		// The server clears this deadline at the end of the body, so a long call outlives it.
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
+		data, drawn, err := readBody(r, weight, hold)
+		if err != nil {
+			w.Header().Set("Connection", "close") // rather than wait for the rest
+			writeError(w, err)
+			return
+		}
+		r.Body, cost = readyBody{bytes.NewBuffer(data)}, drawn
+	}
+	// curl calls its JSON a form, and a form's body would be taken for query parameters.
+	r.Header.Set("Content-Type", "application/json")
+	next.ServeHTTP(&boundedWriter{w, hold, callBytes + cost, weight.behindBytes()}, r)
+}
+
+// A readyBody lets a decoder have its bytes without copying them.
+type readyBody struct{ *bytes.Buffer }
+
+func (readyBody) Close() error { return nil }
+
+// readBody returns a body that is within its limits, and what has been drawn to decode it.
+func readBody(r *http.Request, weight *scale, hold *budget.Hold) (data []byte, cost int64, err error) {
+	if err := weight.checkBytes(r.ContentLength); err != nil {
+		return nil, 0, err
+	}
+	for err == nil {
+		if len(data) == cap(data) {
+			room := max(r.ContentLength+1, 2*int64(cap(data)), firstChunkBytes) // one more, to read its end
+			room = min(room, weight.maxBytes()+1)
+			more := beyondIncluded(requestCopies*room) - cost
+			hold.Busy()
+			if err := hold.Take(r.Context(), more); err != nil {
+				return nil, 0, err
+			}
+			hold.AwaitPeer()
+			data, cost = append(make([]byte, 0, room), data...), cost+more
+		}
+		var n int
+		n, err = r.Body.Read(data[len(data):cap(data)])
+		hold.Moved(n)
+		data = data[:len(data)+n]
+		if err := weight.checkBytes(int64(len(data))); err != nil {
+			return nil, 0, err
+		}
+	}
+	if hold.Busy(); !errors.Is(err, io.EOF) {
+		return nil, 0, sandbox.BadRequest("reading the body: %v", err)
+	}
+	if err := weight.weighJSON(data); err != nil {
+		return nil, 0, err
+	}
+	return data, cost + weight.cost(), hold.Take(r.Context(), weight.cost())
+}
+
+// A boundedWriter charges a call for its answer, in place of what it drew to build it.
+type boundedWriter struct {
+	http.ResponseWriter
+	hold                   *budget.Hold
+	keptBytes, behindBytes int64
+}
+
+func (w *boundedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// sending brackets a write that may wait for the client.
+func (w *boundedWriter) sending(bytes int) (done func()) {
+	w.hold.Set(w.keptBytes + w.behindBytes + unsentCost(bytes))
+	w.hold.AwaitPeer()
+	return func() {
+		w.hold.Busy()
+		w.hold.Set(w.keptBytes)
+	}
+}
+
+func (w *boundedWriter) Write(p []byte) (written int, err error) {
+	defer w.sending(len(p))()
+	for piece := range slices.Chunk(p, writePieceBytes) {
+		n, err := w.ResponseWriter.Write(piece)
+		if written += n; err != nil {
+			return written, err
+		}
+		w.hold.Moved(n)
+	}
+	return written, nil
+}
+
+// FlushError is what http.ResponseController looks for.
+func (w *boundedWriter) FlushError() error {
+	defer w.sending(0)()
+	return http.NewResponseController(w.ResponseWriter).Flush()
+}

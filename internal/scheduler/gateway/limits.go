@@ -1,0 +1,107 @@
+package gateway
+
+import (
+	"cmp"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/platform/budget"
+	"github.com/swarmbox/swarmbox/internal/platform/port"
+	"github.com/swarmbox/swarmbox/internal/platform/rpc"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+)
+
+// The default has room for two of the largest files at once, and the least for the largest spec.
+const DefaultMemoryBytes, MinMemoryBytes = 2 << 30, 512 << 20
+
+// What things are taken to cost in memory. test/siege checks the sum.
+const (
+	strangerBytes   = 96 << 10
+	connectionBytes = 40 << 10
+	// callBytes covers a call's goroutines and headers, and up to includedBytes each for its
+	// request's bytes and its values. So a small call never waits for room.
+	callBytes     = 32 << 10
+	includedBytes = 4 << 10
+	// A request is held as it arrived, decoded, and encoded again for a worker. An answer is held
+	// in a buffer of up to twice its size.
+	requestCopies, answerCopies = 3, 2
+	// execBehindBytes of a command's output pile up on their way from its worker, while its client does not read.
+	execBehindBytes  = 384 << 10
+	emptyAnswerBytes = 256
+)
+
+// portLimits gives strangers an eighth of the memory, and known connections a fifth. Together they
+// leave an eighth of the file descriptors, for reaching other nodes.
+func portLimits(memoryBytes int64) port.Limits {
+	files := unix.Rlimit{Cur: unix.RLIM_INFINITY}
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files)
+	eighth := int64(files.Cur / 8)
+	return port.Limits{Strangers: min(memoryBytes/8/strangerBytes, 2*eighth), Known: min(memoryBytes/5/connectionBytes, 5*eighth)}
+}
+
+// callBudget gives calls half of the memory. What is left is for the view of the fleet, and garbage.
+func callBudget(memoryBytes int64) *budget.Budget { return budget.New(memoryBytes / 2) }
+
+const (
+	maxBodyBytes   = rpc.MaxMessageBytes
+	smallBodyBytes = 64 << 10
+	// specBodyBytes has room for the largest spec in base64.
+	specBodyBytes = 2 * sandbox.MaxSpecBytes
+)
+
+// perListed means one for each item of the request's list.
+const perListed = -1
+
+// A limit is what one kind of call may send. The zero value is for a small and brief one.
+type limit struct {
+	route string // over HTTP
+	bytes int64
+	// listed bounds the lists at the top of a request, if more tightly than maxListed.
+	listed int
+	// A long call may wait for a sandbox, so these must leave room for the others.
+	long bool
+	// execs is how many commands it runs, or perListed.
+	execs int
+}
+
+// limits has the calls that are not small and brief, by their names in api.proto.
+var limits = map[string]limit{
+	"Create":         {route: "POST /v1/sandboxes", bytes: specBodyBytes},
+	"CreateBatch":    {route: "POST /v1/sandboxes:batchCreate", bytes: maxBodyBytes, listed: sandbox.MaxCreateBatch},
+	"CreateStream":   {bytes: maxBodyBytes, listed: sandbox.MaxCreateBatch},
+	"GetBatch":       {route: "POST /v1/sandboxes:batchGet", bytes: 128 * sandbox.MaxGetBatch, listed: sandbox.MaxGetBatch},
+	"Wait":           {route: "GET /v1/sandboxes/{id}/wait", long: true},
+	"GetResult":      {route: "GET /v1/sandboxes/{id}/result", long: true},
+	"Exec":           {route: "POST /v1/sandboxes/{id}/exec", bytes: maxBodyBytes, long: true, execs: 1},
+	"ExecBatch":      {bytes: maxBodyBytes, listed: sandbox.MaxExecBatch, long: true, execs: perListed},
+	"WriteFile":      {route: "PUT /v1/sandboxes/{id}/file", bytes: maxBodyBytes},
+	"ReadFeed":       {route: "GET /v1/runs/{run}/results", long: true},
+	"ReadFeedStream": {long: true},
+}
+
+var runCodeLimit = limit{bytes: specBodyBytes, long: true}
+
+func (l limit) maxBytes() int64 { return cmp.Or(l.bytes, smallBodyBytes) }
+
+func (l limit) checkBytes(bytes int64) error {
+	if bytes > l.maxBytes() {
+		return sandbox.BadRequest("the request is too large: the limit for this call is %d bytes", l.maxBytes())
+	}
+	return nil
+}
+
+// open returns a new call's hold, or nil if there is no room.
+func (l limit) open(calls *budget.Budget, conn *port.Conn) *budget.Hold {
+	share := budget.All
+	if l.long {
+		share = budget.Some
+	}
+	// Only closing its connection frees an answer that is half sent.
+	return calls.Open(callBytes, share, conn.Abort)
+}
+
+// beyondIncluded is what a call must draw for something that costs so much.
+func beyondIncluded(cost int64) int64 { return max(0, cost-includedBytes) }
+
+// unsentCost is for an answer of so many bytes, until it has left.
+func unsentCost(bytes int) int64 { return emptyAnswerBytes + answerCopies*int64(bytes) }
