@@ -8,6 +8,8 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | | |
 |---|---|
 | [key-protocol.md](key-protocol.md) | One sandbox for a key: how panels of witnesses change, and how keys expire |
+| [expiry-by-terms.md](expiry-by-terms.md) | Expiry put the ledger on the creation path, so votes now have a shelf life |
+| [one-witness-relays.md](one-witness-relays.md) | A claim goes to one witness, which batches it to the others |
 | [keys.md](keys.md) | Witnesses against a ledger and against no key, healthy and under faults |
 | [hedging-and-the-ledger.md](hedging-and-the-ledger.md) | A second offer waits until the ledger could settle a split vote |
 | [messages-per-sandbox.md](messages-per-sandbox.md) | The first large run collapsed; fewer messages, and a bound on every retry, cured it |

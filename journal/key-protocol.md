@@ -21,6 +21,8 @@ in exactly that moment, the cell's keys wait for it.
 
 ## Expiry rides on epochs
 
+It [no longer does](expiry-by-terms.md).
+
 | option | why not |
 |---|---|
 | Each witness drops a key on its own timer | A claimant reads c0 from B. All three drop c0, and c1 is decided fast. The delayed `Decide(c0)` is then logged, and the next overlay replaces c1. |
