@@ -28,7 +28,12 @@ scheduler, and take effect after its twin has succeeded. A random nonce covered 
 
 **One stuck sandbox** held up every KillRun of its cell, since a worker said only that it was killing
 something, and it held the one place in which kills [begin](fence-on-a-full-host.md#so-was-status-after-a-cancellation).
-A worker now names the runs that it is killing, and a kill gives up its place after 500 ms.
+A worker now names the runs that it is killing, and tries another kill when one has taken 500 ms.
+
+At first it did so every 500 ms. That was wrong on a host that is slow for all: 400 workers then begin 800 kills a second,
+whatever the kernel manages. One real machine with 19,000 live reached a load of 19,000, ended 25 a second and fenced its
+workers. We did not see its stacks, but the numbers fit. Now only a quick kill shows that the others are merely stuck, and
+until there is one each wait is twice the last: a worker has 6 under way after 30 s, where it had 61.
 
 **Relatives.** A Kill names an ID, which is never used again, so it is safe to repeat or delay. A Drain names a
 worker: an attempt that is held up until that worker has drained and been restarted drains it again. That costs

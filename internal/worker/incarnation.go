@@ -151,7 +151,7 @@ func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
 	}
 	req := inc.lease.Next(time.Now())
 	req.Draining, req.KillingRuns = w.draining, inc.kills.runs()
-	stalled = stalled || inc.kills.dyingFor(stuckKill) > 0
+	stalled = stalled || inc.kills.stuck()
 	w.desk.Report(w.conditions(), req)
 	if inc.lease.Waiting() {
 		w.tell()

@@ -14,8 +14,10 @@ import (
 const (
 	maxKillsAtOnce = 32
 	quickKill      = 200 * time.Millisecond
-	// One that takes longer than this no longer counts among the few, so it cannot hold up the rest.
-	slowKill = 500 * time.Millisecond
+	// After slowKill one more is tried. If that is quick, the others were stuck and no longer count. If
+	// not, it may be the host that is slow, so each further try waits twice as long.
+	slowKill         = 500 * time.Millisecond
+	maxKillDoublings = 5
 	// A sandbox that was killed this long ago may be dead, with the kernel yet to say so.
 	stuckKill = 2 * time.Second
 )
@@ -43,6 +45,9 @@ type kills struct {
 	waiting []*box             // not yet killed
 	dying   map[*box]time.Time // killed, and when
 	extra   int                // how many more than one may be in progress
+	latest  time.Time          // the last kill
+	excused time.Time          // those that were killed before this are stuck
+	retry   *time.Timer
 }
 
 func newKills() kills { return kills{left: map[string]int{}, dying: map[*box]time.Time{}} }
@@ -50,14 +55,26 @@ func newKills() kills { return kills{left: map[string]int{}, dying: map[*box]tim
 // runs lists those that are still being killed.
 func (k *kills) runs() []string { return slices.Collect(maps.Keys(k.left)) }
 
-// dyingFor counts the sandboxes that were killed at least this long ago.
-func (k *kills) dyingFor(d time.Duration) (n int) {
+// dyingSince counts the sandboxes that were killed after t.
+func (k *kills) dyingSince(t time.Time) (n int) {
 	for _, killedAt := range k.dying {
-		if time.Since(killedAt) >= d {
+		if killedAt.After(t) {
 			n++
 		}
 	}
 	return n
+}
+
+// stuck reports whether any may be dead already.
+func (k *kills) stuck() bool { return k.dyingSince(time.Now().Add(-stuckKill)) < len(k.dying) }
+
+// wait is the time until another may be killed.
+func (k *kills) wait() time.Duration {
+	over := k.dyingSince(k.excused) - k.extra - 1
+	if over < 0 {
+		return 0
+	}
+	return time.Until(k.latest.Add(slowKill << min(over, maxKillDoublings)))
 }
 
 // cancelRuns kills the runs' present sandboxes. Publishes name each run until its own are dead.
@@ -84,18 +101,24 @@ func (w *worker) cancelRuns(inc *incarnation, runs []string) {
 
 // killMore is called with mu held.
 func (w *worker) killMore(k *kills) {
-	for len(k.waiting) > 0 && len(k.dying)-k.dyingFor(slowKill) <= k.extra {
-		b := k.waiting[0]
-		if k.waiting[0], k.waiting = nil, k.waiting[1:]; b.ended {
-			continue
+	if k.retry != nil {
+		k.retry.Stop()
+	}
+	for len(k.waiting) > 0 {
+		if wait := k.wait(); wait > 0 {
+			k.retry = time.AfterFunc(wait, func() {
+				w.mu.Lock()
+				defer w.mu.Unlock()
+				w.killMore(k)
+			})
+			return
 		}
-		k.dying[b] = time.Now()
-		go b.process.Kill()
-		time.AfterFunc(slowKill, func() {
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			w.killMore(k)
-		})
+		b := k.waiting[0]
+		if k.waiting[0], k.waiting = nil, k.waiting[1:]; !b.ended {
+			k.latest = time.Now()
+			k.dying[b] = k.latest
+			go b.process.Kill()
+		}
 	}
 }
 
@@ -117,11 +140,11 @@ func (w *worker) noteEnd(inc *incarnation, b *box) {
 	}
 	delete(k.dying, b)
 	if time.Since(killedAt) < quickKill {
-		k.extra = min(k.extra+1, maxKillsAtOnce-1)
+		k.extra, k.excused = min(k.extra+1, maxKillsAtOnce-1), time.Now().Add(-slowKill)
 	} else {
 		k.extra /= 2
 	}
-	if w.killMore(k); len(k.dying) == k.dyingFor(slowKill) {
+	if w.killMore(k); k.dyingSince(k.excused) == 0 {
 		k.extra = 0
 	}
 }

@@ -35,3 +35,18 @@ func TestAStuckSandboxHoldsUpNoOtherKill(t *testing.T) {
 		require.Empty(t, inc.kills.runs())
 	})
 }
+
+func TestAHostThatIsSlowToKillIsGivenFewMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, inc := &worker{}, &incarnation{boxes: map[uint64]*box{}, kills: newKills()}
+		for seq := range uint64(70) {
+			inc.boxes[seq] = &box{run: "r", process: killable{kill: func() {}}}
+		}
+		w.cancelRuns(inc, []string{"r"})
+		time.Sleep(30 * time.Second)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		require.Len(t, inc.kills.dying, 6)
+		require.True(t, inc.kills.stuck())
+	})
+}
