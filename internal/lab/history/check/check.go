@@ -1,8 +1,9 @@
 // Package check judges a history against Swarmbox's promises. It was written from the promises and
 // the public API alone, shares no logic with the system, and treats IDs as opaque.
 //
-// rules.go lists the rules, and faults.go says what each fault excuses. Run judges some buckets,
-// one at a time on each core; Conclude adds up the Findings of all, and judges the rates.
+// rules.go lists the rules. faults.go says what each fault does, workers.go what that excuses of a
+// worker, and paths.go what of a call. Run judges some buckets, one at a time on each core; Conclude
+// adds up the Findings of all, and judges the rates.
 package check
 
 import (
@@ -69,6 +70,7 @@ func Run(ctx context.Context, parts []history.Part, shard Shard) (*Findings, err
 	}
 	if shard.Index == 0 {
 		judges[0].sources()
+		judges[0].cursors()
 	}
 	judges[0].found.Stalls = s.stallNote()
 	for _, j := range judges[1:] {
@@ -142,8 +144,10 @@ type judge struct {
 }
 
 func (j *judge) bucket(b *bucket) {
-	for _, s := range b.sandboxes {
-		j.sandbox(s)
+	for _, key := range b.sandboxes {
+		for _, s := range j.uses(key) {
+			j.sandbox(s)
+		}
 	}
 	j.ids(b)
 	for _, w := range j.workersIn[b.number] {
@@ -170,6 +174,8 @@ func (j *judge) sandbox(s *sandbox) {
 	}
 	j.results(s)
 	j.delivery(s)
+	j.resumed(s)
+	j.spared(s)
 }
 
 // holds counts one case of a rule, and returns ok. Its caller reports a case that is not.

@@ -41,10 +41,17 @@ func (j *judge) ids(b *bucket) {
 		losses := j.losses[id]
 		j.require(exactlyOnce, len(losses) == 1, "the feed gave a loss twice", losses[0], losses[len(losses)-1])
 		if bound[id] == nil {
-			// A worker may give up on a candidate that no client heard of, but only under a fault.
-			j.require(lossExplained, j.unsettled.touch(0, losses[0].At.Add(j.e)), "an unknown ID was lost before any fault", losses[0])
+			j.require(lossExplained, j.mayHaveOrphaned(losses[0].At), "an unknown ID was lost, and no fault explains it", losses[0])
 		}
 	}
+}
+
+// mayHaveOrphaned says whether some worker may lately have given up on a candidate that no client
+// heard of, so that it is reported lost at t.
+func (j *judge) mayHaveOrphaned(t history.Time) bool {
+	return slices.ContainsFunc(slices.Concat(j.anywhere.crashes, j.anywhere.fences), func(f interval) bool {
+		return f.from <= t.Add(j.e) && t <= j.lossDue(j.anywhere, lastDeath(f), false)
+	})
 }
 
 // replies applies P3 and P5 to the errors that a key's creates got.
@@ -53,18 +60,18 @@ func (j *judge) replies(s *sandbox) {
 	for _, c := range s.creates {
 		onlyRefused = onlyRefused && c.Code == apiv1.Error_refused
 		wasBound := s.bound.Add(j.e) < c.Sent
+		mayFail := j.mayFailCreate(s, c, wasBound)
+		excused := mayFail && c.Code == apiv1.Error_unavailable
 		switch {
 		case c.Purpose == history.Mismatch:
-			excused := !wasBound || c.Code == apiv1.Error_unavailable && !j.calm(c.Sent, c.Returned)
-			j.require(mismatchFails, c.Code == apiv1.Error_conflict || excused, "a different request did not get a conflict", s.accepted, c)
+			j.require(mismatchFails, c.Code == apiv1.Error_conflict || !wasBound || excused, "a different request did not get a conflict", s.accepted, c)
 		case c.Code != history.OK:
 			retryable := c.Retryable && (c.Code == apiv1.Error_refused || c.Code == apiv1.Error_unavailable)
 			j.require(refusalRetryable, retryable, "a good request got an error that is not retryable", c)
 		}
 		if wasBound && c.Purpose != history.Mismatch {
-			excused := c.Code == apiv1.Error_unavailable && !j.calm(c.Sent, c.Returned)
 			j.require(retryFinds, c.Code == history.OK || excused, "a retry did not get the sandbox that its key had", s.accepted, s.proc, c)
-		} else if j.calm(c.Sent, c.Returned) {
+		} else if !mayFail {
 			j.require(answered, c.Code != apiv1.Error_unavailable, "a create's outcome was unknown, with no fault to explain it", c)
 		}
 	}
@@ -86,19 +93,18 @@ func (j *judge) acceptance(s *sandbox) {
 		j.require(fenced, c.Returned.Add(j.e) >= cut.until, "a worker accepted a new key after 10 s without publishing", cut.cause, c)
 	}
 
+	startBy := s.worker.slowed.after(c.Returned, startWithin+j.e)
 	if p == nil {
 		ended := len(s.losses) > 0 || s.resultWith(apiv1.Reason_killed, apiv1.Reason_failed_to_start)
 		j.require(acceptedRuns, ended || s.blind, "an accepted sandbox neither started nor visibly ended", c, first(s.delivered))
-		if by := c.Returned.Add(startWithin + j.e); ended && !s.blind && !s.worker.troubled.touch(s.sent, by) {
-			waited := len(s.losses) > 0 || s.resultWith(apiv1.Reason_killed) && !s.killedBy(by)
+		if ended && !s.blind && !j.mayHaveTaken(s, startBy) {
+			waited := len(s.losses) > 0 || s.resultWith(apiv1.Reason_killed) && !s.killedBy(startBy)
 			j.require(notQueued, !waited, "an accepted sandbox was still waiting to start when it was lost or killed", c, first(s.delivered), first(s.losses))
 		}
 		return
 	}
 	j.require(acceptedRuns, p.Worker == c.Worker, "a sandbox ran on another worker than its reply gave", c, p)
-	if !s.worker.troubled.touch(s.sent, p.Started.Add(j.e)) {
-		j.require(notQueued, p.Started <= c.Returned.Add(startWithin+j.e), "an accepted sandbox waited to start", c, p)
-	}
+	j.require(notQueued, p.Started <= startBy, "an accepted sandbox waited to start", s.fault(), c, p)
 }
 
 // outcome returns the last try of the offer and its failovers, or the one that succeeded.

@@ -45,7 +45,7 @@ func describe(start history.Time, record history.Record) string {
 	case *history.Kill:
 		return line(r.Sent, "kill %s/%s -> at %s %s", r.Run, r.ID, at(r.Returned), reply(r.Code, "ok"))
 	case *history.Result:
-		return line(r.At, "result of %s/%s (again=%t) -> %s", r.Run, r.Key, r.Again,
+		return line(r.At, "result of %s/%s (again=%t) -> %s", r.Run, r.Key, r.Again || r.Resumed,
 			reply(r.Code, "%s %v, code %d, %d bytes, intact=%t, nonce %x", r.ID, r.Reason, r.ExitCode, r.Bytes, r.Intact, r.Nonce))
 	case *history.Loss:
 		return line(r.At, "feed of %s -> %s %s", r.Run, r.ID, map[bool]string{false: "lost", true: "result_lost"}[r.Exited])
@@ -57,6 +57,8 @@ func describe(start history.Time, record history.Record) string {
 	case *history.Fault:
 		const shown = 4
 		return line(r.InForce, "fault %s on %d nodes (%s) until %s", r.Do, len(r.Nodes), strings.Join(r.Nodes[:min(len(r.Nodes), shown)], " "), at(r.Undoing))
+	case *history.Visit:
+		return line(r.At, "feed of %s (resumed=%t, last caught up at %s) -> %s", r.Run, r.Resumed, at(r.CaughtUp), reply(r.Code, "caught up"))
 	case *history.Gap:
 		return line(r.At, "gap on %s: %s", r.Worker, r.Why)
 	case *history.Node:

@@ -23,6 +23,9 @@ type Findings struct {
 	Latencies  Latencies        `json:"latencies"`
 	ResultLost int64            `json:"result_lost"`
 	Shapes     []Shape          `json:"shapes"`
+	// Damaged counts the results that only damaged bytes excuse, of which there may be MayDamage.
+	Damaged   int64 `json:"damaged"`
+	MayDamage int64 `json:"may_damage"`
 	// Blind counts the sandboxes whose observer was taken by a fault.
 	Blind  int64  `json:"blind"`
 	Stalls string `json:"stalls,omitempty"`
@@ -72,13 +75,13 @@ type Counts struct {
 
 // Weather is what the fault log says of a second.
 type Weather struct {
-	// Calm: no fault but the store's, lately.
+	// Calm: no fault lately on any create's path.
 	Calm bool `json:"calm,omitempty"`
 	// Mild: no fault lately that excuses a refusal.
 	Mild bool `json:"mild,omitempty"`
 	// StoreDown: the store is down, or catching up.
 	StoreDown bool `json:"store_down,omitempty"`
-	// Clear: no fault at all for as long as results have to catch up.
+	// Clear: results have had the time to catch up after any obstacle.
 	Clear bool `json:"clear,omitempty"`
 	// Frozen: ledgers or collectors are briefly stopped, and all else is well.
 	Frozen bool `json:"frozen,omitempty"`
@@ -92,20 +95,22 @@ func newFindings(s *setting, shard Shard) *Findings {
 		}
 	}
 	services := s.faultsOn(history.Ledger, history.Collector)
-	frozen, graveOnServices := services.surely(stops), services.maybe(anyEffect).grave(harmlessCut)
-	others := union(0, s.faultsOn(history.Worker, history.Scheduler).maybe(anyEffect), graveOnServices)
+	frozen, graveOnServices := services.surely(stops), services.maybe(hinders|splits).grave(harmlessCut)
+	others := union(s.faultsOn(history.Worker, history.Scheduler).maybe(hinders|splits), graveOnServices).lingering(aftermath)
+	storms := s.storms()
 	for i := range f.Seconds {
 		from := s.meta.Start.Add(time.Duration(i) * time.Second)
-		until, lately := from.Add(time.Second+onTime), from.Add(-resultWithin)
+		until := from.Add(time.Second + onTime)
 		freeze, isFrozen := frozen.find(from, from)
 		f.Seconds[i].Weather = Weather{
-			Calm:      s.calm(from, until),
-			Mild:      !s.stormy.touch(from.Add(-rejoinWithin), until),
-			StoreDown: s.storeDown.touch(lately, until),
-			Clear:     !s.storeDown.touch(lately, until) && !s.unsettled.touch(lately, until),
-			Frozen:    isFrozen && freeze.until >= until && !others.touch(from.Add(-rejoinWithin), until),
+			Calm:      !s.during(from, until, storms, s.toKey[""], s.anywhere.unfit),
+			Mild:      !storms.touch(from, until),
+			StoreDown: s.storeDown.touch(from.Add(-resultWithin), until),
+			Clear:     !s.anywhere.catchingUp.touch(from, until),
+			Frozen:    isFrozen && freeze.until >= until && !others.touch(from, until),
 		}
 	}
+	f.MayDamage = s.faults.mayDamage()
 	return f
 }
 
@@ -145,7 +150,7 @@ func (f *Findings) add(o *Findings) {
 		f.addShape(shape)
 	}
 	f.Latencies.add(&o.Latencies)
-	f.ResultLost, f.Blind = f.ResultLost+o.ResultLost, f.Blind+o.Blind
+	f.ResultLost, f.Blind, f.Damaged = f.ResultLost+o.ResultLost, f.Blind+o.Blind, f.Damaged+o.Damaged
 }
 
 func (c *Counts) add(o *Counts) {
@@ -183,6 +188,9 @@ func (f *Findings) took(l latency, from, until history.Time) {
 
 // count adds a sandbox to the figures. What was never answered, or never started, counts as slow.
 func (j *judge) count(s *sandbox) {
+	if j.countLife(s); s.reuse {
+		return // The workload offered its key once.
+	}
 	f, intended, outcome := j.found, s.offer.Intended, s.outcome()
 	cohort := f.second(intended)
 	shape := Resources{1, int64(s.offer.CPUMillis), int64(s.offer.MemoryMiB)}
@@ -208,7 +216,6 @@ func (j *judge) count(s *sandbox) {
 		f.took(toAccept, intended, s.accepted.Returned)
 		j.countStart(s, cohort)
 	}
-	j.countLife(s)
 }
 
 func (j *judge) countStart(s *sandbox, cohort *Counts) {

@@ -30,10 +30,20 @@ func (i interval) length() time.Duration { return i.until.Sub(i.from) }
 
 type intervals []interval
 
-// union joins all the intervals that are at most gap apart.
-func union(gap time.Duration, lists ...intervals) (joined intervals) {
-	for _, next := range sorted(lists) {
-		if n := len(joined); n > 0 && next.from <= joined[n-1].until.Add(gap) {
+// union joins the intervals that touch.
+func union(lists ...intervals) intervals {
+	return sorted(lists).joined(func(interval) time.Duration { return 0 })
+}
+
+// bridged joins intervals that are so close that a connection may not have recovered between them.
+// Its retries back off, so that takes about as long as it was cut.
+func (is intervals) bridged() intervals {
+	return is.joined(func(i interval) time.Duration { return min(i.length(), faultGap) })
+}
+
+func (is intervals) joined(gapAfter func(interval) time.Duration) (joined intervals) {
+	for _, next := range is {
+		if n := len(joined); n > 0 && next.from <= joined[n-1].until.Add(gapAfter(joined[n-1])) {
 			last := &joined[n-1]
 			last.until, last.crash = max(last.until, next.until), last.crash || next.crash
 		} else {
@@ -43,9 +53,42 @@ func union(gap time.Duration, lists ...intervals) (joined intervals) {
 	return joined
 }
 
+// lingering makes each interval longer.
+func (is intervals) lingering(by func(interval) time.Duration) intervals {
+	longer := slices.Clone(is)
+	for n, i := range longer {
+		longer[n].until = min(i.until.Add(by(i)), forever)
+	}
+	return union(longer)
+}
+
+// aftermath is how long a fault may be felt once it is over. A brief one is soon forgotten.
+func aftermath(i interval) time.Duration {
+	if i.crash || i.length() > harmlessCut {
+		return rejoinWithin
+	}
+	return i.length() + faultGap
+}
+
+// catchUp is how long results may take to catch up after an obstacle.
+func catchUp(i interval) time.Duration { return min(max(aftermath(i), i.length()), resultWithin) }
+
+func ledgerCatchUp(interval) time.Duration { return ledgerRecovery }
+
+// survived forgets that the intervals hold crashes, for a node that lived through them.
+func (is intervals) survived() intervals {
+	for n := range is {
+		is[n].crash = false
+	}
+	return is
+}
+
 // atLeast returns the times at which n or more of the lists have an interval. The intervals of one
 // list must not overlap.
 func atLeast(n int, lists []intervals) (out intervals) {
+	if n == 0 {
+		return nil
+	}
 	var open intervals // by their ends, latest first
 	for _, next := range sorted(lists) {
 		open = slices.DeleteFunc(open, func(i interval) bool { return i.until < next.from })
@@ -56,7 +99,7 @@ func atLeast(n int, lists []intervals) (out intervals) {
 			out = append(out, next)
 		}
 	}
-	return union(0, out)
+	return union(out)
 }
 
 func sorted(lists []intervals) intervals {
@@ -93,4 +136,17 @@ func (is intervals) clearFrom(t history.Time, window time.Duration) history.Time
 		}
 	}
 	return t
+}
+
+// after returns when span has passed since t, on a clock that the intervals stop.
+func (is intervals) after(t history.Time, span time.Duration) history.Time {
+	due := t.Add(span)
+	for _, i := range is {
+		if i.until >= forever && i.from < due {
+			return forever
+		} else if i.until > t && i.from < due {
+			due = due.Add(i.until.Sub(max(i.from, t)))
+		}
+	}
+	return due
 }

@@ -29,6 +29,9 @@ var scenes = map[string]scene{
 	"a long cut": longCut, "a short cut": shortCut, "a crash": crash, "two crashes": twoCrashes, "a crash loop": crashLoop,
 	"a lost quorum": lostQuorum, "harmless faults": harmlessFaults, "a wiped disk": wipedDisk, "a lost machine": lostMachine,
 	"a frozen host": frozenHost, "the store down": storeDown, "steady load": steadyLoad, "a flood": flood,
+	"a slow network": slowNetwork, "brief faults": briefFaults, "faults on other paths": otherPaths, "disks that forget": forgetfulDisks,
+	"the witnesses erased": witnessesErased, "faults at other times": otherTimes,
+	"keys that expire": expiringKeys, "a run's name used again": reusedRun, "a resumed reader": resumedReader, "a damaged store": damagedStore,
 }
 
 func TestEachPlantedBugIsCaught(t *testing.T) {
@@ -103,7 +106,7 @@ func oneSandbox(s *story) bugs {
 		"P10.reaches-feed: unknown, and forgotten":          func() { a.create.Code = unavailable; s.drop(a.result) },
 		"P10.durable: acked before fsync":                   func() { second.Code = apiv1.Error_not_found },
 		"P10.durable: expired early":                        func() { second.Code = apiv1.Error_expired },
-		"P10.durable: expired as if it had never lived":     func() { second.Code, second.At = apiv1.Error_expired, at(615) },
+		"P10.durable: expired as if it had never lived":     func() { second.Code, second.At = apiv1.Error_expired, at(915) },
 		"P10.durable: unreadable":                           func() { second.Code = unavailable },
 		"P10.durable: it rotted":                            func() { second.Intact = false },
 		"P12.isolated: the host's pid namespace":            func() { a.proc.PID = 4321 },

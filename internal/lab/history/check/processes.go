@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/lab/history"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
 // process applies P8, and the other rules about when a process may be alive.
@@ -25,13 +26,29 @@ func (j *judge) process(s *sandbox, p *history.Proc) {
 		}
 	}
 	for _, k := range s.kills {
-		if k.Code == history.OK && s.accepted != nil && s.accepted.Returned <= k.Sent && !j.touches(w.troubled, k.Sent, k.Returned.Sub(k.Sent)+killWithin) {
-			j.deadBy(killWorks, w, p, k.Returned.Add(killWithin), "it should have been killed", k)
+		if k.Code != history.OK || s.accepted == nil || s.accepted.Returned > k.Sent {
+			continue
+		}
+		if due := w.slowed.after(k.Returned, killWithin); due < forever {
+			j.deadBy(killWorks, w, p, due, "it should have been killed", k)
 		}
 	}
 	if p.Gone != 0 && p.Gone <= j.meta.End {
-		excused := p.Finished != 0 || s.killedBy(p.Gone.Add(j.e)) || w.mayLose.touch(p.Alive.Add(-lostWithin), p.Gone.Add(j.e))
+		excused := p.Finished != 0 || s.killedBy(p.Gone.Add(j.e)) || j.mayHaveKilled(s, p.Gone)
 		j.require(noNeedlessKill, excused, "a process was killed, and neither a client nor a fault explains it", p, s.fault())
+	}
+}
+
+// spared requires that a run's kill leaves alone what was first sent after it.
+func (j *judge) spared(s *sandbox) {
+	var before *history.Kill
+	for _, k := range j.runKills[s.offer.Run] {
+		if j.reach(k) < s.sent {
+			before = k
+		}
+	}
+	if r := first(s.delivered); before != nil && r != nil {
+		j.require(killReach, r.Reason != apiv1.Reason_killed || s.killedBy(r.At.Add(j.e)), "a sandbox was killed by a kill that had returned", before, s.offer, r)
 	}
 }
 
@@ -83,7 +100,7 @@ func (j *judge) capacity(w *worker, holds []*history.Hold, spans []*history.Span
 		start := j.meta.Start.Add(time.Duration(i) * time.Second)
 		advance(start)
 		end := start.Add(time.Second)
-		if w.Joined <= start && !w.blind.touch(start, end) && !w.unfit.touch(start.Add(-rejoinWithin), end) {
+		if w.Joined <= start && !w.blind.touch(start, end) && !w.unfit.touch(start, end) {
 			second := &j.found.Seconds[i]
 			second.HealthyWorkers++
 			second.Capacity = second.Capacity.plus(1, declared)

@@ -176,6 +176,9 @@ func (f *Findings) judgeTotals(fig *Figures) {
 	if limit, got := want.MinAcceptedFraction, ratio(fig.Accepted, fig.Offered); limit > 0 {
 		f.require(expectations, got >= limit, fmt.Sprintf("the accepted fraction is %.6g, under the limit of %v", got, limit))
 	}
+	if f.Damaged > 0 {
+		f.require(damageIsLocal, f.Damaged <= f.MayDamage, fmt.Sprintf("damage in %d places cost %d results", f.MayDamage, f.Damaged))
+	}
 	f.judgeShapes()
 	if objects := f.Meta.StoreObjects; objects > 0 {
 		byTime := int64(cmp.Or(f.Collectors, 1) * len(f.Seconds) * maxObjectsPerSecond)

@@ -29,11 +29,10 @@ func (j *judge) results(s *sandbox) {
 			same.At, same.Again = r.At, false
 			j.require(resultStays, same == *r, "a result changed", r, again)
 		case again.At < r.At:
-		case again.Code == apiv1.Error_expired && s.mayHaveExpired(again.At):
+		case again.Code == apiv1.Error_expired && again.At.Add(j.e) > s.lastSignOfLife().Add(min(j.retention, j.resultRetention)):
 			// A result is kept by ID only as long as its status is.
 		case again.Code == apiv1.Error_unavailable:
-			excused := !j.calm(again.At, again.At) || j.storeDown.touch(again.At.Add(-rejoinWithin), again.At)
-			j.require(resultStays, excused, "a result could not be read again, with no fault to explain it", r, again)
+			j.require(resultStays, j.during(again.At, again.At, j.noFeed), "a result could not be read again, with no fault to explain it", r, again)
 		default:
 			j.require(resultStays, false, "a result that had been read is gone", r, again)
 		}
@@ -79,7 +78,7 @@ func (j *judge) wrongExit(s *sandbox, reason apiv1.Reason, code int32, at histor
 			return "a killed sandbox has the exit code of a normal end"
 		}
 	case apiv1.Reason_failed_to_start:
-		if s.proc != nil || !s.worker.troubled.touch(s.sent, at) {
+		if s.proc != nil || !j.during(s.sent, min(at, s.bound.Add(startWithin)), s.worker.faults.maybe(drags)) {
 			return "a sandbox that did start, or had no reason not to, is said to have failed to start"
 		}
 	default:
@@ -93,15 +92,15 @@ func (j *judge) delivery(s *sandbox) {
 	w, r, l := s.worker, first(s.delivered), first(s.losses)
 	exit, witness := j.recorded(s)
 	if witness != nil {
-		due := w.obstacles.clearFrom(exit, resultWithin).Add(resultWithin + j.e)
+		due := j.storedBy(w, exit, resultWithin)
 		switch {
 		case r != nil:
 			j.require(resultInTime, r.At <= due, "a result was read over 60 s late", witness, s.fault(), r)
-		case l != nil && w.erased.touch(exit.Add(-recordWithin), due):
+		case l != nil && (j.storedBy(w, exit, shipWithin) >= forever || j.mayHaveErased(w, exit) || j.damaged(s, forever)):
 		case l == nil && due > j.meta.End:
 			// Whether the readers stopped too soon is for the rule below.
 		case due > j.meta.End:
-			j.require(resultInTime, due >= forever, "a recorded exit had not been read when the readers stopped, before it was due", witness, s.fault(), l)
+			j.require(resultInTime, false, "a recorded exit had not been read when the readers stopped, before it was due", witness, s.fault(), l)
 		default:
 			j.require(resultInTime, false, "a recorded exit was never read", witness, s.fault(), l)
 		}
@@ -110,7 +109,9 @@ func (j *judge) delivery(s *sandbox) {
 	// Readers need not wait for a sandbox that no client heard of, until it is due.
 	due := forever
 	if p := s.proc; p != nil && p.Gone != 0 {
-		due = j.lossObstacles(w).clearFrom(p.Gone, resultWithin).Add(resultWithin + j.e)
+		due = j.lossDue(w, p.Gone, j.knownBy(w, p.Started) <= p.Gone)
+	} else if p == nil && !s.blind {
+		due = j.lossDue(w, w.slowed.after(s.bound, startWithin), false)
 	}
 	if r == nil && l == nil && (s.accepted == nil && due > j.meta.End || j.noReading.touch(forever, forever)) {
 		return
@@ -121,12 +122,14 @@ func (j *judge) delivery(s *sandbox) {
 	}
 }
 
-// lossObstacles are when the loss of a worker's sandbox may have had no way to a reader.
-func (j *judge) lossObstacles(w *worker) intervals {
-	if len(w.obstacles) == 0 {
-		return nil
+// lossDue returns when the loss of a sandbox that was gone at t must be in the feed. Only the
+// witnesses know of one that was never published.
+func (j *judge) lossDue(w *worker, t history.Time, published bool) history.Time {
+	obstacles := w.lossObstacles
+	if !published {
+		obstacles = union(obstacles, j.noWitness)
 	}
-	return union(0, w.noQuorum, j.noReading)
+	return min(obstacles.clearFrom(t, resultWithin).Add(resultWithin), obstacles.lingering(aftermath).after(t, resultWithin)).Add(j.e)
 }
 
 // recorded returns the time of an exit that the worker has surely recorded, and what shows it.
@@ -154,7 +157,7 @@ func (j *judge) recorded(s *sandbox) (exit history.Time, witness history.Record)
 // undisturbed says whether a worker had a second in which to record an exit at t. A cut does not
 // stop it from recording, until the fence may have come.
 func (j *judge) undisturbed(w *worker, t history.Time) bool {
-	return !j.touches(w.halted, t, recordWithin) && !slices.ContainsFunc(w.mayLose, func(i interval) bool {
+	return !j.touches(w.halted, t, recordWithin) && !slices.ContainsFunc(w.fences, func(i interval) bool {
 		return t.Add(recordWithin+j.e) > i.from.Add(earliestFence) && t < i.until.Add(maxStatusLag)
 	})
 }

@@ -14,7 +14,12 @@ const (
 	harmlessCut = 5250 * time.Millisecond
 	// The cluster serves again this long after a fault has ended.
 	rejoinWithin = 10 * time.Second
-	minRetention = 10 * time.Minute
+	// A network this slow or lossy loses no sandbox.
+	harmlessDelayMs     = 1000
+	harmlessLossPercent = 10
+	// How long things are kept, unless the history says.
+	defaultRetention       = 15 * time.Minute
+	defaultResultRetention = 24 * time.Hour
 	// A fleet has room when this share of its healthy workers' capacity is free.
 	roomFraction = 0.25
 	// A start later than this after its intended send is a miss for its second.
@@ -27,7 +32,18 @@ const (
 	killWithin  = 5 * time.Second
 	// A ledger node that was restarted may not count towards a quorum for this long.
 	ledgerRecovery = 5 * time.Second
-	// Faults closer together than this count as one.
+	// A ledger has a leader again this soon after one of its nodes went or came back.
+	electionWithin = 3 * time.Second
+	// A result that has had this long with no obstacle is no longer on its worker's disk alone.
+	shipWithin = backlogSeconds * time.Second
+	// A cell that lost its witnesses' disks takes new keys this soon after the retention.
+	keyLossWithin = 2 * time.Minute
+	// So little excuses nothing at all.
+	trivialDelayMs     = 25
+	trivialLossPercent = 0.5
+	// Disks that stall for no longer than this cannot cost a ledger its quorum.
+	harmlessStallMs = 50
+	// Cuts closer together than this may count as one, and any fault may be felt for this long.
 	faultGap = 2 * time.Second
 	// A lease was last renewed shortly before a cut, so the fence cannot come sooner than this.
 	earliestFence = 7 * time.Second
@@ -78,6 +94,8 @@ const (
 	resultInTime
 	resultStays
 	reachesFeed
+	resumes
+	damageIsLocal
 	storeOutage
 	noCentralStore
 	noStall
@@ -86,6 +104,9 @@ const (
 	noHerding
 	isolated
 	killWorks
+	killReach
+	keyExpiry
+	cursorExpiry
 	expectations
 	ruleCount
 )
@@ -103,8 +124,8 @@ var rules = [ruleCount]struct{ name, promise string }{
 	refusalRetryable:     {"P5.retryable", "a good request fails only with a retryable error"},
 	refusalStartsNothing: {"P5.refused-is-final", "a key that was only ever refused has no sandbox"},
 	notQueued:            {"P5.not-queued", "an accepted sandbox starts within 3 s"},
-	answered:             {"P5.answered", "from 10 s after the last fault, every create is accepted or refused"},
-	roomAccepts:          {"P5.room", "with room, a ledger quorum and a witness, no create is refused"},
+	answered:             {"P5.answered", "a create is accepted or refused, unless a fault is on its path"},
+	roomAccepts:          {"P5.room", "with room and a witness, no create is refused"},
 	forwardOnly:          {"P6.forward", "a state only moves forward, and a terminal one never changes"},
 	retryForwardOnly:     {"P6.forward-in-creates", "so do the states in replies to creates"},
 	stateIsTrue:          {"P6.true", "a read never says more than has happened"},
@@ -121,6 +142,8 @@ var rules = [ruleCount]struct{ name, promise string }{
 	resultInTime:         {"P10.in-time", "a recorded exit is read within 60 s of its worker and store being up"},
 	resultStays:          {"P10.durable", "a result that was read once can be read again"},
 	reachesFeed:          {"P10.reaches-feed", "every accepted ID reaches its run's feed as a result or a loss"},
+	resumes:              {"P10.resumes", "a reader that comes back to its cursor gets every entry once, or is told that some expired"},
+	damageIsLocal:        {"P10.damage", "damaged bytes cost only the results that they touch"},
 	storeOutage:          {"P11.store-down", "creates succeed while the store is down and catching up"},
 	noCentralStore:       {"P12.no-central-store", "creates go on while ledgers or collectors are frozen"},
 	noStall:              {"P12.no-stall", "every second that the fleet can hold meets worst_second_fraction"},
@@ -129,5 +152,8 @@ var rules = [ruleCount]struct{ name, promise string }{
 	noHerding:            {"P12.no-herding", "attempts per create are bounded"},
 	isolated:             {"P12.isolated", "each sandbox is a real process in a pid namespace of its own"},
 	killWorks:            {"kill", "a sandbox is dead within 5 s of an acknowledged kill"},
+	killReach:            {"kill.reach", "the kill of a run spares what is created after it has returned"},
+	keyExpiry:            {"expiry.key", "a key has another sandbox only after the retention of the last"},
+	cursorExpiry:         {"expiry.cursor", "a feed refuses a cursor only after the result retention"},
 	expectations:         {"expect", "the workload's limits on latency and acceptance hold"},
 }

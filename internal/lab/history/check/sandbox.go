@@ -8,16 +8,16 @@ import (
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// A sandbox is everything that the history says of one key.
+// A sandbox is everything that the history says of one key, until that expires.
 type sandbox struct {
 	key     string
 	creates []*history.Create // by the time sent
 	reads   []*history.Read
 	kills   []*history.Kill // with those of its run
 	procs   []*history.Proc
-	// delivered came from the feed, and again from second looks.
-	delivered, again []*history.Result
-	losses           []*history.Loss
+	// delivered came from the feed, again from second looks, and resumed from the run's second reader.
+	delivered, again, resumed []*history.Result
+	losses                    []*history.Loss
 
 	offer *history.Create
 	// accepted is the first create to return success, and proc the first process. Either may be nil.
@@ -30,6 +30,8 @@ type sandbox struct {
 	sent, bound history.Time
 	// blind is whether a fault may have taken the records of its process.
 	blind bool
+	// reuse is whether its key had a sandbox before, and damaged whether damage excuses its result.
+	reuse, damaged bool
 }
 
 // addProc keeps the last record of each process.
@@ -42,26 +44,19 @@ func (s *sandbox) addProc(p *history.Proc) {
 	}
 }
 
-// mayHaveExpired counts the retention from the last sign of life.
-func (s *sandbox) mayHaveExpired(at history.Time) bool {
-	last := s.sent
-	if p := s.proc; p != nil {
-		last = max(last, p.Started, p.Finished, p.Alive)
-	}
-	return at > last.Add(minRetention)
-}
-
 func (s *sandbox) addResult(r *history.Result) {
-	if r.Again {
+	switch {
+	case r.Again:
 		s.again = append(s.again, r)
-	} else {
+	case r.Resumed:
+		s.resumed = append(s.resumed, r)
+	default:
 		s.delivered = append(s.delivered, r)
 	}
 }
 
 // prepareSandbox works out what the rules share, and returns whether they can be applied.
 func (j *judge) prepareSandbox(s *sandbox) bool {
-	slices.SortFunc(s.creates, func(a, b *history.Create) int { return cmp.Compare(a.Sent, b.Sent) })
 	slices.SortFunc(s.procs, func(a, b *history.Proc) int { return cmp.Compare(a.Started, b.Started) })
 	offers := 0
 	for _, c := range s.creates {
@@ -92,18 +87,27 @@ func (j *judge) prepareSandbox(s *sandbox) bool {
 	}
 	s.losses = j.losses[s.id]
 	for _, k := range j.runKills[s.offer.Run] {
-		if k.Returned.Add(j.e) >= s.sent || k.Code != history.OK {
+		if j.reach(k) >= s.sent {
 			s.kills = append(s.kills, k)
 		}
 	}
 	return j.findWorker(s, workerName)
 }
 
+// reach returns the last moment at which a sandbox can be created, and a run's kill yet take it.
+// One whose outcome was unknown may be carried out for as long as the fault that hid it is felt.
+func (j *judge) reach(k *history.Kill) history.Time {
+	if k.Code == history.OK {
+		return k.Returned.Add(j.e)
+	}
+	return j.toKey[""].clearFrom(k.Returned, j.e).Add(j.e)
+}
+
 func (j *judge) findWorker(s *sandbox, name string) bool {
 	if s.accepted == nil && s.proc == nil {
 		// At most a result tells of it, so it could have been anywhere.
-		s.worker = &worker{troubled: j.unsettled, obstacles: j.unsettled}
-		s.blind = j.blindAnywhere.touch(s.sent, s.bound)
+		s.worker = j.anywhere
+		s.blind = s.worker.blind.touch(s.sent, s.bound)
 		return true
 	}
 	if s.worker = j.workers[name]; !j.holds(evidence, s.worker != nil && s.id != "") {

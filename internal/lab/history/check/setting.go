@@ -24,26 +24,30 @@ type setting struct {
 	gaps     []*history.Gap
 	stalls   []*history.Stall
 	runKills map[string][]*history.Kill
-	losses   map[string][]*history.Loss
+	// Losses are by ID, and visits by run. resumedVisits are some of visits, in order.
+	losses, resumedLosses map[string][]*history.Loss
+	visits, resumedVisits map[string][]*history.Visit
 
 	meta *history.Meta
 	// e is the clocks' error.
-	e         time.Duration
-	faultsOf  map[string]faults
-	members   map[cellRole][]*history.Node
-	workers   map[string]*worker
-	workersIn [history.Buckets][]*worker
-	lostIn    [history.Buckets][]string
-	watchesOf map[string][]*history.Watch
-	// unsettled is when any node but the store may have been impaired.
-	unsettled       intervals
-	storeDown       intervals
-	schedulerFaults faults
-	// stormy is the part of unsettled in which creates may fail.
-	stormy        intervals
-	blindAnywhere intervals
+	e                          time.Duration
+	retention, resultRetention time.Duration
+	faultsOf                   map[string]faults
+	members                    map[cellRole][]*history.Node
+	workers                    map[string]*worker
+	workersIn                  [history.Buckets][]*worker
+	lostIn                     [history.Buckets][]string
+	watchesOf                  map[string][]*history.Watch
+	anywhere                   *worker
+	paths
+	storeFaults faults
+	storeDown   intervals
+	// split is when some nodes may have been cut from the rest, with the aftermath.
+	split intervals
 	// noReading is when the store, or every scheduler, may have been impaired, or the services split.
 	noReading intervals
+	// noFeed is when a read of a feed may have failed or left out a cell, with the aftermath.
+	noFeed intervals
 }
 
 type cellRole struct {
@@ -56,6 +60,7 @@ func newSetting() *setting {
 		nodes: map[string]*history.Node{}, closed: map[string]bool{}, runKills: map[string][]*history.Kill{},
 		losses: map[string][]*history.Loss{}, faultsOf: map[string]faults{}, members: map[cellRole][]*history.Node{},
 		workers: map[string]*worker{}, watchesOf: map[string][]*history.Watch{},
+		resumedLosses: map[string][]*history.Loss{}, visits: map[string][]*history.Visit{}, resumedVisits: map[string][]*history.Visit{},
 	}
 }
 
@@ -78,7 +83,15 @@ func (s *setting) add(record history.Record) {
 	case *history.Kill:
 		s.runKills[r.Run] = append(s.runKills[r.Run], r)
 	case *history.Loss:
-		s.losses[r.ID] = append(s.losses[r.ID], r)
+		if r.Resumed {
+			s.resumedLosses[r.ID] = append(s.resumedLosses[r.ID], r)
+		} else {
+			s.losses[r.ID] = append(s.losses[r.ID], r)
+		}
+	case *history.Visit:
+		if s.visits[r.Run] = append(s.visits[r.Run], r); r.Resumed {
+			s.resumedVisits[r.Run] = append(s.resumedVisits[r.Run], r)
+		}
 	}
 }
 
@@ -91,6 +104,7 @@ func (s *setting) prepare() error {
 	if m := s.meta; m.Start <= 0 || m.End < m.Start || m.End.Sub(m.Start) > maxRun || s.e < 0 || s.e > time.Second {
 		return errors.New("the run must last at most a day, and its clocks must agree to a second")
 	}
+	s.retention, s.resultRetention = cmp.Or(s.meta.Retention, defaultRetention), cmp.Or(s.meta.ResultRetention, defaultResultRetention)
 	if err := s.prepareFaults(); err != nil {
 		return err
 	}
@@ -104,11 +118,11 @@ func (s *setting) prepare() error {
 		if n.Role == history.Worker {
 			w := s.newWorker(n)
 			w.blind, _ = s.blindSpots(n)
-			s.workers[n.Name], s.blindAnywhere = w, union(0, s.blindAnywhere, w.blind)
+			s.workers[n.Name] = w
 			s.workersIn[history.BucketOf(n.Name)] = append(s.workersIn[history.BucketOf(n.Name)], w)
 		}
 	}
-	s.stormy = s.storms()
+	s.anywhere = s.anyWorker()
 	for id := range s.losses {
 		s.lostIn[history.BucketOf(id)] = append(s.lostIn[history.BucketOf(id)], id)
 	}
@@ -137,11 +151,11 @@ func (s *setting) prepareFaults() error {
 			s.faultsOf[name] = append(s.faultsOf[name], f)
 		}
 	}
-	s.storeDown = s.faultsOn(history.Store).maybe(anyEffect)
-	s.schedulerFaults = s.faultsOn(history.Scheduler)
-	s.unsettled = union(0, s.faultsOn(history.Worker, history.Scheduler, history.Ledger, history.Collector).maybe(anyEffect), s.keysInDoubt())
+	s.storeFaults, s.paths = s.faultsOn(history.Store), s.findPaths()
+	s.storeDown, s.split = s.storeFaults.maybe(hinders), s.faults.maybe(splits).lingering(aftermath)
 	services := s.faultsOn(history.Scheduler, history.Ledger, history.Collector)
-	s.noReading = union(0, s.storeDown, s.allDown(cellRole{role: history.Scheduler}), services.maybe(splits))
+	s.noReading = union(s.storeDown, s.allDown(cellRole{role: history.Scheduler}), services.maybe(splits))
+	s.noFeed = union(s.noReading.lingering(aftermath), s.toKey[""], s.faultsOn(history.Collector).maybe(hinders).lingering(aftermath))
 	return nil
 }
 

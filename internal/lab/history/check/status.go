@@ -68,7 +68,7 @@ func (j *judge) order(s *sandbox) {
 	var exit *history.Read
 	for _, r := range s.reads {
 		if r.Code != history.OK {
-			expired := r.Code == apiv1.Error_expired && s.mayHaveExpired(r.Sent)
+			expired := r.Code == apiv1.Error_expired && r.Returned.Add(j.e) > s.lastSignOfLife().Add(j.retention)
 			j.require(forwardOnly, r.Code == apiv1.Error_unavailable || expired, "an accepted ID was not found", s.accepted, r)
 			continue
 		}
@@ -114,7 +114,7 @@ func (j *judge) truthful(s *sandbox, r *history.Read) {
 	case apiv1.State_running:
 		// A payload's first report comes a moment after it is executed, and it may die in between.
 		by := s.bound.Add(startWithin)
-		diedUnseen := s.blind || s.killedBy(by) || s.worker.mayLose.touch(s.sent, by)
+		diedUnseen := s.blind || s.killedBy(by) || j.mayHaveTaken(s, by)
 		j.require(stateIsTrue, p != nil && p.Started <= r.Returned.Add(startWithin) || p == nil && diedUnseen, "a sandbox read running with no process", r, p)
 	case apiv1.State_exited:
 		j.require(stateIsTrue, p == nil || p.Alive <= r.Returned.Add(j.e), "a sandbox read exited while its process was alive", r, p)
@@ -128,18 +128,19 @@ func (j *judge) truthful(s *sandbox, r *history.Read) {
 func (j *judge) freshness(s *sandbox) {
 	w := s.worker
 	for _, r := range s.reads {
-		if !j.readPathFaulty(w, r) {
+		if !j.mayFailRead(s, r) {
 			j.require(readsAnswered, r.Code != apiv1.Error_unavailable, "a read failed with no fault on its scheduler or ledger", r)
 		}
 		if r.Code != history.OK {
 			continue
 		}
 		if truth := s.rankAt(r.Sent.Add(-maxStatusLag - j.e)); truth > rankAccepted {
-			fresh := rank(r.State) >= truth
-			if w.troubled.touch(r.Sent.Add(-maxStatusLag-j.e), r.Returned.Add(j.e)) || j.awaitsVerdict(s, r) {
-				j.require(staleIsFlagged, fresh || r.Stale, "a read was over 5 s behind, and did not say so", s.fault(), s.proc, r)
-			} else {
-				j.require(statusLag, fresh, "a read was over 5 s behind a reachable worker", s.fault(), s.proc, r)
+			known := j.knownRank(s, r)
+			if known > rankAccepted {
+				j.require(statusLag, rank(r.State) >= known, "a read was over 5 s behind a reachable worker", s.fault(), s.proc, r)
+			}
+			if known < truth {
+				j.require(staleIsFlagged, rank(r.State) >= truth || r.Stale, "a read was over 5 s behind, and did not say so", s.fault(), s.proc, r)
 			}
 		}
 		for _, cut := range w.silent {
@@ -148,6 +149,19 @@ func (j *judge) freshness(s *sandbox) {
 			}
 		}
 	}
+}
+
+// knownRank returns the least that a read must show, because the worker has had 5 s to publish it.
+// Trouble that came after those excuses nothing.
+func (j *judge) knownRank(s *sandbox, r *history.Read) int {
+	p, w, inDoubt := s.proc, s.worker, j.awaitsVerdict(s, r)
+	if p.Gone != 0 && r.Sent > j.knownBy(w, p.Gone) && !inDoubt {
+		return rankEnded
+	}
+	if known := j.knownBy(w, p.Started); r.Sent > known && !(inDoubt && j.mayHaveTaken(s, known)) {
+		return rankRunning
+	}
+	return rankAccepted
 }
 
 // awaitsVerdict says whether P9 governs a read although the worker is back: a fault of the last 15 s
@@ -160,14 +174,14 @@ func (j *judge) awaitsVerdict(s *sandbox, r *history.Read) bool {
 	// No fault takes an exit that was recorded, unless it takes the disk too.
 	racedFence := func(f interval) bool {
 		return p.Finished.Add(recordWithin+j.e) > f.from.Add(earliestFence) &&
-			p.Finished < max(f.until, f.from.Add(fenceAfter)).Add(j.e) && !(f.crash && p.Started > f.until)
+			p.Finished < max(f.until, f.from.Add(fenceAfter)).Add(j.e)
 	}
 	if p.Finished != 0 && !j.touches(w.halted, p.Finished, recordWithin) &&
-		!slices.ContainsFunc(w.mayLose, racedFence) && !w.erased.touch(p.Finished, r.Returned) {
+		!slices.ContainsFunc(w.fences, racedFence) && !w.faults.hit(erases|damages, p.Finished, r.Returned) {
 		return false
 	}
 	// The worker then had 5 s in which to publish the end, so no later fault can hide it.
-	endKnown := w.troubled.clearFrom(orForever(p.Gone), maxStatusLag+j.e).Add(maxStatusLag + j.e)
+	endKnown := j.knownBy(w, orForever(p.Gone))
 	diedIn := func(f interval) bool {
 		return f.from <= min(endKnown, r.Sent) && r.Sent <= f.from.Add(lostWithin+j.e) &&
 			max(p.Started, p.Alive) <= min(f.from.Add(fenceAfter), r.Sent).Add(j.e)
@@ -178,7 +192,7 @@ func (j *judge) awaitsVerdict(s *sandbox, r *history.Read) bool {
 	fenced := func(f interval) bool {
 		return diedIn(f) && (p.Alive <= f.until.Add(j.e) || p.Finished == 0 && !s.killedBy(p.Alive))
 	}
-	return slices.ContainsFunc(w.crashes, crashed) || slices.ContainsFunc(w.mayLose, fenced)
+	return slices.ContainsFunc(w.crashes, crashed) || slices.ContainsFunc(w.fences, fenced)
 }
 
 // rankAt returns the least that had surely happened by t.
@@ -190,18 +204,6 @@ func (s *sandbox) rankAt(t history.Time) int {
 		return rankRunning
 	}
 	return rankEnded
-}
-
-func (j *judge) readPathFaulty(w *worker, r *history.Read) bool {
-	if j.calm(r.Sent, r.Returned) {
-		return false
-	}
-	from, until := r.Sent.Add(-rejoinWithin-j.e), r.Returned.Add(j.e)
-	onScheduler := j.faultsOf[r.Scheduler]
-	if j.nodes[r.Scheduler] == nil {
-		onScheduler = j.schedulerFaults
-	}
-	return w.ledgerTrouble.touch(from, until) || onScheduler.maybe(anyEffect).touch(from, until)
 }
 
 // loss applies the rest of P9 to the first report that a sandbox was lost.
@@ -217,14 +219,19 @@ func (j *judge) loss(s *sandbox) {
 		}
 	}
 	if l := first(s.losses); l != nil && l.Exited {
-		j.require(lossExplained, w.mayLose.touch(s.sent.Add(-lostWithin), l.At.Add(j.e)), "a result was lost, and no fault explains it", s.accepted, s.fault(), l)
+		exit := s.lastSignOfLife()
+		explained := j.mayHaveTaken(s, min(l.At, j.storedBy(w, exit, shipWithin))) || j.damaged(s, l.At)
+		j.require(lossExplained, explained, "a result was lost, and no fault explains it", s.accepted, p, s.fault(), l)
 	}
 	if lost.record == nil {
 		return
 	}
 	// An exit that had 5 s in which to be published can no longer become a loss.
-	published := p != nil && p.Finished != 0 && p.Gone != 0 && !w.troubled.touch(p.Gone.Add(-maxStatusLag), p.Gone.Add(maxStatusLag+j.e))
-	explained := !published && w.mayLose.touch(s.sent.Add(-maxStatusLag), lost.returned.Add(j.e))
+	by := lost.returned
+	if p != nil && p.Gone != 0 {
+		by = min(by, j.knownBy(w, p.Gone))
+	}
+	explained := j.mayHaveTaken(s, by)
 	j.require(lossExplained, explained, "a sandbox was lost, and no fault explains it", s.accepted, p, s.fault(), lost.record)
 	if p != nil && p.Alive != 0 {
 		j.deadBy(lostIsDead, w, p, lost.returned, "it was reported lost", lost.record)

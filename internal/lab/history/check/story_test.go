@@ -63,11 +63,12 @@ func (s *story) drop(records ...history.Record) {
 }
 
 // fault lasts for ever if until is 0.
-func (s *story) fault(do string, from, until float64, nodes ...string) {
+func (s *story) fault(do string, from, until float64, nodes ...string) *history.Fault {
 	f := add(s, &history.Fault{Do: do, Nodes: nodes, From: at(from - 0.01), InForce: at(from)})
 	if until != 0 {
 		f.Undoing, f.Until = at(until), at(until+0.01)
 	}
+	return f
 }
 
 // A life is the records of one sandbox.

@@ -34,7 +34,7 @@ func Conclude(shards ...*Findings) (*Verdict, error) {
 	}
 	all := *shards[0]
 	all.Rules, all.Latencies, all.Seconds, all.Shapes = [ruleCount]Tally{}, Latencies{}, nil, nil
-	all.ResultLost, all.Blind = 0, 0
+	all.ResultLost, all.Blind, all.Damaged = 0, 0, 0
 	for _, c := range shards[0].Seconds {
 		all.Seconds = append(all.Seconds, Counts{Weather: c.Weather})
 	}
