@@ -29,8 +29,9 @@ func (j *judge) results(s *sandbox) {
 			same.At, same.Again = r.At, false
 			j.require(resultStays, same == *r, "a result changed", r, again)
 		case again.At < r.At:
-		case again.Code == apiv1.Error_expired && again.At.Add(j.e) > s.lastSignOfLife().Add(min(j.retention, j.resultRetention)):
-			// A result is kept by ID only as long as its status is.
+		case again.Code == apiv1.Error_expired: // A result is kept by ID only as long as its status is.
+			kept := s.lastSignOfLife().Add(min(j.retention, j.resultRetention))
+			j.require(resultStays, again.At.Add(j.e) > kept, "a result expired within its retention", s.proc, r, again)
 		case again.Code == apiv1.Error_unavailable:
 			j.require(resultStays, j.during(again.At, again.At, j.noFeed), "a result could not be read again, with no fault to explain it", r, again)
 		default:
