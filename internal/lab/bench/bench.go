@@ -123,7 +123,7 @@ func (r *run) record(ctx context.Context) (err error) {
 	if err := r.startCluster(ctx); err != nil {
 		return err
 	}
-	meter, err := usage.Start(r.rolesByPID)
+	meter, err := usage.Start(r.rolesByPID, r.rolesByDir())
 	if err != nil {
 		return err
 	}
@@ -196,6 +196,20 @@ func (r *run) rolesByPID() map[int]string {
 	}
 	if pid := r.rig.StorePID(); pid != 0 {
 		roles[pid] = history.Store
+	}
+	return roles
+}
+
+// rolesByDir leaves out the disks that faults may hit, which could not be unmounted while they were measured.
+func (r *run) rolesByDir() map[string]string {
+	roles := map[string]string{r.dir.history(): usage.Bench}
+	for _, n := range r.rig.Nodes {
+		if (n.Role == cluster.Ledger || n.Role == cluster.Worker) && !r.rig.HasDisk(n.Name) {
+			roles[n.Dir] = string(n.Role)
+		}
+	}
+	if storeKind(r.rig.Store) == "directory" && !r.rig.HasDisk(faults.StoreName) {
+		roles[r.rig.Store] = history.Store
 	}
 	return roles
 }

@@ -35,7 +35,7 @@ func Observe(ctx context.Context, machine, historyDir, rootsDir string, workers 
 		}
 		finish = func() error { return errors.Join(watcher.Close(), writer.Close()) }
 	}
-	meter, err := usage.Start(usage.FindNodes([]string{history.Worker, history.Scheduler, history.Ledger, history.Collector, usage.Bench}))
+	meter, err := usage.Start(usage.FindNodes([]string{history.Worker, history.Scheduler, history.Ledger, history.Collector, usage.Bench}), nil)
 	if err == nil {
 		ready()
 		<-ctx.Done()

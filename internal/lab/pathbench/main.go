@@ -94,7 +94,7 @@ func measure(ctx context.Context, c *cluster.Cluster, spools string, roles map[i
 		return err
 	}
 	t := newTraffic(*rate, *duration, len(fleet.workers))
-	meter, err := usage.Start(func() map[int]string { return roles })
+	meter, err := usage.Start(func() map[int]string { return roles }, nil)
 	if err != nil {
 		return err
 	}

@@ -109,6 +109,11 @@ func needsDisk(f workload.Fault) bool {
 	return f.Do == workload.PowerLoss || f.Do == workload.SlowDisk || f.Do == workload.FullDisk
 }
 
+// HasDisk says whether a node, or the store, was given a disk of its own.
+func (r *Rig) HasDisk(name string) bool {
+	return slices.ContainsFunc(r.targets, func(t *target) bool { return t.name == name && t.disk != nil })
+}
+
 // Crashed lists the nodes that are down though no fault holds them down.
 func (r *Rig) Crashed() (crashed []*cluster.Node) {
 	for _, t := range r.targets {

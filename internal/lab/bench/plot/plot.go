@@ -9,10 +9,11 @@ import (
 	"strings"
 )
 
-// A Chart has a value of each line for every second.
+// A Chart has a value of each line for every second, or for every minute.
 type Chart struct {
-	Title string
-	Lines []Line
+	Title    string
+	ByMinute bool
+	Lines    []Line
 	// Log makes the scale logarithmic, and leaves out values of 0.
 	Log   bool
 	Spans []Span
@@ -48,14 +49,20 @@ type canvas struct {
 	strings.Builder
 	Chart
 	seconds, top float64
-	ticks        []float64 // of values, from the bottom to the top
+	// A value stands for stepS seconds, which the axis calls one unit.
+	stepS float64
+	unit  string
+	ticks []float64 // of values, from the bottom to the top
 }
 
 // SVG returns a whole image, which can also be put inside a page.
 func (c Chart) SVG() string {
-	v := &canvas{Chart: c, seconds: 1}
+	v := &canvas{Chart: c, seconds: 1, stepS: 1, unit: "s"}
+	if c.ByMinute {
+		v.stepS, v.unit = 60, "min"
+	}
 	for _, line := range c.Lines {
-		v.seconds = max(v.seconds, float64(len(line.Values)))
+		v.seconds = max(v.seconds, v.stepS*float64(len(line.Values)))
 	}
 	v.ticks = c.valueTicks()
 	rows, rowCount := v.labelRows()
@@ -154,9 +161,9 @@ func (v *canvas) drawAxes() {
 		v.add(`<path d="M%g %.1fH%g" stroke="#ddd"/>`, left, v.y(tick), width-right)
 		v.add(`<text x="%g" y="%.1f" text-anchor="end">%s</text>`, left-6, v.y(tick)+4, short(tick))
 	}
-	for _, tick := range evenTicks(v.seconds, 12) {
-		if tick <= v.seconds {
-			v.add(`<text x="%.1f" y="%g" text-anchor="middle">%s s</text>`, v.x(tick), v.top+plotHeight+18, short(tick))
+	for _, tick := range evenTicks(v.seconds/v.stepS, 12) {
+		if tick*v.stepS <= v.seconds {
+			v.add(`<text x="%.1f" y="%g" text-anchor="middle">%s %s</text>`, v.x(tick*v.stepS), v.top+plotHeight+18, short(tick), v.unit)
 		}
 	}
 }
@@ -182,7 +189,7 @@ func legendWidth(line Line) float64 { return 36 + letterWidth*float64(len(line.N
 func (v *canvas) path(line Line) string {
 	var d strings.Builder
 	drawing := false
-	for second, value := range line.Values {
+	for step, value := range line.Values {
 		if v.Log && value <= 0 {
 			drawing = false
 			continue
@@ -191,7 +198,7 @@ func (v *canvas) path(line Line) string {
 		if drawing {
 			format = "L%.1f %.1f"
 		}
-		fmt.Fprintf(&d, format, v.x(float64(second)+0.5), v.y(value))
+		fmt.Fprintf(&d, format, v.x((float64(step)+0.5)*v.stepS), v.y(value))
 		drawing = true
 	}
 	return d.String()

@@ -84,7 +84,7 @@ func (r *Report) Charts() []plot.Chart {
 		}},
 		{Title: "Backlog of results", Lines: []plot.Line{count("exited, not yet read", func(s second) int64 { return s.Backlog })}},
 	}
-	charts = append(charts, r.coresChart())
+	charts = append(append(charts, r.coresChart()), r.minuteCharts()...)
 	for i := range charts {
 		charts[i].Spans = r.spans()
 	}

@@ -57,9 +57,11 @@ type Report struct {
 
 	Setting
 	check.Figures
-	Cases    map[string]int64     `json:"cases"`
-	Cores    map[string][]float64 `json:"cores"`
-	Machines []usage.Machine      `json:"machines"`
+	Cases map[string]int64     `json:"cases"`
+	Cores map[string][]float64 `json:"cores"`
+	// Sizes are the most that each role took in each minute.
+	Sizes    map[string][]usage.Size `json:"sizes"`
+	Machines []usage.Machine         `json:"machines"`
 }
 
 // A Fault is one that was injected. Its times count from the start of the load.
@@ -89,7 +91,7 @@ func New(findings []*check.Findings, notes []Notes) (*Report, error) {
 		Setting: *settings[0].Setting, Name: settings[0].Setting.Workload.Name,
 		Figures: verdict.Figures, Violations: verdict.Violations, Unchecked: verdict.Unchecked, Cases: verdict.Cases,
 		FaultsNotInjected: []string{}, Faults: []Fault{}, Roles: map[string]usage.Role{},
-		Cores: map[string][]float64{}, PeakPhaseCores: map[string]float64{},
+		Cores: map[string][]float64{}, PeakPhaseCores: map[string]float64{}, Sizes: map[string][]usage.Size{},
 	}
 	for _, n := range notes {
 		r.add(n)
@@ -138,11 +140,9 @@ func (r *Report) addMachine(m usage.Machine) {
 			r.Cores[name] = make([]float64, len(r.Seconds))
 		}
 	}
-	at := func(s usage.Sample) float64 {
-		return (time.Duration(s.UnixMs)*time.Millisecond - time.Duration(r.Start)).Seconds()
-	}
+	r.addSizes(m.Samples)
 	for i := 1; i < len(m.Samples); i++ {
-		from, until := at(m.Samples[i-1]), at(m.Samples[i])
+		from, until := r.secondsTo(m.Samples[i-1]), r.secondsTo(m.Samples[i])
 		for second := max(0, int(from)); from < until && second < len(r.Seconds) && float64(second) < until; second++ {
 			for name, ms := range m.Samples[i].CPUMs {
 				r.Cores[name][second] += float64(ms) / 1000 * overlap(second, from, until) / (until - from)
@@ -151,6 +151,10 @@ func (r *Report) addMachine(m usage.Machine) {
 	}
 	m.Samples = nil
 	r.Machines = append(r.Machines, m)
+}
+
+func (r *Report) secondsTo(s usage.Sample) float64 {
+	return (time.Duration(s.UnixMs)*time.Millisecond - time.Duration(r.Start)).Seconds()
 }
 
 // overlap is how much of a second lies between two times.

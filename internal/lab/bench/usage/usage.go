@@ -1,4 +1,4 @@
-// Package usage measures, from /proc, the CPU and memory that each role takes on one machine.
+// Package usage measures, from /proc, the CPU, memory and disk that each role takes on one machine.
 package usage
 
 import (
@@ -18,8 +18,12 @@ const Bench = "bench"
 // Everything is not a role, but all that runs: sandboxes, the kernel and other programs too.
 const Everything = "everything"
 
-// sampleEvery bounds the CPU time that is missed when a node is killed.
-const sampleEvery = time.Second
+const (
+	// sampleEvery bounds the CPU time that is missed when a node is killed.
+	sampleEvery = time.Second
+	// Only so many samples apart are sizes kept, since disks take a while to measure.
+	samplesPerSize = 20
+)
 
 // Role is what the processes of one role took. A worker's sandboxes and helpers are not in it.
 type Role struct {
@@ -33,6 +37,33 @@ type Role struct {
 type Sample struct {
 	UnixMs int64          `json:"unix_ms"`
 	CPUMs  map[string]int `json:"cpu_ms"`
+	// Sizes are in some samples only.
+	Sizes map[string]Size `json:"sizes,omitempty"`
+}
+
+// Size is a role's private resident memory, and what its directories hold.
+type Size struct {
+	Memory Amount `json:"memory"`
+	Disk   Amount `json:"disk"`
+}
+
+// An Amount is what all the nodes of a role take, and the largest of them.
+type Amount struct {
+	TotalMiB   float64 `json:"total_mib"`
+	LargestMiB float64 `json:"largest_mib"`
+}
+
+func one(mib float64) Amount { return Amount{math.Ceil(mib), math.Ceil(mib)} }
+
+// Plus adds other nodes.
+func (a Amount) Plus(o Amount) Amount {
+	return Amount{a.TotalMiB + o.TotalMiB, max(a.LargestMiB, o.LargestMiB)}
+}
+
+// Max is the most of two measurements of the same nodes.
+func (s Size) Max(o Size) Size {
+	most := func(a, b Amount) Amount { return Amount{max(a.TotalMiB, b.TotalMiB), max(a.LargestMiB, b.LargestMiB)} }
+	return Size{most(s.Memory, o.Memory), most(s.Disk, o.Disk)}
 }
 
 // Plus adds the use of other processes.
@@ -56,6 +87,7 @@ type Machine struct {
 type Meter struct {
 	fs    procfs.FS
 	nodes func() map[int]string
+	dirs  map[string]string
 
 	machine    Machine
 	busyBefore float64
@@ -69,13 +101,14 @@ type process struct {
 	started uint64
 }
 
-// Start measures this process, and those whose roles nodes gives by pid.
-func Start(nodes func() map[int]string) (*Meter, error) {
+// Start measures this process, and those whose roles nodes gives by pid. dirs gives the roles of
+// directories to measure, if any.
+func Start(nodes func() map[int]string, dirs map[string]string) (*Meter, error) {
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
 		return nil, err
 	}
-	m := &Meter{fs: fs, nodes: nodes, cpuOf: map[process]float64{}, stop: make(chan struct{}), stopped: make(chan struct{})}
+	m := &Meter{fs: fs, nodes: nodes, dirs: dirs, cpuOf: map[process]float64{}, stop: make(chan struct{}), stopped: make(chan struct{})}
 	m.describeMachine()
 	m.sample()
 	// What they took before now does not count.
@@ -128,10 +161,11 @@ func (m *Meter) measureEverything() (all Role) {
 func (m *Meter) sample() {
 	nodes := m.nodes()
 	nodes[os.Getpid()] = Bench
-	now := map[string]Role{Everything: m.measureEverything()}
+	now, sizes := map[string]Role{Everything: m.measureEverything()}, map[string]Size{}
 	for pid, role := range nodes {
 		if cpuSeconds, mib, ok := m.measure(pid); ok {
 			now[role] = now[role].Plus(Role{1, cpuSeconds, mib})
+			sizes[role] = Size{Memory: sizes[role].Memory.Plus(one(mib))}
 		}
 	}
 	sample := Sample{UnixMs: time.Now().UnixMilli(), CPUMs: map[string]int{}}
@@ -139,6 +173,10 @@ func (m *Meter) sample() {
 		sample.CPUMs[role] = int(math.Round(sum.CPUSeconds * 1000))
 		before := m.machine.Roles[role]
 		m.machine.Roles[role] = Role{max(before.Processes, sum.Processes), before.CPUSeconds + sum.CPUSeconds, max(before.PeakMiB, sum.PeakMiB)}
+	}
+	if len(m.machine.Samples)%samplesPerSize == samplesPerSize-1 {
+		measureDisks(m.dirs, sizes)
+		sample.Sizes = sizes
 	}
 	m.machine.Samples = append(m.machine.Samples, sample)
 }

@@ -26,6 +26,8 @@ type Figures struct {
 	Percentiles
 	Shapes  []Shape  `json:"shapes"`
 	Seconds []Second `json:"seconds"`
+	// Minutes are as coarse as Seconds.
+	Minutes []Percentiles `json:"minutes"`
 }
 
 // Percentiles are measured from the intended send, except a result's: that is from the exit.
@@ -88,6 +90,13 @@ func (f *Findings) figures() Figures {
 		if c.fits() {
 			fig.WorstSecondFraction = min(fig.WorstSecondFraction, c.onTimeFraction())
 		}
+	}
+	for seconds := range slices.Chunk(f.Seconds, 60) {
+		var minute Latencies
+		for i := range seconds {
+			minute.add(&seconds[i].Latencies)
+		}
+		fig.Minutes = append(fig.Minutes, minute.percentiles())
 	}
 	fig.AttemptsPerCreate = ratio(attempts, fig.Accepted)
 	return fig
