@@ -39,7 +39,7 @@ func BenchmarkView(b *testing.B) {
 			b.Cleanup(func() { _, _ = scheduler.Process.Kill(), scheduler.Wait() })
 			require.Eventually(b, func() bool { return sent.Load() > 2*viewCells }, time.Minute, time.Second)
 
-			meter, err := usage.Start(func() map[int]string { return map[int]string{scheduler.Process.Pid: "scheduler"} })
+			meter, err := usage.Start(func() map[int]string { return map[int]string{scheduler.Process.Pid: "scheduler"} }, nil)
 			require.NoError(b, err)
 			sent.Store(0)
 			for b.Loop() {

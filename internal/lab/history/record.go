@@ -84,7 +84,7 @@ func (r *Read) Answered(a *apiv1.Answer) *Read {
 	return r
 }
 
-// Kill is one try to kill a sandbox or, if Key and ID are empty, all of Run.
+// Kill is one try to kill a sandbox or, if Key and ID are empty, all the tries of one kill of Run.
 type Kill struct {
 	Run, Key, ID   string
 	Sent, Returned Time

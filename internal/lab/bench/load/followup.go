@@ -113,16 +113,18 @@ func (g *Generator) retryOf(d *dice, rng *rand.Rand, seq int) *create {
 
 // kill kills a sandbox, or a whole run if the record has no ID.
 func (g *Generator) kill(ctx context.Context, record history.Kill) {
-	ctx = client.Observing(ctx, func(try client.Attempt) {
+	if record.ID == "" { // Its tries share a key, which makes them one kill.
+		record.Sent = g.Clock.Now()
+		err := g.insistent.KillRun(ctx, record.Run)
+		record.Returned, record.Code = g.Clock.Now(), codeOf(err)
+		g.History.Add(&record)
+		return
+	}
+	_, _ = g.insistent.Kill(client.Observing(ctx, func(try client.Attempt) {
 		record := record
 		record.Sent, record.Returned, record.Code = g.Clock.At(try.Sent), g.Clock.Now(), try.Err.GetCode()
 		g.History.Add(&record)
-	})
-	if record.ID != "" {
-		_, _ = g.insistent.Kill(ctx, record.ID)
-	} else {
-		_ = g.insistent.KillRun(ctx, record.Run)
-	}
+	}), record.ID)
 }
 
 // readStatuses reads states at the workload's rate, until ctx ends.

@@ -32,6 +32,8 @@ func (j *judge) results(s *sandbox) {
 		case again.Code == apiv1.Error_expired: // A result is kept by ID only as long as its status is.
 			kept := s.lastSignOfLife().Add(min(j.retention, j.resultRetention))
 			j.require(resultStays, again.At.Add(j.e) > kept, "a result expired within its retention", s.proc, r, again)
+		case again.Code == apiv1.Error_result_lost:
+			j.require(resultStays, j.damaged(s, again.At), "a result is said to be spoiled, and no fault damaged it", r, again)
 		case again.Code == apiv1.Error_unavailable:
 			j.require(resultStays, j.during(again.At, again.At, j.noFeed), "a result could not be read again, with no fault to explain it", r, again)
 		default:

@@ -105,6 +105,10 @@ func damagedStore(s *story) bugs {
 		"P10.damage: the rest of the segment": func() { unreadable(21) },
 		"P10.resumes: stored afterwards":      func() { damage.Amount++; unreadable(40) },
 		"P9.explained: stored afterwards":     func() { damage.Amount++; s.run("w0", 1, 60).lost(61).Exited = true },
-		"P10.in-time: damage stops the feed":  func() { s.run("w0", 1, 60).result.At = at(125) },
+		"P10.durable: stored afterwards": func() {
+			second := again(s, s.run("w0", 1, 60).result)
+			second.Again, second.At, second.Code = true, at(70), apiv1.Error_result_lost
+		},
+		"P10.in-time: damage stops the feed": func() { s.run("w0", 1, 60).result.At = at(125) },
 	}
 }
