@@ -65,6 +65,11 @@ var proofs = map[string]func(t *testing.T, r *report.Report, dir string){
 		require.Greater(t, bytes.Count(log, []byte("ledger has a leader")), 1, "the leader never changed")
 	},
 	"ledger-cuts-again-and-again": leasesHadTimeToSpare,
+	"retentions-mixed": func(t *testing.T, _ *report.Report, dir string) {
+		log, err := os.ReadFile(dir + "/logs/ledger-0.log")
+		require.NoError(t, err)
+		require.True(t, bytes.Contains(log, []byte("restored a checkpoint")), "no checkpoint was restored")
+	},
 	"worker-ships-backlog": func(t *testing.T, r *report.Report, _ string) {
 		require.Greater(t, r.Seconds[int(*r.Faults[0].UntilS)-1].Backlog, int64(400))
 	},

@@ -244,7 +244,7 @@ func (r *run) offer(ctx context.Context) error {
 
 	meta := newMeta(r.notes.Setting, r.clock.Now(), localClockError)
 	if r.Cluster.Store == "" && r.Weed == "" {
-		meta.StoreObjects = countFiles(r.rig.Store)
+		surveyStore(r.rig.Store, meta)
 	}
 	r.history.Add(meta)
 	return nil
@@ -328,15 +328,18 @@ func storeKind(store string) string {
 	return "directory"
 }
 
-func countFiles(dir string) (files int64) {
+func surveyStore(dir string, into *history.Meta) {
 	// What cannot be read, because the store is still down, is not counted.
-	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
-			files++
+	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return nil
+		}
+		into.StoreObjects++
+		if info, err := entry.Info(); err == nil && filepath.Ext(path) == ".segment" {
+			into.OldestSegment = max(into.OldestSegment, time.Since(info.ModTime()))
 		}
 		return nil
 	})
-	return files
 }
 
 // commitOf returns the commit that a binary was built from, with "+changes" if its tree had any.

@@ -24,6 +24,8 @@ type Meta struct {
 	ResultRetention time.Duration `json:"result_retention_ns,omitempty"`
 	// StoreObjects is how many objects the result store held at the end, or 0 if nobody counted.
 	StoreObjects int64 `json:"store_objects,omitempty"`
+	// OldestSegment is the age of the oldest of them that held results, or 0 if nobody looked.
+	OldestSegment time.Duration `json:"oldest_segment_ns,omitempty"`
 }
 
 // Expect holds the workload's limits. One that is 0 is not checked.

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/lab/history"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -15,6 +16,14 @@ func (s *sandbox) lastSignOfLife() history.Time {
 		last = max(last, p.Started, p.Finished, p.Alive)
 	}
 	return last
+}
+
+// collection requires that the store of a run that was long enough holds nothing old at its end.
+func (j *judge) collection() {
+	m, kept := j.meta, j.resultRetention+collectWithin
+	if m.OldestSegment > 0 && m.End.Sub(m.Start) > kept && !j.during(m.End, m.End, j.noFeed) {
+		j.require(storeExpiry, m.OldestSegment <= kept, "the store still had a segment after "+m.OldestSegment.Round(time.Second).String())
+	}
 }
 
 // A use is one ID that a key had, from the first sign of it until its retention may have ended.

@@ -64,7 +64,7 @@ func (s *story) visit(caughtUp, t float64, code apiv1.Error_Code) *history.Visit
 }
 
 func resumedReader(s *story) bugs {
-	s.meta.ResultRetention = 30e9
+	s.meta.ResultRetention, s.meta.OldestSegment = 30e9, 85e9
 	s.fault("kill", 100, 101, "w1")
 	early, kept, last := s.run("w0", 1, 5), s.run("w0", 1, 70), s.run("w0", 1, 90)
 	s.run("w0", 1, 20) // It expires unread.
@@ -84,6 +84,7 @@ func resumedReader(s *story) bugs {
 		"P10.resumes: skipped before it expired":  func() { s.drop(first) },
 		"P10.resumes: a result comes twice":       func() { last.resumed(130) },
 		"P10.resumes: it rotted":                  func() { final.Intact = false },
+		"expiry.store: nothing is deleted":        func() { s.meta.OldestSegment = 195e9 },
 		"expiry.cursor: 410 within the retention": func() { refusal.CaughtUp = at(60) },
 		"expiry.cursor: a good cursor is bad":     func() { refusal.Code = apiv1.Error_bad_request },
 		"expiry.cursor: a reader that keeps up":   func() { s.visit(150, 151, expired).Resumed = false },

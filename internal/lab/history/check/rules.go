@@ -38,6 +38,8 @@ const (
 	shipWithin = backlogSeconds * time.Second
 	// A cell that lost its witnesses' disks takes new keys this soon after the retention.
 	keyLossWithin = 2 * time.Minute
+	// A segment is deleted this soon after its results have expired.
+	collectWithin = time.Minute
 	// So little excuses nothing at all.
 	trivialDelayMs     = 25
 	trivialLossPercent = 0.5
@@ -107,6 +109,7 @@ const (
 	killReach
 	keyExpiry
 	cursorExpiry
+	storeExpiry
 	expectations
 	ruleCount
 )
@@ -155,5 +158,6 @@ var rules = [ruleCount]struct{ name, promise string }{
 	killReach:            {"kill.reach", "the kill of a run spares what is created after it has returned"},
 	keyExpiry:            {"expiry.key", "a key has another sandbox only after the retention of the last"},
 	cursorExpiry:         {"expiry.cursor", "a feed refuses a cursor only after the result retention"},
+	storeExpiry:          {"expiry.store", "results leave the store within a minute of their retention"},
 	expectations:         {"expect", "the workload's limits on latency and acceptance hold"},
 }
