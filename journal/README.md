@@ -49,6 +49,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 |---|---|
 | [bench.md](bench.md) | The load generator's failover, and faults on one machine |
 | [checker.md](checker.md) | Judging ten million sandboxes without believing the system |
+| [narrow-excuses.md](narrow-excuses.md) | A fault excuses only what it can have caused; and runs that outlive their retentions |
 | [fault-suite.md](fault-suite.md) | The fault scenarios, and every run of them |
 | [simulation.md](simulation.md) | The seeded simulation, the model of the key protocol, and the fuzzers |
 | [bugs-found.md](bugs-found.md) | Every bug that those found, and the limits that they showed |
