@@ -34,6 +34,7 @@ type Reader struct {
 	tails       tails
 	couriers    couriers
 	smallPages  *rate.Limiter
+	emptyPages  *rate.Limiter
 	health      []health
 	longStreams *semaphore.Weighted
 	seldom      rate.Sometimes
@@ -51,8 +52,9 @@ func New(cells ledgerclient.Cells, peers *rpc.Peers, collectors func(cell uint32
 	return &Reader{
 		cells: cells, peers: peers, collectors: collectors, seldom: rate.Sometimes{Interval: 10 * time.Second},
 		tails:      tails{ledgers: cells, cells: make([]tail, len(cells)), watches: map[string]*watch{}},
-		smallPages: rate.NewLimiter(smallPagesPerS, smallPagesPerS/2), couriers: couriers{waiting: map[string][]*errand{}},
-		health: make([]health, len(cells)), longStreams: semaphore.NewWeighted(maxLongStreams),
+		smallPages: rate.NewLimiter(smallPagesPerS, smallPagesPerS/2), emptyPages: rate.NewLimiter(smallPagesPerS, smallPagesPerS/2),
+		couriers: couriers{waiting: map[string][]*errand{}},
+		health:   make([]health, len(cells)), longStreams: semaphore.NewWeighted(maxLongStreams),
 	}
 }
 

@@ -34,7 +34,8 @@ type cell struct {
 	collector       string
 	hung, expired   atomic.Bool
 	damagedPosition atomic.Uint64
-	feeds           atomic.Int32
+	feeds, recalls  atomic.Int32
+	writerLives     bool
 	beforeRead      atomic.Pointer[func(context.Context)]
 
 	mu       sync.Mutex
@@ -71,9 +72,11 @@ func (c *cell) add(bytes int) string {
 	result, _ := (&apiv1.Result{Id: id.String(), Stdout: make([]byte, bytes)}).MarshalVT()
 	data, index := segment.Pack([]*nodev1.ShipRequest{{Shipments: []*nodev1.Shipment{{Result: result}}}})
 	c.segments[entry.Position] = data
-	// Its writer has died.
 	entry.Results = &nodev1.Extent{Segment: &nodev1.Segment{Nonce: entry.Position}, Offset: index[0].Offset, Length: index[0].Length, Collector: rpctest.Dead}
 	entry.Results.Incarnations, entry.Results.Seqs, entry.Results.Lengths = []uint32{1}, []uint64{id.Seq}, []uint32{index[0].Length}
+	if c.writerLives {
+		entry.Results.Collector = c.collector
+	}
 	return id.String()
 }
 
@@ -140,6 +143,16 @@ func (c *cell) Read(ctx context.Context, extent *nodev1.Extent) (*nodev1.ReadRes
 		data[len(data)-1]++
 	}
 	return &nodev1.ReadResponse{Data: data}, nil
+}
+
+func (c *cell) Recall(ctx context.Context, req *nodev1.RecallRequest) (*nodev1.RecallResponse, error) {
+	c.recalls.Add(1)
+	resp := &nodev1.RecallResponse{}
+	for _, extent := range req.Extents {
+		got, _ := c.Read(ctx, extent)
+		resp.Data = append(resp.Data, got.GetData())
+	}
+	return resp, nil
 }
 
 // drain follows a feed to its end or to an error, moving the request's cursor along.
@@ -367,6 +380,37 @@ func TestAReaderThatKeepsUpMovesOnInEveryCellAndCostsTheLedgersNothing(t *testin
 		read()
 	}
 	require.Less(t, cells[0].feeds.Load()+cells[1].feeds.Load()-before, int32(10))
+}
+
+func TestABusySchedulerGivesFewerPagesAndFetchesTheirResultsTogether(t *testing.T) {
+	const results = 200
+	r, cells := newCells(t, 1)
+	cells[0].writerLives = true
+	r.smallPages.SetLimit(0)
+	r.smallPages.SetBurst(0)
+	req := &apiv1.ReadFeedRequest{Run: "run", WaitS: 60}
+	var want, got []string
+	var adding sync.WaitGroup
+	adding.Go(func() {
+		for range results {
+			want = append(want, cells[0].add(1))
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+	pages, began := 0, time.Now()
+	for ; len(got) < results; pages++ {
+		resp, err := r.Read(t.Context(), req)
+		require.NoError(t, err)
+		for _, result := range resp.Results {
+			got = append(got, result.Id)
+		}
+		req.Cursor = resp.Cursor
+	}
+	adding.Wait()
+	require.Equal(t, want, got)
+	require.LessOrEqual(t, pages, 10+int(time.Since(began)/beatEvery))
+	require.Positive(t, cells[0].recalls.Load())
+	require.LessOrEqual(t, int(cells[0].recalls.Load()), pages)
 }
 
 func TestWaitEndsWithNewsOrWhenTheTimeIsUp(t *testing.T) {

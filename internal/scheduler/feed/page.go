@@ -19,9 +19,10 @@ const (
 	cellPatience = 2 * time.Second
 	retryAfter   = 200 * time.Millisecond
 	// A page costs far more than a small result. So a scheduler that is giving out more small pages than
-	// this has its readers wait for a common beat, on which they also share their calls to collectors.
+	// this holds each until its run's beat, and likewise empty ones. Runs on one beat share their calls to
+	// collectors, and there are several so that creates are not held up by all the readers at once.
 	smallPagesPerS, smallPageBytes = 100, 256 << 10
-	beat                           = 500 * time.Millisecond
+	beatEvery, beats               = 500 * time.Millisecond, 16
 )
 
 // A page is one call of Read. A lane that may have something is read by a goroutine.
@@ -56,9 +57,12 @@ type progress struct {
 // its say, or once the wait is over and every lane has.
 func (p *page) gather(ctx context.Context, wait time.Duration) (*apiv1.ReadFeedResponse, error) {
 	resp, over := &apiv1.ReadFeedResponse{}, wait == 0
+	if p.watch != nil && p.reader.emptyPages.Tokens() < 1 {
+		wait = p.untilBeat(wait)
+	}
 	timeUp := time.After(wait)
 	if p.shouldLinger() {
-		ctxtime.Sleep(ctx, min(wait, time.Until(p.began.Truncate(beat).Add(beat))))
+		ctxtime.Sleep(ctx, min(wait, p.untilBeat(0)))
 	}
 	var retry, impatient <-chan time.Time
 	for {
@@ -100,6 +104,12 @@ func (p *page) gather(ctx context.Context, wait time.Duration) (*apiv1.ReadFeedR
 			return nil, apiv1.ErrorOf(ctx.Err())
 		}
 	}
+}
+
+// untilBeat returns the time from the start of the page to its run's first beat after so long.
+func (p *page) untilBeat(after time.Duration) time.Duration {
+	phase := time.Duration(p.watch.fingerprint%beats) * beatEvery / beats
+	return p.began.Add(after - phase).Truncate(beatEvery).Add(beatEvery + phase).Sub(p.began)
 }
 
 // shouldLinger reports whether the reader keeps up, and the scheduler is busy with small pages.
@@ -174,7 +184,9 @@ func (p *page) finish(resp *apiv1.ReadFeedResponse) (*apiv1.ReadFeedResponse, er
 	if failure != nil && isEmpty(resp) {
 		return nil, failure
 	}
-	if !isEmpty(resp) && resp.SizeVT() < smallPageBytes {
+	if isEmpty(resp) {
+		p.reader.emptyPages.Allow()
+	} else if resp.SizeVT() < smallPageBytes {
 		p.reader.smallPages.Allow()
 	}
 	resp.Cursor = p.at.String()

@@ -1997,7 +1997,8 @@ type ReadFeedRequest struct {
 	// Readers split a feed by each taking one partition, from 0 to partitions - 1.
 	Partition  uint32 `protobuf:"varint,3,opt,name=partition,proto3" json:"partition,omitempty"`
 	Partitions uint32 `protobuf:"varint,4,opt,name=partitions,proto3" json:"partitions,omitempty"`
-	// How long to wait when there is nothing new, at most 60.
+	// How long to wait when there is nothing new, at most 60. A scheduler that has many readers may hold
+	// back a small or empty page for another half a second.
 	WaitS float64 `protobuf:"fixed64,5,opt,name=wait_s,json=waitS,proto3" json:"wait_s,omitempty"`
 	// ReadFeedStream then sends a page in pieces of about half a megabyte, of which only the last has
 	// the cursor. They are cheaper to receive, but a stream that breaks may leave some to be read again.
