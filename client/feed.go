@@ -13,8 +13,9 @@ import (
 
 const (
 	// A reader stays with one scheduler, which is cheapest for both, and moves on after this long so
-	// that a few do not carry all the bytes.
-	feedStay = 5 * time.Second
+	// that a few do not carry all the bytes. One that has brought few bytes stays longer.
+	feedStay, lightFeedStay = 5 * time.Second, time.Minute
+	lightFeedBytes          = 8 << 20
 	// A page that is on its way is worth waiting for, in case its scheduler was only busy.
 	silentGrace = time.Second
 )
@@ -49,9 +50,10 @@ func (c *Client) pages(ctx context.Context, feed Feed, wait time.Duration) iter.
 		var p patience
 		timeout, more := c.config.AttemptTimeout, true
 		s, answering := c.pick(nil)
-		for since := time.Now(); ; {
+		for since, bytes := time.Now(), 0; ; {
 			err := s.readFeed(ctx, answering, req, wait, timeout, func(page *apiv1.ReadFeedResponse) bool {
 				p, timeout, req.Cursor = patience{}, c.config.AttemptTimeout, page.Cursor
+				bytes += page.SizeVT()
 				more = yield(page, nil) && (wait > 0 || len(page.Results)+len(page.Lost)+len(page.ResultLost) > 0)
 				return more
 			})
@@ -65,9 +67,9 @@ func (c *Client) pages(ctx context.Context, feed Feed, wait time.Duration) iter.
 				}
 				timeout = c.longer(timeout)
 			}
-			if err != nil || answering.Err() != nil || time.Since(since) > feedStay {
+			if stayed := time.Since(since); err != nil || answering.Err() != nil || stayed > lightFeedStay || stayed > feedStay && bytes > lightFeedBytes {
 				s, answering = c.pick(s)
-				since = time.Now()
+				since, bytes = time.Now(), 0
 			}
 		}
 	}

@@ -15,8 +15,10 @@ const (
 	// tailWait bounds one poll. A page may say that a cell has nothing only after a poll that began
 	// later than the page did, and otherwise has to ask for itself.
 	tailWait = 200 * time.Millisecond
-	// A poll that finds the cell busy is followed by the next only this long after it began.
-	busyItems, busyEvery = 4, 100 * time.Millisecond
+	// A poll that finds its cell busy is followed by the next only after a pause. That grows with the
+	// number of cells, to keep a scheduler within so many polls a second.
+	busyItems, busyPollsPerS   = 4, 60
+	minBusyPause, maxBusyPause = 100 * time.Millisecond, 400 * time.Millisecond
 	// keepFor is how long entries are kept for a reader between pages, and a run after its last reader.
 	keepFor = 3 * time.Second
 )
@@ -105,6 +107,7 @@ func (t *tails) look(w *watch, lanes []lane, sights []sight) <-chan struct{} {
 
 // follow polls a cell for as long as any run is watched there.
 func (t *tails) follow(cell uint32) {
+	pause := min(max(time.Duration(len(t.cells))*time.Second/busyPollsPerS, minBusyPause), maxBusyPause)
 	for req := t.request(cell); req != nil; req = t.request(cell) {
 		began := time.Now()
 		ctx, cancel := context.WithTimeout(context.Background(), tailWait+ledgerTimeout)
@@ -114,7 +117,7 @@ func (t *tails) follow(cell uint32) {
 			continue
 		}
 		if t.hear(cell, resp, began); !resp.More && !resp.Foreign && resp.Position >= req.After+busyItems {
-			time.Sleep(busyEvery - time.Since(began))
+			time.Sleep(pause - time.Since(began))
 		}
 	}
 }
