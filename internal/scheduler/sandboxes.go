@@ -100,14 +100,14 @@ func (s *Scheduler) GetBatch(ctx context.Context, req *apiv1.GetBatchRequest) (*
 }
 
 // poll reads a sandbox's status until it is what the caller wants, or the time is up.
-func (s *Scheduler) poll(ctx context.Context, id string, waitS float64, wanted func(*apiv1.Sandbox) bool) *nodev1.Status {
+func (s *Scheduler) poll(ctx context.Context, id string, waitS float64, wanted func(*nodev1.Status) bool) *nodev1.Status {
 	if !(waitS >= 0 && waitS <= maxWaitS) {
 		return &nodev1.Status{Error: sandbox.BadRequest("wait_s must be between 0 and %d", maxWaitS)}
 	}
 	began := time.Now()
 	for {
 		status := s.statuses(ctx, []string{id}, readPatience)[0]
-		final := status.Error != nil && !status.Error.Retryable || status.Sandbox != nil && wanted(status.Sandbox)
+		final := status.Error != nil && !status.Error.Retryable || status.Sandbox != nil && wanted(status)
 		left := sandbox.Seconds(waitS) - time.Since(began)
 		if final || left <= 0 || !ctxtime.Sleep(ctx, min(max(time.Since(began)/8, minPoll), maxPoll, left)) {
 			return status
@@ -116,12 +116,14 @@ func (s *Scheduler) poll(ctx context.Context, id string, waitS float64, wanted f
 }
 
 func (s *Scheduler) Wait(ctx context.Context, req *apiv1.WaitRequest) (*apiv1.Sandbox, error) {
-	status := s.poll(ctx, req.Id, cmp.Or(req.WaitS, defaultWaitS), func(sb *apiv1.Sandbox) bool { return sb.State >= apiv1.State_exited })
+	status := s.poll(ctx, req.Id, cmp.Or(req.WaitS, defaultWaitS), func(now *nodev1.Status) bool { return now.Sandbox.State >= apiv1.State_exited })
 	return unwrap(status.Sandbox, status.Error)
 }
 
 func (s *Scheduler) GetResult(ctx context.Context, req *apiv1.WaitRequest) (*apiv1.Result, error) {
-	status := s.poll(ctx, req.Id, req.WaitS, func(sb *apiv1.Sandbox) bool { return sb.ResultStored || sb.ResultLost || sb.State == apiv1.State_lost })
+	status := s.poll(ctx, req.Id, req.WaitS, func(now *nodev1.Status) bool {
+		return now.Result != nil || now.Sandbox.ResultStored || now.Sandbox.State == apiv1.State_lost
+	})
 	switch {
 	case status.Error != nil:
 		return nil, status.Error

@@ -96,6 +96,9 @@ func (c *cell) Feed(ctx context.Context, req *nodev1.FeedRequest) (*nodev1.FeedR
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	resp, bytes := &nodev1.FeedResponse{Origin: origin, Position: req.After, Expired: c.expired.Load()}, uint32(0)
+	if resp.Foreign = req.After > uint64(len(c.entries)); resp.Foreign {
+		return resp, nil
+	}
 	for _, entry := range c.entries[req.After:] {
 		if entry.Run == "run" && entry.Position%uint64(req.Parts) == uint64(req.Part) {
 			if bytes += entry.Results.GetLength(); bytes > req.MaxBytes && len(resp.Entries) > 0 {
@@ -411,6 +414,22 @@ func TestABusySchedulerGivesFewerPagesAndFetchesTheirResultsTogether(t *testing.
 	require.LessOrEqual(t, pages, 10+int(time.Since(began)/beatEvery))
 	require.Positive(t, cells[0].recalls.Load())
 	require.LessOrEqual(t, int(cells[0].recalls.Load()), pages)
+}
+
+func TestACursorFromTheFutureIsRefusedBeforeTheFeedReachesIt(t *testing.T) {
+	r, _ := newCells(t, 1)
+	req := &apiv1.ReadFeedRequest{Run: "run", WaitS: 1}
+	resp, err := r.Read(t.Context(), req) // which starts the tail
+	require.NoError(t, err)
+	req.Cursor = resp.Cursor
+	at, err := parseCursor(req, 1)
+	require.NoError(t, err)
+	at.lanes[0].position++
+	req.Cursor, req.WaitS = at.String(), 60
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	_, err = r.Read(ctx, req)
+	require.Equal(t, apiv1.Error_bad_request, apiv1.ErrorOf(err).GetCode())
 }
 
 func TestWaitEndsWithNewsOrWhenTheTimeIsUp(t *testing.T) {

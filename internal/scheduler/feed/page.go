@@ -139,12 +139,13 @@ func (p *page) startReads(ctx context.Context, over bool) (news <-chan struct{})
 			continue
 		}
 		var listing *nodev1.FeedResponse
-		if p.watch == nil || seen.behind {
+		// A position past the tail's head is usually just newer, but only the ledger can say that it is not foreign.
+		if p.watch == nil || seen.behind || at.position > seen.head && !l.dry {
 			if l.dry && (over || l.sawHead == seen.head) {
 				continue
 			}
 		} else if listing = p.listRecent(*at, seen); listing == nil {
-			l.dry = l.dry || seen.asOf.After(p.began) && at.position <= seen.head
+			l.dry = l.dry || seen.asOf.After(p.began)
 			if at.position = max(at.position, seen.head); l.err == nil && (l.dry || !over) {
 				continue
 			}
