@@ -12,6 +12,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/platform/budget"
 	"github.com/swarmbox/swarmbox/internal/platform/port"
+	"github.com/swarmbox/swarmbox/internal/platform/weigh"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -154,15 +155,23 @@ type weighedRequest struct {
 }
 
 func (r *weighedRequest) UnmarshalVT(data []byte) error {
-	s := r.stream
-	weight := scale{limit: s.call.limit}
-	s.call.hold.Busy()
-	if r.err = weight.weighProto(data, r.ProtoReflect().Descriptor(), 1); r.err != nil {
-		return nil
+	r.err = r.decode(data)
+	return nil
+}
+
+func (r *weighedRequest) decode(data []byte) error {
+	c := r.stream.call
+	c.hold.Busy()
+	price, err := c.limit.checkCount(weigh.Proto(data, r.ProtoReflect().Descriptor()))
+	if err != nil {
+		return err
 	}
-	s.call.behindBytes = weight.behindBytes()
-	if r.err = s.call.hold.Take(s.Context(), weight.cost()); r.err == nil && r.message.UnmarshalVT(data) != nil {
-		r.err = errMalformed
+	c.behindBytes = price.behindBytes
+	if err := c.hold.Take(r.stream.Context(), price.decodedBytes); err != nil {
+		return err
+	}
+	if err := r.message.UnmarshalVT(data); err != nil {
+		return sandbox.BadRequest("the request cannot be read: %v", err)
 	}
 	return nil
 }

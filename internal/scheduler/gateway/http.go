@@ -10,6 +10,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/platform/budget"
 	"github.com/swarmbox/swarmbox/internal/platform/port"
+	"github.com/swarmbox/swarmbox/internal/platform/weigh"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
@@ -39,22 +40,33 @@ func (d door) bounded(l limit, next http.Handler) http.Handler {
 
 func serveBounded(w http.ResponseWriter, r *http.Request, l limit, hold *budget.Hold, next http.Handler) {
 	r = r.WithContext(budget.With(r.Context(), hold))
-	weight := &scale{limit: l}
-	var cost int64
+	out := &boundedWriter{ResponseWriter: w, hold: hold, keptBytes: callBytes}
 	if r.ContentLength != 0 {
 		// The server clears this deadline at the end of the body, so a long call outlives it.
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
-		data, drawn, err := readBody(r, weight, hold)
-		if err != nil {
+		if err := out.takeBody(r, l); err != nil {
 			w.Header().Set("Connection", "close") // rather than wait for the rest
 			writeError(w, err)
 			return
 		}
-		r.Body, cost = readyBody{bytes.NewBuffer(data)}, drawn
 	}
 	// curl calls its JSON a form, and a form's body would be taken for query parameters.
 	r.Header.Set("Content-Type", "application/json")
-	next.ServeHTTP(&boundedWriter{w, hold, callBytes + cost, weight.behindBytes()}, r)
+	next.ServeHTTP(out, r)
+}
+
+// takeBody leaves a request with a body that is within its limits, and which there is room to decode.
+func (w *boundedWriter) takeBody(r *http.Request, l limit) error {
+	data, drawn, err := readBody(r, l, w.hold)
+	if err != nil {
+		return err
+	}
+	price, err := l.checkCount(weigh.JSON(data))
+	if err != nil {
+		return err
+	}
+	r.Body, w.keptBytes, w.behindBytes = readyBody{bytes.NewBuffer(data)}, callBytes+drawn+price.decodedBytes, price.behindBytes
+	return w.hold.Take(r.Context(), price.decodedBytes)
 }
 
 // A readyBody lets a decoder have its bytes without copying them.
@@ -62,15 +74,15 @@ type readyBody struct{ *bytes.Buffer }
 
 func (readyBody) Close() error { return nil }
 
-// readBody returns a body that is within its limits, and what has been drawn to decode it.
-func readBody(r *http.Request, weight *scale, hold *budget.Hold) (data []byte, cost int64, err error) {
-	if err := weight.checkBytes(r.ContentLength); err != nil {
+// readBody returns a body, and what it has drawn for it.
+func readBody(r *http.Request, l limit, hold *budget.Hold) (data []byte, cost int64, err error) {
+	if err := l.checkBytes(r.ContentLength); err != nil {
 		return nil, 0, err
 	}
 	for err == nil {
 		if len(data) == cap(data) {
 			room := max(r.ContentLength+1, 2*int64(cap(data)), firstChunkBytes) // one more, to read its end
-			room = min(room, weight.maxBytes()+1)
+			room = min(room, l.maxBytes()+1)
 			more := beyondIncluded(requestCopies*room) - cost
 			hold.Busy()
 			if err := hold.Take(r.Context(), more); err != nil {
@@ -83,17 +95,14 @@ func readBody(r *http.Request, weight *scale, hold *budget.Hold) (data []byte, c
 		n, err = r.Body.Read(data[len(data):cap(data)])
 		hold.Moved(n)
 		data = data[:len(data)+n]
-		if err := weight.checkBytes(int64(len(data))); err != nil {
+		if err := l.checkBytes(int64(len(data))); err != nil {
 			return nil, 0, err
 		}
 	}
 	if hold.Busy(); !errors.Is(err, io.EOF) {
 		return nil, 0, sandbox.BadRequest("reading the body: %v", err)
 	}
-	if err := weight.weighJSON(data); err != nil {
-		return nil, 0, err
-	}
-	return data, cost + weight.cost(), hold.Take(r.Context(), weight.cost())
+	return data, cost, nil
 }
 
 // A boundedWriter charges a call for its answer, in place of what it drew to build it.

@@ -8,6 +8,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/platform/budget"
 	"github.com/swarmbox/swarmbox/internal/platform/port"
 	"github.com/swarmbox/swarmbox/internal/platform/rpc"
+	"github.com/swarmbox/swarmbox/internal/platform/weigh"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
@@ -22,6 +23,8 @@ const (
 	// request's bytes and its values. So a small call never waits for room.
 	callBytes     = 32 << 10
 	includedBytes = 4 << 10
+	// These are once decoded. An object may also be a create, which has state.
+	objectBytes, valueBytes = 512, 64
 	// A request is held as it arrived, decoded, and encoded again for a worker. An answer is held
 	// in a buffer of up to twice its size.
 	requestCopies, answerCopies = 3, 2
@@ -47,6 +50,8 @@ const (
 	smallBodyBytes = 64 << 10
 	// specBodyBytes has room for the largest spec in base64.
 	specBodyBytes = 2 * sandbox.MaxSpecBytes
+	// maxListed is more arguments than Linux lets a program have.
+	maxListed, maxValues = 1 << 18, 1 << 20
 )
 
 // perListed means one for each item of the request's list.
@@ -57,11 +62,11 @@ type limit struct {
 	route string // over HTTP
 	bytes int64
 	// listed bounds the lists at the top of a request, if more tightly than maxListed.
-	listed int
+	listed int64
 	// A long call may wait for a sandbox, so these must leave room for the others.
 	long bool
 	// execs is how many commands it runs, or perListed.
-	execs int
+	execs int64
 }
 
 // limits has the calls that are not small and brief, by their names in api.proto.
@@ -88,6 +93,27 @@ func (l limit) checkBytes(bytes int64) error {
 		return sandbox.BadRequest("the request is too large: the limit for this call is %d bytes", l.maxBytes())
 	}
 	return nil
+}
+
+// A price is what a request costs beyond its own bytes: once it is decoded, and while an answer waits.
+type price struct{ decodedBytes, behindBytes int64 }
+
+// checkCount takes what package weigh returns.
+func (l limit) checkCount(c weigh.Count, malformed error) (price, error) {
+	switch listed := cmp.Or(l.listed, maxListed); {
+	case malformed != nil:
+		return price{}, sandbox.BadRequest("the request cannot be read: %v", malformed)
+	case c.LongestAtTop > listed:
+		return price{}, sandbox.BadRequest("a list of this call may have %d items, and this has %d", listed, c.LongestAtTop)
+	case c.Longest > maxListed || c.Values > maxValues:
+		return price{}, sandbox.BadRequest("a request may have %d values, and %d in any one list; send smaller batches", maxValues, maxListed)
+	}
+	execs := l.execs
+	if execs == perListed {
+		execs = c.LongestAtTop
+	}
+	// Each further command is like a call of its own.
+	return price{beyondIncluded(c.Objects*objectBytes+c.Values*valueBytes) + max(0, execs-1)*callBytes, execs * execBehindBytes}, nil
 }
 
 // open returns a new call's hold, or nil if there is no room.

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"log/slog"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/platform/budget"
 	"github.com/swarmbox/swarmbox/internal/platform/rpc"
+	"github.com/swarmbox/swarmbox/internal/platform/weigh"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -200,10 +200,12 @@ func TestTheLongestListsAreAllowed(t *testing.T) {
 	}}, sandbox.MaxCreateBatch)}
 	encoded, err := batch.MarshalVT()
 	require.NoError(t, err)
-	require.NoError(t, (&scale{limit: limits["CreateBatch"]}).weighProto(encoded, batch.ProtoReflect().Descriptor(), 1))
+	_, err = limits["CreateBatch"].checkCount(weigh.Proto(encoded, batch.ProtoReflect().Descriptor()))
+	require.NoError(t, err)
 	encoded, err = protojson.Marshal(batch)
 	require.NoError(t, err)
-	require.NoError(t, (&scale{limit: limits["CreateBatch"]}).weighJSON(encoded))
+	_, err = limits["CreateBatch"].checkCount(weigh.JSON(encoded))
+	require.NoError(t, err)
 }
 
 func TestTheLimitsMatchTheAPI(t *testing.T) {
@@ -214,17 +216,4 @@ func TestTheLimitsMatchTheAPI(t *testing.T) {
 	for i := range methods.Len() {
 		require.False(t, methods.Get(i).IsStreamingClient(), "the meter allows one request to a call")
 	}
-}
-
-func FuzzWeigh(f *testing.F) {
-	f.Add([]byte(`{"a": [1, {"b": "\\"}]}],`))
-	f.Add([]byte("\n\x04\x32\x02\n\x00"))
-	f.Add(bytes.Repeat([]byte("["), 100))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		_ = new(scale).weighJSON(data)
-		batch, s := &apiv1.CreateBatchRequest{}, scale{}
-		if s.weighProto(data, batch.ProtoReflect().Descriptor(), 1) == nil && batch.UnmarshalVT(data) == nil {
-			require.GreaterOrEqual(t, s.bytes, int64(len(batch.Requests)*objectBytes))
-		}
-	})
 }
