@@ -29,6 +29,12 @@ grpc-go reads a unary request whole before any hook sees it, and a handler retur
 The meter finds a call's stream by never letting the library read past a frame's end. `TestEveryCallGivesBackWhatItDrew`
 fails if a new version of it upsets that.
 
+## The ports between nodes
+
+These bounded strangers from the start, but known callers only one connection at a time, and decoded whatever came. A worker that
+has been broken into is a known caller: 16 MiB of empty objects from one took 1.3 GiB. They now draw on a budget too (`wire/bounds.go`).
+Nothing waits there, since a node's caller has other places to ask.
+
 ## Measured
 
 Real processes with simulated sandboxes, on two pinned cores of a busy machine, which the attackers shared.

@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
 // rawConn is for a caller that breaks the rules.
@@ -78,10 +80,47 @@ func TestRequestsAreBoundedBeforeTheyAreRead(t *testing.T) {
 	require.Equal(t, codes.ResourceExhausted, status.Code(firstEnd(t, conn)))
 
 	conn = rawConn(t, address, greeting)
-	for id := range uint32(maxRequestsBytes/config.MaxMessageBytes + 1) {
+	for id := range uint32(memoryBytes/requestCopies/config.MaxMessageBytes + 1) {
 		require.NoError(t, writeFrames(conn, opening(id, "Unary"), numberFrame(kindLarge, id, config.MaxMessageBytes)))
 	}
 	require.EqualError(t, firstEnd(t, conn), errBusy.Error())
+}
+
+func TestManyConnectionsShareOneBound(t *testing.T) {
+	f := new(fake)
+	address := f.serve(t)
+	ends := make(chan error)
+	for range 32 {
+		conn := rawConn(t, address, greeting)
+		require.NoError(t, writeFrames(conn, opening(1, "Unary"), numberFrame(kindLarge, 1, config.MaxMessageBytes)))
+		go func() {
+			_, err := io.ReadFull(conn, make([]byte, len(greeting)+1))
+			select {
+			case ends <- err:
+			case <-t.Context().Done():
+			}
+		}()
+	}
+	for range 32 - memoryBytes/requestCopies/config.MaxMessageBytes {
+		require.NotErrorIs(t, <-ends, os.ErrDeadlineExceeded, "it should have been refused")
+	}
+	conn := dial(t, address)
+	_, err := ask(t.Context(), conn, nil)
+	require.NoError(t, err, "a small call finds room")
+	require.Eventually(t, func() bool {
+		_, err := ask(t.Context(), conn, make([]byte, config.MaxMessageBytes-100))
+		return err == nil
+	}, patience, 100*poll, "and a large one gets that of a sender who has stalled")
+}
+
+func TestARequestIsWeighedBeforeItIsDecoded(t *testing.T) {
+	f := &fake{stream: func(s grpc.ServerStream) error { return s.RecvMsg(&apiv1.CreateBatchRequest{}) }}
+	empties := bytes.Repeat([]byte{1<<3 | 2, 0}, 8<<20)
+	request := &blob{}
+	request.ProtoReflect().SetUnknown(empties)
+	stream := openStream(t.Context(), t, dial(t, f.serve(t)))
+	require.NoError(t, stream.SendMsg(request))
+	require.EqualError(t, stream.RecvMsg(request), errBusy.Error())
 }
 
 func TestSenderThatIgnoresItsWindowIsRefused(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
+	"github.com/swarmbox/swarmbox/internal/platform/budget"
 	"github.com/swarmbox/swarmbox/internal/platform/buffers"
 )
 
@@ -29,8 +30,11 @@ type call struct {
 	calling bool
 	// single is set if this end receives just one message.
 	single bool
-	// admit, if set, can refuse a message before it is read. onEnd, if set, is called once.
+	// Only the answering end has these. admit can refuse a message before it is read, and weigh before it is decoded.
+	hold  *budget.Hold
 	admit func(bytes int) error
+	weigh func(data []byte, into any) error
+	// onEnd, if set, is called once.
 	onEnd func()
 
 	over              chan struct{} // closed by end
@@ -150,10 +154,7 @@ func (c *call) receive(m any) error {
 		message, err := c.next()
 		if message != nil {
 			defer message.Free()
-			if err := c.link.Codec.Unmarshal(message, m); err != nil {
-				return status.Errorf(codes.Internal, "decoding a message: %v", err)
-			}
-			return nil
+			return c.decode(message, m)
 		}
 		if err != nil {
 			return err
@@ -165,6 +166,23 @@ func (c *call) receive(m any) error {
 			return c.whyDone()
 		}
 	}
+}
+
+func (c *call) decode(message mem.BufferSlice, m any) error {
+	if c.weigh != nil {
+		whole := message.MaterializeToBuffer(buffers.Pool) // which copies only one that came in pieces
+		defer whole.Free()
+		if err := c.weigh(whole.ReadOnlyData(), m); err != nil {
+			return err
+		}
+		if len(message) > 1 {
+			message = mem.BufferSlice{whole}
+		}
+	}
+	if err := c.link.Codec.Unmarshal(message, m); err != nil {
+		return status.Errorf(codes.Internal, "decoding a message: %v", err)
+	}
+	return nil
 }
 
 // next returns a message, or why there will be none, or neither.

@@ -12,17 +12,11 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
+	"github.com/swarmbox/swarmbox/internal/platform/budget"
 	"github.com/swarmbox/swarmbox/internal/platform/thrift"
 )
 
-// These bound the handlers that one connection has running, and the bytes of their requests.
-const (
-	maxHandlers      = 8 << 10
-	maxRequestsBytes = 512 << 20
-)
-
 var (
-	errBusy      = status.Error(codes.Unavailable, "this connection has too many calls under way")
 	errCancelled = status.Error(codes.Canceled, context.Canceled.Error())
 	errMetadata  = status.Error(codes.Unimplemented, "calls between nodes have no metadata")
 )
@@ -32,16 +26,26 @@ type session struct {
 	server *Server
 	link   *link
 	ctx    context.Context // says who calls
-
-	handlers, requestsBytes atomic.Int64
+	// place is among the server's connections. It may have to make way while it has no handlers.
+	place    *budget.Hold
+	evict    func()
+	handlers atomic.Int64
 }
 
+// newSession returns nil if the server has too many.
 func newSession(s *Server, l *link) *session {
+	evict := func() { l.close(errBusy) }
+	place := s.conns.Open(1, budget.All, evict)
+	if place == nil {
+		evict()
+		return nil
+	}
+	place.AwaitPeer()
 	from := &peer.Peer{Addr: l.socket.RemoteAddr(), LocalAddr: l.socket.LocalAddr()}
 	if l.other != nil {
 		from.AuthInfo = credentials.TLSInfo{State: *l.other}
 	}
-	return &session{server: s, link: l, ctx: peer.NewContext(context.Background(), from)}
+	return &session{server: s, link: l, place: place, evict: evict, ctx: peer.NewContext(context.Background(), from)}
 }
 
 func (s *session) take(f frame, c *call) error {
@@ -69,7 +73,11 @@ func (s *session) open(id uint32, timeout time.Duration, name []byte) {
 		return
 	}
 	err := s.link.allow(m.name)
-	if err == nil && s.handlers.Load() >= maxHandlers {
+	var hold *budget.Hold
+	if err == nil && s.handlers.Load() < maxHandlers {
+		hold = s.server.memory.Open(callBytes, budget.All, s.evict)
+	}
+	if err == nil && hold == nil {
 		err = errBusy
 	}
 	if err != nil {
@@ -79,7 +87,7 @@ func (s *session) open(id uint32, timeout time.Duration, name []byte) {
 	}
 
 	in := &callee{session: s, method: m}
-	in.call = call{link: s.link, id: id, single: true, admit: in.admitMessage, over: make(chan struct{}), arrived: make(chan struct{}, 1)}
+	in.call = call{link: s.link, id: id, single: true, hold: hold, admit: in.admitMessage, weigh: in.weighMessage, over: make(chan struct{}), arrived: make(chan struct{}, 1)}
 	if m.stream != nil {
 		in.single, in.credited = !m.stream.ClientStreams, make(chan struct{}, 1)
 	}
@@ -92,10 +100,13 @@ func (s *session) open(id uint32, timeout time.Duration, name []byte) {
 	defer s.link.mu.Unlock()
 	if s.link.broken != nil {
 		in.onEnd()
+		hold.Close()
 		return
 	}
 	s.link.calls[id] = &in.call
+	hold.AwaitPeer()
 	s.handlers.Add(1)
+	s.place.Busy()
 	thrift.Go(in.serve)
 }
 
@@ -112,27 +123,6 @@ type callee struct {
 	call
 	session *session
 	method  *method
-	// requestBytes is its part of the session's. It is guarded by the link's mu.
-	requestBytes int64
-}
-
-func (c *callee) admitMessage(bytes int) error {
-	if c.single { // a stream has its window
-		c.link.mu.Lock()
-		over := c.err != nil
-		if !over {
-			c.requestBytes += int64(bytes)
-			over = c.session.requestsBytes.Add(int64(bytes)) > maxRequestsBytes
-		}
-		c.link.mu.Unlock()
-		if over {
-			return errBusy
-		}
-	}
-	if admit := c.session.server.Admit; admit != nil {
-		return admit(c.Context(), c.method.name, bytes)
-	}
-	return nil
 }
 
 func (c *callee) serve() {
@@ -165,8 +155,10 @@ func (c *callee) serveUnary() error {
 // finish gives back what the call holds. It returns io.EOF, unless something had already ended it.
 func (c *callee) finish() error {
 	c.end(io.EOF)
-	c.session.handlers.Add(-1)
-	c.session.requestsBytes.Add(-c.requestBytes) // which the end has fixed
+	c.hold.Close()
+	if c.session.handlers.Add(-1) == 0 {
+		c.session.place.AwaitPeer()
+	}
 	return c.err
 }
 

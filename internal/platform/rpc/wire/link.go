@@ -153,6 +153,9 @@ func (l *link) take(f frame, buffer mem.Buffer, own func(frame, *call) error) er
 		if len(f.body) == 0 || len(f.body) != min(p.missing, maxBodyBytes) {
 			return errProtocol
 		}
+		if c != nil && c.hold != nil {
+			c.hold.Moved(len(f.body))
+		}
 		if p.missing -= len(f.body); c == nil || c != p.call {
 			buffer.Free()
 		} else if p.pieces = append(p.pieces, buffer); p.missing == 0 {

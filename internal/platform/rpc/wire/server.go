@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+
+	"github.com/swarmbox/swarmbox/internal/platform/budget"
 )
 
 const (
@@ -33,7 +35,8 @@ type Server struct {
 	// Observe, if set, is told of each unary call that has been served.
 	Observe func(method string, took time.Duration, err error)
 
-	methods map[string]*method
+	methods       map[string]*method
+	conns, memory *budget.Budget // see bounds.go
 
 	mu        sync.Mutex
 	strangers list.List // of stranger, oldest first
@@ -72,6 +75,7 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 // Serve serves until ctx ends or the listener is closed. It returns once the listener and every
 // connection are closed, and does not wait for handlers, whose contexts have ended.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	s.conns, s.memory = budget.New(maxConns), budget.New(memoryBytes)
 	var conns sync.WaitGroup
 	defer conns.Wait()
 	serving, stop := context.WithCancel(ctx)
@@ -115,7 +119,11 @@ func (s *Server) serve(ctx context.Context, conn net.Conn, place *list.Element) 
 	s.mu.Lock()
 	s.strangers.Remove(place)
 	s.mu.Unlock()
-	if err == nil {
-		l.read(newSession(s, l).take)
+	if err != nil {
+		return
+	}
+	if session := newSession(s, l); session != nil {
+		defer session.place.Close()
+		l.read(session.take)
 	}
 }
