@@ -18,13 +18,10 @@ func fences(b *bench) error {
 		if err := f.fill(*live); err != nil {
 			return err
 		}
-		for range *spinners { // each weighs as much as a worker does
-			spinner := exec.Command("sh", "-c", "while :; do :; done")
-			spinner.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
-			if err := spinner.Start(); err != nil {
-				return err
-			}
-			defer func() { _, _ = spinner.Process.Kill(), spinner.Wait() }()
+		stop, err := spin()
+		defer stop()
+		if err != nil {
+			return err
 		}
 		deadline := time.Now().Add(3 * time.Second)
 		for _, e := range f.enclosures {
@@ -41,6 +38,23 @@ func fences(b *bench) error {
 			*workers, *live, *spinners, dead.Sub(deadline).Milliseconds(), time.Since(deadline).Milliseconds())
 		return err
 	})
+}
+
+// spin starts the spinners. Each has a session, and so weighs as much as a worker does.
+func spin() (stop func(), err error) {
+	var all []*exec.Cmd
+	for len(all) < *spinners && err == nil {
+		spinner := exec.Command("sh", "-c", "while :; do :; done")
+		spinner.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
+		if err = spinner.Start(); err == nil {
+			all = append(all, spinner)
+		}
+	}
+	return func() {
+		for _, spinner := range all {
+			_, _ = spinner.Process.Kill(), spinner.Wait()
+		}
+	}, err
 }
 
 // awaitDeaths sees what the checker's observer does: that no program holds a lock in its root.

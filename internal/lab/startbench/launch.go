@@ -17,7 +17,7 @@ type shape struct{ cpuMillis, memoryMiB uint32 }
 var mixedShapes = slices.Concat(slices.Repeat([]shape{{1000, 512}}, 5), slices.Repeat([]shape{{500, 256}}, 4), []shape{{1500, 1024}})
 
 // launch fills a host to 95% at a steady rate, as a run begins. Then it replaces sandboxes at random,
-// at the same rate.
+// at the same rate, and last it kills them all.
 func launch(b *bench) error {
 	began := time.Now()
 	return b.withFleet(*workers, *live / *workers * 100 / 95, func(f *fleet) error {
@@ -48,6 +48,19 @@ func launch(b *bench) error {
 				return err
 			}
 		}
+		stop, err := spin()
+		defer stop()
+		if err != nil {
+			return err
+		}
+		began = time.Now()
+		for _, s := range all {
+			s.Kill()
+		}
+		for _, s := range all {
+			<-s.done
+		}
+		fmt.Printf("killed all at once in %.1f s\n", time.Since(began).Seconds())
 		return nil
 	})
 }

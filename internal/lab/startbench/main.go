@@ -30,7 +30,7 @@ var (
 	burst     = flag.Int("burst", 300, "burst: starts at once")
 	workers   = flag.Int("workers", 30, "burst, fence, launch: runtimes that share the full host")
 	live      = flag.Int("live", 10_000, "burst, fence, launch: sandboxes on the full host")
-	spinners  = flag.Int("spinners", 3*goruntime.NumCPU(), "fence: other programs that want a whole CPU")
+	spinners  = flag.Int("spinners", 3*goruntime.NumCPU(), "fence, and the kills of launch: other programs that want a whole CPU")
 	perSecond = flag.Int("per-second", 533, "launch: starts a second")
 	mixed     = flag.Bool("mixed", false, "launch: three shapes, and not one")
 	holds     = flag.Int("holds", 4, "launch: how many times to replace half of the sandboxes")

@@ -207,21 +207,27 @@ func TestAnExitBeforeTheFenceKeepsItsResult(t *testing.T) {
 	require.ElementsMatch(t, []string{"completed mine", fencedResult}, []string{w.ask("wait"), w.ask("wait")})
 }
 
-func TestAHostThatWasFrozenWakesFenced(t *testing.T) {
+// newFreezer makes a group of cgroup v1 for a parallel test, and returns what writes to its files.
+func newFreezer(t *testing.T) (freezer string, set func(file string, value any)) {
 	const freezers = "/sys/fs/cgroup/freezer"
 	needRoot(t)
 	if _, err := os.Stat(freezers); err != nil {
-		t.Skip("under cgroup v2 the fence kills frozen processes at once")
+		t.Skip("under cgroup v2 a frozen process is killed at once")
 	}
 	t.Parallel()
 	freezer, err := os.MkdirTemp(freezers, "swarmbox-test-")
 	require.NoError(t, err)
-	set := func(file string, value any) {
+	set = func(file string, value any) {
 		require.NoError(t, os.WriteFile(freezer+"/"+file, fmt.Append(nil, value), 0))
 	}
 	t.Cleanup(func() {
 		require.Eventually(t, func() bool { return os.Remove(freezer) == nil }, runtimetest.Patience, pollInterval)
 	})
+	return freezer, set
+}
+
+func TestAHostThatWasFrozenWakesFenced(t *testing.T) {
+	freezer, set := newFreezer(t)
 	w := startWorker(t)
 	t.Cleanup(func() { set("freezer.state", "THAWED") })
 	require.Equal(t, noError, w.ask("extend 1h"))

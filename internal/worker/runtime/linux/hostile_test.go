@@ -166,3 +166,39 @@ func TestASandboxWhoseInitTheHostKillsHasNoResult(t *testing.T) {
 	require.NoError(t, h.Extend(time.Now().Add(time.Hour)))
 	h.Output(runtimetest.Command("true"))
 }
+
+func TestAnInitSleepsWhileItsProgramIsSlowToDie(t *testing.T) {
+	_, set := newFreezer(t)
+	mark := marker()
+	s := enclose(t, linux.Config{}).Begin(runtimetest.Command("sleep", mark))
+	t.Cleanup(func() { set("freezer.state", "THAWED") })
+	program := awaitSleepers(t, mark, 1)[0]
+	wakes := func() (count int) {
+		_, rest, _ := strings.Cut(procFile(parent(program), "status"), "\nvoluntary_ctxt_switches:")
+		_, _ = fmt.Sscan(rest, &count)
+		return count
+	}
+	set("cgroup.procs", program)
+	set("freezer.state", "FROZEN")
+	before := wakes()
+	s.Kill()
+	time.Sleep(2 * time.Second)
+	require.Less(t, wakes()-before, 25)
+	set("freezer.state", "THAWED")
+	runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_killed, runtime.KilledExitCode)
+}
+
+func TestRunningFromPidToPidIsNoEscape(t *testing.T) {
+	t.Parallel()
+	h := enclose(t, linux.Config{})
+	for _, pids := range []int{5, 100, 1000} { // how far it has run when the program ends
+		h.Output(runtimetest.Command("python3", "-c", fmt.Sprintf(`
+import os
+far, tell = os.pipe()
+if os.fork(): os.read(far, 1), os._exit(0)
+while True:
+    if os.getpid() >= %d: os.write(tell, b".")
+    if os.fork(): os._exit(0)
+    os.setsid()`, pids)))
+	}
+}

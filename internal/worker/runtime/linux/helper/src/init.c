@@ -4,7 +4,9 @@
 #include "helper.h"
 #include <linux/openat2.h>
 
-enum { WRITABLE_ROOT = -1, LOW_PIDS = 64, KILL_ALL_MS = 25, SLOW_DEATH_MS = 200 };
+enum { WRITABLE_ROOT = -1, PROMPT_DEATH_MS = 25, SLOW_DEATH_MS = 200 };
+// The kernel gives out lower pids only once, so they are in order of birth.
+enum { ORDERED_PIDS = 300 };
 
 struct sandbox sandbox;
 
@@ -45,25 +47,34 @@ static void enter_root(struct request *request) {
     must(open("/dev/null", O_RDONLY), "/dev/null");
 }
 
-// kill(-1) walks every process of the host, and holds up every fork and exit meanwhile. What a
-// program leaves behind nearly always has a low pid, so those are tried first, one by one.
+// kill(-1) walks every process of the host, and holds up every fork and exit meanwhile. So a sandbox
+// that has had few processes has them killed one by one, parents first, until no more have been born.
+static void kill_every_process(void) {
+    for (volatile pid_t pid = 2;; pid++) {
+        pid_t next = vfork(); // only to see its pid
+        if (next == 0) _exit(0);
+        if (next < 0 || next >= ORDERED_PIDS) return (void)kill(-1, SIGKILL);
+        if (next == pid) return;
+        for (; pid < next; pid++) kill(pid, SIGKILL);
+    }
+}
+
+// The slower the host is, the less often this wakes: thousands of inits that polled would leave their
+// programs no CPU to die on.
 static void end_every_process(struct program *program) {
     kill_program(program);
-    int64_t began_us = now_us(CLOCK_MONOTONIC);
-    int64_t complain_at_ms = SLOW_DEATH_MS;
-    for (bool killed_low = false, killed_all = false; reap_children(program);) {
+    int64_t began_us = now_us(CLOCK_MONOTONIC), complain_at_ms = SLOW_DEATH_MS;
+    for (bool killed_all = false; reap_children(program);) {
         int64_t waited_ms = (now_us(CLOCK_MONOTONIC) - began_us) / 1000;
-        if (!killed_low && (program->reaped || waited_ms >= KILL_ALL_MS)) {
-            killed_low = true;
-            for (pid_t pid = 2; pid < LOW_PIDS; pid++) kill(pid, SIGKILL);
+        if (!killed_all && (program->reaped || waited_ms >= PROMPT_DEATH_MS)) {
+            kill_every_process();
+            killed_all = true;
         }
-        if (!killed_all && waited_ms >= (program->reaped ? KILL_ALL_MS : SLOW_DEATH_MS))
-            killed_all = kill(-1, SIGKILL) == 0;
         if (waited_ms >= complain_at_ms) {
-            complain_at_ms = waited_ms + SLOW_DEATH_MS;
+            complain_at_ms = 2 * waited_ms;
             send_frame(FRAME_SLOW_TO_DIE, 0, NULL, 0);
         }
-        await_child(KILL_ALL_MS);
+        await_child((killed_all ? complain_at_ms : PROMPT_DEATH_MS) - waited_ms);
     }
 }
 
