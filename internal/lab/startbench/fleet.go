@@ -56,7 +56,7 @@ func (b *bench) withFleet(workers, slotsEach int, f func(*fleet) error) (err err
 		if err != nil {
 			return err
 		}
-		r, err := linux.Open(linux.Config{Dir: root + "-worker", Slots: slotsEach, Lean: *lean, Spares: *spares, Roots: map[string]string{payload.Root: root}})
+		r, err := linux.Open(linux.Config{Dir: root + "-worker", Slots: slotsEach, Lean: *lean, Spares: *spares, SharedCPUMillis: *shared, Roots: map[string]string{payload.Root: root}})
 		if err != nil {
 			return err
 		}

@@ -24,6 +24,7 @@ import (
 var (
 	lean      = flag.Bool("lean", false, "measure lean sandboxes")
 	spares    = flag.Int("spares", 0, "slots that each runtime keeps ready, if not the default")
+	shared    = flag.Int64("shared-cpu-millis", 0, "as a worker's")
 	seconds   = flag.Float64("seconds", 5, "rate: how long each contender runs")
 	atOnce    = flag.Int("at-once", 2*goruntime.NumCPU(), "rate: sandboxes in flight")
 	rivals    = flag.Bool("rivals", true, "rate: run bubblewrap and runc too")

@@ -4,6 +4,7 @@ package machines
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -116,7 +117,6 @@ const (
 	createsPerSPerControl  = 3400 // ledgers, collectors and store
 	createsPerSPerFront    = 3400 // schedulers and load
 	createsPerSPerWitness  = 7000
-	spareSlotsAtMost       = 70
 	machinesForThreeCopies = 3
 )
 
@@ -129,6 +129,7 @@ func For(w *workload.Workload) *Layout {
 	}
 	need := func(amount, each float64) int { return int(math.Ceil(amount / each)) }
 	rate := peak.CreatesPerS
+	smallest := slices.MinFunc(w.Shapes, func(a, b workload.Shape) int { return cmp.Compare(a.CPUMillis, b.CPUMillis) })
 	control := max(machinesForThreeCopies, need(rate, createsPerSPerControl))
 	return &Layout{
 		About: w.Name + " on machines of 8 cores and 32 GiB",
@@ -139,6 +140,6 @@ func For(w *workload.Workload) *Layout {
 			{max(machinesForThreeCopies, need(rate, createsPerSPerWitness)), []Duty{Witnesses}},
 			{max(need(float64(workers), workersPerMachine), need(float64(slots), sandboxesPerMachine), need(rate, startsPerSPerMachine)), []Duty{Workers}},
 		},
-		Flags: map[cluster.Role][]string{cluster.Worker: {"--lean", fmt.Sprint("--spare-slots=", min(spareSlotsAtMost, slots/workers))}},
+		Flags: map[cluster.Role][]string{cluster.Worker: {"--lean", fmt.Sprint("--shared-cpu-millis=", smallest.CPUMillis)}},
 	}
 }

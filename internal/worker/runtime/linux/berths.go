@@ -17,7 +17,7 @@ type berth struct {
 }
 
 // inheritedLimits stands for the limits of cgroups that a killed worker left, which could be any.
-var inheritedLimits = limits{-1, -1}
+var inheritedLimits = limits{-2, -2, -2}
 
 func (b *berth) prepare(l limits) error {
 	if b.cgroups == nil {
@@ -68,7 +68,7 @@ func (b *berth) unthrottle() {
 	}
 	if times, err := b.cgroups.timesThrottled(); times > 0 || err != nil {
 		b.spoil()
-		_ = b.cgroups.liftCPULimit() // they die in the end either way
+		_ = b.cgroups.setQuota(noQuota) // they die in the end either way
 	}
 }
 

@@ -30,7 +30,16 @@ type cgroups struct {
 	dirs []string
 }
 
-type limits struct{ cpuMillis, memoryBytes int64 }
+type limits struct {
+	cpuMillis, memoryBytes int64
+	quotaMillis            int64 // cpuMillis, or noQuota
+}
+
+const noQuota = -1
+
+func limitsOf(cpuMillis, memoryMiB uint32) limits {
+	return limits{int64(cpuMillis), int64(memoryMiB) << 20, int64(cpuMillis)}
+}
 
 // findCgroups returns the cgroups that this process has inherited, if it may make others there.
 func findCgroups() (*cgroups, error) {
@@ -197,17 +206,15 @@ func eachBerth(dir string, do func(berth string) error) error {
 }
 
 func (c *cgroups) limit(l limits) error {
-	quotaUs := l.cpuMillis * cpuPeriodUs / 1000
+	err := c.setQuota(l.quotaMillis)
 	if c.v2 {
-		return apply(c.dirs[0],
+		return cmp.Or(err, apply(c.dirs[0],
 			setting{file: "memory.max", value: l.memoryBytes},
 			setting{file: "memory.swap.max", value: 0, optional: true},
-			setting{file: "cpu.max", value: fmt.Sprint(quotaUs, cpuPeriodUs), costly: true},
-			setting{file: "cpu.weight", value: min(l.cpuMillis/10, 10_000)})
+			setting{file: "cpu.weight", value: min(l.cpuMillis/10, 10_000)}))
 	}
-	err := apply(c.cpuDir(), setting{file: "cpu.cfs_quota_us", value: quotaUs, costly: true})
 	if errors.Is(err, unix.EINVAL) { // v1 refuses a quota above an ancestor's, which then is the limit
-		err = c.liftCPULimit()
+		err = c.setQuota(noQuota)
 	}
 	return cmp.Or(err,
 		apply(c.cpuDir(), setting{file: "cpu.shares", value: l.cpuMillis * 1024 / 1000}),
@@ -217,11 +224,15 @@ func (c *cgroups) limit(l limits) error {
 			setting{file: "memory.kmem.tcp.limit_in_bytes", value: l.memoryBytes, optional: true}))
 }
 
-func (c *cgroups) liftCPULimit() error {
-	if c.v2 {
-		return apply(c.cpuDir(), setting{file: "cpu.max", value: "max"})
+func (c *cgroups) setQuota(millis int64) error {
+	v1, v2 := fmt.Sprint(millis*cpuPeriodUs/1000), fmt.Sprint(millis*cpuPeriodUs/1000, cpuPeriodUs)
+	if millis == noQuota {
+		v1, v2 = "-1", fmt.Sprint("max ", cpuPeriodUs)
 	}
-	return apply(c.cpuDir(), setting{file: "cpu.cfs_quota_us", value: -1})
+	if c.v2 {
+		return apply(c.cpuDir(), setting{file: "cpu.max", value: v2, costly: true})
+	}
+	return apply(c.cpuDir(), setting{file: "cpu.cfs_quota_us", value: v1, costly: true})
 }
 
 func (c *cgroups) timesThrottled() (int64, error) {

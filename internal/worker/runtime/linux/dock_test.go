@@ -20,7 +20,7 @@ type testHost struct {
 	cgroups *cgroups
 }
 
-var someLimits = limits{500, 64 << 20}
+var someLimits = limitsOf(500, 64)
 
 func newTestHost(t *testing.T) *testHost {
 	if os.Geteuid() != 0 {
@@ -80,7 +80,7 @@ func TestAKilledWorkersCgroupsAreUsedAgainWithTheirLimits(t *testing.T) {
 		return v1 + v2
 	}
 	limited := quota()
-	require.NoError(t, used.cgroups.liftCPULimit())
+	require.NoError(t, used.cgroups.setQuota(noQuota))
 	require.NotEqual(t, limited, quota())
 	h.abandon(one)
 	h.abandon(other)

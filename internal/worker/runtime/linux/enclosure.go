@@ -49,6 +49,7 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 		return nil, err
 	}
 	e.users.Go(e.keepSpares)
+	e.users.Go(func() { r.berths.shared.watch(e.broken, r.berths.cgroups) })
 	return e, nil
 }
 

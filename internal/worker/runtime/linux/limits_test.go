@@ -2,6 +2,7 @@ package linux_test
 
 import (
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -78,6 +79,10 @@ func TestMemoryHog(t *testing.T) {
 func TestCPUHog(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
+	require.Less(t, number(t, withNeighbour(t).Output(cpuHog())), 0.25, "the share of a CPU that it got")
+}
+
+func cpuHog() *apiv1.CreateRequest {
 	spec := runtimetest.Command("python3", "-c", `
 import os, time
 began = time.monotonic()
@@ -88,7 +93,38 @@ for _ in range(4):
 for _ in range(4): os.wait()
 print(sum(os.times()[2:4]) / (time.monotonic() - began))`)
 	spec.CpuMillis = 200
-	require.Less(t, number(t, withNeighbour(t).Output(spec)), 0.25, "the share of a CPU that it got")
+	return spec
+}
+
+// quotaMillis is 0 for a cgroup that has none.
+func quotaMillis(dir string) int {
+	v1, _ := os.ReadFile(dir + "/cpu.cfs_quota_us")
+	v2, _ := os.ReadFile(dir + "/cpu.max")
+	us, _ := strconv.Atoi(strings.Fields(string(v1) + string(v2))[0])
+	return max(us, 0) / 100
+}
+
+func TestASharedQuotaGivesWayToOneEachWhenSandboxesGetBusy(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h := enclose(t, linux.Config{Slots: 4, SharedCPUMillis: 100})
+	cgroupOfNew := func(cpuMillis uint32) string {
+		mark := marker()
+		spec := runtimetest.Command("sleep", mark)
+		spec.CpuMillis = cpuMillis
+		h.Begin(spec)
+		return cgroupOf(awaitSleepers(t, mark, 1)[0], "cpu")
+	}
+	large := cgroupOfNew(1500)
+	dock := filepath.Dir(large)
+	require.Equal(t, [2]int{0, 100}, [2]int{quotaMillis(large), quotaMillis(dock)})
+
+	spinner := h.Begin(runtimetest.Shell("while :; do :; done"))
+	require.Eventually(t, func() bool { return quotaMillis(large) == 1500 }, runtimetest.Patience, pollInterval)
+	spinner.Kill()
+	require.Zero(t, quotaMillis(dock))
+	require.Equal(t, 700, quotaMillis(cgroupOfNew(700)))
+	require.Less(t, number(t, h.Output(cpuHog())), 0.25)
 }
 
 // A worker of 8 slots has 9 berths, so the later of these shapes get one that another has had.
@@ -101,10 +137,7 @@ func TestEachShapeGetsItsOwnLimits(t *testing.T) {
 		spec := runtimetest.Command("sleep", mark)
 		spec.CpuMillis = 100 + 10*(round%12)
 		s := h.Begin(spec)
-		dir := cgroupOf(awaitSleepers(t, mark, 1)[0], "cpu")
-		v1, _ := os.ReadFile(dir + "/cpu.cfs_quota_us")
-		v2, _ := os.ReadFile(dir + "/cpu.max")
-		require.EqualValues(t, 100*spec.CpuMillis, number(t, strings.Fields(string(v1) + string(v2))[0]))
+		require.EqualValues(t, spec.CpuMillis, quotaMillis(cgroupOf(awaitSleepers(t, mark, 1)[0], "cpu")))
 		require.Equal(t, "sandbox\n", s.Output("whoami"))
 		s.Kill()
 		s.Wait()

@@ -37,6 +37,9 @@ type Config struct {
 	// Spares is how many unused berths and network namespaces are kept ready; 0 means the defaults. Open makes the first.
 	// A host makes only about 1,500 a second, and each takes up to 0.5 MB of the kernel's memory.
 	Spares int
+	// SharedCPUMillis, if not 0, is one CPU limit for all sandboxes that ask for at least that much,
+	// until they need more between them. It is for hosts with tens of thousands that are mostly asleep.
+	SharedCPUMillis int64
 }
 
 // MaxProcesses is how many processes and threads one sandbox may have.
@@ -102,6 +105,11 @@ func (r *linuxRuntime) open(config Config) (err error) {
 	}
 	r.berths, r.networks = newBerthPool(config.Slots, cgroups, r.dock), make(chan *os.File, config.Slots)
 	r.undo = append(r.undo, r.closeNetworks)
+	if cgroups != nil {
+		if err := r.berths.shared.begin(cgroups, config.SharedCPUMillis); err != nil {
+			return err
+		}
+	}
 	if err := r.stockUp(); err != nil {
 		return err
 	}

@@ -11,19 +11,20 @@ import (
 // right shape is nearly always free. See journal/cold-slots.md.
 func berthsFor(slots int) int { return min(slots+slots/8, uidsPerDock) }
 
-var defaultLimits = limits{sandbox.DefaultCPUMillis, sandbox.DefaultMemoryMiB << 20}
+var defaultLimits = limitsOf(sandbox.DefaultCPUMillis, sandbox.DefaultMemoryMiB)
 
-// A berthPool matches berths by their CPU limit, since changing that walks every cgroup of the host
-// under one lock. It goes round those of a limit in turn, which gives the kernel time to free what the
+// A berthPool matches berths by their CPU quota, since changing that walks every cgroup of the host
+// under one lock. It goes round those of a quota in turn, which gives the kernel time to free what the
 // last sandbox left.
 type berthPool struct {
 	dock    *dock
 	cgroups *cgroups
 	slots   int
+	shared  sharedQuota
 	adding  sync.Mutex // held while a spare is neither in use nor free; taken before mu
 
 	mu   sync.Mutex
-	free map[int64][]*berth // by limits.cpuMillis, oldest first; none is empty
+	free map[int64][]*berth // by limits.quotaMillis, oldest first; none is empty
 	idle int                // how many those are
 	made int
 }
@@ -33,10 +34,13 @@ func newBerthPool(slots int, c *cgroups, d *dock) *berthPool {
 }
 
 func (p *berthPool) take(l limits) (*berth, error) {
-	b := p.choose(l.cpuMillis)
+	p.shared.ending.RLock()
+	defer p.shared.ending.RUnlock()
+	l = p.shared.apply(l)
+	b := p.choose(l.quotaMillis)
 	if b == nil {
 		p.adding.Lock()
-		b = p.choose(l.cpuMillis)
+		b = p.choose(l.quotaMillis)
 		p.adding.Unlock()
 	}
 	if b == nil {
@@ -47,20 +51,23 @@ func (p *berthPool) take(l limits) (*berth, error) {
 		p.give(b)
 		return nil, err
 	}
+	if l.quotaMillis == noQuota {
+		p.shared.owed.Store(b, l.cpuMillis)
+	}
 	return b, nil
 }
 
 // choose takes a berth from another shape only when no more may be made.
-func (p *berthPool) choose(cpuMillis int64) *berth {
+func (p *berthPool) choose(quotaMillis int64) *berth {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, suitable := range []int64{cpuMillis, inheritedLimits.cpuMillis, 0} {
+	for _, suitable := range []int64{quotaMillis, noQuota, inheritedLimits.quotaMillis, 0} {
 		if len(p.free[suitable]) > 0 {
 			return p.pop(suitable)
 		}
 	}
-	if spares := p.free[defaultLimits.cpuMillis]; len(spares) > 0 && !spares[0].used {
-		return p.pop(defaultLimits.cpuMillis)
+	if spares := p.free[defaultLimits.quotaMillis]; len(spares) > 0 && !spares[0].used {
+		return p.pop(defaultLimits.quotaMillis)
 	}
 	if p.made < berthsFor(p.slots) {
 		return p.next()
@@ -69,19 +76,19 @@ func (p *berthPool) choose(cpuMillis int64) *berth {
 		return nil
 	}
 	var commonest int64
-	for limit, berths := range p.free {
+	for quota, berths := range p.free {
 		if len(berths) > len(p.free[commonest]) {
-			commonest = limit
+			commonest = quota
 		}
 	}
 	return p.pop(commonest)
 }
 
 // pop and next are called with mu held.
-func (p *berthPool) pop(cpuMillis int64) *berth {
-	berths := p.free[cpuMillis]
-	if p.free[cpuMillis] = berths[1:]; len(berths) == 1 {
-		delete(p.free, cpuMillis)
+func (p *berthPool) pop(quotaMillis int64) *berth {
+	berths := p.free[quotaMillis]
+	if p.free[quotaMillis] = berths[1:]; len(berths) == 1 {
+		delete(p.free, quotaMillis)
 	}
 	p.idle--
 	return berths[0]
@@ -99,9 +106,10 @@ func (p *berthPool) next() *berth {
 }
 
 func (p *berthPool) give(b *berth) {
+	p.shared.owed.Delete(b)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.free[b.limits.cpuMillis] = append(p.free[b.limits.cpuMillis], b)
+	p.free[b.limits.quotaMillis] = append(p.free[b.limits.quotaMillis], b)
 	p.idle++
 }
 
@@ -123,7 +131,7 @@ func (p *berthPool) addSpare() bool {
 	b := p.next()
 	p.mu.Unlock()
 	if b.limits != inheritedLimits { // those more likely suit the next sandbox than the default does
-		_ = b.prepare(defaultLimits) // take tries again
+		_ = b.prepare(p.shared.apply(defaultLimits)) // take tries again
 	}
 	p.give(b)
 	return true

@@ -68,7 +68,7 @@ func (p *process) start(spec *sandbox.Spec) (err error) {
 		return fmt.Errorf("this worker has no root named %q", spec.Root)
 	}
 	pass := e.gate.enter()
-	if p.berth, err = e.berths.take(limits{int64(spec.CpuMillis), int64(spec.MemoryMib) << 20}); err == nil {
+	if p.berth, err = e.berths.take(limitsOf(spec.CpuMillis, spec.MemoryMib)); err == nil {
 		err = p.launch(spec, root)
 	}
 	e.gate.leave(pass)

@@ -1,0 +1,69 @@
+package linux
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A worker's sandboxes have outgrown their shared quota if it stops them in half of the periods of a check.
+const (
+	sharedCheckEvery = time.Second
+	busyPeriods      = int64(sharedCheckEvery/time.Microsecond) / cpuPeriodUs / 2
+)
+
+// A sharedQuota is one CPU quota on a dock, in place of one on each berth: on a host with 28,000, each
+// takes milliseconds to write, one at a time. Nobody who asked for at least that much can then get more
+// than it asked for. It ends for good when the sandboxes are seen to need more between them.
+// See journal/cold-slots.md.
+type sharedQuota struct {
+	millis atomic.Int64 // 0 if there is none
+	owed   sync.Map     // the berths in use that have no quota, and the millis that each is owed
+	ending sync.RWMutex // keeps berths from being taken meanwhile
+}
+
+// begin also clears what an earlier worker left. If the kernel refuses, berths have their own quotas.
+func (s *sharedQuota) begin(dock *cgroups, millis int64) error {
+	if millis > 0 && dock.setQuota(millis) == nil {
+		s.millis.Store(millis)
+		return nil
+	}
+	return dock.setQuota(noQuota)
+}
+
+func (s *sharedQuota) apply(l limits) limits {
+	if millis := s.millis.Load(); millis > 0 && l.cpuMillis >= millis {
+		l.quotaMillis = noQuota
+	}
+	return l
+}
+
+// watch returns when ctx or the shared quota ends.
+func (s *sharedQuota) watch(ctx context.Context, dock *cgroups) {
+	for last := int64(-1); s.millis.Load() > 0; {
+		times, _ := dock.timesThrottled()
+		if last >= 0 && times-last >= busyPeriods {
+			s.end(dock)
+		}
+		last = times
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(sharedCheckEvery):
+		}
+	}
+}
+
+// end lifts the dock's quota first, since v1 allows no berth a higher one.
+func (s *sharedQuota) end(dock *cgroups) {
+	s.ending.Lock()
+	defer s.ending.Unlock()
+	if dock.setQuota(noQuota) != nil {
+		return // the next check tries again
+	}
+	s.millis.Store(0)
+	for b, millis := range s.owed.Range {
+		_ = b.(*berth).cgroups.setQuota(millis.(int64)) // it fails only where an ancestor's is lower
+	}
+}
