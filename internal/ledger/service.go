@@ -54,6 +54,10 @@ func (l *ledger) Publish(ctx context.Context, req *nodev1.PublishRequest) (*node
 	return resp, nil
 }
 
+func (l *ledger) Clock(context.Context, *apiv1.Empty) (*nodev1.Moment, error) {
+	return peek(l, func(s *state.State) *nodev1.Moment { return s.Now(time.Now()) }), nil
+}
+
 func (l *ledger) Status(ctx context.Context, req *nodev1.StatusRequest) (*nodev1.StatusResponse, error) {
 	resp, starting := &nodev1.StatusResponse{Statuses: make([]*nodev1.Status, 0, len(req.Ids))}, false
 	err := readEach(ctx, l, req.Ids, func(s *state.State, ids []*nodev1.ID) {

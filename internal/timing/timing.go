@@ -75,7 +75,7 @@ const (
 	// then comes when that state is HurryAge old, but never after less silence than HurriedLostAfter.
 	HurryAge         = OverdueAfter - FollowerDelay - CommitTime
 	HurriedLostAfter = FenceWithin + clockError
-	// EchoAge is how long after an acknowledgement a publish that echoes it can renew a lease in full.
+	// EchoAge is how long after the ledger said something a publish that echoes it can renew a lease in full.
 	EchoAge = HurryAge - HurriedLostAfter - clockError
 
 	// VerdictNearAfter is the silence from which a read may as well wait for the verdict as fail, and

@@ -96,18 +96,27 @@ func (s *State) Joined(req *nodev1.JoinRequest) *nodev1.JoinResponse {
 }
 
 // Publish returns the command for a publish that has just arrived. It renews the lease in full only
-// if it echoes a recent acknowledgement: a worker that cannot hear the ledger is about to fence
-// itself, and its publishes must not put off the verdict. A later echo counts as if it had been in time.
+// if its worker has lately heard the ledger: one that cannot is about to fence itself, and its
+// publishes must not put off the verdict. A later one counts as if it had come just in time.
 func (s *State) Publish(req *nodev1.PublishRequest, now time.Time) *ledgerv1.Command {
-	var late time.Duration
-	switch inc := s.incarnations[req.Incarnation]; {
-	case inc == nil || req.Echo > inc.Last.Number: // acknowledged by a replica that is ahead of this one
-	case req.Echo < inc.Arrivals[0].Number:
-		late = timing.Lease
-	default:
-		late = min(max(0, now.Sub(inc.appliedAt[inc.echoed(req.Echo)])-timing.EchoAge), timing.Lease)
-	}
+	late := min(max(0, s.sinceHeard(req, now)-timing.EchoAge), timing.Lease)
 	return &ledgerv1.Command{Publish: &ledgerv1.Publish{Request: req, LateMs: uint32(late.Milliseconds()), ArrivedMs: s.ClockMs(now)}}
+}
+
+// sinceHeard is how long ago the ledger said the latest thing that a publish echoes.
+func (s *State) sinceHeard(req *nodev1.PublishRequest, now time.Time) time.Duration {
+	inc, since := s.incarnations[req.Incarnation], time.Duration(math.MaxInt64)
+	switch {
+	case inc == nil || req.Echo > inc.Last.Number:
+		return 0 // acknowledged by a replica that is ahead of this one
+	case req.Echo >= inc.Arrivals[0].Number:
+		since = now.Sub(inc.appliedAt[inc.echoed(req.Echo)])
+	}
+	if req.HeardClockMs > 0 {
+		// A reading that is far ahead is from before the whole ledger restarted.
+		since = min(since, (time.Duration(s.ClockMs(now)-req.HeardClockMs) * time.Millisecond).Abs())
+	}
+	return since
 }
 
 func (s *State) publish(p *ledgerv1.Publish, now time.Time) {

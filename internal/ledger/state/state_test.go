@@ -156,6 +156,26 @@ func TestAWorkerWhoseAnswersComeLateKeepsItsLeaseAndIsFlagged(t *testing.T) {
 	require.True(t, w.status(1).Sandbox.Stale, "its state is only as recent as what it echoed")
 }
 
+func TestALateEchoRenewsOnlyAsLongAsTheVerdictWaits(t *testing.T) {
+	for _, hearsClock := range []bool{false, true} {
+		c := newCell()
+		w := c.join("a")
+		w.deaf = true
+		if c.now = c.now.Add(timing.EchoAge + 2*time.Second); hearsClock {
+			w.next.HeardClockMs = c.ClockMs(c.now.Add(-time.Second))
+		}
+		w.publish()
+		resp, lease := c.Published(&w.next), timing.Lease
+		if require.Equal(t, hearsClock, resp.Renewed); !hearsClock {
+			lease = time.Duration(resp.PartMs) * time.Millisecond
+			require.Equal(t, timing.Lease-2*time.Second, lease)
+		}
+		deadBy := c.now.Add(lease + timing.FenceWithin - timing.Lease)
+		require.Empty(t, c.verdicts(deadBy, true))
+		require.NotEmpty(t, c.verdicts(deadBy.Add(timing.LostAfter-timing.FenceWithin), true))
+	}
+}
+
 func TestAPublishThatWasHeldUpDoesNotLookRecent(t *testing.T) {
 	c := newCell()
 	w := c.join("a")

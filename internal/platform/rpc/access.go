@@ -37,6 +37,7 @@ var callers = map[string][]credentials.Role{
 	nodev1.Witness_Copy_FullMethodName:  {worker},
 
 	nodev1.Ledger_Join_FullMethodName:          {worker},
+	nodev1.Ledger_Clock_FullMethodName:         {worker},
 	nodev1.Ledger_Publish_FullMethodName:       {worker},
 	nodev1.Ledger_Watch_FullMethodName:         {scheduler},
 	nodev1.Ledger_Status_FullMethodName:        {scheduler},

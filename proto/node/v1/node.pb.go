@@ -1644,8 +1644,10 @@ type PublishRequest struct {
 	// Counts up from 1. Publishes may overlap, so each has all the changes that are yet to be acknowledged.
 	Number uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	// The number of the last publish whose acknowledgement arrived.
-	Echo    uint64    `protobuf:"varint,4,opt,name=echo,proto3" json:"echo,omitempty"`
-	Changes []*Change `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
+	Echo uint64 `protobuf:"varint,4,opt,name=echo,proto3" json:"echo,omitempty"`
+	// The latest answer to Clock, which a worker asks while acknowledgements are slow in coming.
+	HeardClockMs int64     `protobuf:"varint,21,opt,name=heard_clock_ms,json=heardClockMs,proto3" json:"heard_clock_ms,omitempty"`
+	Changes      []*Change `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Every sequence number below this has been published, or lost its claim and was never told.
 	Settled uint64        `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
 	Free    *v1.Resources `protobuf:"bytes,7,opt,name=free,proto3" json:"free,omitempty"`
@@ -1721,6 +1723,13 @@ func (x *PublishRequest) GetNumber() uint64 {
 func (x *PublishRequest) GetEcho() uint64 {
 	if x != nil {
 		return x.Echo
+	}
+	return 0
+}
+
+func (x *PublishRequest) GetHeardClockMs() int64 {
+	if x != nil {
+		return x.HeardClockMs
 	}
 	return 0
 }
@@ -4430,12 +4439,13 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"resultLost\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x86\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xac\x04\n" +
 	"\x0ePublishRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x12\n" +
-	"\x04echo\x18\x04 \x01(\x04R\x04echo\x122\n" +
+	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12$\n" +
+	"\x0eheard_clock_ms\x18\x15 \x01(\x03R\fheardClockMs\x122\n" +
 	"\achanges\x18\x05 \x03(\v2\x18.swarmbox.node.v1.ChangeR\achanges\x12\x18\n" +
 	"\asettled\x18\x06 \x01(\x04R\asettled\x12*\n" +
 	"\x04free\x18\a \x01(\v2\x16.swarmbox.v1.ResourcesR\x04free\x12\x18\n" +
@@ -4642,11 +4652,11 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\aWitness\x12H\n" +
 	"\x05Relay\x12\x1e.swarmbox.node.v1.RelayRequest\x1a\x1f.swarmbox.node.v1.RelayResponse\x12H\n" +
 	"\x05Claim\x12\x1e.swarmbox.node.v1.ClaimRequest\x1a\x1f.swarmbox.node.v1.ClaimResponse\x12D\n" +
-	"\x04Copy\x12\x1d.swarmbox.node.v1.CopyRequest\x1a\x1b.swarmbox.node.v1.CopyChunk0\x012\xf9\n" +
-	"\n" +
+	"\x04Copy\x12\x1d.swarmbox.node.v1.CopyRequest\x1a\x1b.swarmbox.node.v1.CopyChunk0\x012\xb0\v\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
-	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x12C\n" +
+	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x125\n" +
+	"\x05Clock\x12\x12.swarmbox.v1.Empty\x1a\x18.swarmbox.node.v1.Moment\x12C\n" +
 	"\x05Watch\x12\x1e.swarmbox.node.v1.WatchRequest\x1a\x18.swarmbox.node.v1.Digest0\x01\x12K\n" +
 	"\x06Status\x12\x1f.swarmbox.node.v1.StatusRequest\x1a .swarmbox.node.v1.StatusResponse\x12E\n" +
 	"\x04List\x12\x1d.swarmbox.node.v1.ListRequest\x1a\x1e.swarmbox.node.v1.ListResponse\x12G\n" +
@@ -4762,8 +4772,8 @@ var file_node_v1_node_proto_goTypes = []any{
 	(*v1.ExecRequest)(nil),      // 73: swarmbox.v1.ExecRequest
 	(*v1.WriteFileRequest)(nil), // 74: swarmbox.v1.WriteFileRequest
 	(*v1.DrainRequest)(nil),     // 75: swarmbox.v1.DrainRequest
-	(*v1.ListRunsRequest)(nil),  // 76: swarmbox.v1.ListRunsRequest
-	(*v1.Empty)(nil),            // 77: swarmbox.v1.Empty
+	(*v1.Empty)(nil),            // 76: swarmbox.v1.Empty
+	(*v1.ListRunsRequest)(nil),  // 77: swarmbox.v1.ListRunsRequest
 	(*v1.ExecEvent)(nil),        // 78: swarmbox.v1.ExecEvent
 	(*v1.ListRunsResponse)(nil), // 79: swarmbox.v1.ListRunsResponse
 }
@@ -4848,61 +4858,63 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	17,  // 77: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
 	20,  // 78: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
 	23,  // 79: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	25,  // 80: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	27,  // 81: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	30,  // 82: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	76,  // 83: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	77,  // 84: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	33,  // 85: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	34,  // 86: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	36,  // 87: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	37,  // 88: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	39,  // 89: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	77,  // 90: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	50,  // 91: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	52,  // 92: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	54,  // 93: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	55,  // 94: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	58,  // 95: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.Volume
-	49,  // 96: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	44,  // 97: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	41,  // 98: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	45,  // 99: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	47,  // 100: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
-	6,   // 101: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	77,  // 102: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	78,  // 103: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	8,   // 104: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.ReadFileResponse
-	77,  // 105: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	77,  // 106: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	14,  // 107: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
-	16,  // 108: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	18,  // 109: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	21,  // 110: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	24,  // 111: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	26,  // 112: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	29,  // 113: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	31,  // 114: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	79,  // 115: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	32,  // 116: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	77,  // 117: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	35,  // 118: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	18,  // 119: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	38,  // 120: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	77,  // 121: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	77,  // 122: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	51,  // 123: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	53,  // 124: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	57,  // 125: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	57,  // 126: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	77,  // 127: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	77,  // 128: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	44,  // 129: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	42,  // 130: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
-	46,  // 131: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	48,  // 132: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
-	101, // [101:133] is the sub-list for method output_type
-	69,  // [69:101] is the sub-list for method input_type
+	76,  // 80: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	25,  // 81: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	27,  // 82: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	30,  // 83: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	77,  // 84: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	76,  // 85: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	33,  // 86: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	34,  // 87: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	36,  // 88: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	37,  // 89: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	39,  // 90: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	76,  // 91: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	50,  // 92: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	52,  // 93: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	54,  // 94: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	55,  // 95: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	58,  // 96: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.Volume
+	49,  // 97: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	44,  // 98: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	41,  // 99: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	45,  // 100: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	47,  // 101: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
+	6,   // 102: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	76,  // 103: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	78,  // 104: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	8,   // 105: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.ReadFileResponse
+	76,  // 106: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	76,  // 107: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	14,  // 108: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
+	16,  // 109: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	18,  // 110: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	21,  // 111: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	24,  // 112: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	32,  // 113: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	26,  // 114: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	29,  // 115: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	31,  // 116: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	79,  // 117: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	32,  // 118: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	76,  // 119: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	35,  // 120: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	18,  // 121: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	38,  // 122: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	76,  // 123: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	76,  // 124: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	51,  // 125: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	53,  // 126: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	57,  // 127: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	57,  // 128: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	76,  // 129: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	76,  // 130: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	44,  // 131: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	42,  // 132: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	46,  // 133: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	48,  // 134: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	102, // [102:135] is the sub-list for method output_type
+	69,  // [69:102] is the sub-list for method input_type
 	69,  // [69:69] is the sub-list for extension type_name
 	69,  // [69:69] is the sub-list for extension extendee
 	0,   // [0:69] is the sub-list for field type_name

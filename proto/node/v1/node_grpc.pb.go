@@ -510,6 +510,7 @@ var Witness_ServiceDesc = grpc.ServiceDesc{
 const (
 	Ledger_Join_FullMethodName          = "/swarmbox.node.v1.Ledger/Join"
 	Ledger_Publish_FullMethodName       = "/swarmbox.node.v1.Ledger/Publish"
+	Ledger_Clock_FullMethodName         = "/swarmbox.node.v1.Ledger/Clock"
 	Ledger_Watch_FullMethodName         = "/swarmbox.node.v1.Ledger/Watch"
 	Ledger_Status_FullMethodName        = "/swarmbox.node.v1.Ledger/Status"
 	Ledger_List_FullMethodName          = "/swarmbox.node.v1.Ledger/List"
@@ -539,6 +540,8 @@ type LedgerClient interface {
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*JoinResponse, error)
 	// Publish reports a worker's changes. Its acknowledgement is the lease.
 	Publish(ctx context.Context, in *PublishRequest, opts ...grpc.CallOption) (*PublishResponse, error)
+	// Clock reads the cell's clock on one replica, without waiting for the others.
+	Clock(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*Moment, error)
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Digest], error)
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
@@ -595,6 +598,16 @@ func (c *ledgerClient) Publish(ctx context.Context, in *PublishRequest, opts ...
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PublishResponse)
 	err := c.cc.Invoke(ctx, Ledger_Publish_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) Clock(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*Moment, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Moment)
+	err := c.cc.Invoke(ctx, Ledger_Clock_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -808,6 +821,8 @@ type LedgerServer interface {
 	Join(context.Context, *JoinRequest) (*JoinResponse, error)
 	// Publish reports a worker's changes. Its acknowledgement is the lease.
 	Publish(context.Context, *PublishRequest) (*PublishResponse, error)
+	// Clock reads the cell's clock on one replica, without waiting for the others.
+	Clock(context.Context, *v1.Empty) (*Moment, error)
 	Watch(*WatchRequest, grpc.ServerStreamingServer[Digest]) error
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
 	List(context.Context, *ListRequest) (*ListResponse, error)
@@ -855,6 +870,9 @@ func (UnimplementedLedgerServer) Join(context.Context, *JoinRequest) (*JoinRespo
 }
 func (UnimplementedLedgerServer) Publish(context.Context, *PublishRequest) (*PublishResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Publish not implemented")
+}
+func (UnimplementedLedgerServer) Clock(context.Context, *v1.Empty) (*Moment, error) {
+	return nil, status.Error(codes.Unimplemented, "method Clock not implemented")
 }
 func (UnimplementedLedgerServer) Watch(*WatchRequest, grpc.ServerStreamingServer[Digest]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
@@ -963,6 +981,24 @@ func _Ledger_Publish_Handler(srv interface{}, ctx context.Context, dec func(inte
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).Publish(ctx, req.(*PublishRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_Clock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Clock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Clock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Clock(ctx, req.(*v1.Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1291,6 +1327,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Publish",
 			Handler:    _Ledger_Publish_Handler,
+		},
+		{
+			MethodName: "Clock",
+			Handler:    _Ledger_Clock_Handler,
 		},
 		{
 			MethodName: "Status",

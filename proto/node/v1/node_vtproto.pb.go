@@ -531,6 +531,7 @@ func (m *PublishRequest) CloneVT() *PublishRequest {
 	r.Name = m.Name
 	r.Number = m.Number
 	r.Echo = m.Echo
+	r.HeardClockMs = m.HeardClockMs
 	r.Settled = m.Settled
 	r.Stalled = m.Stalled
 	r.Draining = m.Draining
@@ -2943,6 +2944,13 @@ func (m *PublishRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeardClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardClockMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.KillingRuns) > 0 {
 		for iNdEx := len(m.KillingRuns) - 1; iNdEx >= 0; iNdEx-- {
@@ -6174,6 +6182,9 @@ func (m *PublishRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HeardClockMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeardClockMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10782,6 +10793,25 @@ func (m *PublishRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.KillingRuns = append(m.KillingRuns, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardClockMs", wireType)
+			}
+			m.HeardClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeardClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20349,6 +20379,25 @@ func (m *PublishRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.KillingRuns = append(m.KillingRuns, stringValue)
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardClockMs", wireType)
+			}
+			m.HeardClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeardClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
