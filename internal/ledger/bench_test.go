@@ -109,7 +109,8 @@ func (c *fullCell) work(ctx context.Context, name string, filled func()) {
 			req.Changes = append(req.Changes, &nodev1.Change{Seq: seq, Key: key[:min(len(key), 16)], Run: run, State: apiv1.State_running})
 		}
 		began := time.Now()
-		_, _ = ledgerclient.Call(ctx, cells[0], nodev1.LedgerClient.Publish, req)
+		resp, _ := ledgerclient.Call(ctx, cells[0], nodev1.LedgerClient.Publish, req)
+		cells[0].Follow(resp.GetLeader())
 		c.mu.Lock()
 		c.took = append(c.took, time.Since(began))
 		c.mu.Unlock()

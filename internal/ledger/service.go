@@ -51,6 +51,9 @@ func (l *ledger) Publish(ctx context.Context, req *nodev1.PublishRequest) (*node
 		return nil, err
 	}
 	resp.Collectors = l.collectors.list()
+	if leader, ok := l.log.Leader(); ok {
+		resp.Leader = l.cfg.Ledgers[l.cfg.Cell][leader]
+	}
 	return resp, nil
 }
 

@@ -218,6 +218,7 @@ func (w *worker) hear(inc *incarnation, a answer) error {
 		return errFenced
 	}
 	w.cancelRuns(inc, a.resp.CancelledRuns)
+	w.ledger.Follow(a.resp.Leader)
 	w.keeper.Hear(a.resp.Panel)
 	w.lingerMs.Store(a.resp.LingerMs)
 	if len(a.resp.Collectors) > 0 {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,6 +61,7 @@ type Cell struct {
 	network   rpc.Network
 	addresses []string
 	preferred atomic.Int32 // the replica that answered last
+	leader    atomic.Int32 // one more than the last that Follow was given
 	statuses  *batch.Lane[*statusRead]
 
 	mu    sync.Mutex
@@ -89,6 +91,14 @@ func (c *Cell) ByPreference() []nodev1.LedgerClient {
 	return replicas
 }
 
+// Follow prefers a new leader, which answers a round trip sooner than the others. It does so once for
+// each, since the leader may be out of this node's reach.
+func (c *Cell) Follow(leader string) {
+	if i := int32(slices.Index(c.addresses, leader)); i >= 0 && c.leader.Swap(i+1) != i+1 {
+		c.preferred.Store(i)
+	}
+}
+
 // A Method is a unary call, such as nodev1.LedgerClient.Status.
 type Method[Req, Resp any] func(nodev1.LedgerClient, context.Context, Req, ...grpc.CallOption) (Resp, error)
 
@@ -112,7 +122,8 @@ func Hedge[Req, Resp any](ctx context.Context, c *Cell, patience time.Duration, 
 	n := len(c.addresses)
 	replies := make(chan reply, n)
 	asking := make([]bool, n)
-	next := int(c.preferred.Load())
+	first := c.preferred.Load()
+	next := int(first)
 	askNext := func() (asked bool) {
 		for range n {
 			i := next
@@ -138,7 +149,7 @@ func Hedge[Req, Resp any](ctx context.Context, c *Cell, patience time.Duration, 
 		select {
 		case r := <-replies:
 			if r.err == nil {
-				c.preferred.Store(int32(r.replica))
+				c.preferred.CompareAndSwap(first, int32(r.replica))
 				return r.resp, nil
 			}
 			if !apiv1.ErrorOf(r.err).Retryable {

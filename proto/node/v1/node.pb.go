@@ -1820,7 +1820,9 @@ type PublishResponse struct {
 	// The lease runs again from when that was first sent.
 	Renewed bool `protobuf:"varint,2,opt,name=renewed,proto3" json:"renewed,omitempty"`
 	// If not, it still runs this long from then: its echo was late, but not too late.
-	PartMs        uint32   `protobuf:"varint,13,opt,name=part_ms,json=partMs,proto3" json:"part_ms,omitempty"`
+	PartMs uint32 `protobuf:"varint,13,opt,name=part_ms,json=partMs,proto3" json:"part_ms,omitempty"`
+	// The address of the replica that leads, if that is known.
+	Leader        string   `protobuf:"bytes,14,opt,name=leader,proto3" json:"leader,omitempty"`
 	Panel         *Panel   `protobuf:"bytes,3,opt,name=panel,proto3" json:"panel,omitempty"`
 	Collectors    []string `protobuf:"bytes,4,rep,name=collectors,proto3" json:"collectors,omitempty"`
 	CancelledRuns []string `protobuf:"bytes,5,rep,name=cancelled_runs,json=cancelledRuns,proto3" json:"cancelled_runs,omitempty"`
@@ -1887,6 +1889,13 @@ func (x *PublishResponse) GetPartMs() uint32 {
 		return x.PartMs
 	}
 	return 0
+}
+
+func (x *PublishResponse) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
 }
 
 func (x *PublishResponse) GetPanel() *Panel {
@@ -4457,12 +4466,13 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x11handed_over_epoch\x18\f \x01(\rR\x0fhandedOverEpoch\x12\x18\n" +
 	"\acancels\x18\x0e \x01(\x04R\acancels\x12!\n" +
 	"\fkilling_runs\x18\x14 \x03(\tR\vkillingRuns\x12.\n" +
-	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wantedJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10\"\x9f\x02\n" +
+	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wantedJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10\"\xb7\x02\n" +
 	"\x0fPublishResponse\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x16\n" +
 	"\x06number\x18\f \x01(\x04R\x06number\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\bR\arenewed\x12\x17\n" +
-	"\apart_ms\x18\r \x01(\rR\x06partMs\x12-\n" +
+	"\apart_ms\x18\r \x01(\rR\x06partMs\x12\x16\n" +
+	"\x06leader\x18\x0e \x01(\tR\x06leader\x12-\n" +
 	"\x05panel\x18\x03 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x1e\n" +
 	"\n" +
 	"collectors\x18\x04 \x03(\tR\n" +
