@@ -67,11 +67,11 @@ type ledger struct {
 	cfg Config
 	log *etcdlog.Log
 	// Two lanes, so that leases never wait behind results or keys.
-	leases, urgent *lane
-	barriers       *batch.Lane[struct{}]
-	turn           chan struct{} // holds a value while a read has its turn
-	collectors     collectors
-	digests        digests
+	leases, urgent  *lane
+	barriers        *batch.Lane[struct{}]
+	turn, longReads places
+	collectors      collectors
+	digests         digests
 
 	mu       sync.RWMutex
 	state    *state.State
@@ -84,7 +84,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	l := &ledger{cfg: cfg, state: state.New(cfg.stateConfig()), feedGrew: make(chan struct{}), turn: make(chan struct{}, 1)}
+	l := &ledger{cfg: cfg, state: state.New(cfg.stateConfig()), feedGrew: make(chan struct{}), turn: make(places, 1), longReads: make(places, maxLongReads)}
 	l.log = etcdlog.New(logConfig, l)
 	l.leases, l.urgent = l.newLane(ctx, leaseWritesPerS), l.newLane(ctx, urgentWritesPerS)
 	l.barriers = newBarriers(ctx, l.log.Barrier)

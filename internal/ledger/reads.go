@@ -6,9 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
 	"github.com/swarmbox/swarmbox/internal/platform/batch"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // Nothing that a client asks may delay a renewal. So reads take turns, one at a time and each for a
@@ -18,6 +22,9 @@ import (
 const (
 	// idsPerTurn takes about 0.2 ms.
 	idsPerTurn = 256
+	// Of the reads that may build more than shortReadIDs answers, only so many are under way at once.
+	// Hundreds that took turns would hold all their answers together, and then encode them together.
+	maxLongReads, shortReadIDs = 2, 4 * idsPerTurn
 	// A barrier is six messages between replicas, so all the reads that are waiting share one.
 	barriersPerS = 200
 )
@@ -38,15 +45,22 @@ func peek[T any](l *ledger, look func(*state.State) T) T {
 	return look(l.state)
 }
 
-// inTurn is peek for a reader.
-func inTurn[T any](ctx context.Context, l *ledger, look func(*state.State) T) (none T, err error) {
+// places bounds how many do something at once. They get in in the order that they came.
+type places chan struct{}
+
+func within[T any](ctx context.Context, p places, do func() (T, error)) (none T, err error) {
 	select {
-	case l.turn <- struct{}{}:
-		defer func() { <-l.turn }()
-		return peek(l, look), nil
+	case p <- struct{}{}:
+		defer func() { <-p }()
+		return do()
 	case <-ctx.Done():
 		return none, ctx.Err()
 	}
+}
+
+// inTurn is peek for a reader.
+func inTurn[T any](ctx context.Context, l *ledger, look func(*state.State) T) (T, error) {
+	return within(ctx, l.turn, func() (T, error) { return peek(l, look), nil })
 }
 
 // read is for a linearizable answer that takes one turn.
@@ -57,12 +71,9 @@ func read[T any](ctx context.Context, l *ledger, look func(*state.State) T) (non
 	return inTurn(ctx, l, look)
 }
 
-// readEach is read for many items, a few in each turn.
-func readEach[Item any](ctx context.Context, l *ledger, items []Item, look func(*state.State, []Item)) error {
-	if err := l.barrier(ctx); err != nil {
-		return err
-	}
-	for some := range slices.Chunk(items, idsPerTurn) {
+// inTurns looks at many IDs, a few in each turn.
+func (l *ledger) inTurns(ctx context.Context, ids []*nodev1.ID, look func(*state.State, []*nodev1.ID)) error {
+	for some := range slices.Chunk(ids, idsPerTurn) {
 		if _, err := inTurn(ctx, l, func(s *state.State) any { look(s, some); return nil }); err != nil {
 			return err
 		}
@@ -70,14 +81,90 @@ func readEach[Item any](ctx context.Context, l *ledger, items []Item, look func(
 	return nil
 }
 
-// scan is read for a walk over the records that follow an ID. It yields what each step finds.
-func scan[T any](ctx context.Context, l *ledger, after sandbox.ID, step func(*state.State, *state.Walk, time.Time) T) iter.Seq2[T, error] {
+// scan walks over the records that follow an ID, a step in each turn, and yields what each step finds.
+func scan[T any](ctx context.Context, l *ledger, after sandbox.ID, step func(*state.State, *state.Walk) T) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
-		walk := &state.Walk{After: after}
-		look := func(s *state.State) T { return step(s, walk, time.Now()) }
-		found, err := read(ctx, l, look)
-		for yield(found, err) && err == nil && !walk.Done {
-			found, err = inTurn(ctx, l, look)
+		for walk := (&state.Walk{After: after}); !walk.Done; {
+			found, err := inTurn(ctx, l, func(s *state.State) T { return step(s, walk) })
+			if !yield(found, err) || err != nil {
+				return
+			}
 		}
 	}
+}
+
+func (l *ledger) Status(ctx context.Context, req *nodev1.StatusRequest) (*nodev1.StatusResponse, error) {
+	if err := l.barrier(ctx); err != nil {
+		return nil, err
+	}
+	build := func() (*nodev1.StatusResponse, error) {
+		resp, starting := &nodev1.StatusResponse{Statuses: make([]*nodev1.Status, 0, len(req.Ids))}, false
+		err := l.inTurns(ctx, req.Ids, func(s *state.State, ids []*nodev1.ID) {
+			some := s.Statuses(&nodev1.StatusRequest{Ids: ids}, time.Now())
+			resp.Statuses = append(resp.Statuses, some.GetStatuses()...)
+			resp.VerdictNear, starting = resp.VerdictNear || some.GetVerdictNear(), starting || some == nil
+		})
+		if starting {
+			return nil, errStarting
+		}
+		return resp, err
+	}
+	if len(req.Ids) <= shortReadIDs {
+		return build()
+	}
+	return within(ctx, l.longReads, build)
+}
+
+func (l *ledger) List(ctx context.Context, req *nodev1.ListRequest) (*nodev1.ListResponse, error) {
+	if err := l.barrier(ctx); err != nil {
+		return nil, err
+	}
+	step := func(s *state.State, w *state.Walk) []*apiv1.Sandbox { return s.List(req, w, time.Now()) }
+	return within(ctx, l.longReads, func() (*nodev1.ListResponse, error) {
+		var all []*apiv1.Sandbox
+		for found, err := range scan(ctx, l, sandbox.IDOf(req.After), step) {
+			if err != nil {
+				return nil, err
+			}
+			if all = append(all, found...); len(all) >= int(req.Limit) {
+				break
+			}
+		}
+		return &nodev1.ListResponse{Sandboxes: all[:min(len(all), int(req.Limit))]}, nil
+	})
+}
+
+func (l *ledger) Audit(ctx context.Context, req *nodev1.AuditRequest) (*nodev1.AuditResponse, error) {
+	if err := l.barrier(ctx); err != nil {
+		return nil, err
+	}
+	resp := &nodev1.AuditResponse{RetentionMs: l.cfg.stateConfig().Retention.Milliseconds()}
+	return resp, l.inTurns(ctx, req.Ids, func(s *state.State, ids []*nodev1.ID) {
+		resp.Fates = append(resp.Fates, s.Audit(&nodev1.AuditRequest{Ids: ids}).Fates...)
+	})
+}
+
+func (l *ledger) Bindings(req *nodev1.BindingsRequest, stream grpc.ServerStreamingServer[nodev1.CopyChunk]) error {
+	ctx := stream.Context()
+	if err := l.barrier(ctx); err != nil {
+		return err
+	}
+	send := func(bindings []*nodev1.Binding, err error) error {
+		for chunk := range chunks(bindings) {
+			if err := stream.Send(&nodev1.CopyChunk{Bindings: chunk}); err != nil {
+				return err
+			}
+		}
+		return err
+	}
+	if !req.Published {
+		return send(inTurn(ctx, l, (*state.State).Logged))
+	}
+	step := func(s *state.State, w *state.Walk) []*nodev1.Binding { return s.PublishedBindings(req.Home, w) }
+	for found, err := range scan(ctx, l, sandbox.ID{}, step) {
+		if err := send(found, err); err != nil {
+			return err
+		}
+	}
+	return nil
 }

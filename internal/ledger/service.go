@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
 	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -16,7 +14,7 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// This file and feed.go implement nodev1.LedgerServer. node.proto says what each call is for.
+// This file, reads.go and feed.go implement nodev1.LedgerServer. node.proto says what each call is for.
 
 const bindingsPerChunk = 4096
 
@@ -61,34 +59,6 @@ func (l *ledger) Clock(context.Context, *apiv1.Empty) (*nodev1.Moment, error) {
 	return peek(l, func(s *state.State) *nodev1.Moment { return s.Now(time.Now()) }), nil
 }
 
-func (l *ledger) Status(ctx context.Context, req *nodev1.StatusRequest) (*nodev1.StatusResponse, error) {
-	resp, starting := &nodev1.StatusResponse{Statuses: make([]*nodev1.Status, 0, len(req.Ids))}, false
-	err := readEach(ctx, l, req.Ids, func(s *state.State, ids []*nodev1.ID) {
-		some := s.Statuses(&nodev1.StatusRequest{Ids: ids}, time.Now())
-		resp.Statuses = append(resp.Statuses, some.GetStatuses()...)
-		resp.VerdictNear, starting = resp.VerdictNear || some.GetVerdictNear(), starting || some == nil
-	})
-	if starting {
-		return nil, errStarting
-	}
-	return resp, err
-}
-
-func (l *ledger) List(ctx context.Context, req *nodev1.ListRequest) (*nodev1.ListResponse, error) {
-	resp := &nodev1.ListResponse{}
-	step := func(s *state.State, w *state.Walk, now time.Time) []*apiv1.Sandbox { return s.List(req, w, now) }
-	for found, err := range scan(ctx, l, sandbox.IDOf(req.After), step) {
-		if err != nil {
-			return nil, err
-		}
-		if resp.Sandboxes = append(resp.Sandboxes, found...); len(resp.Sandboxes) >= int(req.Limit) {
-			resp.Sandboxes = resp.Sandboxes[:req.Limit]
-			break
-		}
-	}
-	return resp, nil
-}
-
 func (l *ledger) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*apiv1.ListRunsResponse, error) {
 	return read(ctx, l, func(s *state.State) *apiv1.ListRunsResponse { return s.ListRuns(req) })
 }
@@ -123,37 +93,6 @@ func (l *ledger) Decide(ctx context.Context, req *nodev1.DecideRequest) (*nodev1
 
 func chunks(bindings []*nodev1.Binding) iter.Seq[[]*nodev1.Binding] {
 	return slices.Chunk(bindings, bindingsPerChunk)
-}
-
-func (l *ledger) Bindings(req *nodev1.BindingsRequest, stream grpc.ServerStreamingServer[nodev1.CopyChunk]) error {
-	send := func(bindings []*nodev1.Binding, err error) error {
-		for chunk := range chunks(bindings) {
-			if err := stream.Send(&nodev1.CopyChunk{Bindings: chunk}); err != nil {
-				return err
-			}
-		}
-		return err
-	}
-	if !req.Published {
-		return send(read(stream.Context(), l, (*state.State).Logged))
-	}
-	step := func(s *state.State, w *state.Walk, _ time.Time) []*nodev1.Binding {
-		return s.PublishedBindings(req.Home, w)
-	}
-	for found, err := range scan(stream.Context(), l, sandbox.ID{}, step) {
-		if err := send(found, err); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (l *ledger) Audit(ctx context.Context, req *nodev1.AuditRequest) (*nodev1.AuditResponse, error) {
-	resp := &nodev1.AuditResponse{RetentionMs: l.cfg.stateConfig().Retention.Milliseconds()}
-	err := readEach(ctx, l, req.Ids, func(s *state.State, ids []*nodev1.ID) {
-		resp.Fates = append(resp.Fates, s.Audit(&nodev1.AuditRequest{Ids: ids}).Fates...)
-	})
-	return resp, err
 }
 
 func (l *ledger) Adopt(ctx context.Context, req *nodev1.AdoptRequest) (*apiv1.Empty, error) {

@@ -95,15 +95,17 @@ func (c *checkpointer) startIfDue(ctx context.Context, m *member, machine Machin
 	if c.requests.Load() > 0 {
 		return time.After(time.Millisecond)
 	}
+	stalledAt := time.Now()
 	snapshot, previous := machine.Snapshot(), c.latestAt
 	c.lastChunkAt = time.Now()
+	stalled := time.Since(stalledAt)
 	c.writing.Store(true)
 	go func() {
 		defer c.writing.Store(false)
 		began := time.Now()
 		err := writeCheckpoint(ctx, m, snapshot, revision, previous)
 		if err == nil {
-			c.cfg.Logger.Debug("wrote a checkpoint", "revision", revision, "bytes", len(snapshot), "took", time.Since(began))
+			c.cfg.Logger.Debug("wrote a checkpoint", "revision", revision, "bytes", len(snapshot), "stalled", stalled, "took", time.Since(began))
 		} else if ctx.Err() == nil {
 			c.cfg.Logger.Warn("gave up a checkpoint", "revision", revision, "error", err)
 		}
