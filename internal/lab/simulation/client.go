@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/swarmbox/swarmbox/internal/collector/segment"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler/placing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -16,12 +15,11 @@ const (
 	meanReadGap   = 200 * time.Millisecond
 )
 
-var runs = []string{"red", "blue"}
-
 // A client is the trainers and the schedulers together. It is the one process that never fails.
 type client struct {
 	*claimant
 	schedulers []*scheduler
+	readers    []*reader
 	keys       []request
 	// newKeys is the share of creates that have a new key. The fewer, the more race with expiry.
 	newKeys float64
@@ -38,10 +36,13 @@ func (w *world) addClient() {
 		w.client, c.schedulers = c, []*scheduler{p.addScheduler(time.Second), p.addScheduler(4 * time.Second), p.addScheduler(30 * time.Second)}
 		for _, cell := range w.cells {
 			for _, run := range runs {
-				p.spawn(func() { c.followFeed(cell, run) })
+				r := &reader{client: c, cell: cell, FeedRequest: nodev1.FeedRequest{Run: run}}
+				c.readers = append(c.readers, r)
+				p.spawn(r.follow)
 			}
 		}
 		p.spawn(c.readStatuses)
+		p.spawn(c.killRuns)
 		for ; !w.healed; p.sleep(p.between(0, 2*meanCreateGap)) {
 			p.spawn(c.createOrLookUp)
 		}
@@ -49,7 +50,7 @@ func (w *world) addClient() {
 }
 
 func (c *client) newKey() request {
-	run, name := pick(c.world, runs), fmt.Sprint(len(c.keys))
+	run, name := c.activeRun(), fmt.Sprint(len(c.keys))
 	c.keys = append(c.keys, request{sandbox.KeyOf(&sandbox.Spec{Run: run, Key: name}), run, name})
 	return c.keys[len(c.keys)-1]
 }
@@ -126,32 +127,4 @@ func (c *client) read(boxes []*box) {
 			c.wasRead(boxes[i], sent[i], status)
 		}
 	})
-}
-
-// followFeed reads in small pages from any replica, however far behind that is.
-func (c *client) followFeed(from *cell, run string) {
-	for position := uint64(0); ; {
-		req := &nodev1.FeedRequest{Run: run, After: position, MaxBytes: c.random.Uint32N(2000)}
-		resp := callLedger(c.process, from.number, ledgerTimeout, func(r *replica) *nodev1.FeedResponse { return r.state.Feed(req) })
-		for _, entry := range resp.GetEntries() {
-			c.takeEntry(from, run, entry)
-		}
-		if resp != nil {
-			position = resp.Position
-		}
-		c.sleep(c.between(0, 2*time.Second))
-	}
-}
-
-func (c *client) takeEntry(from *cell, run string, entry *nodev1.FeedEntry) {
-	for _, id := range append(entry.Lost, entry.ResultLost...) {
-		c.fedLoss(sandbox.IDOf(id), run)
-	}
-	if e := entry.Results; e != nil {
-		results, err := segment.Results(from.store[segment.Name(e.Segment)][e.Offset:][:e.Length])
-		c.require(err == nil, "P10", "an extent of %s is unreadable: %v", run, err)
-		for _, result := range results {
-			c.fedResult(result, run)
-		}
-	}
 }

@@ -26,13 +26,13 @@ func (w *world) scheduleFaults() {
 		w.faults.kinds = append(w.faults.kinds, pick(w, all))
 	}
 	gap := w.between(w.faults.longest/10, w.faults.longest/2)
-	for at := 3 * time.Second; at < faultsFor; at += w.between(0, gap) {
+	for at := 3 * time.Second; at < w.faultsFor; at += w.between(0, gap) {
 		w.schedule(at, w.inject)
 	}
 }
 
 func (w *world) inject() {
-	if w.now < faultsFor {
+	if w.now < w.faultsFor {
 		pick(w, w.faults.kinds)()
 	}
 }
@@ -44,7 +44,7 @@ func (w *world) ambush() {
 }
 
 // lasting returns how long a fault lasts. None outlasts the time for faults.
-func (w *world) lasting() time.Duration { return min(w.upTo(w.faults.longest), faultsFor-w.now) }
+func (w *world) lasting() time.Duration { return min(w.upTo(w.faults.longest), w.faultsFor-w.now) }
 
 func (w *world) heal() {
 	w.note("healed", "")
@@ -76,7 +76,7 @@ func (w *world) strike(kind string, m *machine, d time.Duration) {
 }
 
 func (w *world) noise() {
-	w.network.noise, w.network.noisyUntil = 0.3*w.random.Float64(), w.now+min(w.between(0, w.faults.longest), faultsFor-w.now)
+	w.network.noise, w.network.noisyUntil = 0.3*w.random.Float64(), w.now+min(w.between(0, w.faults.longest), w.faultsFor-w.now)
 	w.note("noise", "%.2f until %v", w.network.noise, w.network.noisyUntil)
 }
 

@@ -30,6 +30,7 @@ type cell struct {
 	latest      *state.State
 	checkpoints map[int][]byte // by the number of entries applied
 	store       map[string][]byte
+	fed         []fedEntry // the whole feed
 
 	disturbedUntil time.Duration // when the last fault on a replica ended
 	oldDiskAtBase  uint32
@@ -48,7 +49,7 @@ func (w *world) addCell() *cell {
 }
 
 func (c *cell) config() state.Config {
-	return state.Config{Cell: int(c.number), Cells: len(c.cells), Retention: c.retention, ResultRetention: time.Hour}
+	return state.Config{Cell: int(c.number), Cells: len(c.cells), Retention: c.retention, ResultRetention: c.resultRetention}
 }
 
 func (c *cell) hasQuorum(m *machine) bool {
@@ -68,6 +69,7 @@ func (c *cell) commit(entry []byte) {
 	c.log = append(c.log, entry)
 	panel := c.latest.Panel()
 	apply(c.latest, entry, time.Unix(0, int64(c.now)))
+	c.copyFeed()
 	if len(c.log)%checkpointEvery == 0 {
 		c.checkpoints[len(c.log)] = c.latest.Checkpoint()
 	}

@@ -24,12 +24,18 @@ type truth struct {
 	minted  []*box
 	told    []*box
 	winners map[sandbox.Key][]*box // each key's sandboxes, one after another as they expire
+	// The run that is being killed, and when each was last killed.
+	killing  string
+	killedAt map[string]time.Duration
 	// What became of each call.
 	startedBy, refused map[*sandbox.Spec]bool
 }
 
 func newTruth() truth {
-	return truth{boxes: map[sandbox.ID]*box{}, winners: map[sandbox.Key][]*box{}, startedBy: map[*sandbox.Spec]bool{}, refused: map[*sandbox.Spec]bool{}}
+	return truth{
+		killedAt: map[string]time.Duration{}, boxes: map[sandbox.ID]*box{}, winners: map[sandbox.Key][]*box{},
+		startedBy: map[*sandbox.Spec]bool{}, refused: map[*sandbox.Spec]bool{},
+	}
 }
 
 // A box is a candidate, and the sandbox that it may become. A time of zero means never.
@@ -41,8 +47,10 @@ type box struct {
 	inc      *incarnation
 	exitCode int32
 
-	wonAt, startedAt, exitedAt, recordedAt time.Duration
-	void, told                             bool
+	waiter *task // for its exit
+
+	mintedAt, wonAt, startedAt, exitedAt, recordedAt time.Duration
+	void, told, killed                               bool
 	// Beyond the promises: its witnesses' maps were given up on before it was published; its
 	// worker's disk was replaced.
 	keyLost, diskLost bool
@@ -57,7 +65,7 @@ func (b *box) unfinished() bool { return b.read < apiv1.State_exited && !b.readE
 func (w *world) minted(id sandbox.ID, spec *sandbox.Spec, inc *incarnation) *box {
 	key, run := sandbox.KeyOf(spec), spec.Run
 	w.require(w.truth.boxes[id] == nil, "P2", "%s was minted twice", id)
-	b := &box{id: id, spec: spec, key: key, run: run, inc: inc, exitCode: w.random.Int32N(256)}
+	b := &box{id: id, spec: spec, key: key, run: run, inc: inc, mintedAt: w.now, exitCode: w.random.Int32N(256)}
 	w.truth.boxes[id], w.truth.minted = b, append(w.truth.minted, b)
 	w.note("minted", "%s for key %x on %s", id, key[:4], inc.worker.name)
 	return b
@@ -65,7 +73,12 @@ func (w *world) minted(id sandbox.ID, spec *sandbox.Spec, inc *incarnation) *box
 
 // expired reports whether a sandbox ended at least the retention ago.
 func (w *world) expired(b *box) bool {
-	return b.exitedAt != 0 && w.now-b.exitedAt > time.Duration(float64(w.retention)*(1-2*maxDrift))
+	return b.exitedAt != 0 && w.olderThan(b.exitedAt, w.retention)
+}
+
+// olderThan reports whether some clock may show that an age has passed since a time.
+func (w *world) olderThan(since, age time.Duration) bool {
+	return w.now-since > time.Duration(float64(age)*(1-2*maxDrift))
 }
 
 // reused reports whether a key has outlived a sandbox. Until its witnesses have all freed it, a
@@ -227,7 +240,9 @@ func (w *world) demandProgress() {
 	}
 	w.eventually("P5", w.retry(w.client.newKey(), true))
 	w.eventually("P10", w.undelivered)
+	w.eventually("P10", w.unread)
 	w.eventually("expiry", w.unfreed)
+	w.eventually("expiry", w.unswept)
 	if w.failed() {
 		return
 	}

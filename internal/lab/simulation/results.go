@@ -98,7 +98,17 @@ func (c *collector) ship(req *nodev1.ShipRequest) *struct{} {
 	return &struct{}{}
 }
 
-func (c *cell) runCollector(p *process) { p.serves = &collector{process: p, cell: c} }
+func (c *cell) runCollector(p *process) {
+	collector := &collector{process: p, cell: c}
+	p.serves = collector
+	collector.doChores()
+}
+
+func (c *collector) put(data []byte, index bool) *nodev1.Segment {
+	id := &nodev1.Segment{BornMs: c.cell.latest.ClockMs(time.Unix(0, int64(c.now))), Nonce: c.random.Uint64(), Index: index}
+	c.cell.store[segment.Name(id)] = data
+	return id
+}
 
 func (c *collector) write() {
 	parcels, requests := c.queue, []*nodev1.ShipRequest{}
@@ -107,9 +117,7 @@ func (c *collector) write() {
 		requests = append(requests, p.request)
 	}
 	data, entries := segment.Pack(requests)
-	req := &nodev1.CommitRequest{Segment: &nodev1.Segment{Nonce: c.random.Uint64()}, Entries: entries}
-	req.Segment.BornMs = c.cell.latest.ClockMs(time.Unix(0, int64(c.now)))
-	c.cell.store[segment.Name(req.Segment)] = data
+	req := &nodev1.CommitRequest{Segment: c.put(data, false), Entries: entries}
 	resp := query(c.process, c.cell.number, func(r *replica) *nodev1.CommitResponse { return r.state.Committed(req) }, &ledgerv1.Command{Commit: req})
 	for _, p := range parcels {
 		p.stored = resp != nil && !resp.TooOld

@@ -1,10 +1,11 @@
 // Package simulation runs a small cluster on one thread, with faults, from a seed.
 //
-// The logic is the production code's: state.State on every replica, lease.Lease, claim's Witness,
-// Ballot and Merge, the wal on disks that lose unsynced writes, and the segment format. The code
-// that does their I/O cannot be replayed, so ledger.go, worker.go, keys.go and results.go stand in
-// for it, and Raft is a shared list. faults.go breaks things, then heals them, and promises.go
-// holds what clients saw against what really happened.
+// The logic is the production code's: placing.Placer and placement.View in each scheduler,
+// admission.Desk and lease.Lease in each worker, the rounds and witnesses of claims, state.State on
+// every replica, the wal on disks that lose unsynced writes, and the formats of segments and volumes.
+// The code that does their I/O cannot be replayed, so the files here do that I/O on a simulated
+// network, and Raft is a shared list. faults.go breaks things, then heals them, and promises.go and
+// feeds.go hold what clients saw against what really happened. Package traffic is for load.
 package simulation
 
 import (
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	faultsFor = 150 * time.Second
+	shortRun, longRun = 150 * time.Second, 20 * time.Minute
 	// recoverWithin has room for a cell to give up on its witnesses' maps, which is the slowest cure.
 	recoverWithin = 200 * time.Second
 	// calmAfter is how long after a fault it can still explain a fence or a failed read.
@@ -26,6 +27,8 @@ const (
 // Config says what to run.
 type Config struct {
 	Seed uint64
+	// Long makes the faults go on for 20 minutes, through many retentions of keys and of results.
+	Long bool
 	// Plant, if set, breaks one rule.
 	Plant Bug
 	// Trace, if set, gets the story of the run.
@@ -49,6 +52,9 @@ const (
 	LateFence    Bug = "the fence is 4 s late"
 	NoSpoolSync  Bug = "an exit is not fsynced"
 	AckTooSoon   Bug = "a collector acknowledges before it commits"
+	EagerSweep   Bug = "a collector deletes segments that are kept"
+	SilentSkip   Bug = "an expired cursor is moved on"
+	HastyKill    Bug = "killing a run does not wait for the workers"
 )
 
 // An Outcome is the same for every run of one Config.
@@ -65,8 +71,8 @@ type world struct {
 	Config
 	Outcome
 	loop
-	random    *rand.Rand
-	retention time.Duration
+	random                                *rand.Rand
+	faultsFor, retention, resultRetention time.Duration
 
 	network  network
 	machines []*machine
@@ -83,6 +89,9 @@ func Run(cfg Config) Outcome {
 	w := &world{Config: cfg, random: rand.New(rand.NewPCG(cfg.Seed, 0)), Outcome: Outcome{Counts: map[string]int{}}, truth: newTruth()}
 	defer w.stopTasks()
 	w.retention = w.between(5*time.Second, 30*time.Second)
+	if w.faultsFor, w.resultRetention = shortRun, time.Hour; cfg.Long {
+		w.faultsFor, w.resultRetention = longRun, w.between(10*time.Second, 90*time.Second)
+	}
 	w.network = newNetwork()
 	for range 1 + w.random.IntN(2) {
 		c := w.addCell()
@@ -96,9 +105,9 @@ func Run(cfg Config) Outcome {
 	}
 
 	w.scheduleFaults()
-	w.runUntil(faultsFor, w.failed)
+	w.runUntil(w.faultsFor, w.failed)
 	w.heal()
-	w.runUntil(faultsFor+calmAfter, w.failed)
+	w.runUntil(w.faultsFor+calmAfter, w.failed)
 	w.demandProgress()
 	return w.Outcome
 }

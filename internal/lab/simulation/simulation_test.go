@@ -26,7 +26,7 @@ var (
 )
 
 // runSeeds gives each outcome to take, one at a time, until that returns false.
-func runSeeds(plant Bug, from, n uint64, take func(seed uint64, o Outcome) bool) {
+func runSeeds(cfg Config, from, n uint64, take func(seed uint64, o Outcome) bool) {
 	var group errgroup.Group
 	var mu sync.Mutex
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -38,7 +38,8 @@ func runSeeds(plant Bug, from, n uint64, take func(seed uint64, o Outcome) bool)
 	}
 	for seed := from; seed < from+n && going(); seed++ {
 		group.Go(func() error {
-			cfg := Config{Seed: seed, Plant: plant}
+			cfg := cfg
+			cfg.Seed = seed
 			if *story {
 				cfg.Trace = os.Stdout
 			}
@@ -53,8 +54,17 @@ func runSeeds(plant Bug, from, n uint64, take func(seed uint64, o Outcome) bool)
 }
 
 func TestPromisesHold(t *testing.T) {
+	holds(t, Config{}, *seeds, "fast path", "slow path", "refused", "fenced", "adopted", "copied a disk", "old disk", "handed over", "key used again", "restored")
+}
+
+func TestPromisesOutliveManyRetentions(t *testing.T) {
+	holds(t, Config{Long: true}, max(1, *seeds/20), "swept", "read a volume", "reader resumed", "cursor expired", "run killed", "key used again", "restored")
+}
+
+// holds runs so many seeds, which between them must get as far as certain things.
+func holds(t *testing.T, cfg Config, n uint64, reached ...string) {
 	totals := map[string]int{}
-	runSeeds("", *first, *seeds, func(seed uint64, o Outcome) bool {
+	runSeeds(cfg, *first, n, func(seed uint64, o Outcome) bool {
 		if o.Broken != "" {
 			t.Errorf("seed %d breaks %s", seed, o.Broken)
 		}
@@ -67,14 +77,14 @@ func TestPromisesHold(t *testing.T) {
 		t.Logf("%9d %s", totals[kind], kind)
 	}
 	if *seeds >= 100 {
-		for _, kind := range []string{"fast path", "slow path", "refused", "fenced", "adopted", "copied a disk", "old disk", "handed over", "key used again", "restored"} {
+		for _, kind := range reached {
 			require.Positive(t, totals[kind], "no run got as far as: %s", kind)
 		}
 	}
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	runSeeds("", *first, min(*seeds, 30), func(seed uint64, o Outcome) bool {
+	runSeeds(Config{}, *first, min(*seeds, 30), func(seed uint64, o Outcome) bool {
 		if again := Run(Config{Seed: seed}); again.Fingerprint != o.Fingerprint {
 			t.Errorf("seed %d ran differently the second time", seed)
 		}
@@ -84,14 +94,15 @@ func TestASeedReplaysExactly(t *testing.T) {
 
 func TestPlantedBugsAreFound(t *testing.T) {
 	for promise, bugs := range map[string][]Bug{
-		"P3:":  {NoSeal, NoOverlay, NoEpochCheck, Majority, OneDisk, NoVoteSync, EarlyExpiry, NoHandOver},
-		"P9:":  {LateFence},
-		"P10:": {NoAdoption, NoSpoolSync, AckTooSoon},
+		"P3:":   {NoSeal, NoOverlay, NoEpochCheck, Majority, OneDisk, NoVoteSync, EarlyExpiry, NoHandOver},
+		"P9:":   {LateFence},
+		"P10:":  {NoAdoption, NoSpoolSync, AckTooSoon, EagerSweep, SilentSkip},
+		"kill:": {HastyKill},
 	} {
 		for _, bug := range bugs {
 			t.Run(string(bug), func(t *testing.T) {
 				found := false
-				runSeeds(bug, 0, 1000, func(seed uint64, o Outcome) bool {
+				runSeeds(Config{Plant: bug, Long: bug == SilentSkip}, 0, 1000, func(seed uint64, o Outcome) bool {
 					if !found && strings.HasPrefix(o.Broken, promise) {
 						found = true
 						t.Logf("seed %d breaks %s", seed, o.Broken)

@@ -102,7 +102,7 @@ func (h *host) runWorker(p *process) {
 			return
 		}
 		w.note("fenced", "%s, incarnation %d", w.name, inc.number)
-		w.require(w.now < faultsFor+calmAfter, "P8", "%s was fenced with no fault", w.name)
+		w.require(w.now < w.faultsFor+calmAfter, "P8", "%s was fenced with no fault", w.name)
 	}
 }
 
@@ -131,6 +131,7 @@ func (w *worker) keepLease(inc *incarnation) (leaving bool) {
 			return false
 		}
 		inc.heardAt = w.now
+		w.cancelRuns(inc, resp.CancelledRuns)
 		w.keeper.hear(resp.Panel)
 		if !resp.Renewed {
 			continue
@@ -240,7 +241,8 @@ func (w *worker) claim(b *box, ticket *admission.Ticket) *nodev1.Placement {
 }
 
 func (w *worker) awaitExit(b *box) {
-	if w.sleep(w.upTo(maxLifetime)); b.inc.enclosed() {
+	b.waiter = w.running
+	if w.await(w.upTo(maxLifetime), func() bool { return b.killed }); b.inc.enclosed() {
 		b.exitedAt = w.now
 		exit := b.change(apiv1.State_exited)
 		w.spool.record(b, exit)

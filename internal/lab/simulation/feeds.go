@@ -1,0 +1,202 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/collector/segment"
+	"github.com/swarmbox/swarmbox/internal/collector/volume"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// This file follows a result from its commit until it expires. Each cell's feed is copied as it is
+// committed, and whatever a reader gets, however much later, is held against that copy.
+
+type fedEntry struct {
+	*nodev1.FeedEntry
+	at time.Duration
+}
+
+// copyFeed runs after each commit.
+func (c *cell) copyFeed() {
+	req := &nodev1.TailRequest{Origin: nodev1.OriginOf(c.latest.Panel().GetCellUid())}
+	for req.After = c.fedThrough(); req.After < c.latest.FeedHead() && !c.failed(); req.After = c.fedThrough() {
+		entries := c.latest.Tail(req).Entries
+		c.require(len(entries) > 0, "P10", "the feed has nothing after %d", req.After)
+		for _, entry := range entries {
+			c.fed = append(c.fed, fedEntry{entry, c.now})
+			for _, id := range slices.Concat(entry.Lost, entry.ResultLost) {
+				c.fedLoss(sandbox.IDOf(id), entry.Run)
+			}
+			results, err := segment.Results(c.fetch(entry.Results))
+			c.require(err == nil && len(results) == len(entry.Results.GetSeqs()), "P10", "an extent of %s is unreadable: %v", entry.Run, err)
+			for _, result := range results {
+				c.fedResult(result, entry.Run)
+			}
+		}
+	}
+}
+
+func (c *cell) fedThrough() uint64 {
+	if len(c.fed) == 0 {
+		return 0
+	}
+	return c.fed[len(c.fed)-1].Position
+}
+
+// fedAfter returns the entries that follow a position.
+func (c *cell) fedAfter(position uint64) []fedEntry {
+	i, _ := slices.BinarySearchFunc(c.fed, position+1, func(e fedEntry, p uint64) int { return int(e.Position) - int(p) })
+	return c.fed[i:]
+}
+
+func (c *cell) outlived(e fedEntry) bool { return c.olderThan(e.at, c.resultRetention) }
+
+// fetch returns nil if the object is not in the store.
+func (c *cell) fetch(e *nodev1.Extent) []byte {
+	if e == nil || c.store[segment.Name(e.Segment)] == nil {
+		return nil
+	}
+	return c.store[segment.Name(e.Segment)][e.Offset:][:e.Length]
+}
+
+// A reader follows one run in one cell, in small pages from any replica. Now and then it goes away for
+// up to twice the retention, and comes back with its cursor or with none.
+type reader struct {
+	*client
+	cell *cell
+	nodev1.FeedRequest
+}
+
+func (r *reader) follow() {
+	for ; ; r.sleep(r.between(0, 2*time.Second)) {
+		if !r.healed && r.chance(0.01) {
+			if r.sleep(r.upTo(2 * min(r.resultRetention, time.Minute))); r.chance(0.3) {
+				r.After, r.Origin = 0, 0
+			}
+			r.note("reader resumed", "%s in cell %d at %d", r.Run, r.cell.number, r.After)
+		}
+		for r.readPage() {
+		}
+	}
+}
+
+// readPage reports whether there is more to read at once.
+func (r *reader) readPage() bool {
+	c, head := r.cell, r.cell.fedThrough()
+	req := &nodev1.FeedRequest{Run: r.Run, After: r.After, Origin: r.Origin, MaxBytes: r.random.Uint32N(2000)}
+	resp := query(r.process, c.number, func(replica *replica) *nodev1.FeedResponse {
+		if resp := replica.state.Feed(req); !resp.Expired || r.Plant != SilentSkip {
+			return resp
+		}
+		return replica.state.Feed(&nodev1.FeedRequest{Run: req.Run})
+	})
+	owed := c.fedAfter(req.After)
+	switch {
+	case resp == nil:
+		return false
+	case resp.Foreign || resp.Expired:
+		r.note("cursor expired", "%s in cell %d at %d", r.Run, c.number, r.After)
+		r.require(!resp.Foreign && len(owed) > 0 && c.outlived(owed[0]), "P10", "a good cursor of %s was turned down at %d", r.Run, r.After)
+		r.After, r.Origin = 0, 0
+		return true
+	case resp.Filed != nil:
+		entries, err := volume.Entries(c.fetch(pick(r.world, resp.Filed.Copies)), r.Run)
+		if err != nil { // the answer was held up, and the volume has been swept meanwhile
+			r.require(c.outlived(c.fedAfter(resp.Position)[0]), "P10", "a volume of cell %d is gone too soon", c.number)
+			return false
+		}
+		r.note("read a volume", "%s in cell %d", r.Run, c.number)
+		req.After, resp = resp.Position, &nodev1.FeedResponse{Origin: resp.Origin, Position: resp.Filed.Through, More: true}
+		resp.Fill(req, slices.Values(entries))
+	}
+	r.require(resp.More || resp.Position >= head, "P10", "a reader of %s was left at %d of %d, and told of no more", r.Run, resp.Position, head)
+	r.check(owed, resp)
+	r.After, r.Origin = resp.Position, resp.Origin
+	return resp.More && !r.failed()
+}
+
+// check wants just the run's entries up to the page's position. Only a reader with no cursor may miss
+// some, and only the expired.
+func (r *reader) check(owed []fedEntry, page *nodev1.FeedResponse) {
+	got, mayMiss := page.Entries, r.Origin == 0
+	for _, e := range owed {
+		switch {
+		case e.Position > page.Position || e.Run != r.Run:
+		case len(got) > 0 && got[0].Position == e.Position:
+			same := slices.Equal(r.cell.fetch(got[0].Results), r.cell.fetch(e.Results)) && len(got[0].Lost) == len(e.Lost) && len(got[0].ResultLost) == len(e.ResultLost)
+			r.require(same, "P10", "entry %d of %s has changed", e.Position, r.Run)
+			r.require(e.Results == nil || r.cell.fetch(e.Results) != nil || r.cell.outlived(e), "P10", "entry %d of %s was swept too soon", e.Position, r.Run)
+			got, mayMiss = got[1:], false
+		default:
+			r.require(mayMiss && r.cell.outlived(e), "P10", "a reader of %s was not given entry %d", r.Run, e.Position)
+		}
+	}
+	r.require(len(got) == 0 && page.Position >= r.After, "P10", "a reader of %s at %d was given what is not next", r.Run, r.After)
+}
+
+// doChores files the feed's older entries and sweeps the store, as a collector does.
+func (c *collector) doChores() {
+	for ; ; c.sleep(c.between(0, 20*time.Second)) {
+		c.file()
+		found := &nodev1.Segments{}
+		for _, name := range slices.Sorted(maps.Keys(c.cell.store)) {
+			id, _ := segment.ParseName(name)
+			found.Segments = append(found.Segments, id)
+		}
+		garbage := query(c.process, c.cell.number, func(r *replica) *nodev1.Segments { return r.state.Garbage(found) })
+		if c.Plant == EagerSweep && len(found.Segments) > 0 {
+			garbage = &nodev1.Segments{Segments: found.Segments[:len(found.Segments)/2]}
+		}
+		for _, id := range garbage.GetSegments() {
+			c.note("swept", "%s", segment.Name(id))
+			delete(c.cell.store, segment.Name(id))
+		}
+	}
+}
+
+func (c *collector) file() {
+	type packed struct {
+		data   []byte
+		volume *nodev1.Volume
+	}
+	due := query(c.process, c.cell.number, func(r *replica) *packed {
+		after, through := r.state.DueForFiling()
+		var builder volume.Builder
+		for _, entry := range r.state.Tail(&nodev1.TailRequest{Origin: nodev1.OriginOf(r.state.Panel().GetCellUid()), After: after}).Entries {
+			if entry.Position <= through {
+				builder.Add(entry)
+			}
+		}
+		data, v := builder.Pack(after, through)
+		return &packed{data, v}
+	})
+	if due != nil && len(due.data) > 0 {
+		due.volume.Copies = []*nodev1.Segment{c.put(due.data, true), c.put(due.data, true)}
+		c.sleep(c.upTo(5 * time.Second))
+		query(c.process, c.cell.number, nothing, &ledgerv1.Command{File: due.volume})
+	}
+}
+
+// unread looks for a reader that has not caught up.
+func (w *world) unread() string {
+	for _, r := range w.client.readers {
+		if r.After < r.cell.fedThrough() {
+			return "a reader of " + r.Run + " is behind"
+		}
+	}
+	return ""
+}
+
+// unswept looks for an object that is still stored although its results have expired.
+func (w *world) unswept() string {
+	for _, c := range w.cells {
+		if w.Long && len(c.store) > 0 {
+			return "the store still has " + slices.Min(slices.Collect(maps.Keys(c.store)))
+		}
+	}
+	return ""
+}

@@ -1,0 +1,77 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// Two of the runs are in use at a time. In a long simulation each rests until all of it has expired,
+// and its name is then used again.
+var runs = []string{"red", "blue", "green", "gold"}
+
+const (
+	runTurn     = 200 * time.Second
+	meanKillGap = 40 * time.Second
+	killTimeout = 15 * time.Second
+)
+
+func (w *world) activeRun() string { return runs[(int(w.now/runTurn)+w.random.IntN(2))%len(runs)] }
+
+// killRuns kills one run after another, and retries each until it succeeds, while creates go on.
+func (c *client) killRuns() {
+	for c.sleep(c.between(0, 2*meanKillGap)); !c.healed; c.sleep(c.between(0, 2*meanKillGap)) {
+		run, nonce, began := c.activeRun(), c.random.Uint64(), c.now
+		c.truth.killing = run
+		for _, cell := range c.cells {
+			for !c.cancelRun(cell, run, nonce) {
+				c.sleep(time.Second)
+			}
+		}
+		c.note("run killed", "%s", run)
+		c.truth.killing, c.truth.killedAt[run] = "", c.now
+		for _, b := range c.truth.minted {
+			if b.run == run && b.startedAt != 0 && b.startedAt < began {
+				c.require(b.killed || b.exitedAt != 0 || !b.inc.enclosed(), "kill", "%s outlived the killing of its run", b.id)
+			}
+		}
+	}
+}
+
+func (c *client) cancelRun(in *cell, run string, nonce uint64) bool {
+	began := query(c.process, in.number, func(r *replica) *nodev1.Moment { return r.state.Now(r.clock()) })
+	if began == nil {
+		return false
+	}
+	req := &nodev1.CancelRunRequest{Run: run, Nonce: nonce, Began: began}
+	return callLedger(c.process, in.number, killTimeout, func(r *replica) *struct{} {
+		if !r.write(&ledgerv1.Command{CancelRun: req}) || r.state.CancelNumber(req) == 0 {
+			return nil
+		}
+		number := r.state.CancelNumber(req)
+		for deadline := r.now + killTimeout; !r.state.CarriedOut(run, number) && r.Plant != HastyKill; r.sleep(250 * time.Millisecond) {
+			if r.now > deadline {
+				return nil
+			}
+		}
+		return &struct{}{}
+	}) != nil
+}
+
+// cancelRuns kills what an incarnation holds of some runs, at once.
+func (w *worker) cancelRuns(inc *incarnation, runs []string) {
+	if len(runs) == 0 {
+		return
+	}
+	for _, b := range w.truth.minted {
+		if b.inc == inc && slices.Contains(runs, b.run) && b.exitedAt == 0 && !b.void && inc.enclosed() {
+			w.require(w.truth.killing == b.run || b.mintedAt < w.truth.killedAt[b.run], "kill", "%s was made after its run was killed, and was killed too", b.id)
+			if b.killed = true; b.waiter != nil {
+				b.waiter.wake(0)
+			}
+		}
+	}
+	w.tell()
+}
