@@ -36,6 +36,7 @@ type Percentiles struct {
 	AcceptP99Ms  float64 `json:"accept_p99_ms"`
 	RunningP50Ms float64 `json:"running_p50_ms"`
 	RunningP99Ms float64 `json:"running_p99_ms"`
+	RunningMaxMs float64 `json:"running_max_ms"`
 	RefuseP99Ms  float64 `json:"refuse_p99_ms"`
 	ResultP50Ms  float64 `json:"result_p50_ms"`
 	ResultP99Ms  float64 `json:"result_p99_ms"`
@@ -46,7 +47,7 @@ type Percentiles struct {
 func (l *Latencies) percentiles() Percentiles {
 	return Percentiles{
 		l[toAccept].percentileMs(50), l[toAccept].percentileMs(99), l[toRunning].percentileMs(50), l[toRunning].percentileMs(99),
-		l[toRefuse].percentileMs(99), l[toResult].percentileMs(50), l[toResult].percentileMs(99), l[toKilledResult].percentileMs(99),
+		l[toRunning].percentileMs(100), l[toRefuse].percentileMs(99), l[toResult].percentileMs(50), l[toResult].percentileMs(99), l[toKilledResult].percentileMs(99),
 	}
 }
 
