@@ -194,7 +194,7 @@ func (w *world) unread() string {
 // unswept looks for an object that is still stored although its results have expired.
 func (w *world) unswept() string {
 	for _, c := range w.cells {
-		if w.Long && len(c.store) > 0 {
+		if len(c.store) > 0 {
 			return "the store still has " + slices.Min(slices.Collect(maps.Keys(c.store)))
 		}
 	}

@@ -75,8 +75,9 @@ func (s *spool) ship() {
 // A collector stands in for package collector.
 type collector struct {
 	*process
-	cell  *cell
-	queue []*parcel
+	cell    *cell
+	queue   []*parcel
+	clockMs int64 // the cell's, as last heard
 }
 
 type parcel struct {
@@ -101,11 +102,15 @@ func (c *collector) ship(req *nodev1.ShipRequest) *struct{} {
 func (c *cell) runCollector(p *process) {
 	collector := &collector{process: p, cell: c}
 	p.serves = collector
-	collector.doChores()
+	for p.spawn(collector.doChores); ; p.sleep(time.Second) {
+		if clockMs := callLedger(p, c.number, ledgerTimeout, func(r *replica) *int64 { return new(r.state.ClockMs(r.clock())) }); clockMs != nil {
+			collector.clockMs = max(collector.clockMs, *clockMs)
+		}
+	}
 }
 
 func (c *collector) put(data []byte, index bool) *nodev1.Segment {
-	id := &nodev1.Segment{BornMs: c.cell.latest.ClockMs(time.Unix(0, int64(c.now))), Nonce: c.random.Uint64(), Index: index}
+	id := &nodev1.Segment{BornMs: c.clockMs, Nonce: c.random.Uint64(), Index: index}
 	c.cell.store[segment.Name(id)] = data
 	return id
 }
