@@ -15,17 +15,11 @@ const (
 	// maxLongStreams bounds those that go on after a large page. Each holds about three pages,
 	// for as long as its reader pauses.
 	maxLongStreams = 8
-	// pieceBytes is small enough for a reader to copy within its processor's cache, in memory that it
-	// does not have to get from the kernel afresh.
-	pieceBytes = 512 << 10
 )
 
 // Stream sends the next page of a feed and, while they are large, those after it. If send returns
 // before its page has arrived, as gRPC's does, then the next is fetched meanwhile.
 func (r *Reader) Stream(ctx context.Context, req *apiv1.ReadFeedRequest, send func(*apiv1.ReadFeedResponse) error) error {
-	if req.InPieces {
-		send = inPieces(send)
-	}
 	for sent := 0; sent < maxStreamPages; sent++ {
 		var loans loans
 		resp, err := r.read(ctx, req, &loans)
@@ -44,22 +38,6 @@ func (r *Reader) Stream(ctx context.Context, req *apiv1.ReadFeedRequest, send fu
 		req = &apiv1.ReadFeedRequest{Run: req.Run, Cursor: resp.Cursor, Partition: req.Partition, Partitions: req.Partitions}
 	}
 	return nil
-}
-
-func inPieces(send func(*apiv1.ReadFeedResponse) error) func(*apiv1.ReadFeedResponse) error {
-	return func(page *apiv1.ReadFeedResponse) error {
-		first, bytes := 0, 0
-		for i, result := range page.Results {
-			if bytes >= pieceBytes {
-				if err := send(&apiv1.ReadFeedResponse{Results: page.Results[first:i]}); err != nil {
-					return err
-				}
-				first, bytes = i, 0
-			}
-			bytes += result.SizeVT()
-		}
-		return send(&apiv1.ReadFeedResponse{Results: page.Results[first:], Lost: page.Lost, ResultLost: page.ResultLost, Cursor: page.Cursor})
-	}
 }
 
 // loans is what a page has taken of the scheduler's memory budget.

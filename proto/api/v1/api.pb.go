@@ -1999,10 +1999,7 @@ type ReadFeedRequest struct {
 	Partitions uint32 `protobuf:"varint,4,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	// How long to wait when there is nothing new, at most 60. A scheduler that has many readers may hold
 	// back a small or empty page for another half a second.
-	WaitS float64 `protobuf:"fixed64,5,opt,name=wait_s,json=waitS,proto3" json:"wait_s,omitempty"`
-	// ReadFeedStream then sends a page in pieces of about half a megabyte, of which only the last has
-	// the cursor. They are cheaper to receive, but a stream that breaks may leave some to be read again.
-	InPieces      bool `protobuf:"varint,10,opt,name=in_pieces,json=inPieces,proto3" json:"in_pieces,omitempty"`
+	WaitS         float64 `protobuf:"fixed64,5,opt,name=wait_s,json=waitS,proto3" json:"wait_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2070,13 +2067,6 @@ func (x *ReadFeedRequest) GetWaitS() float64 {
 		return x.WaitS
 	}
 	return 0
-}
-
-func (x *ReadFeedRequest) GetInPieces() bool {
-	if x != nil {
-		return x.InPieces
-	}
-	return false
 }
 
 // A result supersedes a loss of the same ID, in whichever order they are read.
@@ -2932,7 +2922,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"4\n" +
 	"\x0eKillRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\xad\x01\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\x90\x01\n" +
 	"\x0fReadFeedRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1c\n" +
@@ -2940,9 +2930,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x04 \x01(\rR\n" +
 	"partitions\x12\x15\n" +
-	"\x06wait_s\x18\x05 \x01(\x01R\x05waitS\x12\x1b\n" +
-	"\tin_pieces\x18\n" +
-	" \x01(\bR\binPieces\"\x8e\x01\n" +
+	"\x06wait_s\x18\x05 \x01(\x01R\x05waitS\"\x8e\x01\n" +
 	"\x10ReadFeedResponse\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.swarmbox.v1.ResultR\aresults\x12\x12\n" +
 	"\x04lost\x18\x02 \x03(\tR\x04lost\x12\x1f\n" +

@@ -71,16 +71,6 @@ def test_every_field_of_a_job_and_its_result(client: swarmbox.Client) -> None:
     assert (result.key, result.labels) == (key, {"task": "7"})
 
 
-def test_a_page_of_many_pieces(cluster: Cluster, client: swarmbox.Client) -> None:
-    size = 400_000
-    with client.run() as run:
-        run.submit(Job(["cat"], key=str(n), stdin=str(n) * size) for n in range(10))
-        eventually(lambda: counts(cluster, run.name).get("stored") == 10)
-        got = sorted((o.key, o.stdout) for o in run.results() if isinstance(o, Result))
-    assert got == [(str(n), b"%d" % n * size) for n in range(10)]
-    assert not client.read_feed(run.name, run.cursor).results
-
-
 def test_a_programs_failures_are_results(client: swarmbox.Client) -> None:
     with client.run() as run:
         run.submit(

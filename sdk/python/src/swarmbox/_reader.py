@@ -12,7 +12,7 @@ from ._tracker import Tracker
 from ._transport import Transport
 
 FEED_WAIT_S = 1.0
-_PAGES_AHEAD = 4  # or pieces of one
+_PAGES_AHEAD = 2
 # A reader stays with one scheduler, which is cheapest for both, and moves on after this long so
 # that a few do not carry all the bytes.
 _STAY_S = 5.0
@@ -44,7 +44,6 @@ class Reader:
         self._run = run
         self._arrived = arrived
         self._began_us = time.time() * 1e6
-        self._recent: list[bool] = []  # for each result of the page so far
         self._pages: asyncio.Queue[pb.ReadFeedResponse] = asyncio.Queue(_PAGES_AHEAD)
         self._following: asyncio.Task[None] | None = None
 
@@ -79,13 +78,11 @@ class Reader:
                 following.exception()  # or asyncio would report that nobody had looked
 
     def _take(self, page: pb.ReadFeedResponse) -> None:
-        self.cursor = page.cursor or self.cursor
+        self.cursor = page.cursor
         self.dry = not (page.results or page.lost or page.result_lost)
-        if not self.caught_up:
-            self._recent += (result.ended_us > self._began_us for result in page.results)
-            if page.cursor:  # a busy feed is never dry
-                self.caught_up = self.dry or (any(self._recent) and all(self._recent))
-                self._recent.clear()
+        if not self.caught_up:  # a busy feed is never dry
+            recent = [result.ended_us > self._began_us for result in page.results]
+            self.caught_up = self.dry or (any(recent) and all(recent))
         for result in page.results:
             self._tracker.result(result)
         for sandbox_id in page.lost:
@@ -99,7 +96,7 @@ class Reader:
         return self._following
 
     async def _follow(self) -> None:
-        request = pb.ReadFeedRequest(run=self._run, cursor=self.cursor, in_pieces=True)
+        request = pb.ReadFeedRequest(run=self._run, cursor=self.cursor)
         scheduler: Scheduler | None = None
         leave_at = 0.0
 
@@ -119,7 +116,7 @@ class Reader:
         encoded, how = request.SerializeToString(), reading(request.wait_s)
         with scheduler.stream("ReadFeedStream", encoded, pb.ReadFeedResponse, how) as stream:
             while page := await stream.read():
-                request.cursor = page.cursor or request.cursor
+                request.cursor = page.cursor
                 if not page.results:
                     request.wait_s = FEED_WAIT_S
                 await self._pages.put(page)

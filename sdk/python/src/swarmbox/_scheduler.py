@@ -31,9 +31,6 @@ _CHANNEL_OPTIONS = [
     ("grpc.enable_http_proxy", 0),
     ("grpc.enable_retries", 0),
     ("grpc.use_local_subchannel_pool", 1),  # or two channels would share a connection
-    # Left to itself, gRPC reads so far ahead that each page lands in memory new from the kernel.
-    ("grpc.http2.bdp_probe", 0),
-    ("grpc.http2.lookahead_bytes", 4 << 20),
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
     # An exec may be silent for hours, so only pings can show that its scheduler has gone.

@@ -404,20 +404,18 @@ class KillRunRequest(_message.Message):
     def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ...) -> None: ...
 
 class ReadFeedRequest(_message.Message):
-    __slots__ = ("run", "cursor", "partition", "partitions", "wait_s", "in_pieces")
+    __slots__ = ("run", "cursor", "partition", "partitions", "wait_s")
     RUN_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     PARTITION_FIELD_NUMBER: _ClassVar[int]
     PARTITIONS_FIELD_NUMBER: _ClassVar[int]
     WAIT_S_FIELD_NUMBER: _ClassVar[int]
-    IN_PIECES_FIELD_NUMBER: _ClassVar[int]
     run: str
     cursor: str
     partition: int
     partitions: int
     wait_s: float
-    in_pieces: bool
-    def __init__(self, run: _Optional[str] = ..., cursor: _Optional[str] = ..., partition: _Optional[int] = ..., partitions: _Optional[int] = ..., wait_s: _Optional[float] = ..., in_pieces: bool = ...) -> None: ...
+    def __init__(self, run: _Optional[str] = ..., cursor: _Optional[str] = ..., partition: _Optional[int] = ..., partitions: _Optional[int] = ..., wait_s: _Optional[float] = ...) -> None: ...
 
 class ReadFeedResponse(_message.Message):
     __slots__ = ("results", "lost", "result_lost", "cursor")
