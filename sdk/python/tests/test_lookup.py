@@ -5,9 +5,10 @@ from unittest.mock import AsyncMock, patch
 
 import pytest
 
-from swarmbox import Lost
+from swarmbox import Job, Lost
 from swarmbox._lookup import Lookup
 from swarmbox._proto import api_pb2 as pb
+from swarmbox._request import Request
 from swarmbox._tracker import Tracker
 
 
@@ -35,7 +36,7 @@ async def test_two_rounds(
     transport = AsyncMock()
     transport.call.return_value = pb.Answers(answers=[pb.Answer(sandbox=pb.Sandbox(state=state))])
     tracker = Tracker(0, lambda _: None)
-    tracker.add(pb.CreateRequest(key="k"))
+    tracker.add(Request(Job(["true"]), "run", "k"))
     tracker.accepted("k", "a")
     lookup = Lookup(transport, tracker)
     with patch("time.monotonic", return_value=time.monotonic() - waited_s):
@@ -53,7 +54,7 @@ async def test_a_sandbox_that_expires_unheard_of_is_not_waited_for() -> None:
     expired = pb.Answer(error=pb.Error(code=pb.Error.expired))
     transport.call.return_value = pb.Answers(answers=[expired])
     tracker = Tracker(0, lambda _: None)
-    tracker.add(pb.CreateRequest(key="k"))
+    tracker.add(Request(Job(["true"]), "run", "k"))
     tracker.accepted("k", "a")
     lookup = Lookup(transport, tracker)
     lookup.add("a", behind_cursor=True)

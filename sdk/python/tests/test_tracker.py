@@ -2,8 +2,9 @@
 
 import pytest
 
-from swarmbox import Conflict, Expired, Lost, Result
+from swarmbox import Conflict, Expired, Job, Lost, Result
 from swarmbox._proto import api_pb2 as pb
+from swarmbox._request import Request
 from swarmbox._tracker import Tracker
 
 # Sandbox "a" is the first try of the job "k", and "b" the second.
@@ -34,7 +35,7 @@ KEYS = {"a": "k", "b": "k~rerun1", "old": "k"}
 def test_order(max_reruns: int, script: str, outcomes: str, keys_sent: str) -> None:
     sent: list[str] = []
     tracker = Tracker(max_reruns, lambda request: sent.append(request.key))
-    tracker.add(pb.CreateRequest(key="k"))
+    tracker.add(Request(Job(["true"]), "run", "k"))
     for action, box in (step.split() for step in script.split(", ")):
         if action == "accept":
             tracker.accepted(KEYS[box], box)
@@ -52,8 +53,8 @@ def test_order(max_reruns: int, script: str, outcomes: str, keys_sent: str) -> N
 
 def test_two_jobs_cannot_share_a_key() -> None:
     tracker = Tracker(0, lambda _: None)
-    tracker.add(pb.CreateRequest(key="k"))
-    tracker.add(pb.CreateRequest(key="k"))
+    tracker.add(Request(Job(["true"]), "run", "k"))
+    tracker.add(Request(Job(["true"]), "run", "k"))
     assert [type(error) for error in tracker.ready] == [Conflict]
     assert tracker.open_jobs == 1
 
@@ -62,7 +63,9 @@ def test_an_expired_key_is_tried_again_only_if_the_feed_has_no_result() -> None:
     sent: list[str] = []
     tracker = Tracker(0, lambda request: sent.append(request.key))
     for key in "stored", "killed":
-        tracker.add(pb.CreateRequest(key=key, tag=key.encode()))
+        request = Request(Job(["true"]), "run", key)
+        request.tag = key.encode()
+        tracker.add(request)
         tracker.rejected(key, Expired("long ago"))
     tracker.result(pb.Result(id="a", key="stored~rerun3", tag=b"stored", reason=pb.completed))
     tracker.result(pb.Result(id="b", key="killed", tag=b"another program", reason=pb.completed))

@@ -14,7 +14,7 @@ from google.protobuf.any_pb2 import Any as Packed
 import swarmbox
 from swarmbox import Job
 from swarmbox._proto import api_pb2 as pb
-from swarmbox._transport import field
+from swarmbox._request import field_head
 
 Script = Callable[[str], Awaitable[pb.Error | None]]
 """Decides the fate of a key. None accepts it."""
@@ -29,7 +29,7 @@ async def scheduler(script: Script, *, frozen: bool = False) -> AsyncIterator[st
         if error := await script(key):
             detail = Packed()
             detail.Pack(error)
-            status = b"".join(field(3, detail.SerializeToString()))
+            status = field_head(3, detail.ByteSize()) + detail.SerializeToString()
             code = grpc.StatusCode.RESOURCE_EXHAUSTED
             await context.abort(code, "", (("grpc-status-details-bin", status),))
         return pb.Sandbox(id=key).SerializeToString()

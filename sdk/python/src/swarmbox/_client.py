@@ -10,10 +10,11 @@ from typing import Self
 from ._execs import Execs
 from ._proto import api_pb2 as pb
 from ._reader import reading
+from ._request import Request
 from ._run import AsyncRun
 from ._sandbox import AsyncSandbox
 from ._transport import Transport
-from ._types import Job, Page, from_result, to_request
+from ._types import Job, Page, from_result
 
 IDLE = Job(["sleep", "infinity"])
 
@@ -63,7 +64,7 @@ class AsyncClient:
 
     async def start(self, job: Job = IDLE, *, run: str = "default") -> AsyncSandbox:
         """Start one sandbox. By default it idles for up to an hour, waiting for `exec`."""
-        request = to_request(job, run, job.key or secrets.token_urlsafe(16))
+        request = b"".join(Request(job, run, job.key or secrets.token_urlsafe(16)).pieces())
         return self.attach((await self._transport.call("Create", request, pb.Sandbox)).id)
 
     def attach(self, sandbox_id: str) -> AsyncSandbox:

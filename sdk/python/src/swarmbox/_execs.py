@@ -4,13 +4,13 @@ import asyncio
 import contextlib
 import copy
 import secrets
-from dataclasses import dataclass
-from dataclasses import field as dataclass_field
+from dataclasses import dataclass, field
 
 from ._errors import NotFound, SwarmboxError, Unavailable, from_answer
 from ._proto import api_pb2 as pb
+from ._request import field_head
 from ._scheduler import Scheduler
-from ._transport import ENDLESS, QUICK, Transport, field
+from ._transport import ENDLESS, QUICK, Transport
 from ._types import REASONS, ExecResult
 
 _MAX_BATCH_EXECS = 100  # the platform's limit
@@ -23,8 +23,8 @@ class _Exec:
     encoded: bytes
     max_output_bytes: int
     done: asyncio.Future[ExecResult]
-    stdout: bytearray = dataclass_field(default_factory=bytearray)
-    stderr: bytearray = dataclass_field(default_factory=bytearray)
+    stdout: bytearray = field(default_factory=bytearray)
+    stderr: bytearray = field(default_factory=bytearray)
     truncated: bool = False
     batch: "_Batch | None" = None
 
@@ -89,8 +89,10 @@ class _Batch:
         self._name = secrets.token_bytes(16)
 
     async def run(self) -> None:
-        fields = [field(1, self._name), *(field(2, one.encoded) for one in self.open.values())]
-        encoded = b"".join(piece for pieces in fields for piece in pieces)
+        encoded = pb.ExecBatchRequest(name=self._name).SerializeToString() + b"".join(
+            field_head(pb.ExecBatchRequest.REQUESTS_FIELD_NUMBER, len(one.encoded)) + one.encoded
+            for one in self.open.values()
+        )
         try:
             with self._scheduler.stream(
                 "ExecBatch", encoded, pb.ExecBatchEvents, ENDLESS

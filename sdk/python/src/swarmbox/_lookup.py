@@ -28,14 +28,13 @@ class Lookup:
     def __init__(self, transport: Transport, tracker: Tracker) -> None:
         self._transport = transport
         self._tracker = tracker
-        # When each is due, and whether it may lie behind the cursor. Plain tuples, since the
-        # garbage collector learns to pass over those.
+        # When each is due, and whether it may lie behind the cursor.
         self._doubts: dict[str, tuple[float, bool]] = {}  # by ID
         self._fetches = asyncio.Semaphore(_MAX_FETCHES_IN_FLIGHT)
 
-    def add(self, sandbox_id: str, *, behind_cursor: bool) -> None:
+    def add(self, *ids: str, behind_cursor: bool) -> None:
         delay_s = 0 if behind_cursor else _LOST_WITHIN_S
-        self._doubts[sandbox_id] = time.monotonic() + delay_s, behind_cursor
+        self._doubts |= dict.fromkeys(ids, (time.monotonic() + delay_s, behind_cursor))
         if len(self._doubts) > 2 * len(self._tracker.live) + _MAX_IDS:
             self._forget_finished()
 

@@ -12,12 +12,12 @@ from ._lookup import Lookup
 from ._progress import Progress
 from ._proto import api_pb2 as pb
 from ._reader import FEED_WAIT_S, Reader
+from ._request import Request
 from ._scheduler import Manner
 from ._submitter import MAX_BATCH_JOBS, Submitter
-from ._tags import stamp
 from ._tracker import Tracker
 from ._transport import Transport
-from ._types import Job, Outcome, to_request
+from ._types import Job, Outcome
 
 MAX_UNANSWERED_JOBS = 100_000  # submit waits above this
 _KILLING = Manner(wait_s=1)  # it waits to hear from every worker
@@ -35,7 +35,7 @@ class AsyncRun:
         """Save this beside the outcomes that you have, to resume from after a crash."""
         self._transport = transport
         self._changed = asyncio.Event()
-        self._submitter = Submitter(transport, self._answered, self._changed.set)
+        self._submitter = Submitter(transport, self._accepted, self._rejected)
         self._tracker = Tracker(max_reruns, self._submitter.send)
         self._lookup = Lookup(transport, self._tracker)
         self._resumed = bool(cursor)
@@ -93,18 +93,19 @@ class AsyncRun:
     async def __aexit__(self, *_: object) -> None:
         await self.cancel()
 
-    def _requests(self, jobs: Iterable[Job], keys: list[str]) -> Iterator[list[pb.CreateRequest]]:
+    def _requests(self, jobs: Iterable[Job], keys: list[str]) -> Iterator[list[Request]]:
         """Encode jobs a batch at a time, on the caller's thread, appending their keys to `keys`."""
         remaining, mint_key = iter(jobs), self._tracker.mint_key
         while batch := list(itertools.islice(remaining, MAX_BATCH_JOBS)):
-            requests = [to_request(job, self.name, job.key or mint_key()) for job in batch]
-            for job, request in zip(batch, requests, strict=True):
-                if job.key and not self._private:  # so it may be submitted again after a crash
-                    stamp(request, self._life)
+            requests = [Request(job, self.name, job.key or mint_key()) for job in batch]
+            if not self._private:
+                for job, request in zip(batch, requests, strict=True):
+                    if job.key:  # so it may be submitted again after a crash
+                        request.stamp(self._life)
             keys.extend(request.key for request in requests)
             yield requests
 
-    async def _add(self, requests: list[pb.CreateRequest]) -> None:
+    async def _add(self, requests: list[Request]) -> None:
         if not self._looked_back and any(request.tag for request in requests):
             self._looked_back = True
             await self._look_back()
@@ -127,12 +128,17 @@ class AsyncRun:
                     while not self._cancelled and not self._reader.take_page():
                         await self._change()
 
-    def _answered(self, key: str, answer: str | SwarmboxError) -> None:
-        if isinstance(answer, SwarmboxError):
-            self._tracker.rejected(key, answer)
-        else:
-            self._tracker.accepted(key, answer)
-            self._lookup.add(answer, behind_cursor=self._resumed or self._tracker.skipped_results)
+    def _accepted(self, ids: dict[str, str]) -> None:
+        for key, sandbox_id in ids.items():
+            self._tracker.accepted(key, sandbox_id)
+        self._lookup.add(
+            *ids.values(), behind_cursor=self._resumed or self._tracker.skipped_results
+        )
+        self._changed.set()
+
+    def _rejected(self, key: str, error: SwarmboxError) -> None:
+        self._tracker.rejected(key, error)
+        self._changed.set()
 
     async def _until_unanswered(self, at_most: int) -> None:
         while self._submitter.unanswered > at_most and not self._cancelled:

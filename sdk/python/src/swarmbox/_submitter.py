@@ -8,8 +8,9 @@ from collections.abc import Callable
 
 from ._errors import Refused, SwarmboxError, Unavailable, from_answer
 from ._proto import api_pb2 as pb
+from ._request import Request, field_head
 from ._scheduler import Manner
-from ._transport import Transport, field, pause_s
+from ._transport import Transport, pause_s
 
 MAX_BATCH_JOBS = 1000
 _MAX_BATCH_BYTES = 1 << 20  # a larger job goes alone
@@ -17,24 +18,25 @@ _BULK_BYTES = 256 << 10
 _MAX_BYTES_IN_FLIGHT = 32 << 20
 # The window is how many creates may be unanswered at once. It follows what the cluster takes, so
 # that a full or busy one is not offered the whole queue over and over.
-_MIN_WINDOW, _MAX_WINDOW = 32, 8000
+_MIN_WINDOW, _MAX_WINDOW = 256, 8000
 _BATCHES_PER_WINDOW = 4
+_GROWTH = 1 / 16  # for each answer. A refusal takes one away, so about this share is refused.
 
 
 class Submitter:
     def __init__(
         self,
         transport: Transport,
-        answered: Callable[[str, str | SwarmboxError], None],
-        changed: Callable[[], None],
+        accepted: Callable[[dict[str, str]], None],
+        rejected: Callable[[str, SwarmboxError], None],
     ) -> None:
-        """`answered` is given each key once, with its sandbox's ID or a final error."""
+        """Each key goes once to `accepted`, with its sandbox's ID, or to `rejected`."""
         self.unanswered = 0
         self._transport = transport
-        self._answered = answered
-        self._changed = changed
-        self._queue: deque[pb.CreateRequest] = deque()
-        self._window = _MAX_WINDOW // 4
+        self._accepted = accepted
+        self._rejected = rejected
+        self._queue: deque[Request] = deque()
+        self._window = _MAX_WINDOW / 4
         self._in_flight = 0
         self._bytes_in_flight = 0
         self._pump_is_due = False
@@ -44,7 +46,7 @@ class Submitter:
         self._last_error: SwarmboxError | None = None
         self._last_progress = 0.0
 
-    def send(self, request: pb.CreateRequest) -> None:
+    def send(self, request: Request) -> None:
         if not self.unanswered:
             self._made_progress()
         self.unanswered += 1
@@ -75,7 +77,7 @@ class Submitter:
     def _pump(self) -> None:
         self._pump_is_due = False
         while self._queue and not (self._stopped or self._transport.closed):
-            count = min(len(self._queue), self._window // _BATCHES_PER_WINDOW, MAX_BATCH_JOBS)
+            count = min(len(self._queue), int(self._window / _BATCHES_PER_WINDOW), MAX_BATCH_JOBS)
             full = self._in_flight + count > self._window
             if full or self._bytes_in_flight > _MAX_BYTES_IN_FLIGHT:
                 return
@@ -84,20 +86,22 @@ class Submitter:
             self._bytes_in_flight += len(encoded)
             self._calls.add(self._transport.spawn(self._offer(batch, encoded)))
 
-    def _take(self, count: int) -> tuple[dict[int, pb.CreateRequest], bytes]:
-        batch: dict[int, pb.CreateRequest] = {}
+    def _take(self, count: int) -> tuple[dict[int, Request], bytes]:
+        batch: dict[int, Request] = {}
         fields: list[bytes] = []
         size_bytes = 0
         for index in range(count):
-            encoded = self._queue[0].SerializeToString()
-            size_bytes += len(encoded)
+            pieces = self._queue[0].pieces()
+            length = sum(map(len, pieces))
+            size_bytes += length
             if batch and size_bytes > _MAX_BATCH_BYTES:
                 break
             batch[index] = self._queue.popleft()
-            fields += field(1, encoded)
+            fields.append(field_head(pb.CreateBatchRequest.REQUESTS_FIELD_NUMBER, length))
+            fields += pieces
         return batch, b"".join(fields)
 
-    async def _offer(self, batch: dict[int, pb.CreateRequest], encoded: bytes) -> None:
+    async def _offer(self, batch: dict[int, Request], encoded: bytes) -> None:
         """Make one call. Each answer is acted on as it comes, so none waits for a slower one."""
         how = Manner(bulk=len(encoded) >= _BULK_BYTES)
         try:
@@ -114,38 +118,39 @@ class Submitter:
                 self._in_flight -= len(batch)
                 self.unanswered -= len(batch)
                 for request in batch.values():
-                    self._answered(request.key, copy.copy(error))
+                    self._rejected(request.key, copy.copy(error))
         self._bytes_in_flight -= len(encoded)
         self._calls.discard(asyncio.current_task())
-        self._changed()
         self._pump()
 
-    def _take_answers(self, batch: dict[int, pb.CreateRequest], some: pb.SomeAnswers) -> None:
-        again: dict[tuple[int, float], tuple[pb.Error, list[pb.CreateRequest]]] = {}
-        settled = 0
+    def _take_answers(self, batch: dict[int, Request], some: pb.SomeAnswers) -> None:
+        again: dict[tuple[int, float], tuple[pb.Error, list[Request]]] = {}
+        ids: dict[str, str] = {}
+        rejected: dict[str, SwarmboxError] = {}
         for index, answer in zip(some.indexes, some.answers, strict=True):
             request = batch.pop(index)
             if sandbox_id := answer.sandbox.id:
-                self._answered(request.key, sandbox_id)
+                ids[request.key] = sandbox_id
             elif (error := answer.error).retryable:
                 alike = again.setdefault((error.code, error.retry_after_s), (error, []))
                 alike[1].append(request)
-                continue
             else:
-                self._answered(request.key, from_answer(error))
-            settled += 1
+                rejected[request.key] = from_answer(error)
+        settled = len(ids) + len(rejected)
         self._in_flight -= settled
         self.unanswered -= settled
-        self._window = min(self._window + (settled + 1) // 2, _MAX_WINDOW)
+        self._window = min(self._window + settled * _GROWTH, _MAX_WINDOW)
         for error, requests in again.values():
             self._send_again(requests, from_answer(error), hold_window=not settled)
         if settled:
             self._made_progress()
-            self._changed()
+            self._accepted(ids)
+            for key, failure in rejected.items():
+                self._rejected(key, failure)
             self._pump()
 
     def _send_again(
-        self, requests: list[pb.CreateRequest], error: SwarmboxError, *, hold_window: bool
+        self, requests: list[Request], error: SwarmboxError, *, hold_window: bool
     ) -> None:
         """If nothing is being accepted, no other job takes their place in the window meanwhile."""
 

@@ -13,15 +13,15 @@ from typing import Literal
 
 from ._errors import Conflict, Expired, SwarmboxError
 from ._proto import api_pb2 as pb
+from ._request import Request, fingerprint, key_of_try
 from ._shelf import Shelf, Shelved
-from ._tags import fingerprint, key_of_try
 from ._types import LossCause, Lost, Outcome, from_result
 
 
 @dataclass(slots=True, eq=False)
 class _Job:
     key: str
-    request: pb.CreateRequest | None
+    request: Request | None
     """Of its latest try. Dropped once the job has an outcome."""
     tries: int = 0
     """After the first."""
@@ -31,7 +31,7 @@ class _Job:
 
 
 class Tracker:
-    def __init__(self, max_reruns: int, send: Callable[[pb.CreateRequest], None]) -> None:
+    def __init__(self, max_reruns: int, send: Callable[[Request], None]) -> None:
         self.ready: deque[Outcome | Shelved | SwarmboxError] = deque()
         self.live: dict[str, _Job] = {}
         """Accepted sandboxes, by ID, of which the feed has said nothing yet."""
@@ -59,7 +59,7 @@ class Tracker:
     def mint_key(self) -> str:
         return f"{self._minted_prefix}-{next(self._minted_numbers)}"
 
-    def add(self, request: pb.CreateRequest) -> None:
+    def add(self, request: Request) -> None:
         self.submitted += 1
         key = request.key
         if key in self._given_keys:
@@ -69,7 +69,8 @@ class Tracker:
             self._given_keys.add(key)
         self.open_jobs += 1
         job = _Job(key, request)
-        if mark := fingerprint(request.tag):
+        if request.tag:
+            mark = fingerprint(request.tag)
             self._by_fingerprint[mark] = job
             if shelved := self.shelf.take(mark, key):
                 self._close(job, "done")
@@ -80,7 +81,6 @@ class Tracker:
     def accepted(self, key: str, sandbox_id: str) -> None:
         job = self._unanswered.pop(key, None)
         early = self._early_results.pop(key, None)
-        cause = self._early_losses.pop(sandbox_id, None)
         if job is None:
             return
         self.live[sandbox_id] = job
@@ -88,8 +88,8 @@ class Tracker:
             self.result(result)
         elif sandbox_id in self._early_kills:
             self._killed(sandbox_id, self._early_kills.pop(sandbox_id))
-        elif cause:
-            self.loss(sandbox_id, cause)
+        elif sandbox_id in self._early_losses:
+            self.loss(sandbox_id, self._early_losses.pop(sandbox_id))
 
     def rejected(self, key: str, error: SwarmboxError) -> None:
         self._early_results.pop(key, None)
@@ -160,7 +160,7 @@ class Tracker:
         else:
             self.skipped_results = True
 
-    def _try(self, job: _Job, request: pb.CreateRequest) -> None:
+    def _try(self, job: _Job, request: Request) -> None:
         self._unanswered[request.key] = job
         self._send(request)
 

@@ -1,7 +1,6 @@
 """gRPC calls to any of several schedulers, with retries and failover."""
 
 import asyncio
-import functools
 import math
 import random
 import time
@@ -26,20 +25,6 @@ _FRESH_S = 0.05
 def pause_s(error: SwarmboxError, failures: int) -> float:
     """As the cluster asks, or else longer after each failure, and never in step with others."""
     return (error.retry_after_s or min(0.01 * 2 ** min(failures, 10), 0.5)) * random.uniform(1, 1.5)
-
-
-def field(number: int, message: bytes) -> tuple[bytes, bytes]:
-    """Return the pieces of a field that holds an encoded message. Joining many copies each once."""
-    return _field_head(number, len(message)), message
-
-
-@functools.lru_cache(maxsize=4096)
-def _field_head(number: int, length: int) -> bytes:
-    head = bytearray((number << 3 | 2,))
-    while length >= 0x80:
-        head.append(length & 0x7F | 0x80)
-        length >>= 7
-    return bytes((*head, length))
 
 
 class Transport:
@@ -68,12 +53,13 @@ class Transport:
         return random.choice(self._schedulers)
 
     async def call_once(
-        self, method: str, request: Message, reply: type[Reply], how: Manner = QUICK
+        self, method: str, request: Message | bytes, reply: type[Reply], how: Manner = QUICK
     ) -> Reply:
-        return await self.pick().call(method, request.SerializeToString(), reply, how)
+        encoded = request if isinstance(request, bytes) else request.SerializeToString()
+        return await self.pick().call(method, encoded, reply, how)
 
     async def call(
-        self, method: str, request: Message, reply: type[Reply], how: Manner = QUICK
+        self, method: str, request: Message | bytes, reply: type[Reply], how: Manner = QUICK
     ) -> Reply:
         """Make a call that is safe to repeat, until it gets an answer or patience runs out."""
         return await self.retry(lambda: self.call_once(method, request, reply, how))

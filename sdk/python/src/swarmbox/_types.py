@@ -33,7 +33,8 @@ class Reason(StrEnum):
 REASONS = {pb.Reason.Value(reason): reason for reason in Reason}
 
 
-@dataclass(frozen=True, slots=True)
+# Jobs and results are not frozen, which would make each several times slower to build.
+@dataclass(slots=True)
 class Job:
     """One sandbox to run. A limit that is left at 0 takes the cluster's default."""
 
@@ -64,7 +65,7 @@ class Job:
     writable_root: bool = False
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True, unsafe_hash=True)
 class Exit:
     """How a program ended."""
 
@@ -85,7 +86,7 @@ class Output:
     stderr: bytes
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True, unsafe_hash=True)
 class ExecResult(Exit):
     """How a command ended, and what it printed."""
 
@@ -95,7 +96,7 @@ class ExecResult(Exit):
     """Output was cut at its limit."""
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Result(ExecResult):
     """What a sandbox's program did, well or badly. This is the thing to score."""
 
@@ -134,37 +135,15 @@ class Page:
 
 
 def to_bytes(data: bytes | str) -> bytes:
-    return data.encode() if isinstance(data, str) else data
+    if isinstance(data, bytes):
+        return data
+    return data.encode() if isinstance(data, str) else bytes(memoryview(data))
 
 
 def to_argv(command: Sequence[str]) -> Sequence[str]:
     if isinstance(command, str):
         raise TypeError(f'a command is a list of arguments, such as ["sh", "-c", {command!r}]')
     return command
-
-
-def to_request(job: Job, run: str, key: str) -> pb.CreateRequest:
-    # A field costs about as much to set empty as full, so the seldom used are looked at first.
-    request = pb.CreateRequest(run=run, key=key, command=to_argv(job.command))
-    if job.stdin:
-        request.stdin = to_bytes(job.stdin)
-    for name, value in job.labels.items():
-        request.labels[name] = value
-    for name, value in job.env.items():
-        request.env[name] = value
-    # Sorted, so that a job built again in another order is still the same request.
-    for path in sorted(job.files):
-        content = to_bytes(job.files[path])
-        request.files.add(path=path, content=content, executable=path in job.executable)
-    if job.output_files:
-        request.output_files.extend(job.output_files)
-    if job.cpu_millis or job.memory_mib:
-        request.cpu_millis, request.memory_mib = job.cpu_millis, job.memory_mib
-    if job.timeout_s or job.max_result_bytes:
-        request.timeout_s, request.max_result_bytes = job.timeout_s, job.max_result_bytes
-    if job.root or job.writable_root:
-        request.root, request.writable_root = job.root, job.writable_root
-    return request
 
 
 def from_result(result: pb.Result, key: str) -> Result:

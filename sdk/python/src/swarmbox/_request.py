@@ -1,0 +1,99 @@
+"""A job as it goes on the wire, and what its tag says to a trainer that resumes.
+
+A feed outlives its keys, so it may hold the result of another program under the same key. A tag
+begins with a fingerprint of the whole request, which tells them apart, and ends with who sent it.
+"""
+
+import functools
+import hashlib
+from collections.abc import Mapping
+
+from ._proto import api_pb2 as pb
+from ._types import Job, to_argv, to_bytes
+
+_FINGERPRINT_BYTES = 16
+_RERUN_MARK = "~rerun"
+_MAX_KEY_BYTES = 512  # the platform's limit
+
+_KEY, _TAG = pb.CreateRequest.KEY_FIELD_NUMBER, pb.CreateRequest.TAG_FIELD_NUMBER
+_STDIN, _FILES = pb.CreateRequest.STDIN_FIELD_NUMBER, pb.CreateRequest.FILES_FIELD_NUMBER
+_CONTENT = pb.File.CONTENT_FIELD_NUMBER
+
+
+@functools.lru_cache(maxsize=1 << 14)
+def field_head(number: int, length: int) -> bytes:
+    """Return what goes before the bytes of a field. A message is its fields, in any order."""
+    head = bytearray()
+    for varint in number << 3 | 2, length:
+        while varint >= 0x80:
+            head.append(varint & 0x7F | 0x80)
+            varint >>= 7
+        head.append(varint)
+    return bytes(head)
+
+
+class Request:
+    """An encoded CreateRequest. It refers to the job's input, which protobuf would copy thrice."""
+
+    __slots__ = ("_pieces", "key", "tag")
+
+    def __init__(self, job: Job, run: str, key: str) -> None:
+        self.key = key
+        self.tag = b""
+        pieces = [_settings(job, run).SerializeToString(deterministic=True)]
+        if job.stdin:
+            stdin = to_bytes(job.stdin)
+            pieces += field_head(_STDIN, len(stdin)), stdin
+        # Sorted, so that a job built again in another order is still the same request.
+        for path in sorted(job.files) if job.files else ():
+            content = to_bytes(job.files[path])
+            file = pb.File(path=path, executable=path in job.executable).SerializeToString()
+            file += field_head(_CONTENT, len(content))
+            pieces += field_head(_FILES, len(file) + len(content)), file, content
+        self._pieces = tuple(pieces)
+        key.encode()  # so that a key which is not text fails here, and not in the background
+
+    @property
+    def labels(self) -> Mapping[str, str]:
+        return pb.CreateRequest.FromString(self._pieces[0]).labels
+
+    def stamp(self, life: bytes) -> None:
+        """Give it a tag. `life` is different each time that a run is opened."""
+        digest = hashlib.sha256()
+        for piece in self.pieces():
+            digest.update(piece)
+        self.tag = digest.digest()[:_FINGERPRINT_BYTES] + life
+
+    def pieces(self) -> tuple[bytes, ...]:
+        key = self.key.encode()
+        pieces = (*self._pieces, field_head(_KEY, len(key)), key)
+        return (*pieces, field_head(_TAG, len(self.tag)), self.tag) if self.tag else pieces
+
+
+def _settings(job: Job, run: str) -> pb.CreateRequest:
+    # A field costs about as much to set empty as full, so the seldom used are looked at first.
+    request = pb.CreateRequest(run=run, command=to_argv(job.command))
+    for name, value in job.labels.items():
+        request.labels[name] = value
+    for name, value in job.env.items():
+        request.env[name] = value
+    if job.output_files:
+        request.output_files.extend(job.output_files)
+    if job.cpu_millis or job.memory_mib:
+        request.cpu_millis, request.memory_mib = job.cpu_millis, job.memory_mib
+    if job.timeout_s or job.max_result_bytes:
+        request.timeout_s, request.max_result_bytes = job.timeout_s, job.max_result_bytes
+    if job.root or job.writable_root:
+        request.root, request.writable_root = job.root, job.writable_root
+    return request
+
+
+def fingerprint(tag: bytes) -> bytes:
+    return tag[:_FINGERPRINT_BYTES]
+
+
+def key_of_try(job_key: str, number: int) -> str:
+    key = f"{job_key}{_RERUN_MARK}{number}"
+    if len(key.encode()) <= _MAX_KEY_BYTES:
+        return key
+    return key_of_try(hashlib.sha256(job_key.encode()).hexdigest(), number)
