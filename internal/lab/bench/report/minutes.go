@@ -6,6 +6,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/lab/bench/plot"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/usage"
+	"github.com/swarmbox/swarmbox/internal/lab/history"
 	"github.com/swarmbox/swarmbox/internal/lab/history/check"
 )
 
@@ -44,30 +45,30 @@ func (r *Report) minuteCharts() []plot.Chart {
 		}
 		return line
 	}
-	charts := []plot.Chart{
-		{Title: "P99 of each minute, in ms", Lines: []plot.Line{
+	roles := slices.Sorted(maps.Keys(r.Sizes))
+	disk := func(s usage.Size) float64 { return s.Disk.LargestMiB }
+	return []plot.Chart{
+		{Title: "P99 of each minute, in ms", Log: true, ByMinute: true, Lines: []plot.Line{
 			latency("to accepted", func(p check.Percentiles) float64 { return p.AcceptP99Ms }),
 			latency("to running", func(p check.Percentiles) float64 { return p.RunningP99Ms }),
 			latency("exit to read", func(p check.Percentiles) float64 { return p.ResultP99Ms }),
 		}},
-		r.sizeChart("Memory in MiB, of each role's largest process", func(s usage.Size) float64 { return s.Memory.LargestMiB }),
-		r.sizeChart("Disk in MiB, of each role's largest directory", func(s usage.Size) float64 { return s.Disk.LargestMiB }),
-		r.sizeChart("Total memory in MiB, by role", func(s usage.Size) float64 { return s.Memory.TotalMiB }),
+		r.sizeChart("Memory in MiB, of each role's largest process", roles, func(s usage.Size) float64 { return s.Memory.LargestMiB }),
+		r.sizeChart("Total memory in MiB, by role", roles, func(s usage.Size) float64 { return s.Memory.TotalMiB }),
+		r.sizeChart("Disk in MiB, of each role's largest node", []string{history.Ledger, history.Worker}, disk),
+		r.sizeChart("Store in MiB", []string{history.Store}, disk),
 	}
-	for i := range charts {
-		charts[i].Log, charts[i].ByMinute = true, true
-	}
-	return charts
 }
 
-func (r *Report) sizeChart(title string, mib func(usage.Size) float64) plot.Chart {
-	chart := plot.Chart{Title: title}
-	for _, name := range slices.Sorted(maps.Keys(r.Sizes)) {
+// sizeChart is not logarithmic, which would hide a slow leak.
+func (r *Report) sizeChart(title string, roles []string, mib func(usage.Size) float64) plot.Chart {
+	chart := plot.Chart{Title: title, ByMinute: true}
+	for _, name := range roles {
 		line := plot.Line{Name: name}
 		for _, size := range r.Sizes[name] {
 			line.Values = append(line.Values, mib(size))
 		}
-		if slices.Max(line.Values) > 0 {
+		if slices.ContainsFunc(line.Values, func(mib float64) bool { return mib > 0 }) {
 			chart.Lines = append(chart.Lines, line)
 		}
 	}
