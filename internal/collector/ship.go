@@ -67,9 +67,9 @@ func (c *collector) Ship(ctx context.Context, req *nodev1.ShipRequest) (*nodev1.
 // isOwnResult says whether a result names the sandbox that it is shipped for. The ledger checks who
 // owns that sandbox but never sees the result, and readers see only the result.
 func (c *collector) isOwnResult(sh *nodev1.Shipment) bool {
-	var result apiv1.Result
+	result, err := segment.Decode(sh.Result)
 	id := sandbox.ID{Cell: uint32(c.Cell), Incarnation: sh.Incarnation, Seq: sh.Exit.Seq}
-	return result.UnmarshalVTUnsafe(sh.Result) == nil && result.Id == id.String() && result.Run == sh.Exit.Run
+	return err == nil && result.Id == id.String() && result.Run == sh.Exit.Run
 }
 
 func (c *collector) enqueue(p parcel) error {

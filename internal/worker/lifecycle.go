@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/collector/segment"
 	"github.com/swarmbox/swarmbox/internal/platform/thrift"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
@@ -131,7 +132,7 @@ func (w *worker) finish(inc *incarnation, b *box, result *apiv1.Result) {
 	}
 	result.Id, result.Run, result.Key, result.Labels, result.Tag = b.id.String(), b.run, b.rawKey, b.labels, b.tag
 	result.AcceptedUs = b.ticket.WonAt.UnixMicro()
-	encoded, _ := result.MarshalVT() // it cannot fail
+	encoded := segment.Encode(result)
 
 	exitsMetric.WithLabelValues(result.Reason.String()).Inc()
 	exit := b.change(apiv1.State_exited)

@@ -1,7 +1,7 @@
 // Package segment is the format of the objects in the result store. It does no I/O.
 //
 // A segment is a line of text that names the format, and then records, sorted by run. A record is
-// a length, a CRC-32C of the length and the result, and an encoded swarmbox.v1.Result, which names
+// a length, a CRC-32C of the length and the result, and a swarmbox.v1.Result (see Encode), which names
 // its own sandbox and run. So any range of whole records can be read and checked alone.
 package segment
 
@@ -66,7 +66,7 @@ func Pack(requests []*nodev1.ShipRequest) ([]byte, []*nodev1.CommitRequest_Entry
 		pieces = append(pieces, Header(it.Result), it.Result)
 		entries[i] = &nodev1.CommitRequest_Entry{
 			Incarnation: it.Incarnation, Exit: it.Exit, Worker: it.worker,
-			Offset: offset, Length: uint32(headerBytes + len(it.Result)),
+			Offset: offset, Length: uint32(headerBytes + len(it.Result)), Size: Size(it.Result),
 		}
 		offset += entries[i].Length
 	}
@@ -95,7 +95,7 @@ func Cut(data []byte) (body, rest []byte, err error) {
 	return data[headerBytes:end], data[end:], nil
 }
 
-// Results decodes a range of whole records. The results share data's memory.
+// Results decodes a range of whole records. The results may share data's memory.
 func Results(data []byte) ([]*apiv1.Result, error) {
 	var results []*apiv1.Result
 	for len(data) > 0 {
@@ -103,8 +103,8 @@ func Results(data []byte) ([]*apiv1.Result, error) {
 		if err != nil {
 			return nil, err
 		}
-		result := &apiv1.Result{}
-		if err := result.UnmarshalVTUnsafe(body); err != nil {
+		result, err := Decode(body)
+		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
 		results, data = append(results, result), rest

@@ -2,10 +2,14 @@ package segment
 
 import (
 	"bytes"
+	"crypto/rand"
+	"encoding/binary"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -48,6 +52,22 @@ func TestAnyFlippedBitOrCutIsNoticed(t *testing.T) {
 	}
 }
 
+func TestAResultIsCompressedOnlyIfThatPaysAndTheIndexHasItsFullSize(t *testing.T) {
+	noise := make([]byte, 20<<10)
+	rand.Read(noise)
+	for shrinks, stdout := range map[bool][]byte{false: noise, true: bytes.Repeat([]byte("PASSED\n"), sandbox.MaxResultBytes/7)} {
+		want := &apiv1.Result{Id: "id", Stdout: stdout}
+		data, entries := Pack([]*nodev1.ShipRequest{{Shipments: []*nodev1.Shipment{{Result: Encode(want)}}}})
+		require.Equal(t, shrinks, len(data) < len(stdout))
+		require.EqualValues(t, want.SizeVT(), entries[0].Size)
+		got, err := Results(data[entries[0].Offset:])
+		require.NoError(t, err)
+		require.True(t, proto.Equal(want, got[0]))
+	}
+	_, err := Decode(binary.AppendUvarint([]byte{squeezed}, 1<<31))
+	require.ErrorContains(t, err, "impossible size")
+}
+
 func FuzzResults(f *testing.F) {
 	data, _ := sample()
 	f.Add(data[len(magic):])
@@ -57,7 +77,7 @@ func FuzzResults(f *testing.F) {
 		// Again behind a good checksum, to reach the decoder of results.
 		packed, _ := Pack([]*nodev1.ShipRequest{{Shipments: []*nodev1.Shipment{{Result: data}}}})
 		_, err := Results(packed[len(magic):])
-		require.Equal(t, new(apiv1.Result).UnmarshalVT(data) == nil, err == nil)
+		require.Equal(t, new(apiv1.Result).UnmarshalVT(data) == nil, err == nil && !isSqueezed(data))
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 )
 
-const recordBytes = 59
+const recordBytes = 63
 
 // Checkpoint encodes the whole state.
 func (s *State) Checkpoint() []byte {
@@ -117,7 +117,7 @@ var le = binary.LittleEndian
 
 func (r *record) appendTo(b []byte) []byte {
 	b = append(le.AppendUint64(le.AppendUint64(b, r.seq), r.specHash), r.key[:]...)
-	for _, n := range [...]uint32{r.run, r.segment, r.offset, r.length, r.closedS, uint32(r.exitCode)} {
+	for _, n := range [...]uint32{r.run, r.segment, r.offset, r.length, r.closedS, uint32(r.exitCode), r.size} {
 		b = le.AppendUint32(b, n)
 	}
 	var resultLost byte
@@ -132,6 +132,6 @@ func decodeRecord(b []byte) record {
 		seq: le.Uint64(b), specHash: le.Uint64(b[8:]), key: sandbox.KeyFrom(b[16:]),
 		run: le.Uint32(b[32:]), segment: le.Uint32(b[36:]), offset: le.Uint32(b[40:]), length: le.Uint32(b[44:]),
 		closedS: le.Uint32(b[48:]), exitCode: int32(le.Uint32(b[52:])),
-		stateByte: b[56], reason: b[57], resultLost: b[58] != 0,
+		size: le.Uint32(b[56:]), stateByte: b[60], reason: b[61], resultLost: b[62] != 0,
 	}
 }

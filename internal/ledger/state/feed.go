@@ -17,15 +17,15 @@ const (
 	volumeItems = 256 << 10
 	// maxTailItems bounds what one call of Tail looks through.
 	maxTailItems = 10_000
-	itemBytes    = 29
+	itemBytes    = 33
 )
 
 // An item is one position of the feed. An entry is an item and those after it that are adjacent.
 type item struct {
-	seq                     uint64
-	incarnation, run        uint32
-	segment, offset, length uint32
-	kind                    itemKind
+	seq                           uint64
+	incarnation, run              uint32
+	segment, offset, length, size uint32
+	kind                          itemKind
 }
 
 type itemKind uint8
@@ -38,7 +38,7 @@ const (
 )
 
 func (r *record) item(incarnation uint32, kind itemKind) item {
-	return item{seq: r.seq, incarnation: incarnation, run: r.run, segment: r.segment, offset: r.offset, length: r.length, kind: kind}
+	return item{seq: r.seq, incarnation: incarnation, run: r.run, segment: r.segment, offset: r.offset, length: r.length, size: r.size, kind: kind}
 }
 
 func (s *State) appendFeed(incarnation uint32, r *record, kind itemKind) {
@@ -191,7 +191,7 @@ func encodeTail(tail []item) []byte {
 	b := make([]byte, 0, len(tail)*itemBytes)
 	for _, it := range tail {
 		b = le.AppendUint64(b, it.seq)
-		for _, n := range [...]uint32{it.incarnation, it.run, it.segment, it.offset, it.length} {
+		for _, n := range [...]uint32{it.incarnation, it.run, it.segment, it.offset, it.length, it.size} {
 			b = le.AppendUint32(b, n)
 		}
 		b = append(b, byte(it.kind))
@@ -214,7 +214,7 @@ func (s *State) restoreTail(encoded []byte) error {
 	for b := range slices.Chunk(encoded, itemBytes) {
 		it := item{
 			seq: le.Uint64(b), incarnation: le.Uint32(b[8:]), run: le.Uint32(b[12:]),
-			segment: le.Uint32(b[16:]), offset: le.Uint32(b[20:]), length: le.Uint32(b[24:]), kind: itemKind(b[28]),
+			segment: le.Uint32(b[16:]), offset: le.Uint32(b[20:]), length: le.Uint32(b[24:]), size: le.Uint32(b[28:]), kind: itemKind(b[32]),
 		}
 		if s.runsByNumber[it.run] == nil || it.segment > s.segmentCount() || it.kind == itemAdjacent && (len(s.tail) == 0 || it.run != last.run) {
 			return errors.New("an entry of its feed is inconsistent")

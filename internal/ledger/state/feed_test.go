@@ -145,6 +145,21 @@ func TestAPositionIsRefusedIfItIsAnotherCellsOrYetToComeOrExpired(t *testing.T) 
 	require.False(t, f.HasSegments())
 }
 
+func TestAListingIsBoundedByWhatItsResultsExpandTo(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	req := &nodev1.CommitRequest{Segment: &nodev1.Segment{}}
+	for i := range uint32(10) {
+		req.Entries = append(req.Entries, &nodev1.CommitRequest_Entry{
+			Incarnation: w.next.Incarnation, Worker: w.info.Name, Exit: change(uint64(i+1), apiv1.State_exited), Offset: 10 * i, Length: 10, Size: 2 << 20,
+		})
+	}
+	c.apply(&ledgerv1.Command{Commit: req})
+	c.State, _ = Restore(testConfig, c.Checkpoint(), c.now)
+	require.Equal(t, []string{"segment 0 at 0+20"}, c.feed())
+	require.EqualValues(t, 2<<20, w.status(1).Result.Bytes())
+}
+
 func TestTheStateKeepsLittleOfAResultOnceItsRecordHasGone(t *testing.T) {
 	f := newBusyFeed(testConfig, func(uint64) string { return fmt.Sprint("run-", rand.N(1000)) })
 	sizeAfter := func(seconds int) float64 {

@@ -21,6 +21,7 @@ type record struct {
 	run      uint32
 	// Where its result is. Segment 0 means nowhere yet.
 	segment, offset, length uint32
+	size                    uint32 // once decoded
 	// When the result was stored or given up on, in seconds of the cell's clock.
 	closedS    uint32
 	exitCode   int32

@@ -30,17 +30,17 @@ func (s *State) commit(req *nodev1.CommitRequest) {
 	if !s.keepSegment(req.Segment, req.Collector) {
 		return
 	}
-	var run, from, to uint32 // the last feed entry, which adjacent results of its run extend
+	var run, to, size uint32 // the last feed entry, which adjacent results of its run extend
 	for _, e := range req.Entries {
 		r := s.store(e, s.segmentCount())
 		if r == nil {
 			continue
 		}
 		kind := itemAdjacent
-		if r.run != run || e.Offset != to || e.Offset+e.Length-from > maxExtentBytes {
-			kind, run, from = itemResult, r.run, e.Offset
+		if r.run != run || e.Offset != to || size+r.size > maxExtentBytes {
+			kind, run, size = itemResult, r.run, 0
 		}
-		to = e.Offset + e.Length
+		to, size = e.Offset+e.Length, size+r.size
 		s.appendFeed(e.Incarnation, r, kind)
 	}
 }
@@ -74,7 +74,8 @@ func (s *State) store(e *nodev1.CommitRequest_Entry, segment uint32) *record {
 	if r.awaitsResult() {
 		s.head.Backlog--
 	}
-	r.segment, r.offset, r.length, r.closedS, r.resultLost = segment, e.Offset, e.Length, s.clockS(), false
+	r.segment, r.offset, r.length, r.size = segment, e.Offset, e.Length, max(e.Size, e.Length)
+	r.closedS, r.resultLost = s.clockS(), false
 	s.head.Counts.Stored++
 	s.runsByNumber[r.run].Counts.Stored++
 	return r
@@ -103,7 +104,7 @@ func (s *State) extent(items []item) *nodev1.Extent {
 	e := &nodev1.Extent{Segment: segment.Name, Collector: segment.Collector, Offset: items[0].offset}
 	for _, it := range items {
 		e.Incarnations, e.Seqs, e.Lengths = append(e.Incarnations, it.incarnation), append(e.Seqs, it.seq), append(e.Lengths, it.length)
-		e.Length += it.length
+		e.Length, e.Size = e.Length+it.length, e.Size+it.size
 	}
 	return e
 }

@@ -25,7 +25,7 @@ const (
 
 // Result reads the one result that an extent holds.
 func (r *Reader) Result(ctx context.Context, cell uint32, extent *nodev1.Extent) (*apiv1.Result, error) {
-	if _, err := budget.Take(ctx, copiesHeld*int(extent.Length)); err != nil {
+	if _, err := budget.Take(ctx, copiesHeld*int(extent.Bytes())); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)

@@ -12,9 +12,12 @@ const (
 // OriginOf shortens a cell's UID to what a cursor carries. It is zero only if that is.
 func OriginOf(cellUID uint64) uint32 { return uint32(cellUID) | uint32(min(cellUID, 1)) }
 
+// Bytes is about how much an extent's results take once they are decoded.
+func (e *Extent) Bytes() int64 { return int64(max(e.GetLength(), e.GetSize())) }
+
 // Bytes is about how much an entry adds to a page.
 func (e *FeedEntry) Bytes() int64 {
-	return int64(e.Results.GetLength()) + idBytes*int64(len(e.Lost)+len(e.ResultLost))
+	return e.Results.Bytes() + idBytes*int64(len(e.Lost)+len(e.ResultLost))
 }
 
 // Fill adds the entries that req asks for, out of all its run's through resp.Position, which it

@@ -2850,7 +2850,7 @@ type Shipment struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint32                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Exit        *Change                `protobuf:"bytes,2,opt,name=exit,proto3" json:"exit,omitempty"`
-	// An encoded swarmbox.v1.Result.
+	// A swarmbox.v1.Result, encoded by package segment.
 	Result        []byte `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3138,9 +3138,11 @@ type Extent struct {
 	// The collector that wrote it, which may still have it in memory.
 	Collector string `protobuf:"bytes,4,opt,name=collector,proto3" json:"collector,omitempty"`
 	// Whose result each record is, and its length, so that a damaged one costs no other.
-	Incarnations  []uint32 `protobuf:"varint,5,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
-	Seqs          []uint64 `protobuf:"varint,6,rep,packed,name=seqs,proto3" json:"seqs,omitempty"`
-	Lengths       []uint32 `protobuf:"varint,7,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
+	Incarnations []uint32 `protobuf:"varint,5,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	Seqs         []uint64 `protobuf:"varint,6,rep,packed,name=seqs,proto3" json:"seqs,omitempty"`
+	Lengths      []uint32 `protobuf:"varint,7,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
+	// What its results take in a page, if that is more than its length.
+	Size          uint32 `protobuf:"varint,8,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3222,6 +3224,13 @@ func (x *Extent) GetLengths() []uint32 {
 		return x.Lengths
 	}
 	return nil
+}
+
+func (x *Extent) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
 }
 
 type ReadResponse struct {
@@ -4192,7 +4201,9 @@ type CommitRequest_Entry struct {
 	Offset      uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length      uint32                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
 	// The worker that shipped it, which must own the incarnation.
-	Worker        string `protobuf:"bytes,5,opt,name=worker,proto3" json:"worker,omitempty"`
+	Worker string `protobuf:"bytes,5,opt,name=worker,proto3" json:"worker,omitempty"`
+	// What the result takes in a page, which is more than its length if it is compressed.
+	Size          uint32 `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4260,6 +4271,13 @@ func (x *CommitRequest_Entry) GetWorker() string {
 		return x.Worker
 	}
 	return ""
+}
+
+func (x *CommitRequest_Entry) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
 }
 
 // Chunk is the part of a volume that has a run's next entries, if it has any.
@@ -4574,7 +4592,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\bR\x05index\"A\n" +
 	"\bSegments\x125\n" +
-	"\bsegments\x18\x01 \x03(\v2\x19.swarmbox.node.v1.SegmentR\bsegments\"\xdd\x01\n" +
+	"\bsegments\x18\x01 \x03(\v2\x19.swarmbox.node.v1.SegmentR\bsegments\"\xf1\x01\n" +
 	"\x06Extent\x123\n" +
 	"\asegment\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\asegment\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
@@ -4582,7 +4600,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\tcollector\x18\x04 \x01(\tR\tcollector\x12\"\n" +
 	"\fincarnations\x18\x05 \x03(\rR\fincarnations\x12\x12\n" +
 	"\x04seqs\x18\x06 \x03(\x04R\x04seqs\x12\x18\n" +
-	"\alengths\x18\a \x03(\rR\alengths\"\"\n" +
+	"\alengths\x18\a \x03(\rR\alengths\x12\x12\n" +
+	"\x04size\x18\b \x01(\rR\x04size\"\"\n" +
 	"\fReadResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"C\n" +
 	"\rRecallRequest\x122\n" +
@@ -4601,17 +4620,18 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\fhas_segments\x18\x03 \x01(\bR\vhasSegments\x12\x1d\n" +
 	"\n" +
 	"file_after\x18\x04 \x01(\x04R\tfileAfter\x12!\n" +
-	"\ffile_through\x18\x05 \x01(\x04R\vfileThrough\"\xc5\x02\n" +
+	"\ffile_through\x18\x05 \x01(\x04R\vfileThrough\"\xd9\x02\n" +
 	"\rCommitRequest\x123\n" +
 	"\asegment\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\asegment\x12\x1c\n" +
 	"\tcollector\x18\x02 \x01(\tR\tcollector\x12?\n" +
-	"\aentries\x18\x03 \x03(\v2%.swarmbox.node.v1.CommitRequest.EntryR\aentries\x1a\x9f\x01\n" +
+	"\aentries\x18\x03 \x03(\v2%.swarmbox.node.v1.CommitRequest.EntryR\aentries\x1a\xb3\x01\n" +
 	"\x05Entry\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12,\n" +
 	"\x04exit\x18\x02 \x01(\v2\x18.swarmbox.node.v1.ChangeR\x04exit\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x16\n" +
-	"\x06worker\x18\x05 \x01(\tR\x06worker\")\n" +
+	"\x06worker\x18\x05 \x01(\tR\x06worker\x12\x12\n" +
+	"\x04size\x18\x06 \x01(\rR\x04size\")\n" +
 	"\x0eCommitResponse\x12\x17\n" +
 	"\atoo_old\x18\x01 \x01(\bR\x06tooOld\"\x9a\x01\n" +
 	"\vFeedRequest\x12\x10\n" +
