@@ -8,13 +8,18 @@ package payload
 
 import (
 	"bytes"
-	_ "embed"
+	"embed"
 	"encoding/binary"
 	"fmt"
-	"os/exec"
+	"os"
+	"path/filepath"
 	"strconv"
-	"strings"
+	"syscall"
 	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/swarmbox/swarmbox/internal/platform/cprogram"
 )
 
 const (
@@ -32,19 +37,39 @@ const (
 	optionSpin       = 2
 )
 
-//go:embed program/payload.c
-var source string
+//go:generate go run generate.go
 
-// Build compiles the program to path, with the machine's C compiler.
+var (
+	//go:embed program/payload.c
+	sources embed.FS
+	//go:embed all:built
+	built embed.FS
+)
+
+// Program is the real payload.
+var Program = cprogram.Program{
+	Name: "payload", Sources: sources, Built: built,
+	Flags: []string{
+		"-O2", "-s", "-static", "-no-pie", "-fno-pie", "-nostdlib", "-ffreestanding", "-fno-stack-protector",
+		"-fno-asynchronous-unwind-tables", "-Wl,-z,noseparate-code,-z,norelro,-z,noexecstack,--build-id=none",
+	},
+}
+
+// Build puts the program at path.
 func Build(path string) error {
-	cc := exec.Command("cc", "-x", "c", "-", "-o", path, "-O2", "-s", "-static", "-no-pie", "-fno-pie", "-nostdlib",
-		"-ffreestanding", "-fno-stack-protector", "-fno-asynchronous-unwind-tables",
-		"-Wl,-z,noseparate-code,-z,norelro,-z,noexecstack,--build-id=none")
-	cc.Stdin = strings.NewReader(source)
-	if out, err := cc.CombinedOutput(); err != nil {
-		return fmt.Errorf("building the payload needs a C compiler, such as gcc: %w: %s", err, out)
+	scratch, err := os.MkdirTemp("", "swarmbox-payload-")
+	if err != nil {
+		return err
 	}
-	return nil
+	defer os.RemoveAll(scratch)
+	program, err := Program.Executable(scratch)
+	if err != nil {
+		return err
+	}
+	// A child that was forked meanwhile would hold it open for writing, and nobody could run it.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	return renameio.WriteFile(path, program, 0o755, renameio.WithTempDir(filepath.Dir(path)))
 }
 
 // Spec is what one payload does.

@@ -186,7 +186,7 @@ func prepareForSlots(slots int) error {
 // loadHelper returns the helper as a sealed file in memory, which no disk has to let us execute
 // and no sandbox can change.
 func loadHelper(cacheDir string) (*os.File, error) {
-	program, err := helper.Program(cacheDir)
+	program, err := helper.Program.Executable(cacheDir)
 	if err != nil {
 		return nil, err
 	}

@@ -16,19 +16,12 @@
 //   - Whoever keeps a deadline waits on nothing that the sandbox can hold (output.c).
 //   - Whoever reports to the worker cannot be signalled by the sandbox, and speaks for any child
 //     that can.
-//
-// `make` compiles it into the binary. A binary from a plain `go build` compiles it on first use.
 package helper
 
 import (
-	"crypto/sha256"
 	"embed"
-	"encoding/hex"
-	"fmt"
-	"io/fs"
-	"os"
-	"os/exec"
-	"path/filepath"
+
+	"github.com/swarmbox/swarmbox/internal/platform/cprogram"
 )
 
 //go:generate go run generate.go
@@ -40,51 +33,8 @@ var (
 	built embed.FS
 )
 
-var flags = []string{"-static", "-pthread", "-O2", "-s", "-Wall", "-Wextra", "-fstack-protector-strong", "-Wl,--gc-sections"}
-
-// Program returns the executable. If it was not built in, it is compiled and kept in cacheDir.
-func Program(cacheDir string) ([]byte, error) {
-	if program, err := built.ReadFile("built/" + name()); err == nil {
-		return program, nil
-	}
-	path, err := Compile(cacheDir)
-	if err != nil {
-		return nil, err
-	}
-	return os.ReadFile(path)
-}
-
-// Compile puts the executable in dir, unless it is there, and returns its path.
-func Compile(dir string) (string, error) {
-	path := filepath.Join(dir, name())
-	if _, err := os.Stat(path); err == nil {
-		return path, nil
-	}
-	work, err := os.MkdirTemp(dir, "compiling-")
-	if err != nil {
-		return "", err
-	}
-	defer os.RemoveAll(work)
-	if err := os.CopyFS(work, sources); err != nil {
-		return "", err
-	}
-	files, _ := fs.Glob(sources, "src/*.c")
-	cc := exec.Command("cc", append(append(files, "-o", "helper"), flags...)...)
-	cc.Dir = work
-	if output, err := cc.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("compile the sandbox helper (install a C compiler, or build with make): %w\n%s", err, output)
-	}
-	return path, os.Rename(filepath.Join(work, "helper"), path)
-}
-
-// name changes with the sources, so that a stale executable is never used.
-func name() string {
-	hash := sha256.New()
-	fmt.Fprint(hash, flags)
-	files, _ := fs.Glob(sources, "src/*")
-	for _, file := range files {
-		content, _ := sources.ReadFile(file)
-		hash.Write(content)
-	}
-	return "helper-" + hex.EncodeToString(hash.Sum(nil)[:8])
+// Program is the helper.
+var Program = cprogram.Program{
+	Name: "helper", Sources: sources, Built: built,
+	Flags: []string{"-static", "-pthread", "-O2", "-s", "-Wall", "-Wextra", "-fstack-protector-strong", "-Wl,--gc-sections"},
 }
