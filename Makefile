@@ -2,15 +2,25 @@ TOOLS := $(CURDIR)/.tools
 export PATH := $(TOOLS):$(PATH)
 # Reports name the commit that was measured, so stamp it in whatever GOFLAGS says.
 IN_GIT := $(shell git rev-parse HEAD >/dev/null 2>&1 && echo true || echo false)
+# Go stamps none in a git worktree, so swarmbox version has its own.
+COMMIT := $(shell git describe --always --abbrev=12 --exclude='*' --dirty=+changes 2>/dev/null)
 
-.PHONY: build demo test test-deps lint go-test generate check-generated clean
+.PHONY: build demo quick test test-deps lint go-test generate check-generated clean
 
 build:
-	go generate ./internal/worker/runtime/linux/helper
-	CGO_ENABLED=0 go build -buildvcs=$(IN_GIT) -o bin/swarmbox ./cmd/swarmbox
+	go generate ./internal/worker/runtime/linux/helper ./internal/lab/payload
+	CGO_ENABLED=0 go build -buildvcs=$(IN_GIT) $(BUILD_FLAGS) -ldflags '$(LINK_FLAGS) -X main.commit=$(COMMIT)' -o bin/swarmbox ./cmd/swarmbox
 
 demo: build
 	bin/swarmbox demo
+
+# quick needs no root, and none of its tests waits on the wall clock: they have no time, or their own.
+QUICK_PACKAGES := claim/... collector/segment ledger/state sandbox scheduler/gateway/runcode scheduler/placement \
+	scheduler/placing timing worker/admission worker/lease lab/bench/report lab/bench/workload lab/history lab/history/check \
+	$(addprefix platform/,batch budget buffers credentials redial topology version wal weigh)
+quick:
+	go test -skip TestSyncedRecordsSurviveAnySequenceOfFaults $(addprefix ./internal/,$(QUICK_PACKAGES)) ./test/imports
+	GOGC=400 go test ./internal/lab/simulation -run TestPromisesHold -seeds 8
 
 # test is everything that must pass, and installs what it needs. It runs as root on Linux.
 test: lint go-test siege fault-test
@@ -71,7 +81,19 @@ $(TOOLS)/%: tools/go.mod
 	@touch $@
 
 clean:
-	rm -rf bin out $(TOOLS)
+	rm -rf bin dist out $(TOOLS)
+
+# release leaves in dist/ what users install, for this machine's architecture. None of it needs a compiler.
+.PHONY: release test-release
+release: BUILD_FLAGS := -trimpath
+release: LINK_FLAGS := -s
+release: build $(TOOLS)/python-build/installed
+	scripts/release $(TOOLS)/python-build/bin/python
+$(TOOLS)/python-build/installed:
+	$(call make_venv,build)
+
+test-release: release
+	scripts/test-release
 
 include sdk/python/rules.mk
 

@@ -28,6 +28,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/lab/history/check"
 	"github.com/swarmbox/swarmbox/internal/lab/history/observer"
 	"github.com/swarmbox/swarmbox/internal/lab/payload"
+	"github.com/swarmbox/swarmbox/internal/platform/version"
 )
 
 const (
@@ -342,19 +343,7 @@ func surveyStore(dir string, into *history.Meta) {
 	})
 }
 
-// commitOf returns the commit that a binary was built from, with "+changes" if its tree had any.
 func commitOf(binary string) string {
-	commit, changes := "unknown", ""
-	info, err := buildinfo.ReadFile(binary)
-	if err != nil {
-		return commit
-	}
-	for _, setting := range info.Settings {
-		if setting.Key == "vcs.revision" {
-			commit = setting.Value[:min(12, len(setting.Value))]
-		} else if setting.Key == "vcs.modified" && setting.Value == "true" {
-			changes = "+changes"
-		}
-	}
-	return commit + changes
+	info, _ := buildinfo.ReadFile(binary) // without it, the commit is unknown
+	return version.Commit(info)
 }

@@ -1,0 +1,23 @@
+// Package version says which Swarmbox a binary is.
+package version
+
+import "runtime/debug"
+
+// Number is also that of the Python SDK, and the latest in CHANGELOG.md.
+const Number = "0.2.0"
+
+// Commit returns the commit that a binary was built from, with "+changes" if its tree had any.
+func Commit(info *debug.BuildInfo) string {
+	commit, changes := "unknown", ""
+	if info == nil {
+		return commit
+	}
+	for _, setting := range info.Settings {
+		if setting.Key == "vcs.revision" {
+			commit = setting.Value[:min(12, len(setting.Value))]
+		} else if setting.Key == "vcs.modified" && setting.Value == "true" {
+			changes = "+changes"
+		}
+	}
+	return commit + changes
+}
