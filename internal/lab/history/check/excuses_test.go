@@ -204,3 +204,13 @@ func otherTimes(s *story) bugs {
 		},
 	}
 }
+
+func TestAnExitThatWentWithItsObserverMayHaveComeJustBeforeTheCrash(t *testing.T) {
+	s := newStory()
+	s.fault("power_loss", 60, 0, s.watch.Workers...)
+	s.tornObserver = true
+	a := s.run("w0", 10, 59.5)
+	a.proc.Finished, a.proc.Alive, a.proc.Gone = 0, 0, 0
+	a.lost(72).Exited = true
+	require.Empty(t, s.judge(t).Violations)
+}

@@ -99,7 +99,7 @@ func (j *judge) delivery(s *sandbox) {
 		switch {
 		case r != nil:
 			j.require(resultInTime, r.At <= due, "a result was read over 60 s late", witness, s.fault(), r)
-		case l != nil && (j.storedBy(w, exit, shipWithin) >= forever || j.mayHaveErased(w, exit) || j.damaged(s, forever)):
+		case l != nil && (j.storedBy(w, exit, shipWithin) >= forever || j.mayHaveErased(s, exit) || j.damaged(s, forever)):
 		case l == nil && due > j.meta.End:
 			// Whether the readers stopped too soon is for the rule below.
 		case due > j.meta.End:

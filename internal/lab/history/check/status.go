@@ -219,8 +219,7 @@ func (j *judge) loss(s *sandbox) {
 		}
 	}
 	if l := first(s.losses); l != nil && l.Exited {
-		exit := s.lastSignOfLife()
-		explained := j.mayHaveTaken(s, min(l.At, j.storedBy(w, exit, shipWithin))) || j.damaged(s, l.At)
+		explained := j.mayHaveTaken(s, min(l.At, j.shippedBy(s))) || j.damaged(s, l.At)
 		j.require(lossExplained, explained, "a result was lost, and no fault explains it", s.accepted, p, s.fault(), l)
 	}
 	if lost.record == nil {

@@ -97,6 +97,15 @@ func (j *judge) storedBy(w *worker, t history.Time, allowed time.Duration) histo
 	return min(w.obstacles.clearFrom(t, resultWithin).Add(resultWithin), w.catchingUp.after(t, allowed)).Add(j.e)
 }
 
+// shippedBy returns when a sandbox's result should no longer be on its worker alone. If nobody saw
+// its end, that may have come at any time.
+func (j *judge) shippedBy(s *sandbox) history.Time {
+	if s.proc == nil || s.proc.Gone == 0 {
+		return forever
+	}
+	return j.storedBy(s.worker, s.proc.Gone, shipWithin)
+}
+
 // lastDeath is the latest that a crash or a fence can end a process. A lease can run out just
 // after its cut has healed, and a crowded host takes a while to kill.
 func lastDeath(f interval) history.Time {
@@ -123,13 +132,13 @@ func (j *judge) mayHaveKilled(s *sandbox, t history.Time) bool {
 	return j.mayHaveTaken(s, t.Add(-harmlessCut)) || j.mayHaveTaken(s, t) && s.worker.crashes.touch(t.Add(-harmlessCut), t.Add(j.e))
 }
 
-// mayHaveErased says whether a worker lost the only copy of a result that it recorded at exit,
+// mayHaveErased says whether a worker lost the only copy of a result that it had recorded by exit,
 // before that should have been stored. An old disk lacks only what is newer than it.
-func (j *judge) mayHaveErased(w *worker, exit history.Time) bool {
-	stored := j.storedBy(w, exit, shipWithin)
-	return slices.ContainsFunc(w.faults, func(f *history.Fault) bool {
+func (j *judge) mayHaveErased(s *sandbox, exit history.Time) bool {
+	stored := j.storedBy(s.worker, exit, shipWithin)
+	return slices.ContainsFunc(s.worker.faults, func(f *history.Fault) bool {
 		age := time.Duration(f.Amount * float64(time.Second))
 		kept := f.Do == "old_disk" && age > 0 && exit.Add(recordWithin+j.e) < f.From.Add(-age)
-		return effectOf(f)&erases != 0 && !kept && f.From <= stored && exit.Add(-recordWithin) <= orForever(f.Until)
+		return effectOf(f)&erases != 0 && !kept && f.From <= stored && s.lastSignOfLife().Add(-recordWithin) <= orForever(f.Until)
 	})
 }
