@@ -54,7 +54,8 @@ type Create struct {
 	stuck    bool // it is the witnesses that held it up, and not a want of room
 	shed     bool
 	lookedUp bool
-	unbound  bool // the look-up found no sandbox
+	unbound  bool            // the look-up found no sandbox
+	expired  *nodev1.Binding // or one that has expired
 }
 
 // A Placer is not safe for concurrent use.
@@ -109,14 +110,26 @@ func (p *Placer) GiveUp(creates []*Create) {
 
 func (c *Create) ended() bool { return c.Winner != nil || c.Error != nil }
 
+// win ends a create, unless its key's sandbox has expired. Such a key may be free a moment later, so
+// another offer of it could still start a new one.
 func (c *Create) win(winner *nodev1.Binding, fresh bool) {
+	if winner.Expired {
+		c.expired, c.unbound = winner, true
+		c.settle()
+		return
+	}
 	c.Winner, c.Fresh = winner, fresh
 	c.end()
 }
 
 // settle refuses a create if nothing more can come of it.
 func (c *Create) settle() {
-	if !c.ended() && c.unbound && len(c.offers) == 0 && !c.paused {
+	switch {
+	case c.ended() || !c.unbound || len(c.offers) > 0 || c.paused:
+	case c.expired != nil && !c.unknown:
+		c.Winner = c.expired
+		c.end()
+	default:
 		c.fail()
 	}
 }

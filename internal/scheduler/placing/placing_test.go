@@ -146,3 +146,23 @@ func TestNothingIsRefusedWhileAWorkerMayYetStartIt(t *testing.T) {
 	s.offers[0].replied(nil, true)
 	require.Equal(t, apiv1.Error_unavailable, c.Error.Code)
 }
+
+func TestAKeyIsNotSaidToHaveExpiredWhileAWorkerMayFindItFree(t *testing.T) {
+	expired := func(o sentOffer) {
+		o.answer(&nodev1.Placement{Winner: &nodev1.Binding{Id: winner.Id, Expired: true}}, 0, plenty)
+	}
+	hedged := func(rest ...func(sentOffer)) *Create {
+		s := newScript(1, 1)
+		c := s.create()
+		s.wait(leastSlow)
+		expired(s.offers[1])
+		require.False(t, c.ended())
+		for i, reply := range rest {
+			reply(s.offers[2*i]) // the first, and one more
+		}
+		return c
+	}
+	require.True(t, hedged(sentOffer.accept).Fresh)
+	require.True(t, hedged(expired).Winner.Expired)
+	require.Equal(t, apiv1.Error_unavailable, hedged(func(o sentOffer) { o.replied(nil, true) }, expired).Error.Code)
+}
