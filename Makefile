@@ -42,12 +42,13 @@ go-test: test-deps
 
 # The fault suites hold the system to deadlines, so they run alone and without the race detector.
 # The short one keeps its filesystems in memory, where no other program can stall them all at once.
+# FAULT_FLAGS="-at-once 6" runs more side by side than one for every two cores.
 .PHONY: fault-test soak fault-deps
 fault-test: fault-deps
-	TMPDIR=$$(scripts/memory-dir) go test -count=1 -timeout 80m -v ./test/faults
+	TMPDIR=$$(scripts/memory-dir) go test -count=1 -timeout 80m -v ./test/faults $(FAULT_FLAGS)
 
 soak: fault-deps weed
-	go test -count=1 -timeout 8h -v ./test/faults -suites scenarios,soak
+	go test -count=1 -timeout 8h -v ./test/faults -suites scenarios,soak $(FAULT_FLAGS)
 
 # This measures a scheduler's memory, which the race detector would multiply.
 .PHONY: siege

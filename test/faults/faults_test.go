@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/cli/cluster/clustertest"
@@ -111,17 +112,19 @@ func waveOf(w *workload.Workload) string {
 	return "steady"
 }
 
+// runWave starts the longest scenarios first, so that none is left to run alone at the end.
 func runWave(t *testing.T, name string, wave []scenario, sideBySide int) {
-	turns := make(chan struct{}, sideBySide)
+	slices.SortStableFunc(wave, func(a, b scenario) int { return cmp.Compare(b.Length(), a.Length()) })
 	t.Run(name, func(t *testing.T) {
+		var running errgroup.Group
+		running.SetLimit(sideBySide)
 		for _, s := range wave {
-			t.Run(s.Name, func(t *testing.T) {
-				t.Parallel()
-				turns <- struct{}{}
-				defer func() { <-turns }()
-				run(t, s.path, s.Workload)
+			running.Go(func() error {
+				t.Run(s.Name, func(t *testing.T) { run(t, s.path, s.Workload) })
+				return nil
 			})
 		}
+		_ = running.Wait() // failures go to t
 	})
 }
 
