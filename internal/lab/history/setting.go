@@ -86,7 +86,7 @@ type Fault struct {
 type Visit struct {
 	Run     string `json:"run"`
 	Resumed bool   `json:"resumed,omitempty"`
-	// CaughtUp is when the reader last sent a read that found nothing new, or began with no cursor.
+	// CaughtUp is when the reader last sent a read that found nothing new, or first began.
 	CaughtUp Time             `json:"caught_up"`
 	At       Time             `json:"at"`
 	Code     apiv1.Error_Code `json:"code,omitempty"`

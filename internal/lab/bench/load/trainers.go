@@ -82,7 +82,7 @@ func (t *trainers) resumeRegularly(ctx, away context.Context, run string, gap fu
 				return
 			case err != nil:
 				t.History.Add(&visit)
-				visit.CaughtUp, cursor = visit.At, "" // as a 410 advises
+				cursor = "" // as a 410 advises. That puts it among the oldest results, so it may get another.
 				ctxtime.Sleep(ctx, minHabitGap)
 			case t.recordResumed(run, page) == 0:
 				visit.CaughtUp, cursor, caughtUp = sent, page.Cursor, true
