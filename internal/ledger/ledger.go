@@ -174,7 +174,8 @@ func write[T any](ctx context.Context, l *ledger, by *lane, command *ledgerv1.Co
 }
 
 func (l *ledger) append(ctx context.Context, commands []*ledgerv1.Command) error {
-	entry, err := (&ledgerv1.Batch{ClockMs: l.clockMs(), Commands: commands}).MarshalVT()
+	clockMs := peek(l, func(s *state.State) int64 { return s.ClockMs(time.Now()) })
+	entry, err := (&ledgerv1.Batch{ClockMs: clockMs, Commands: commands}).MarshalVT()
 	if err != nil {
 		return err
 	}
@@ -182,10 +183,6 @@ func (l *ledger) append(ctx context.Context, commands []*ledgerv1.Command) error
 	err = l.log.Append(ctx, entry)
 	metrics.Ledger.Wrote(len(entry), began, err)
 	return err
-}
-
-func (l *ledger) clockMs() int64 {
-	return peek(l, func(s *state.State) int64 { return s.ClockMs(time.Now()) })
 }
 
 func (l *ledger) leads() bool {

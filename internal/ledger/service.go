@@ -55,8 +55,8 @@ func (l *ledger) Publish(ctx context.Context, req *nodev1.PublishRequest) (*node
 	return resp, nil
 }
 
-func (l *ledger) Clock(context.Context, *apiv1.Empty) (*nodev1.ClockResponse, error) {
-	return &nodev1.ClockResponse{ClockMs: l.clockMs(), Leads: l.leads()}, nil
+func (l *ledger) Clock(context.Context, *apiv1.Empty) (*nodev1.Moment, error) {
+	return peek(l, func(s *state.State) *nodev1.Moment { return s.Now(time.Now()) }), nil
 }
 
 func (l *ledger) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*apiv1.ListRunsResponse, error) {

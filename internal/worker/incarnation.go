@@ -23,6 +23,8 @@ const (
 	// News is published at once, up to this rate.
 	publishesPerS, publishBurst = 4, 4
 	joinTimeout                 = timing.FenceWithin
+	// A publish that overlaps another asks the replicas in quick succession, since any may be the cause.
+	overlapPatience = 20 * time.Millisecond
 	// leaveTimeout bounds each step of a shutdown: shipping what is recorded, and saying goodbye.
 	leaveTimeout = time.Second
 )
@@ -34,14 +36,14 @@ var (
 
 // An incarnation is one unbroken lease, and the sandboxes that live under it.
 type incarnation struct {
-	number    uint32
-	ctx       context.Context // ends with it
-	lease     *lease.Lease
-	enclosure runtime.Enclosure // nil until the first renewal
-	boxes     map[uint64]*box
-	kills     kills
-	published atomic.Uint64 // the number of its latest publish
-	listener  ledgerclient.Listener
+	number     uint32
+	ctx        context.Context // ends with it
+	lease      *lease.Lease
+	enclosure  runtime.Enclosure // nil until the first renewal
+	boxes      map[uint64]*box
+	kills      kills
+	published  atomic.Uint64 // the number of its latest publish
+	heardClock atomic.Int64  // the latest answer to listen
 }
 
 // live runs one incarnation after another, until ctx ends or the worker has drained.
@@ -110,9 +112,9 @@ func (w *worker) keepLease(inc *incarnation) error {
 	defer expiry.Stop()
 	for {
 		heartbeat.Reset(time.Until(inc.lease.Due()))
-		news := w.news
+		news, patience := w.news, ledgerclient.Patience
 		if inc.lease.Unanswered() {
-			news = nil
+			news, patience = nil, overlapPatience
 		}
 		select {
 		case <-inc.ctx.Done():
@@ -133,10 +135,8 @@ func (w *worker) keepLease(inc *incarnation) error {
 				return err
 			}
 		}
-		patience := ledgerclient.Patience
 		if inc.lease.Unanswered() {
-			inc.listener.Ask(inc.ctx, w.ledger)
-			patience = inc.listener.Patience()
+			w.listen(inc)
 		}
 		go w.publish(inc, w.nextPublish(inc), patience, answers)
 	}
@@ -166,7 +166,7 @@ func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
 	spoolBytesMetric.Set(float64(w.spool.Bytes()))
 	req.Stalled = w.pauses.justWoke(time.Now()) || stalled
 	w.keeper.Report(req)
-	req.HeardClockMs = inc.listener.ClockMs()
+	req.HeardClockMs = inc.heardClock.Load()
 	inc.published.Store(req.Number)
 	return req
 }
@@ -188,6 +188,20 @@ func (w *worker) publish(inc *incarnation, req *nodev1.PublishRequest, patience 
 		case answers <- answer{req, resp, err}:
 		case <-ctx.Done():
 		}
+	}
+}
+
+// listen gets proof that the worker can hear its ledger. On a slow network that comes seconds before
+// the acknowledgement, which has to wait for a commit.
+func (w *worker) listen(inc *incarnation) {
+	for _, replica := range w.ledger.ByPreference() {
+		go func() {
+			ctx, cancel := context.WithTimeout(inc.ctx, timing.EchoAge)
+			defer cancel()
+			if now, err := replica.Clock(ctx, &apiv1.Empty{}); err == nil && now.ClockMs > inc.heardClock.Load() {
+				inc.heardClock.Store(now.ClockMs)
+			}
+		}()
 	}
 }
 

@@ -541,7 +541,7 @@ type LedgerClient interface {
 	// Publish reports a worker's changes. Its acknowledgement is the lease.
 	Publish(ctx context.Context, in *PublishRequest, opts ...grpc.CallOption) (*PublishResponse, error)
 	// Clock reads the cell's clock on one replica, without waiting for the others.
-	Clock(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*ClockResponse, error)
+	Clock(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*Moment, error)
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Digest], error)
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
@@ -604,9 +604,9 @@ func (c *ledgerClient) Publish(ctx context.Context, in *PublishRequest, opts ...
 	return out, nil
 }
 
-func (c *ledgerClient) Clock(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*ClockResponse, error) {
+func (c *ledgerClient) Clock(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*Moment, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ClockResponse)
+	out := new(Moment)
 	err := c.cc.Invoke(ctx, Ledger_Clock_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -822,7 +822,7 @@ type LedgerServer interface {
 	// Publish reports a worker's changes. Its acknowledgement is the lease.
 	Publish(context.Context, *PublishRequest) (*PublishResponse, error)
 	// Clock reads the cell's clock on one replica, without waiting for the others.
-	Clock(context.Context, *v1.Empty) (*ClockResponse, error)
+	Clock(context.Context, *v1.Empty) (*Moment, error)
 	Watch(*WatchRequest, grpc.ServerStreamingServer[Digest]) error
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
 	List(context.Context, *ListRequest) (*ListResponse, error)
@@ -871,7 +871,7 @@ func (UnimplementedLedgerServer) Join(context.Context, *JoinRequest) (*JoinRespo
 func (UnimplementedLedgerServer) Publish(context.Context, *PublishRequest) (*PublishResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Publish not implemented")
 }
-func (UnimplementedLedgerServer) Clock(context.Context, *v1.Empty) (*ClockResponse, error) {
+func (UnimplementedLedgerServer) Clock(context.Context, *v1.Empty) (*Moment, error) {
 	return nil, status.Error(codes.Unimplemented, "method Clock not implemented")
 }
 func (UnimplementedLedgerServer) Watch(*WatchRequest, grpc.ServerStreamingServer[Digest]) error {
