@@ -1,7 +1,6 @@
 package etcdlog
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -9,12 +8,10 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
-	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/platform/credentials"
 	"github.com/swarmbox/swarmbox/internal/platform/port"
@@ -71,24 +68,13 @@ func listen(cfg Config, handler http.Handler) (server *http.Server, err error) {
 			return nil, fmt.Errorf("ledger peer port: %w", err)
 		}
 	}
-	listener, err := (&net.ListenConfig{Control: tuneStreams}).Listen(context.Background(), "tcp", cfg.Listen)
+	listener, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("ledger peer port: %w", err)
 	}
-	server, listener = private.Server(listener)
+	server, listener = private.Server(&streamListener{Listener: listener})
 	go server.Serve(listener)
 	return server, nil
-}
-
-// tuneStreams sets what accepted connections inherit. Raft's streams flow from that end.
-func tuneStreams(_, _ string, socket syscall.RawConn) (err error) {
-	controlErr := socket.Control(func(fd uintptr) {
-		// BBR sizes its window by the fastest round trip of the last ten seconds, and so starves a link
-		// that has just slowed. Reno is in every kernel.
-		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
-		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(transferTimeout.Milliseconds()))
-	})
-	return cmp.Or(controlErr, err)
 }
 
 // boundBodies limits what etcd would read whole, however large. A database goes straight to the disk.
