@@ -21,6 +21,8 @@ const (
 	connWindowBytes   = 16 << 20
 	// A connection holds this only while it writes. Larger writes mean fewer system calls.
 	writeBufferBytes = 128 << 10
+	// So many goroutines are kept for handlers, since a new one spends longer growing its stack than working.
+	streamWorkers = 256
 
 	pingEvery = time.Minute
 	// A scheduler that is crowded with strangers keeps newcomers waiting, and trying again loses the place.
@@ -76,6 +78,7 @@ func (n Network) NewPublicServer(options ...grpc.ServerOption) *grpc.Server {
 		grpc.ForceServerCodecV2(codec{}),
 		experimental.BufferPool(buffers.Pool),
 		grpc.WriteBufferSize(writeBufferBytes),
+		grpc.NumStreamWorkers(streamWorkers),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(connWindowBytes),
