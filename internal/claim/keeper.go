@@ -14,6 +14,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/claim/witness"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/platform/favour"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -162,6 +163,7 @@ func (k *Keeper) serve(ctx context.Context, panel *nodev1.Panel) {
 		k.persist(ctx, "freeing its map", func() error { return k.witness.Retire(panel) })
 		return
 	}
+	defer favour.Self()() // every create of the cell waits for it
 	catchUp := catchUp{keeper: k, began: time.Now()}
 	if !k.persist(ctx, "catching up", func() error { return catchUp.try(ctx, panel.Epoch) }) {
 		return

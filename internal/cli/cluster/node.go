@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +11,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/swarmbox/swarmbox/internal/platform/favour"
 )
 
 const (
@@ -111,21 +112,9 @@ func (n *Node) spawn() (*exec.Cmd, error) {
 		return nil, err
 	}
 	if n.Role == Ledger || n.Role == Scheduler {
-		Favour(cmd.Process.Pid)
+		favour.Session(cmd.Process.Pid)
 	}
 	return cmd, nil
-}
-
-// Favour gives a process's session a larger share of a busy machine, unless it has been given another
-// share already. One among a thousand workers' is too small for what serves them all. This needs root,
-// and a kernel that groups sessions; without them there is nothing to do.
-func Favour(pid int) (undo func()) {
-	path := fmt.Sprintf("/proc/%d/autogroup", pid)
-	if now, _ := os.ReadFile(path); !bytes.HasSuffix(now, []byte(" nice 0\n")) {
-		return func() {}
-	}
-	_ = os.WriteFile(path, []byte("-15"), 0)
-	return func() { _ = os.WriteFile(path, []byte("0"), 0) }
 }
 
 // Kill ends the process with SIGKILL, and returns when it is gone.
