@@ -225,6 +225,12 @@ func (r *run) offer(ctx context.Context) error {
 	for _, n := range r.rig.Role(cluster.Scheduler) {
 		config.Schedulers = append(config.Schedulers, load.Scheduler{Name: n.Name, Address: n.Address})
 	}
+	var err error
+	if r.rig.TLS {
+		if config.CAFile, config.Token, err = cluster.CredentialsIn(r.rig.Dir).ClientSettings(); err != nil {
+			return err
+		}
+	}
 	generator, err := load.New(ctx, config)
 	if err != nil {
 		return err

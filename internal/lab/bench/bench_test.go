@@ -87,7 +87,7 @@ func TestAMissedLimitOrAFaultLeftOutFailsTheRun(t *testing.T) {
 	require.NoError(t, err)
 	var progress bytes.Buffer
 	r, err := bench.Run(t.Context(), bench.Config{
-		Workload: w, Cluster: cluster.Config{Binary: clustertest.Binary(t)}, Dir: clustertest.Dir(t), Progress: &progress,
+		Workload: w, Cluster: cluster.Config{Binary: clustertest.Binary(t), Plan: cluster.Plan{TLS: true}}, Dir: clustertest.Dir(t), Progress: &progress,
 	})
 	require.NoError(t, err, &progress)
 	require.False(t, r.Passed)
