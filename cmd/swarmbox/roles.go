@@ -53,7 +53,7 @@ func (n *node) command(role, short string, run func(context.Context) error) *cob
 			return err
 		}
 		defer n.listener.Close()
-		thrift.Start(thrift.Options{Blocks: role != "scheduler"})
+		thrift.Start(thrift.Options{Blocks: role != "scheduler", Crowded: role == "worker"})
 		return run(cmd.Context())
 	}
 	flags := cmd.Flags()

@@ -15,9 +15,10 @@ const (
 	shrinkAfter = 3 * time.Second
 
 	// The heap may grow by what is allocated in collectEvery, within these bounds.
-	collectEvery      = 4 * time.Second
-	maxSpareHeapBytes = 48 << 20
-	maxGCPercent      = 800
+	collectEvery          = 4 * time.Second
+	maxSpareHeapBytes     = 48 << 20
+	crowdedSpareHeapBytes = 8 << 20
+	maxGCPercent          = 800
 	// leastHeapBytes is what the runtime takes a smaller heap to be.
 	leastHeapBytes = 4 << 20
 )
@@ -55,7 +56,11 @@ func (p *plan) update(now usage) {
 	if now.at.Sub(p.since) >= shrinkAfter {
 		p.setting, p.peak, p.since = p.peak, setting{}, now.at
 	}
-	p.gcPercent = min(p.gcPercent, p.percentFor(maxSpareHeapBytes, now.live)) // the heap may have grown
+	most := maxSpareHeapBytes
+	if p.options.Crowded {
+		most = crowdedSpareHeapBytes
+	}
+	p.gcPercent = min(p.gcPercent, p.percentFor(float64(most), now.live)) // the heap may have grown
 }
 
 func (s setting) atLeast(other setting) setting {

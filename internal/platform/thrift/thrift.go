@@ -33,6 +33,8 @@ var (
 type Options struct {
 	// Blocks is set if it waits in system calls, such as fsync, which take a thread but no CPU.
 	Blocks bool
+	// Crowded is set if a machine may have a thousand like it, whose spare heaps would add up.
+	Crowded bool
 }
 
 // Start takes charge of the whole process, until stop puts it back as it was. GOMAXPROCS becomes the

@@ -46,6 +46,10 @@ func TestSpareHeapIsBounded(t *testing.T) {
 	require.Equal(t, maxGCPercent, p.gcPercent)
 	spend(p, leastLookGap, 0, 1<<30, maxSpareHeapBytes)
 	require.Equal(t, 100, p.gcPercent, "nor does one with a large heap")
+
+	p = newPlan(Options{Crowded: true}, 1, 100, usage{})
+	spend(p, leastLookGap, 0, 1<<30, 2<<20)
+	require.Equal(t, 200, p.gcPercent)
 }
 
 func TestMessagesDriveItUntilItIsStopped(t *testing.T) {
