@@ -21,7 +21,8 @@ const (
 	// A call that has taken probeAfter makes the client ask its scheduler something trivial. If
 	// nothing at all comes back in Config.SilentAfter, the scheduler is silent and its calls fail over.
 	// Failing over on slowness alone would double the load on a cluster that is merely busy.
-	probeAfter = 30 * time.Millisecond
+	probeAfter    = 30 * time.Millisecond
+	sharedLookout = probeAfter / 4
 	// secondChance is for when it was this process that stalled, with the answer waiting unread.
 	secondChance = 10 * time.Millisecond
 	// A call that is still unanswered asks again this often.
@@ -53,6 +54,9 @@ type scheduler struct {
 	heard   atomic.Uint64
 	probing atomic.Bool
 	spell   atomic.Pointer[spell]
+
+	mu      sync.Mutex // guards the lookouts
+	lookout *lookout   // the latest
 }
 
 // A spell is a time in which a scheduler answers. It ends when the scheduler is found silent.
@@ -106,11 +110,7 @@ func (c *Client) pick(last *scheduler) (*scheduler, context.Context) {
 func (s *scheduler) watch(ctx context.Context, wait, timeout time.Duration, request func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, wait+timeout)
 	defer cancel()
-	defer time.AfterFunc(wait+probeAfter+s.pool.slack(), func() {
-		for s.probe(); ctxtime.Sleep(ctx, probeAgainAfter); {
-			s.probe()
-		}
-	}).Stop()
+	defer s.release(s.lookoutFor(wait))
 	err := request(ctx)
 	if err == nil {
 		s.heard.Add(1)
@@ -118,6 +118,41 @@ func (s *scheduler) watch(ctx context.Context, wait, timeout time.Duration, requ
 		s.fallSilent()
 	}
 	return err
+}
+
+// A lookout probes a scheduler while some calls go unanswered. Those that begin together share one.
+type lookout struct {
+	due   time.Time
+	calls int
+	timer *time.Timer
+}
+
+func (s *scheduler) lookoutFor(wait time.Duration) *lookout {
+	after := wait + probeAfter + s.pool.slack()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	due, l := time.Now().Add(after), s.lookout
+	if l == nil || l.calls == 0 || due.Sub(l.due).Abs() > sharedLookout {
+		l = &lookout{due: due}
+		l.timer = time.AfterFunc(after, func() {
+			s.probe()
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			if l.calls > 0 {
+				l.timer.Reset(probeAgainAfter)
+			}
+		})
+	}
+	s.lookout, l.calls = l, l.calls+1
+	return l
+}
+
+func (s *scheduler) release(l *lookout) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if l.calls--; l.calls == 0 {
+		l.timer.Stop()
+	}
 }
 
 // connectionFailed tells gRPC's own error from one that a scheduler sent.
@@ -134,7 +169,7 @@ func (s *scheduler) probe() {
 	}
 	defer s.probing.Store(false)
 	heard, p := s.heard.Load(), s.pool
-	if !s.answers(p.silentAfter+p.slack()) && s.heard.Load() == heard && !s.answers(secondChance+p.slack()) {
+	if !s.answers(p.silentAfter+p.slack()) && s.heard.Load() == heard && !s.answers(secondChance+p.slack()) && s.heard.Load() == heard {
 		s.fallSilent()
 	}
 }

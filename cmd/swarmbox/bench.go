@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"time"
@@ -73,7 +74,7 @@ history. It fails on a broken promise, a missed expectation or a fault that it c
 		}
 		config.Progress = cmd.ErrOrStderr()
 		debug.SetGCPercent(benchGCPercent)
-		config.BeforeCheck = thrift.Start(thrift.Options{}) // the check gets every thread back
+		config.BeforeCheck = fitRuntimeTo(config.Workload) // the check gets every thread back
 		result, err := bench.Run(cmd.Context(), config)
 		if err != nil {
 			return err
@@ -146,5 +147,20 @@ func reportFlags(flags *pflag.FlagSet) func(*cobra.Command, *report.Report) erro
 			return exitError{code: 1}
 		}
 		return err
+	}
+}
+
+// fitRuntimeTo keeps a load frugal, unless it has a flood: that comes all at once, and a load that had
+// yet to grow its threads and its heap would begin far behind.
+func fitRuntimeTo(w *workload.Workload) (undo func()) {
+	if peak, _ := w.PeakPhase(); !peak.Flood {
+		return thrift.Start(thrift.Options{})
+	}
+	const floodThreads, spareHeapBytes = 12, 256 << 20
+	threads := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), floodThreads))
+	ballast := make([]byte, spareHeapBytes) // it is never touched, but makes collections rarer
+	return func() {
+		runtime.KeepAlive(ballast)
+		runtime.GOMAXPROCS(threads)
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/lab/bench"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/load"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/report"
-	"github.com/swarmbox/swarmbox/internal/platform/thrift"
 )
 
 const historyFlagHelp = "this machine's directory of history files"
@@ -90,7 +89,7 @@ func benchLoadCommand() *cobra.Command {
 		}
 		shard.Start, shard.Progress = time.Unix(*start, 0), cmd.ErrOrStderr()
 		debug.SetGCPercent(benchGCPercent)
-		thrift.Start(thrift.Options{})
+		fitRuntimeTo(shard.Workload)
 		return shard.Run(cmd.Context())
 	}
 	return requireFlags(cmd, "url", "start", "history")

@@ -19,9 +19,10 @@ const (
 
 	extension = ".history"
 	// A file is a sequence of blocks: bucket (2 bytes), length of body (4), CRC of body (4), body.
-	headerBytes   = 10
-	flushBytes    = 32 << 10
-	maxBlockBytes = 64 << 20
+	headerBytes     = 10
+	flushBytes      = 32 << 10
+	maxBlockBytes   = 64 << 20
+	maxPendingBytes = 128 << 20
 	// FlushInterval bounds what is lost when a writer's machine dies.
 	FlushInterval = time.Second
 	minStall      = time.Second
@@ -47,9 +48,14 @@ type Writer struct {
 	}
 	stop, stopped chan struct{}
 
-	mu   sync.Mutex // taken after a bucket's lock
-	file *os.File
-	err  error
+	// Blocks wait in memory, so that a slow disk does not hold up the calls that are being timed.
+	writing sync.Mutex // taken before mu
+	file    *os.File
+	spare   []byte
+
+	mu      sync.Mutex // taken after a bucket's lock
+	pending []byte
+	err     error
 }
 
 // NewWriter starts a new file in dir, whose name begins with source.
@@ -125,12 +131,29 @@ func (w *Writer) writeBlock(bucket int) {
 	binary.LittleEndian.PutUint32(b.buf[2:], uint32(len(body)))
 	binary.LittleEndian.PutUint32(b.buf[6:], checksum(bucket, body))
 	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.err == nil {
-		_, err := w.file.Write(b.buf)
-		w.err = errors.Join(b.err, err)
+	w.pending, w.err, b.buf = append(w.pending, b.buf...), cmp.Or(w.err, b.err), b.buf[:0]
+	full := len(w.pending) > maxPendingBytes
+	if w.mu.Unlock(); full {
+		w.writePending()
 	}
-	b.buf = b.buf[:0]
+}
+
+func (w *Writer) writePending() {
+	w.writing.Lock()
+	defer w.writing.Unlock()
+	w.mu.Lock()
+	w.pending, w.spare = w.spare[:0], w.pending
+	err := w.err
+	if w.mu.Unlock(); err == nil {
+		_, err = w.file.Write(w.spare)
+		w.fail(err)
+	}
+}
+
+func (w *Writer) fail(err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.err = cmp.Or(w.err, err)
 }
 
 // Flush hands all that has been added to the kernel.
@@ -140,6 +163,7 @@ func (w *Writer) Flush() {
 		w.writeBlock(i)
 		w.buckets[i].Unlock()
 	}
+	w.writePending()
 }
 
 func (w *Writer) flushRegularly() {
@@ -152,11 +176,7 @@ func (w *Writer) flushRegularly() {
 			return
 		}
 		w.Flush()
-		if err := w.file.Sync(); err != nil {
-			w.mu.Lock()
-			w.err = cmp.Or(w.err, err)
-			w.mu.Unlock()
-		}
+		w.fail(w.file.Sync())
 		if took := clock.Now().Sub(due); took > minStall {
 			w.Add(&Stall{Source: w.name, At: due, Length: took})
 		}

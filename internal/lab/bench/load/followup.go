@@ -81,13 +81,13 @@ func (g *Generator) followUp(ctx context.Context, stop <-chan struct{}) {
 		for _, t := range due {
 			if t.kill != "" {
 				j := g.job(d, t.seq)
-				g.spawn(func() { g.kill(ctx, history.Kill{Run: j.run, Key: j.spec.Key, ID: t.kill}) })
+				g.spawn(ctx, func(ctx context.Context) { g.kill(ctx, history.Kill{Run: j.run, Key: j.spec.Key, ID: t.kill}) })
 			} else {
 				retries = append(retries, g.retryOf(d, rng, t.seq))
 			}
 		}
 		for batch := range slices.Chunk(retries, maxCreateBatch) {
-			g.spawn(func() { g.settle(ctx, g.insistent, batch, now) })
+			g.spawn(ctx, func(ctx context.Context) { g.settle(ctx, g.insistent, batch, now) })
 		}
 		select {
 		case <-stop:

@@ -20,7 +20,10 @@ const (
 	// falls behind and says so; latencies still count from the intended times.
 	maxCallsInFlight = 50_000
 	// maxIdleCallers bounds the goroutines that are kept between calls, with their grown stacks.
-	maxIdleCallers = 2000
+	maxIdleCallers = 10_000
+	// maxUnstarted bounds the calls that wait for a thread. A generator that is behind would otherwise
+	// start thousands before it read any answer, and take its schedulers for silent.
+	maxUnstarted = 256
 )
 
 // Config is the same for every shard of a load, but for Shard, History and Clock.
@@ -59,7 +62,8 @@ type Generator struct {
 	lastExit atomic.Int64
 
 	inFlight    chan struct{}
-	idleCallers chan chan func()
+	unstarted   chan struct{}
+	idleCallers chan chan func(context.Context)
 	// calls are creates and kills, which must be settled before the end. helpers run until then.
 	calls, helpers sync.WaitGroup
 }
@@ -69,7 +73,10 @@ func New(ctx context.Context, config Config) (*Generator, error) {
 	if config.Shard < 0 || config.Shard >= config.Shards {
 		return nil, fmt.Errorf("there is no shard %d of %d", config.Shard, config.Shards)
 	}
-	g := &Generator{Config: config, inFlight: make(chan struct{}, maxCallsInFlight), idleCallers: make(chan chan func(), maxIdleCallers)}
+	g := &Generator{
+		Config: config, inFlight: make(chan struct{}, maxCallsInFlight), unstarted: make(chan struct{}, maxUnstarted),
+		idleCallers: make(chan chan func(context.Context), maxIdleCallers),
+	}
 	for i := range g.Workload.Runs.Count {
 		g.runs = append(g.runs, fmt.Sprintf("%s-run%d", g.Tag, i))
 	}
@@ -129,26 +136,30 @@ func (g *Generator) offer(ctx context.Context, start time.Time) {
 		if !ctxtime.Sleep(ctx, time.Until(intended)) {
 			return
 		}
-		g.spawn(func() { g.offerBatch(ctx, firstSeq, call.Creates, g.Clock.At(intended)) })
+		g.spawn(ctx, func(ctx context.Context) { g.offerBatch(ctx, firstSeq, call.Creates, g.Clock.At(intended)) })
 	}
 	ctxtime.Sleep(ctx, time.Until(start.Add(g.Workload.Length())))
 }
 
-// spawn makes a call in the background, once there is room for it.
-func (g *Generator) spawn(call func()) {
+// spawn makes a call in the background, once there is room for it. Every call must have the same ctx.
+func (g *Generator) spawn(ctx context.Context, call func(context.Context)) {
 	g.inFlight <- struct{}{}
+	g.unstarted <- struct{}{}
 	g.calls.Add(1)
 	select {
 	case caller := <-g.idleCallers:
 		caller <- call
 	default:
-		go g.keepCalling(call)
+		go g.keepCalling(ctx, call)
 	}
 }
 
-func (g *Generator) keepCalling(call func()) {
-	for next := make(chan func(), 1); call != nil; call = <-next {
-		call()
+func (g *Generator) keepCalling(ctx context.Context, call func(context.Context)) {
+	ctx, cancel := context.WithCancel(ctx) // or all calls would queue for the lock of one context
+	defer cancel()
+	for next := make(chan func(context.Context), 1); call != nil; call = <-next {
+		<-g.unstarted
+		call(ctx)
 		<-g.inFlight
 		select {
 		case g.idleCallers <- next:

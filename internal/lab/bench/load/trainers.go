@@ -51,7 +51,7 @@ func (t *trainers) gaps(of workload.Distribution, stream int) func() time.Durati
 
 func (t *trainers) killRegularly(ctx context.Context, run string, start time.Time, gap func() time.Duration) {
 	for at := gap(); at < t.Workload.Length() && ctxtime.Sleep(ctx, time.Until(start.Add(at))); at += gap() {
-		t.spawn(func() {
+		t.calls.Go(func() {
 			killing, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()
 			t.kill(killing, history.Kill{Run: run})

@@ -76,3 +76,11 @@ func TestSchedulersThatBeganBeforeTheFleetUseAllOfIt(t *testing.T) {
 		require.Less(t, o.ToStart(99), 100*ms)
 	})
 }
+
+func TestSoDoesAFewWorkersFleetUnderAFloodOfSingles(t *testing.T) {
+	s := Scenario{Schedulers: 2, Cells: 1, Workers: []Group{{6, 1000}}, Hosts: 1, Lifetime: 5 * second, Phases: []Phase{steady(5*second, 18_000, 1)}}
+	check(t, s, func(t *testing.T, o *Outcome) {
+		require.Less(t, o.ToAnswer(99), 100*ms)
+		require.Greater(t, o.StartedPerS(2*second, 5*second), 0.9*6000/5)
+	})
+}
