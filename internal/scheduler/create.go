@@ -1,13 +1,13 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler/placing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
-	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 const (
@@ -57,7 +57,7 @@ func (s *Scheduler) CreateStream(req *apiv1.CreateBatchRequest, stream apiv1.Swa
 type create struct {
 	placing.Create
 	index  uint32
-	answer *apiv1.Answer // nil until all is known
+	answer *apiv1.Answer
 }
 
 // createAll sends one answer for each request, as they come, unless it fails as a whole.
@@ -90,12 +90,16 @@ func (s *Scheduler) createAll(ctx context.Context, specs []*sandbox.Spec, send f
 	defer time.AfterFunc(callTimeout, giveUp).Stop()
 
 	for left := len(specs); left > 0; {
-		some := s.gather(ctx, ended, left)
-		err := ctx.Err()
-		if left -= len(some.Answers); err == nil {
-			err = send(some)
+		var ready, retries []*create
+		for _, c := range gather(ctx, ended, left) {
+			left--
+			if c.makeAnswer(); c.answer.Sandbox.GetStale() {
+				retries = append(retries, c)
+			} else {
+				ready = append(ready, c)
+			}
 		}
-		if err != nil {
+		if err := cmp.Or(ctx.Err(), sendAnswers(ready, send), sendAnswers(s.findStates(ctx, retries), send)); err != nil {
 			giveUp()
 			return err
 		}
@@ -103,40 +107,37 @@ func (s *Scheduler) createAll(ctx context.Context, specs []*sandbox.Spec, send f
 	return nil
 }
 
-// gather waits for an answer, and then briefly for the rest.
-func (s *Scheduler) gather(ctx context.Context, ended chan *create, left int) *apiv1.SomeAnswers {
-	some := &apiv1.SomeAnswers{}
-	var retries []*create
-	var due <-chan time.Time
-	for len(some.Answers) < left {
-		if len(retries) > 0 && len(ended) == 0 {
-			go s.findStates(ctx, retries, ended)
-			retries = nil
-		}
-		if due == nil && len(some.Answers) > 0 {
+// gather waits for a create to end, and then briefly for the rest.
+func gather(ctx context.Context, ended <-chan *create, left int) (creates []*create) {
+	for due := (<-chan time.Time)(nil); len(creates) < left; {
+		if due == nil && len(creates) > 0 {
 			due = time.After(answerLinger)
 		}
 		select {
 		case c := <-ended:
-			if c.answer == nil && c.makeAnswer() {
-				retries = append(retries, c)
-			} else {
-				some.Indexes, some.Answers = append(some.Indexes, c.index), append(some.Answers, c.answer)
-			}
+			creates = append(creates, c)
 		case <-due:
-			left = 0
+			return creates
 		case <-ctx.Done():
-			left = 0
+			return nil
 		}
 	}
-	if len(retries) > 0 {
-		go s.findStates(ctx, retries, ended)
-	}
-	return some
+	return creates
 }
 
-// makeAnswer reports whether the create is a retry, whose sandbox's state has yet to be found.
-func (c *create) makeAnswer() (retry bool) {
+func sendAnswers(creates []*create, send func(*apiv1.SomeAnswers) error) error {
+	if len(creates) == 0 {
+		return nil
+	}
+	some := &apiv1.SomeAnswers{}
+	for _, c := range creates {
+		some.Indexes, some.Answers = append(some.Indexes, c.index), append(some.Answers, c.answer)
+	}
+	return send(some)
+}
+
+// makeAnswer leaves a retry's sandbox stale, with its state yet to be found.
+func (c *create) makeAnswer() {
 	c.answer = &apiv1.Answer{Error: c.Error, Attempts: c.Attempts}
 	switch {
 	case c.Winner == nil:
@@ -152,12 +153,13 @@ func (c *create) makeAnswer() (retry bool) {
 		if c.Fresh {
 			c.answer.Sandbox.State = apiv1.State_accepted
 		}
-		return !c.Fresh
 	}
-	return false
 }
 
-func (s *Scheduler) findStates(ctx context.Context, retries []*create, ended chan<- *create) {
+func (s *Scheduler) findStates(ctx context.Context, retries []*create) []*create {
+	if len(retries) == 0 {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, retryStatusTimeout)
 	defer cancel()
 	ids := make([]string, len(retries))
@@ -165,17 +167,13 @@ func (s *Scheduler) findStates(ctx context.Context, retries []*create, ended cha
 		ids[i] = c.answer.Sandbox.Id
 	}
 	for i, status := range s.statuses(ctx, ids, retryStatusTimeout/4) {
-		retries[i].takeStatus(status)
-		ended <- retries[i]
+		switch c := retries[i]; {
+		case status.Sandbox != nil:
+			status.Sandbox.Run, status.Sandbox.Labels = c.Spec.Run, c.Spec.Labels // unknown to the ledger until it starts
+			c.answer.Sandbox = status.Sandbox
+		case status.Error.GetCode() == apiv1.Error_expired:
+			c.answer.Sandbox, c.answer.Error = nil, status.Error
+		}
 	}
-}
-
-func (c *create) takeStatus(status *nodev1.Status) {
-	switch {
-	case status.Sandbox != nil:
-		status.Sandbox.Run, status.Sandbox.Labels = c.Spec.Run, c.Spec.Labels // unknown to the ledger until it starts
-		c.answer.Sandbox = status.Sandbox
-	case status.Error.GetCode() == apiv1.Error_expired:
-		c.answer.Sandbox, c.answer.Error = nil, status.Error
-	}
+	return retries
 }

@@ -37,8 +37,7 @@ type lane struct {
 	heldSince, heldAt time.Time
 	full              bool   // when it last advanced, it was left with no window to spare
 	last              *offer // the latest, until it is answered
-	wakeAt            time.Time
-	stopWaking        func()
+	waking            bool
 
 	toLookUp []*Create
 	looking  *lookUp // the latest, until it is answered or old
@@ -73,9 +72,6 @@ func (l *lane) window(now time.Time) int {
 // advance offers what the window allows, and sheds what should wait no longer.
 func (l *lane) advance() {
 	now := l.world.Now()
-	if l.full {
-		l.heldAt = now
-	}
 	for len(l.queue) > 0 {
 		n := min(len(l.queue), l.window(now)-l.out)
 		if n <= 0 || n < company && now.Before(l.companyUntil()) {
@@ -98,7 +94,14 @@ func (l *lane) advance() {
 		excess++
 	}
 	l.shed(l.take(excess))
-	l.setAlarm(now, longest)
+
+	if len(l.queue) > 0 && !l.waking { // in case no reply comes first
+		wait := l.companyUntil().Sub(now)
+		if l.waking = true; wait <= 0 {
+			wait = target / 2
+		}
+		l.world.After(wait, func() { l.waking = false; l.advance() })
+	}
 }
 
 func (l *lane) take(n int) (first []*Create) {
@@ -142,26 +145,4 @@ func (l *lane) retryAfter() time.Duration {
 	now := l.world.Now()
 	crowd := l.arrived.at(now) / (l.placed.at(now) + 1)
 	return min(time.Duration(max(1, crowd)*float64(target)), patience)
-}
-
-// setAlarm sees to it that the queue is looked at again, if no reply comes first.
-func (l *lane) setAlarm(now time.Time, longest time.Duration) {
-	var at time.Time
-	if len(l.queue) > 0 {
-		if at = l.companyUntil(); !at.After(now) {
-			at = l.queue[0].cameAt.Add(longest)
-		}
-	}
-	if l.stopWaking != nil {
-		if !at.IsZero() && !at.Before(l.wakeAt) {
-			return
-		}
-		l.stopWaking()
-	}
-	if l.wakeAt, l.stopWaking = at, nil; !at.IsZero() {
-		l.stopWaking = l.world.After(at.Sub(now), func() {
-			l.stopWaking = nil
-			l.advance()
-		})
-	}
 }

@@ -101,7 +101,7 @@ func TestSinglesThatComeWhileAnOfferIsOutShareTheNext(t *testing.T) {
 	require.Len(t, s.offers[1].Specs, 4)
 
 	s.create()
-	s.wait(2 * s.usual)
+	s.wait(20 * time.Millisecond)
 	require.Len(t, s.offers, 3, "nor does any wait long for a silent worker")
 }
 
