@@ -6,6 +6,7 @@
 //	startbench memory   what an idle sandbox costs, kernel included
 //	startbench fence    how long a full, busy host takes to kill all of its sandboxes
 //	startbench launch   time to running and CPU, as a host of many workers fills and then stays full
+//	startbench latency  one sandbox, and one exec, with nothing else going on
 package main
 
 import (
@@ -38,7 +39,7 @@ var (
 	idle      = flag.Int("idle", 1000, "memory: sandboxes to measure")
 )
 
-var measures = map[string]func(*bench) error{"rate": rate, "burst": bursts, "memory": memory, "fence": fences, "launch": launch}
+var measures = map[string]func(*bench) error{"rate": rate, "burst": bursts, "memory": memory, "fence": fences, "launch": launch, "latency": latency}
 
 func main() {
 	flag.Parse()
