@@ -32,8 +32,8 @@ type Runtime interface {
 	Close() error
 }
 
-// An Enclosure holds the sandboxes of one incarnation. They all die at its deadline, which is on
-// the monotonic clock, even if the worker has been stopped; and at once if the worker dies.
+// An Enclosure holds the sandboxes of one incarnation. They are all killed at its deadline, which is
+// on the monotonic clock, even if the worker has been stopped; and at once if the worker dies.
 type Enclosure interface {
 	// Extend moves the deadline. It returns ErrFenced if that came too late. It never waits
 	// behind starts or exits.
