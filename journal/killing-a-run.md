@@ -32,8 +32,13 @@ A worker now names the runs that it is killing, and tries another kill when one 
 
 At first it did so every 500 ms. That was wrong on a host that is slow for all: 400 workers then begin 800 kills a second,
 whatever the kernel manages. One real machine with 19,000 live reached a load of 19,000, ended 25 a second and fenced its
-workers. We did not see its stacks, but the numbers fit. Now only a quick kill shows that the others are merely stuck, and
+workers. The root was the inits' polling while their programs died, but our pace fed it. Now only a quick kill shows that the others are merely stuck, and
 until there is one each wait is twice the last: a worker has 6 under way after 30 s, where it had 61.
+
+**Under faults.** Eight trainers killed and reused their runs for two minutes, in two cells of simulated workers on one core.
+They gave up on attempts after as little as 0.3 s, and old keys were sent again. Meanwhile there were 17 faults: cuts, and pauses and restarts
+of workers, ledger nodes and whole ledgers, and pauses of a scheduler. At `987c312`, 1,476 of 14,196 sandboxes were killed by a call that had returned (it has
+no keys, so every repeat counts against it). Now none of 14,514 was, none outlived its KillRun, and the median call took 0.5 s and the longest 4.7.
 
 **Relatives.** A Kill names an ID, which is never used again, so it is safe to repeat or delay. A Drain names a
 worker: an attempt that is held up until that worker has drained and been restarted drains it again. That costs

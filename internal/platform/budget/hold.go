@@ -98,7 +98,10 @@ func (h *Hold) Close() {
 }
 
 // AwaitPeer says that the next move is the peer's. If it is slow, the hold may be taken back.
-func (h *Hold) AwaitPeer() { h.due.CompareAndSwap(0, clock()+int64(grace)) }
+func (h *Hold) AwaitPeer() { h.AwaitPeerFor(grace) }
+
+// AwaitPeerFor is AwaitPeer for a move that may rightly take this long.
+func (h *Hold) AwaitPeerFor(d time.Duration) { h.due.CompareAndSwap(0, clock()+int64(d)) }
 
 // Moved gives a peer that is awaited more time, for so many bytes sent or received.
 func (h *Hold) Moved(bytes int) {

@@ -23,7 +23,7 @@ const (
 )
 
 // fewCallers is for a port that only a few other nodes or monitors use.
-var fewCallers = Limits{Strangers: 256, Known: 64}
+var fewCallers = Limits{Strangers: 256, Known: 64, Grace: time.Second}
 
 var errManyHeaders = errors.New("too many headers")
 

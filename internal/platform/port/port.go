@@ -26,11 +26,17 @@ const (
 )
 
 // Limits count connections. When either is reached, one that has kept us waiting makes way.
-type Limits struct{ Strangers, Known int64 }
+type Limits struct {
+	Strangers, Known int64
+	// Grace is how long a stranger is safe. A crowd of honest newcomers must get through their
+	// handshakes in it, and a crowd of others can hold each place for as long.
+	Grace time.Duration
+}
 
 type listener struct {
 	net.Listener
 	strangers, known *budget.Budget
+	grace            time.Duration
 	open             context.Context
 	close            func()
 }
@@ -38,7 +44,7 @@ type listener struct {
 // Guard returns a listener whose connections are of type *Conn. While there is no room for another
 // stranger it accepts nothing, and newcomers wait in the kernel's queue.
 func Guard(plain net.Listener, limits Limits) net.Listener {
-	l := &listener{Listener: plain, strangers: budget.New(limits.Strangers), known: budget.New(limits.Known)}
+	l := &listener{Listener: plain, strangers: budget.New(limits.Strangers), known: budget.New(limits.Known), grace: limits.Grace}
 	l.open, l.close = context.WithCancel(context.Background())
 	return l
 }
@@ -63,7 +69,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		_ = plain.Close()
 		return nil, net.ErrClosed
 	}
-	c.hold.AwaitPeer()
+	c.hold.AwaitPeerFor(l.grace)
 	c.timeUp = time.AfterFunc(StrangerTimeout, c.Abort)
 	return c, nil
 }

@@ -60,7 +60,7 @@ func TestAStrangerHasLittleTimeAndFewBytes(t *testing.T) {
 
 func TestStrangersDisplaceOnlyEachOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		connect := guarded(t, Limits{Strangers: 2, Known: 2})
+		connect := guarded(t, Limits{Strangers: 2, Known: 2, Grace: time.Second})
 		known, _ := connect()
 		require.NoError(t, known.Admit())
 		oldest, _ := connect()

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -33,13 +34,16 @@ const (
 	emptyAnswerBytes = 256
 )
 
+// strangerGrace lets thousands of clients that connect at once all shake hands, on a core or two.
+const strangerGrace = 5 * time.Second
+
 // portLimits gives strangers an eighth of the memory, and known connections a fifth. Together they
 // leave an eighth of the file descriptors, for reaching other nodes.
 func portLimits(memoryBytes int64) port.Limits {
 	files := unix.Rlimit{Cur: unix.RLIM_INFINITY}
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files)
 	eighth := int64(files.Cur / 8)
-	return port.Limits{Strangers: min(memoryBytes/8/strangerBytes, 2*eighth), Known: min(memoryBytes/5/connectionBytes, 5*eighth)}
+	return port.Limits{Strangers: min(memoryBytes/8/strangerBytes, 2*eighth), Known: min(memoryBytes/5/connectionBytes, 5*eighth), Grace: strangerGrace}
 }
 
 // callBudget gives calls half of the memory. What is left is for the view of the fleet, and garbage.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -216,4 +218,32 @@ func TestTheLimitsMatchTheAPI(t *testing.T) {
 	for i := range methods.Len() {
 		require.False(t, methods.Get(i).IsStreamingClient(), "the meter allows one request to a call")
 	}
+}
+
+func TestThousandsOfClientsCanStayConnected(t *testing.T) {
+	g := serveWithin(t, DefaultMemoryBytes)
+	clients := min(2500, portLimits(DefaultMemoryBytes).Strangers) // fewer only for want of file descriptors
+	var all errgroup.Group
+	all.SetLimit(50) // so that none is slow with its first request, however slow the machine
+	for i := range clients {
+		if i%2 == 0 {
+			api := g.dial()
+			all.Go(func() error { _, err := api.Create(t.Context(), &apiv1.CreateRequest{}); return err })
+			continue
+		}
+		own := &http.Client{Transport: &http.Transport{}}
+		defer own.CloseIdleConnections()
+		all.Go(func() error {
+			response, err := own.Post("http://"+g.address+"/v1/sandboxes", "", strings.NewReader("{}"))
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
+				return errors.New(string(body))
+			}
+			return nil
+		})
+	}
+	require.NoError(t, all.Wait())
 }

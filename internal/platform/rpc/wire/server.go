@@ -11,13 +11,14 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/platform/budget"
+	"github.com/swarmbox/swarmbox/internal/timing"
 )
 
 const (
 	// A stranger is a connection that has not finished its handshake. When there are too many, the
 	// oldest makes way once it has had its grace, so idle ones cannot keep a node out for long.
 	maxStrangers  = 1024
-	strangerGrace = time.Second
+	strangerGrace = timing.SlowRoundTrip + time.Second // an honest crowd is slow too
 	// acceptPause is the wait for that, and for a process that is out of file descriptors.
 	acceptPause = 10 * time.Millisecond
 )
