@@ -13,7 +13,7 @@ from ._scheduler import Manner
 from ._transport import Transport, pause_s
 
 MAX_BATCH_JOBS = 1000
-_MAX_BATCH_BYTES = 1 << 20  # a larger job goes alone
+_MAX_BATCH_BYTES = 4 << 20  # a larger job goes alone
 _BULK_BYTES = 256 << 10
 _MAX_BYTES_IN_FLIGHT = 32 << 20
 # The window is how many creates may be unanswered at once. It follows what the cluster takes, so
