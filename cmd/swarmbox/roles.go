@@ -155,7 +155,7 @@ func workerCommand() *cobra.Command {
 	flags.Int64Var(&spoolMiB, "spool-mib", 0, "disk for results, reserved at admission (default: 1 for each slot, and 4096 more)")
 	flags.BoolVar(&cfg.PreferredWitness, "preferred-witness", false, "mark this worker as a stable one, to be preferred as a witness")
 	flags.StringVar(&runtimeName, "runtime", "linux", "linux, or simulated to run timers in place of processes")
-	flags.IntVar(&sandboxes.Spares, "spare-slots", 0, "unused slots to keep ready, made before it joins (default: the cgroups of 128, and the network namespaces of 16)")
+	flags.IntVar(&sandboxes.Spares, "spare-slots", 0, "unused slots to keep ready, made before it first joins (default: the cgroups of 128, and the network namespaces of 16)")
 	flags.Int64Var(&sandboxes.SharedCPUMillis, "shared-cpu-millis", 0, "one CPU limit for all sandboxes that ask for at least this, until they need more between them; for hosts with over 10,000")
 	flags.BoolVar(&sandboxes.Lean, "lean", false, "give sandboxes no /proc, sockets or System V IPC, so that many more fit on a host")
 	flags.StringToStringVar(&sandboxes.Roots, "root", nil, "NAME=DIR of a root filesystem that a create may choose")

@@ -154,14 +154,16 @@ func (c *cgroups) child(berth int) *cgroups {
 	return child
 }
 
-// renew replaces a berth's cgroups with new ones.
+// renew replaces a berth's cgroups with new ones. If it had none for memory, one for CPU has not been
+// used since an earlier worker left it, and is kept for its quota.
 func (c *cgroups) renew() error {
+	replacing := unix.Access(c.memoryDir(), unix.F_OK) == nil
 	for _, dir := range c.dirs {
 		err := unix.Mkdir(dir, 0o755)
-		if err == unix.EEXIST {
+		if err == unix.EEXIST && replacing {
 			err = cmp.Or(removeCgroup(dir), unix.Mkdir(dir, 0o755))
 		}
-		if err != nil {
+		if err != nil && err != unix.EEXIST {
 			return fmt.Errorf("make cgroup %s: %w", dir, err)
 		}
 	}

@@ -33,6 +33,7 @@ type dock struct {
 	number int
 	file   *os.File
 	owner  string
+	stale  []string // cgroups of an earlier worker, who had inherited others
 }
 
 // dockPath has the name that older builds use, since they must not hand out the same uids.
@@ -40,8 +41,7 @@ func dockPath(hostDir string, number int) string {
 	return filepath.Join(hostDir, "seat-"+strconv.Itoa(number))
 }
 
-// ownerOf names a worker by the lock on its directory. Names are all of one length, so that one can
-// be written over another.
+// ownerOf names a worker by the lock on its directory.
 func ownerOf(dirLock *os.File) (string, error) {
 	var stat unix.Stat_t
 	err := unix.Fstat(int(dirLock.Fd()), &stat)
@@ -105,7 +105,7 @@ func tryDock(hostDir string, number int, owner string) (*dock, error) {
 		file.Close()
 		return nil, err
 	}
-	return &dock{number, file, owner}, nil
+	return &dock{number: number, file: file, owner: owner}, nil
 }
 
 // sweepDocks clears up after workers that were killed and have not come back.
@@ -137,21 +137,36 @@ func (d *dock) settle(c *cgroups) error {
 		c.name(d.number)
 		dirs = c.dirs
 	}
-	if last, earlier, _ := readDock(d.file.Name()); len(last) != len(d.owner) || !slices.Equal(earlier, dirs) {
-		if err := d.clear(); err != nil {
-			return err
-		}
+	_, earlier, _ := readDock(d.file.Name())
+	d.stale = slices.DeleteFunc(earlier, func(dir string) bool { return slices.Contains(dirs, dir) || unix.Access(dir, unix.F_OK) != nil })
+	content := strings.Join(slices.Concat([]string{d.owner}, dirs, d.stale), "\n") + "\n"
+	if _, err := d.file.WriteAt([]byte(content), 0); err != nil {
+		return err
 	}
-	content := strings.Join(append([]string{d.owner}, dirs...), "\n") + "\n"
-	if _, err := d.file.WriteAt([]byte(content), 0); err != nil || c == nil {
+	if err := d.file.Truncate(int64(len(content))); err != nil || c == nil {
 		return err
 	}
 	return c.make()
 }
 
+// removeStale leaves what it cannot remove to clear.
+func (d *dock) removeStale() {
+	for _, dir := range d.stale {
+		_ = removeCgroups(dir)
+	}
+	d.stale = nil
+}
+
 func (d *dock) clear() error {
-	_, dirs, err := readDock(d.file.Name())
+	owner, dirs, err := readDock(d.file.Name())
+	if err == nil && len(dirs) > 0 {
+		err = awaitVacant(dirs[0])
+	}
 	if err != nil {
+		return err
+	}
+	// The rest can take minutes on a crowded host, and its owner need not wait for it.
+	if _, err := d.file.WriteAt([]byte(strings.Repeat("-", len(owner))), 0); err != nil {
 		return err
 	}
 	for _, dir := range dirs {

@@ -136,3 +136,36 @@ func TestAWorkerWaitsForItsLastSandboxesToDie(t *testing.T) {
 		})
 	}
 }
+
+func TestAWorkerThatReturnsUnderOtherCgroupsRemovesItsOldOnesLater(t *testing.T) {
+	h := newTestHost(t)
+	killed, old := h.join("a")
+	h.abandon(killed)
+	moved := *h
+	moved.cgroups = &cgroups{v2: h.cgroups.v2, dirs: slices.Clone(h.cgroups.dirs)}
+	moved.cgroups.dirs[0] = filepath.Join(h.cgroups.dirs[0], sandboxesCgroup, "moved")
+	if h.cgroups.v2 {
+		require.NoError(t, os.Mkdir(moved.cgroups.dirs[0], 0o755))
+	}
+	back, _ := moved.join("a")
+	defer func() { require.NoError(t, back.leave()) }()
+	require.DirExists(t, old.cgroups.memoryDir())
+	back.removeStale()
+	require.NoDirExists(t, old.cgroups.memoryDir())
+}
+
+func TestAReturningWorkerMakesItsSparesAfterItIsOpen(t *testing.T) {
+	t.Parallel()
+	config := Config{Dir: t.TempDir(), Slots: 4}
+	for _, ready := range []int{config.Slots, 0} {
+		r, err := Open(config)
+		require.NoError(t, err)
+		pool := r.(*linuxRuntime).berths
+		require.Equal(t, ready, pool.freeCount())
+		e, err := r.Enclose(time.Now().Add(time.Hour))
+		require.NoError(t, err)
+		require.Eventually(t, func() bool { return pool.freeCount() == config.Slots }, 2*time.Minute, 20*time.Millisecond)
+		require.NoError(t, e.Close())
+		require.NoError(t, r.Close())
+	}
+}

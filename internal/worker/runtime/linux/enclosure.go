@@ -21,7 +21,7 @@ import (
 const cpusPerSpawner, maxSpawners = 8, 4
 
 // holderPatience outlasts a holder's fence, unless it has been stopped: see helper/src/holder.c.
-const holderPatience = 1200 * time.Millisecond
+const holderPatience = 1600 * time.Millisecond
 
 // An enclosure is a holder, its spawner, and the pid namespace that the spawner is pid 1 of.
 type enclosure struct {
@@ -222,7 +222,7 @@ func (e *enclosure) use() error {
 
 func (e *enclosure) closeLocked() {
 	e.closed = true
-	e.lease.hangUp() // which the holder takes for its deadline
+	e.lease.hangUp() // which starts the fence, if the deadline has not
 }
 
 func (e *enclosure) Close() error {

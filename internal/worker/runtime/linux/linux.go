@@ -34,7 +34,8 @@ type Config struct {
 	// Lean sandboxes have no /proc, sockets or System V IPC. They are contained just as tightly, and
 	// take about half the memory on a host that has thousands: see journal/sandbox-memory.md.
 	Lean bool
-	// Spares is how many unused berths and network namespaces are kept ready; 0 means the defaults. Open makes the first.
+	// Spares is how many unused berths and network namespaces are kept ready; 0 means the defaults. Open makes the first,
+	// unless the worker has run in Dir before.
 	// A host makes only about 1,500 a second, and each takes up to 0.5 MB of the kernel's memory.
 	Spares int
 	// SharedCPUMillis, if not 0, is one CPU limit for all sandboxes that ask for at least that much,
@@ -51,6 +52,7 @@ const reservedFiles = 512
 type linuxRuntime struct {
 	rootless bool
 	lean     bool
+	hostDir  string
 	dirLock  *os.File
 	dock     *dock
 	gate     *gate
@@ -61,6 +63,7 @@ type linuxRuntime struct {
 	roots    map[string]*root
 	undo     []func() error
 
+	returning                  bool // it has run before, and has yet to catch up on its chores
 	spareBerths, spareNetworks int
 	releaseSuperblocks         func()
 }
@@ -90,6 +93,7 @@ func (r *linuxRuntime) open(config Config) (err error) {
 	if err != nil {
 		return err
 	}
+	r.hostDir, r.returning = hostDir, unix.Access(filepath.Join(config.Dir, stageName), unix.F_OK) == nil
 	if err := r.joinHost(hostDir, config.Dir); err != nil {
 		return err
 	}

@@ -2,8 +2,11 @@ package linux
 
 import (
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
 )
 
 // Making a berth's cgroups and a network namespace takes locks of the whole host, and ten times as
@@ -46,8 +49,13 @@ func (e *enclosure) noteDrawn() {
 }
 
 // stockUp makes the first spares, in an enclosure of their own, since that may outlast a lease.
+// A worker that is returning has results to ship, and only checks that it can make an enclosure.
 func (r *linuxRuntime) stockUp() error {
-	r.releaseSuperblocks = sync.OnceFunc(r.holdSuperblocks())
+	r.releaseSuperblocks = func() {}
+	if !r.returning {
+		r.dock.removeStale()
+		r.releaseSuperblocks = sync.OnceFunc(r.holdSuperblocks())
+	}
 	r.undo = append(r.undo, func() error {
 		r.releaseSuperblocks()
 		return nil
@@ -56,12 +64,30 @@ func (r *linuxRuntime) stockUp() error {
 	if err != nil {
 		return err
 	}
-	e.restock()
+	if !r.returning {
+		e.restock()
+	}
 	return e.Close()
+}
+
+// catchUp does what stockUp has put off. A host's workers take turns, or its starts would wait behind
+// hundreds of them for the kernel's locks.
+func (e *enclosure) catchUp() {
+	for e.returning {
+		if turn, err := tryLock(filepath.Join(e.hostDir, "chores")); err == nil {
+			e.dock.removeStale()
+			e.restock()
+			e.returning = false
+			turn.Close()
+		} else if !ctxtime.Sleep(e.broken, restockDelay) {
+			return
+		}
+	}
 }
 
 // keepSpares runs until the spawner dies.
 func (e *enclosure) keepSpares() {
+	e.catchUp()
 	for {
 		e.restock()
 		select {
@@ -70,9 +96,7 @@ func (e *enclosure) keepSpares() {
 		case <-e.broken.Done():
 			return
 		}
-		select {
-		case <-time.After(restockDelay):
-		case <-e.broken.Done():
+		if !ctxtime.Sleep(e.broken, restockDelay) {
 			return
 		}
 	}
@@ -81,7 +105,7 @@ func (e *enclosure) keepSpares() {
 func (e *enclosure) restock() {
 	for e.berths.freeCount() < e.spareBerths && !e.fenced() && e.berths.addSpare() {
 	}
-	for !e.lean && len(e.networks) < min(e.spareNetworks, e.berths.freeCount()) {
+	for !e.lean && len(e.networks) < min(e.spareNetworks, e.berths.freeCount()) && !e.fenced() {
 		network := e.makeNetwork()
 		if network == nil {
 			return

@@ -75,9 +75,8 @@ int64_t now_us(clockid_t);
 // ---- holder.c and hurry.c: the fence ----
 
 extern int lifeline; // a pipe that the holder closes before it kills anything
-// Never returns if the fence has begun: what it kills has not ended, and must not be reported.
-void yield_to_fence(void);
-void hurry_deaths(struct request *cgroups, int64_t until_us);
+bool fence_has_begun(void);
+bool hurry_deaths(struct request *cgroups, int64_t until_us);
 
 // ---- spawner.c ----
 
@@ -116,6 +115,7 @@ extern struct sandbox {
     int proc; // its /proc, or -1
 } sandbox;
 _Noreturn void run_init(void);
+void kill_every_process(void);
 
 // ---- confine.c: coming under the sandbox's limits, and giving up privileges ----
 

@@ -7,15 +7,14 @@
 #include <sys/resource.h>
 #include <sys/timerfd.h>
 
-enum { BACKSTOP_MS = 200, MAX_HURRY_MS = 800 };
+// When a host is cut off, its workers' deadlines fall within a second of each other. The namespaces
+// of the first wait for the programs of the last.
+enum { BACKSTOP_MS = 200, PROGRAMS_FIRST_MS = 1300 };
 
 int lifeline;
 static timer_t backstop;
 
-void yield_to_fence(void) {
-    if (poll(&(struct pollfd){lifeline, POLLIN, 0}, 1, 0) > 0)
-        for (;;) pause();
-}
+bool fence_has_begun(void) { return poll(&(struct pollfd){lifeline, POLLIN, 0}, 1, 0) > 0; }
 
 // A host's holders are ahead of all ordinary work, and one that has to beat its backstop is ahead of
 // those that have. Where that is not allowed, they take what they can get.
@@ -34,8 +33,8 @@ static void die_soon_after(int64_t ns) {
     must(timer_settime(backstop, TIMER_ABSTIME, &death, NULL), "set the fence's backstop");
 }
 
-// Returns at the deadline, or when the worker hangs up.
-static void keep_deadlines(pid_t spawner) {
+// Returns true at the deadline, or false if the worker hangs up before it.
+static bool keep_deadlines(pid_t spawner) {
     // This clock runs on while the machine is suspended.
     struct sigevent death = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGKILL};
     must(timer_create(CLOCK_BOOTTIME, &death, &backstop), "make the fence's backstop");
@@ -50,6 +49,7 @@ static void keep_deadlines(pid_t spawner) {
         must(timerfd_settime(timer, TFD_TIMER_ABSTIME, &deadline, NULL), "set the fence's timer");
         send_frame(FRAME_OK, spawner, NULL, 0);
     }
+    return events[0].revents;
 }
 
 int main(void) {
@@ -72,12 +72,13 @@ int main(void) {
     take_priority(WAKING);
     struct request cgroups = receive_request();
 
-    keep_deadlines(spawner);
+    bool expired = keep_deadlines(spawner);
     close(ends[1]);
     close(LEASE_FD);
-    int64_t until_us = now_us(CLOCK_BOOTTIME) + MAX_HURRY_MS * 1000;
+    int64_t until_us = now_us(CLOCK_BOOTTIME) + PROGRAMS_FIRST_MS * 1000;
     die_soon_after(until_us * 1000);
     take_priority(KILLING);
-    hurry_deaths(&cgroups, until_us);
+    if (hurry_deaths(&cgroups, until_us) && expired)
+        usleep(MAX(0, until_us - now_us(CLOCK_BOOTTIME)));
     return 0;
 }

@@ -57,9 +57,9 @@ static void await_victims(int64_t until_us) {
     }
 }
 
-// What forks faster than it is found dies with its namespace, when this returns.
-void hurry_deaths(struct request *request, int64_t until_us) {
-    if (!take_number(request)) return; // this user has no cgroups
+// Returns whether there was anything to kill. What forks faster than it is found is left to its init.
+bool hurry_deaths(struct request *request, int64_t until_us) {
+    if (!take_number(request)) return false; // this user has no cgroups
     const char *path = take_string(request);
     weights.file = take_string(request);
     weights.highest = take_string(request);
@@ -73,8 +73,9 @@ void hurry_deaths(struct request *request, int64_t until_us) {
     DIR *cgroups = opendir(path);
     for (struct dirent *entry; cgroups && (entry = readdir(cgroups));)
         if (isdigit(entry->d_name[0])) kill_members(entry->d_name);
-    if (victim_count == 0) return;
+    if (victim_count == 0) return false;
     raise_weights();
     await_victims(until_us);
     restore_weights();
+    return true;
 }

@@ -49,7 +49,7 @@ static void enter_root(struct request *request) {
 
 // kill(-1) walks every process of the host, and holds up every fork and exit meanwhile. So a sandbox
 // that has had few processes has them killed one by one, parents first, until no more have been born.
-static void kill_every_process(void) {
+void kill_every_process(void) {
     for (volatile pid_t pid = 2;; pid++) {
         pid_t next = vfork(); // only to see its pid
         if (next == 0) _exit(0);

@@ -105,8 +105,10 @@ static enum reason await_reason(struct program *program) {
 // It waits on nothing that the program can hold.
 enum reason watch_program(struct program *program) {
     enum reason reason = await_reason(program);
-    yield_to_fence();
-    return reason;
+    if (!fence_has_begun()) return reason;
+    // What the fence kills has not ended, and must not be reported.
+    if (getpid() == 1 && reap_children(program)) kill_every_process();
+    for (;;) pause();
 }
 
 void send_ending(struct program *program, enum reason reason, bool truncated,
