@@ -58,8 +58,9 @@ the budget, as in the second row. The peak at 512 MiB was then 448 to 465, which
 - We meant to give a page's memory back when the stream next sent anything. A page that is sent in pieces is held until the last.
 - A scheduler cannot know a file's size until a worker sends it. So it says how much room it has made, and a larger file is read twice.
 - A stranger first had one second's grace. Then 9,000 **honest** clients that connected at once over TLS threw each other out, and
-  half of their 27,000 requests failed (`-crowd 9000`, on two cores). With 3 s, 105 failed. With 5 s none did, twice, in the same 12 to 13 s as
-  before there were limits. The price is that a crowd of strangers holds each place five times as long.
+  half of their 27,000 requests failed (`-crowd 9000`, on two cores). With 3 s, 105 failed, and with 5 s, 0, 0 and 3. The price is that a crowd of
+  strangers holds each place five times as long. So time alone cannot tell the two crowds apart, but success can: nobody is now thrown
+  out while a sixteenth of the strangers are admitted each second. Since then none has failed, in four runs.
 - With four times the attackers and `GOGC=10`, a **new** client never got in, three times of three. A probe showed the test's own process
   taking seconds to dial and to answer, so its handshakes outlasted what was then a second of grace. But the Go client also gave up on a
   connection after 2 s, and so lost its place in the queue each time. It now waits 10 s. A flood of handshakes remains a way to delay newcomers.

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/swarmbox/swarmbox/internal/platform/budget"
 	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
 )
@@ -21,8 +23,10 @@ const (
 	StrangerTimeout = 10 * time.Second
 	// maxStrangerBytes has room for a TLS handshake and the largest headers, and for reading ahead.
 	maxStrangerBytes = 48 << 10
-	// acceptPause follows a failure to accept, such as for want of file descriptors.
+	// acceptPause is the wait for a place among the strangers, and for a process that is out of file descriptors.
 	acceptPause = 20 * time.Millisecond
+	// Strangers are a queue that moves, and not a siege, while this part of them is admitted each second.
+	movingPart = 16
 )
 
 // Limits count connections. When either is reached, one that has kept us waiting makes way.
@@ -36,7 +40,8 @@ type Limits struct {
 type listener struct {
 	net.Listener
 	strangers, known *budget.Budget
-	grace            time.Duration
+	limits           Limits
+	admissions       *rate.Limiter // runs dry while the queue moves
 	open             context.Context
 	close            func()
 }
@@ -44,7 +49,9 @@ type listener struct {
 // Guard returns a listener whose connections are of type *Conn. While there is no room for another
 // stranger it accepts nothing, and newcomers wait in the kernel's queue.
 func Guard(plain net.Listener, limits Limits) net.Listener {
-	l := &listener{Listener: plain, strangers: budget.New(limits.Strangers), known: budget.New(limits.Known), grace: limits.Grace}
+	l := &listener{Listener: plain, strangers: budget.New(limits.Strangers), known: budget.New(limits.Known), limits: limits}
+	moving := limits.Strangers / movingPart
+	l.admissions = rate.NewLimiter(rate.Limit(moving), int(moving))
 	l.open, l.close = context.WithCancel(context.Background())
 	return l
 }
@@ -62,6 +69,8 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	for l.strangers.Used() >= l.limits.Strangers && l.moving() && ctxtime.Sleep(l.open, acceptPause) {
+	}
 	c := &Conn{Conn: plain, listener: l, decided: make(chan struct{})}
 	c.mu.Lock() // or it could be closed before it is whole
 	defer c.mu.Unlock()
@@ -69,10 +78,12 @@ func (l *listener) Accept() (net.Conn, error) {
 		_ = plain.Close()
 		return nil, net.ErrClosed
 	}
-	c.hold.AwaitPeerFor(l.grace)
+	c.hold.AwaitPeerFor(l.limits.Grace)
 	c.timeUp = time.AfterFunc(StrangerTimeout, c.Abort)
 	return c, nil
 }
+
+func (l *listener) moving() bool { return l.admissions.Tokens() < float64(l.admissions.Burst())/2 }
 
 // A Conn is a guarded connection, below any TLS.
 type Conn struct {
@@ -127,6 +138,7 @@ func (c *Conn) Admit() error {
 		return budget.ErrShort
 	}
 	hold.AwaitPeer()
+	c.listener.admissions.Allow()
 	c.timeUp.Stop()
 	c.hold.Close()
 	c.hold = hold

@@ -75,6 +75,24 @@ func TestStrangersDisplaceOnlyEachOther(t *testing.T) {
 	})
 }
 
+func TestAQueueThatMovesLosesNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const places = 64
+		connect := guarded(t, Limits{Strangers: places, Known: 1000, Grace: time.Second})
+		// Each takes twice its grace, and another is always waiting for its place.
+		var all []*Conn
+		for i := range 4 * places {
+			c, _ := connect()
+			all = append(all, c)
+			time.AfterFunc(min(time.Duration(i)*time.Second/32, 2*time.Second), func() { _ = c.Admit() })
+		}
+		time.Sleep(2 * time.Second)
+		for _, c := range all {
+			require.True(t, isOpen(c))
+		}
+	})
+}
+
 func TestOnlyAnIdleCallerMakesWayForAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		connect := guarded(t, Limits{Strangers: 2, Known: 1})
