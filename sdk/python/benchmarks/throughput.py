@@ -131,6 +131,7 @@ def delays() -> None:
         delay("job, from submit to result", job, 0.01)
         delay("start, then result", lambda: client.start(Job(["echo", "hi"])).result().stdout, 0.01)
         delay("exec", lambda: box.exec(["echo", "hi"]).stdout, 0.01)
+        delay("exec, after idling", lambda: box.exec(["echo", "hi"]).stdout, 0.06)
 
 
 def main() -> None:

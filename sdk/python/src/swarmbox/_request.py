@@ -47,7 +47,7 @@ class Request:
         # Sorted, so that a job built again in another order is still the same request.
         for path in sorted(job.files) if job.files else ():
             content = to_bytes(job.files[path])
-            file = pb.File(path=path, executable=path in job.executable).SerializeToString()
+            file = _file_without_content(path, path in job.executable)
             file += field_head(_CONTENT, len(content))
             pieces += field_head(_FILES, len(file) + len(content)), file, content
         self._pieces = tuple(pieces)
@@ -68,6 +68,11 @@ class Request:
         key = self.key.encode()
         pieces = (*self._pieces, field_head(_KEY, len(key)), key)
         return (*pieces, field_head(_TAG, len(self.tag)), self.tag) if self.tag else pieces
+
+
+@functools.lru_cache(maxsize=1 << 10)
+def _file_without_content(path: str, executable: bool) -> bytes:
+    return pb.File(path=path, executable=executable).SerializeToString()
 
 
 def _settings(job: Job, run: str) -> pb.CreateRequest:

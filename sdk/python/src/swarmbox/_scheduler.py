@@ -72,6 +72,7 @@ class Scheduler:
         self._channels = self._dial(), self._dial()  # by Manner.bulk
         self._probing: asyncio.Task[None] | None = None
         self._waiting: dict[grpc.aio.Call, float] = {}  # and their grace
+        self._timers: dict[grpc.aio.Call, asyncio.TimerHandle] = {}
 
     async def call(self, method: str, request: bytes, reply: type[Reply], how: Manner) -> Reply:
         stub: Any = self._channels[how.bulk].unary_unary(_SERVICE + method, None, reply.FromString)
@@ -89,19 +90,9 @@ class Scheduler:
     @contextlib.contextmanager
     def watching(self, call: grpc.aio.Call, how: Manner) -> Iterator[None]:
         """Look out for silence while a call is awaited, and turn gRPC's errors into ours."""
-        loop = asyncio.get_running_loop()
-        timer: asyncio.TimerHandle
-
-        def overdue() -> None:
-            nonlocal timer
-            self._check()
-            if self.silent:  # as it was already, when there was nowhere better to go
-                self._leave_later(call)
-            timer = loop.call_later(_PROBE_AGAIN_AFTER_S, overdue)
-
-        delay_s = min(how.wait_s + _PROBE_AFTER_S + 2 * self._shared.distance_s, 3600)
-        timer = loop.call_later(delay_s, overdue)
         self._waiting[call] = how.grace_s
+        if how.wait_s < math.inf:
+            self._look_later(call, how.wait_s + _PROBE_AFTER_S + 2 * self._shared.distance_s)
         try:
             yield
             self.heard_at = time.monotonic()
@@ -112,7 +103,8 @@ class Scheduler:
                 raise
             raise Unavailable(f"scheduler {self._address} is silent") from None
         finally:
-            timer.cancel()
+            if timer := self._timers.pop(call, None):
+                timer.cancel()
             del self._waiting[call]
 
     async def close(self) -> None:
@@ -135,6 +127,18 @@ class Scheduler:
         self.silent |= error.code() == grpc.StatusCode.UNAVAILABLE
         self._check()
         return Unavailable(f"scheduler {self._address}: {failure}")
+
+    def _look_later(self, call: grpc.aio.Call, delay_s: float) -> None:
+        self._timers[call] = asyncio.get_running_loop().call_later(delay_s, self._overdue, call)
+
+    def _overdue(self, call: grpc.aio.Call) -> None:
+        if self.silent:  # as it may have been already, when there was nowhere better to go
+            self._leave_later(call)
+        elif time.monotonic() - self.heard_at < _PROBE_AFTER_S:
+            self._look_later(call, _PROBE_AFTER_S)
+            return
+        self._check()
+        self._look_later(call, _PROBE_AGAIN_AFTER_S)
 
     def _check(self) -> None:
         if not self._probing or self._probing.done():
