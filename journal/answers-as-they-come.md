@@ -27,3 +27,4 @@ not a measure of this change. The median rose by a few milliseconds, which is th
 
 `CreateBatch` is the same code with the answers gathered. HTTP, the Go client and the Python SDK still use it, since their
 calls return a whole batch anyway. **The benchmark uses the stream**, so its latencies are those of a client that does too.
+Since then [both clients use it too](one-client.md).

@@ -3,6 +3,8 @@
 The aim: one Python process creates 10,000 sandboxes a second and reads 5,000 results a second, and a
 fault of the platform can never be scored as a program's failure.
 
+This is the first design. [resuming.md](resuming.md) and [one-client.md](one-client.md) have what has changed since.
+
 All figures are from commit `97792ad` on an otherwise idle 32-core AMD EPYC machine: a real cluster of 40
 workers and 2 schedulers, with **simulated** sandboxes, so that starting processes is not the limit.
 Results are 20,000 random bytes. There were three runs, and all are shown.
