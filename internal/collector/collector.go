@@ -86,7 +86,7 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 
-	c := &collector{Config: config, ctx: ctx, ledger: cells[config.Cell], store: objects, turns: newTurns(), reads: make(chan struct{}, maxReads)}
+	c := &collector{Config: config, ctx: ctx, ledger: cells[config.Cell], store: objects, turns: newTurns(idleMeter()), reads: make(chan struct{}, maxReads)}
 	c.mu.Lock()
 	c.due = time.AfterFunc(0, c.writeWhenDue)
 	c.mu.Unlock()

@@ -46,10 +46,10 @@ func (c *collector) Ship(ctx context.Context, req *nodev1.ShipRequest) (*nodev1.
 			return nil, apiv1.Errorf(apiv1.Error_forbidden, "%s shipped a result that is not that of its exit", req.Worker)
 		}
 	}
-	if len(req.Shipments) > 0 {
-		defer c.turns.begin(req.Worker)()
-	}
 	p := parcel{request: req, bytes: req.SizeVT(), done: make(chan outcome, 1)}
+	if len(req.Shipments) > 0 {
+		defer c.turns.begin(req.Worker, int64(p.bytes))()
+	}
 	if err := c.enqueue(p); err != nil {
 		return nil, err
 	}
