@@ -22,7 +22,7 @@ const (
 	// this holds each until its run's beat, and likewise empty ones. Runs on one beat share their calls to
 	// collectors, and there are several so that creates are not held up by all the readers at once.
 	smallPagesPerS, smallPageBytes = 100, 256 << 10
-	beatEvery, beats               = 500 * time.Millisecond, 16
+	beatEvery, beats               = 750 * time.Millisecond, 16
 )
 
 // A page is one call of Read. A lane that may have something is read by a goroutine.
@@ -62,7 +62,7 @@ func (p *page) gather(ctx context.Context, wait time.Duration) (*apiv1.ReadFeedR
 	}
 	timeUp := time.After(wait)
 	if p.shouldLinger() {
-		ctxtime.Sleep(ctx, min(wait, p.untilBeat(0)))
+		ctxtime.Sleep(ctx, p.untilBeat(0))
 	}
 	var retry, impatient <-chan time.Time
 	for {

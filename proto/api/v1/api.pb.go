@@ -1998,7 +1998,7 @@ type ReadFeedRequest struct {
 	Partition  uint32 `protobuf:"varint,3,opt,name=partition,proto3" json:"partition,omitempty"`
 	Partitions uint32 `protobuf:"varint,4,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	// How long to wait when there is nothing new, at most 60. A scheduler that has many readers may hold
-	// back a small or empty page for another half a second.
+	// back a small or empty page for up to 0.75 s more.
 	WaitS         float64 `protobuf:"fixed64,5,opt,name=wait_s,json=waitS,proto3" json:"wait_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
