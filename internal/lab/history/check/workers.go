@@ -119,11 +119,13 @@ func (j *judge) mayHaveTaken(s *sandbox, by history.Time) bool {
 	if s.proc != nil {
 		alive = max(s.proc.Started, s.proc.Alive)
 	}
-	crashed := func(f interval) bool {
-		return f.from <= by.Add(j.e) && s.sent <= f.until.Add(j.e) && alive <= lastDeath(f).Add(j.e)
+	took := func(faults intervals, acceptsFor time.Duration) bool {
+		return slices.ContainsFunc(faults, func(f interval) bool {
+			return f.from <= by.Add(j.e) && s.sent <= f.until.Add(acceptsFor+j.e) && alive <= lastDeath(f).Add(j.e)
+		})
 	}
-	fenced := func(f interval) bool { return f.from <= by.Add(j.e) && alive <= lastDeath(f).Add(j.e) }
-	return slices.ContainsFunc(s.worker.crashes, crashed) || slices.ContainsFunc(s.worker.fences, fenced)
+	// A worker whose cut has healed accepts more until its lease runs out.
+	return took(s.worker.crashes, 0) || took(s.worker.fences, maxStatusLag)
 }
 
 // mayHaveKilled says whether a crash or a fence can have killed a process at t. No fence comes
