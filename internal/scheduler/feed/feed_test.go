@@ -373,16 +373,18 @@ func TestAReaderThatKeepsUpMovesOnInEveryCellAndCostsTheLedgersNothing(t *testin
 	read()
 	// Another run's entry, which the reader must get past, or it would one day be told that it had missed it.
 	cells[1].skip()
-	require.Eventually(t, func() bool {
+	asked := func() int32 { return cells[0].feeds.Load() + cells[1].feeds.Load() }
+	var before int32
+	require.Eventually(t, func() bool { // once both tails are under way
+		before = asked()
 		read()
 		at, _ := parseCursor(req, len(cells))
-		return at.lanes[1].position == 1
+		return at.lanes[1].position == 1 && asked() == before
 	}, time.Minute, time.Millisecond)
-	before := cells[0].feeds.Load() + cells[1].feeds.Load()
 	for range 30 {
 		read()
 	}
-	require.Less(t, cells[0].feeds.Load()+cells[1].feeds.Load()-before, int32(10))
+	require.Equal(t, before, asked())
 }
 
 func TestABusySchedulerGivesFewerPagesAndFetchesTheirResultsTogether(t *testing.T) {

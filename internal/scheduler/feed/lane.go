@@ -117,6 +117,7 @@ func (p *page) ask(ctx context.Context, l lane) (*nodev1.FeedResponse, error) {
 	case listing.Expired:
 		return nil, sandbox.Expired("results after this cursor have passed their retention; read with no cursor for those that are kept")
 	}
+	p.reader.tails.gaveOut(l.cell, listing.Position)
 	return listing, nil
 }
 

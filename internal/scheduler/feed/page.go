@@ -139,8 +139,8 @@ func (p *page) startReads(ctx context.Context, over bool) (news <-chan struct{})
 			continue
 		}
 		var listing *nodev1.FeedResponse
-		// A position past the tail's head is usually just newer, but only the ledger can say that it is not foreign.
-		if p.watch == nil || seen.behind || at.position > seen.head && !l.dry {
+		// A position past all that is known here is usually just newer, but only the ledger can say that it is not foreign.
+		if p.watch == nil || seen.behind || at.position > seen.reached && !l.dry {
 			if l.dry && (over || l.sawHead == seen.head) {
 				continue
 			}

@@ -38,6 +38,7 @@ type tail struct {
 	origin  uint32 // zero until a poll has been answered
 	head    uint64
 	asOf    time.Time // head is at least what the cell had then
+	reached uint64    // the furthest position that the cell has been heard to give out, head or not
 }
 
 // A watch is a run that has readers.
@@ -105,6 +106,13 @@ func (t *tails) look(w *watch, lanes []lane, sights []sight) <-chan struct{} {
 	return w.news
 }
 
+// gaveOut notes a position that a lane has had straight from its ledger.
+func (t *tails) gaveOut(cell uint32, position uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.cells[cell].reached = max(t.cells[cell].reached, position)
+}
+
 // follow polls a cell for as long as any run is watched there.
 func (t *tails) follow(cell uint32) {
 	pause := min(max(time.Duration(len(t.cells))*time.Second/busyPollsPerS, minBusyPause), maxBusyPause)
@@ -154,7 +162,11 @@ func (t *tails) hear(cell uint32, resp *nodev1.FeedResponse, asOf time.Time) {
 	if resp.More {
 		asOf = t.cells[cell].asOf
 	}
-	t.cells[cell] = tail{polling: true, origin: resp.Origin, head: resp.Position, asOf: asOf}
+	reached := resp.Position
+	if !jumped {
+		reached = max(reached, t.cells[cell].reached)
+	}
+	t.cells[cell] = tail{polling: true, origin: resp.Origin, head: resp.Position, asOf: asOf, reached: reached}
 	for _, entry := range resp.Entries {
 		if w := t.watches[entry.Run]; w != nil && w.cells[cell].polled {
 			r := &w.cells[cell]
