@@ -25,9 +25,14 @@ Both were found by following the README's recipe for longer than our tests did.
 
 Only the last was built. It costs one SHA-256 of each request that has its own key in a named run.
 
-A run with such jobs reads its feed before its first create, so that nothing which has a result is started. It gives up on a
-page after a second, since creates must not depend on the ledger or the store. The old result is still taken when it
-comes, and a sandbox is wasted. Results that no job has asked for yet go to a temporary file of at most 4 GiB.
+A run with such jobs reads its feed before its first create, so that nothing which has a result is started. Results that no job
+has asked for yet go to a temporary file of at most 4 GiB. Creates must not depend on the ledger or the store, so the reading can
+be given up. The old result is still taken when it comes, and a sandbox is wasted.
+
+At first it gave up on any page after a second. Then we tried 30,000 simulated jobs with `max_reruns=0`, keys kept for 3 s, eight
+crashes and schedulers paused at random. Every job got its own result, but in one run 13,946 ran twice. Leaving a paused scheduler
+in the middle of a page takes just over that second. Now only the question whether the run has any results is bounded by a second, and a
+page by 15. In four runs since, no job ran twice, as none had before with the default retention.
 
 ## Whose kill it was
 
@@ -56,3 +61,5 @@ The Go client has no runs of its own to resume, and hands 410 to its caller, so 
 
 - A job that is submitted again with a cursor from **after** its result was taken is run afresh once its key has gone.
 - So is one that another client started, since its result has no tag.
+- A job whose first try was killed or lost so long ago that its key has gone is started again, even if a later try is still running.
+  The first result wins.

@@ -1,17 +1,21 @@
 """A trainer that comes back, after any delay and any number of crashes."""
 
+import asyncio
 import contextlib
 import json
 import time
 import urllib.request
+from typing import Any
 
 import pytest
 
 import swarmbox
 from swarmbox import Job, Lost, Result
+from swarmbox._reader import Reader
+from swarmbox._submitter import Submitter
 
 from .cluster import Cluster, eventually, up
-from .test_run import counts, echoes
+from .test_run import counts, echoes, outputs
 
 
 def has_expired(client: swarmbox.Client, sandbox_id: str) -> bool:
@@ -51,6 +55,28 @@ def test_results_outlive_their_keys() -> None:
             time.sleep(0.2)
         assert [o.stdout for o in changed if isinstance(o, Result)] == [b"another program"]
         resume(echoes(20))
+
+
+def test_a_slow_feed_does_not_start_finished_jobs_again(
+    client: swarmbox.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    sent: list[str] = []
+    read_stream = Reader._read_stream
+
+    async def slowly(*args: Any) -> None:
+        await asyncio.sleep(1.5)
+        await read_stream(*args)
+
+    with client.run("slow") as run:
+        run.submit(echoes(5))
+        assert outputs(run.results()) == list(range(5))
+    monkeypatch.setattr(Reader, "_read_stream", slowly)
+    monkeypatch.setattr("swarmbox._run._GLANCE_TIMEOUT_S", 60)  # this machine may be busy
+    monkeypatch.setattr(Submitter, "send", lambda *_: sent.append("a job"))
+    with client.run("slow") as run:
+        run.submit(echoes(5))
+        assert outputs(run.results()) == list(range(5))
+    assert not sent
 
 
 def test_crashes_use_up_no_reruns(client: swarmbox.Client, cluster: Cluster) -> None:

@@ -20,6 +20,8 @@ from ._transport import Transport
 from ._types import Job, Outcome
 
 MAX_UNANSWERED_JOBS = 100_000  # submit waits above this
+# Every named run waits to hear whether it has results. Only one that has waits for them.
+_GLANCE_TIMEOUT_S, _OLD_PAGE_TIMEOUT_S = 1.0, 15.0
 _KILLING = Manner(wait_s=1)  # it waits to hear from every worker
 
 
@@ -119,14 +121,23 @@ class AsyncRun:
     async def _look_back(self) -> None:
         """Read what an earlier trainer left, so that no job which has a result is started again.
 
-        Creates must not depend on the feed, so this gives up on one that is slow or failing. A job
+        Creates must not depend on the ledger or the store, so this gives up if they are slow. A job
         still gets its result, and at worst a sandbox is wasted.
         """
         with contextlib.suppress(TimeoutError, SwarmboxError):
+            # A ledger drops the counts of old runs before their results, so look in any case.
+            known = self._resumed or await self._has_results()
             while not (self._reader.caught_up or self._tracker.shelf.full or self._cancelled):
-                async with asyncio.timeout(FEED_WAIT_S):
+                async with asyncio.timeout(_OLD_PAGE_TIMEOUT_S if known else _GLANCE_TIMEOUT_S):
                     while not self._cancelled and not self._reader.take_page():
                         await self._change()
+                known = True
+
+    async def _has_results(self) -> bool:
+        async with asyncio.timeout(_GLANCE_TIMEOUT_S):
+            request = pb.ListRunsRequest(run=self.name)
+            reply = await self._transport.call("ListRuns", request, pb.ListRunsResponse)
+        return any(run.counts.stored for run in reply.runs)
 
     def _accepted(self, ids: dict[str, str]) -> None:
         for key, sandbox_id in ids.items():
