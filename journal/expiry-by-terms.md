@@ -31,7 +31,8 @@ from the witnesses alone.
   second may have reached one witness before the first reached another. So an entry carries the term of its *latest* vote, and
   a witness refuses ballots two terms old. The model fails without the second rule (`VOTE_IN_ANY_TERM`, 11.6 million states).
   **The search for the first, and for the whole with three claimants and two restarts, ran out of memory at 200 million states**, having found
-  nothing. `TestAnOldDiskDoesNotBringBackAKeysEarlierSandbox` plays the case by hand.
+  nothing. `TestAnOldDiskDoesNotBringBackAKeysEarlierSandbox` plays the case by hand. Three claimants over three epochs, which
+  `models/large.txt` used to have, no longer fits either (215 million states, with nothing found). Two claimants do.
 - **The model was too weak to need the new rules.** With the term check removed it still held: the stale entry in the ledger
   harms only a fourth claimant, and there were three. It now asserts that the ledger never has anything but the key's present sandbox.
 - **We first kept any expired candidate whose key was logged.** The simulation's check that keys are freed could no longer fail,
