@@ -43,7 +43,7 @@ machine the same command, but for --number. The first that runs load writes the 
 
 The nodes have no credentials, so use a network that you trust. See docs/bench.md.`,
 		Example: `  swarmbox bench machine layout.json workloads/kestrel.json --hosts a,b,c,d --number 0 \
-      --start 1800000000 --dir /var/tmp/run-1 --seaweed .tools/weed --report kestrel.json`,
+      --dir /var/tmp/run-1 --seaweed .tools/weed --report kestrel.json`,
 		Args: cobra.ExactArgs(2),
 	}
 	var config machines.Config
@@ -51,7 +51,6 @@ The nodes have no credentials, so use a network that you trust. See docs/bench.m
 	flags.SortFlags = false
 	flags.StringSliceVar(&config.Hosts, "hosts", nil, "every machine's name or address, in the layout's order")
 	flags.IntVar(&config.Number, "number", 0, "this machine's place among the hosts, from 0")
-	start := flags.Int64("start", 0, "when the load begins, in seconds since 1970; leave a minute for all nodes to join")
 	flags.StringVar(&config.Dir, "dir", "", "a new directory for the history, the logs and the store")
 	flags.StringVar(&config.Disks, "disks", "", "a new directory for the nodes' disks, which faults may hit (default: DIR/disks)")
 	flags.StringVar(&config.ListenHost, "listen-host", "", "the address to listen on, such as 0.0.0.0 (default: this machine's host)")
@@ -72,7 +71,7 @@ The nodes have no credentials, so use a network that you trust. See docs/bench.m
 			return err
 		}
 		config.Disks = cmp.Or(config.Disks, filepath.Join(config.Dir, "disks"))
-		config.Start, config.Progress = time.Unix(*start, 0), cmd.ErrOrStderr()
+		config.Progress = cmd.ErrOrStderr()
 		debug.SetGCPercent(benchGCPercent)
 		result, err := machines.Run(cmd.Context(), config)
 		if result == nil {
@@ -80,5 +79,5 @@ The nodes have no credentials, so use a network that you trust. See docs/bench.m
 		}
 		return present(cmd, result)
 	}
-	return requireFlags(cmd, "hosts", "number", "start", "dir")
+	return requireFlags(cmd, "hosts", "number", "dir")
 }

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -25,10 +24,9 @@ func TestOneCommandOnEachMachineRunsAndJudgesAWorkload(t *testing.T) {
 		{"machines": 1, "runs": ["ledgers", "stores"]}, {"machines": 2, "runs": ["schedulers", "load", "workers"]}]}`), 0o644))
 
 	hosts := strings.ReplaceAll("NET.1,NET.2,NET.3", "NET", fmt.Sprintf("127.%d.%d", 1+rand.N(254), rand.N(256)))
-	start := time.Now().Add(30 * time.Second).Unix()
 	var machines sync.WaitGroup
 	for i := range 3 {
-		command := fmt.Sprintf("bench machine %s/layout.json %s --hosts %s --number %d --start %d --dir %[1]s/%[4]d --report %[1]s/%[4]d.json", dir, path, hosts, i, start)
+		command := fmt.Sprintf("bench machine %s/layout.json %s --hosts %s --number %d --dir %[1]s/%[4]d --report %[1]s/%[4]d.json", dir, path, hosts, i)
 		machines.Go(func() {
 			text, err := exec.CommandContext(t.Context(), binary, strings.Fields(command)...).CombinedOutput()
 			assert.NoError(t, err, "%s", text)

@@ -35,6 +35,7 @@ func (b *board) find(name string) *post {
 
 // What machines post, in order.
 const (
+	started  = "started"  // by the first load machine: when the load begins
 	loaded   = "loaded"   // by each load machine
 	recorded = "recorded" // by all: a record
 	files    = "history"  // by all
@@ -49,7 +50,7 @@ func openBoard(listenHost string) (*board, *http.Server, error) {
 		return nil, nil, err
 	}
 	b, mux := &board{posts: map[string]*post{}}, http.NewServeMux()
-	for _, name := range []string{loaded, recorded, files, complete, judged, reported} {
+	for _, name := range []string{started, loaded, recorded, files, complete, judged, reported} {
 		mux.HandleFunc("GET /"+name+"/", func(w http.ResponseWriter, r *http.Request) {
 			select {
 			case <-b.find(name).made:

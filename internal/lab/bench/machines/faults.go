@@ -59,7 +59,7 @@ func (m *machine) leftDown(name string) bool {
 // inject does and undoes this machine's share of the ith fault, and logs it.
 func (m *machine) inject(ctx context.Context, i int) error {
 	f := m.Workload.Faults[i]
-	at := m.Start.Add(f.AtS.Duration())
+	at := m.start.Add(f.AtS.Duration())
 	if !m.canInject(f) || time.Now().After(at) {
 		return nil
 	}

@@ -38,7 +38,7 @@ func (m *machine) judge(ctx context.Context, problems []string) (*report.Report,
 		return nil, err
 	}
 	m.board.post(recorded, own)
-	lead := m.Layout.with(Load)[0]
+	lead := m.lead()
 	var notes []report.Notes
 	if m.Number == lead {
 		if notes, err = m.gather(ctx); err != nil {

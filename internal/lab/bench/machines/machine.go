@@ -21,11 +21,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
 	"github.com/swarmbox/swarmbox/internal/lab/payload"
 	"github.com/swarmbox/swarmbox/internal/lab/seaweed"
-	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
 )
-
-// censusLead is how long before the start every node must have joined.
-const censusLead = 8 * time.Second
 
 // Config is the same on every machine, but for Number.
 type Config struct {
@@ -36,8 +32,6 @@ type Config struct {
 	Number int
 	// ListenHost, if set, is the address to listen on in place of this machine's host.
 	ListenHost string
-	// Start is when the load begins.
-	Start      time.Time
 	ClockError time.Duration
 	Runtime    string
 	Readers    int
@@ -54,16 +48,20 @@ type machine struct {
 	Config
 	*plan
 	board *board
+	start time.Time                // of the load
 	own   map[string]*cluster.Node // by their names in the history
 	store *seaweed.Server
 }
 
 func (m *machine) host() string { return m.Hosts[m.Number] }
 
+// lead is the first load machine, which says when to start and writes the report.
+func (m *machine) lead() int { return m.Layout.with(Load)[0] }
+
 func (m *machine) path(name string) string { return filepath.Join(m.Dir, name) }
 
 func (m *machine) say(format string, args ...any) {
-	fmt.Fprintf(m.Progress, "%+.0fs %s\n", time.Since(m.Start).Seconds(), fmt.Sprintf(format, args...))
+	fmt.Fprintf(m.Progress, "%s %s\n", time.Now().Format(time.TimeOnly), fmt.Sprintf(format, args...))
 }
 
 // Run does this machine's part of a run, and returns once the run has been judged. Only the first
@@ -119,6 +117,9 @@ func (m *machine) record(ctx context.Context) (problems []string, _ error) {
 		return nil, err
 	}
 	m.say("started %d nodes", len(m.own))
+	if err := m.agreeOnStart(ctx); err != nil {
+		return nil, err
+	}
 	var faults errgroup.Group
 	for i := range m.Workload.Faults {
 		faults.Go(func() error { return m.inject(observing, i) })
@@ -199,11 +200,10 @@ func (m *machine) offer(ctx context.Context) error {
 	defer m.board.post(loaded, true)
 	shard := bench.Shard{
 		Config: load.Config{Workload: m.Workload, Shard: number, Shards: len(shards), Readers: m.Readers},
-		Start:  m.Start, HistoryDir: m.path("history"), ClockError: m.ClockError, Binary: m.Binary, Progress: m.Progress,
+		Start:  m.start, HistoryDir: m.path("history"), ClockError: m.ClockError, Binary: m.Binary, Progress: m.Progress,
 	}
 	for _, n := range m.where(func(n place) bool { return n.role == cluster.Scheduler }) {
 		shard.Schedulers = append(shard.Schedulers, load.Scheduler{Name: m.name(n), Address: m.address(n)})
 	}
-	ctxtime.Sleep(ctx, time.Until(m.Start)-censusLead)
 	return shard.Run(ctx)
 }
