@@ -1,0 +1,50 @@
+package machines
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/platform/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/platform/rpc"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+const (
+	joinWithin = 5 * time.Minute
+	// startLead is for every machine to hear of the start, and for the load to connect.
+	startLead = 8 * time.Second
+)
+
+// agreeOnStart returns once every worker has joined, and the lead has said when the load begins.
+func (m *machine) agreeOnStart(ctx context.Context) (err error) {
+	if m.Number == m.lead() {
+		if err := m.awaitFleet(ctx); err != nil {
+			return err
+		}
+		m.board.post(started, time.Now().Add(startLead).Truncate(time.Second))
+	}
+	if m.start, err = await[time.Time](ctx, m.Hosts[m.lead()], started); err == nil {
+		m.say("the load begins at %d, in seconds since 1970", m.start.Unix())
+	}
+	return err
+}
+
+func (m *machine) awaitFleet(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, joinWithin)
+	defer cancel()
+	conn := rpc.Network{}.DialPublic(m.address(m.where(func(n place) bool { return n.role == cluster.Scheduler })[0]))
+	defer conn.Close()
+	want, ready := m.Workload.Fleet.WorkerCount(), 0
+	for range ctxtime.Ticks(ctx, 2*time.Second) {
+		fleet, _ := apiv1.NewSwarmboxClient(conn).GetFleet(ctx, &apiv1.GetFleetRequest{}) // it may not be up yet
+		ready = len(slices.DeleteFunc(fleet.GetWorkers(), func(w *apiv1.Fleet_Worker) bool { return w.Free.GetSlots() == 0 }))
+		behind := slices.DeleteFunc(fleet.GetCells(), func(c *apiv1.Fleet_Cell) bool { return c.FastPath && len(c.Collectors) > 0 })
+		if m.say("%d of %d workers are ready, and %d cells are not", ready, want, len(behind)); ready == want && len(behind) == 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("the cluster is not ready, with %d of %d workers: %w", ready, want, ctx.Err())
+}
