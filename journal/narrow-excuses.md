@@ -46,6 +46,17 @@ A new scenario is worth something only if it fails without the fix, so each ran 
 
 None shows the 410 for a run that has nothing in one cell, since a workload cannot tie a run to a cell. The feed's own tests do.
 
+## What it found
+
+Eighteen workloads of random faults, simulated, and `make soak`. Half of the eighteen had short retentions.
+
+- **A bug.** A create of an expired key got 410, and started a sandbox. It had been offered to a second worker, and the
+  key was freed between the two claims. A scheduler now says 410 only when no other offer is open, and 503 if one's outcome is
+  unknown. The soak then met that 503 once in 2,300, with no fault. It is the true answer, so the checker allows just that case.
+- **A regression**, in a rehearsal of the hour's run: a new overload control refused creates when they were slow but not many.
+- **Two rules were too narrow.** An exit that was lost with its observer was dated from its start. And a reader that
+  starts over after a 410 stands among the oldest results, so it may rightly get another.
+
 ## The two results with none of their bytes
 
 In the first large run, two results said `killed` and failed the check of their bytes. We had read that as lost

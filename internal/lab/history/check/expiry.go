@@ -143,7 +143,7 @@ func (j *judge) dealCreate(c *history.Create, uses []*use, byID map[string]*use)
 		u.creates = append(u.creates, c)
 		return
 	}
-	excused := c.Code == apiv1.Error_unavailable && j.mayFailCreate(&sandbox{}, c, false)
+	excused := c.Code == apiv1.Error_unavailable && j.mayFailCreate(&sandbox{reuse: true}, c, false)
 	allowed := []apiv1.Error_Code{history.OK, apiv1.Error_expired, apiv1.Error_refused, apiv1.Error_conflict}
 	j.require(keyExpiry, excused || slices.Contains(allowed, c.Code), "an expired key got an error that nothing explains", c)
 }

@@ -99,6 +99,9 @@ func (j *judge) mayFailRead(s *sandbox, r *history.Read) bool {
 // mayFailCreate says whether a fault excuses a create's outcome being unknown. A key that has its
 // sandbox needs only a witness to say so. Another needs the worker that it was offered to as well.
 func (j *judge) mayFailCreate(s *sandbox, c *history.Create, wasBound bool) bool {
+	if s.reuse && !wasBound && c.Attempts > 1 {
+		return true // One worker found the key expired, and another may yet find it free.
+	}
 	if j.during(c.Sent, c.Returned, j.toKey[j.schedulerCalled(c.Scheduler)], j.noWitness, j.split) {
 		return true
 	}

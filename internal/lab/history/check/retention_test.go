@@ -20,6 +20,7 @@ func expiringKeys(s *story) bugs {
 	a.read(31, 0).Code = expired
 	gone := a.repeat(32, expired)
 	a.repeat(33, history.OK).ID = "never-ran"
+	a.repeat(34, unavailable).Attempts = 2
 	b := a.reuse(40, 50)
 	retry := b.repeat(55, history.OK)
 	retry.State = exited
@@ -33,6 +34,8 @@ func expiringKeys(s *story) bugs {
 		"P3.retry-finds: 410 for the second":        func() { retry.Code = expired },
 		"P3.mismatch: compared with the first":      func() { other.Code, other.ID, other.Worker = history.OK, c.create.ID, "w1" },
 		"expiry.key: an expired key is a bad one":   func() { gone.Code = apiv1.Error_bad_request },
+		"expiry.key: 503 after one offer":           func() { a.repeat(100, unavailable) },
+		"P3.retry-finds: 503 for the second":        func() { b.repeat(45, unavailable).Attempts = 2 },
 		"P6.forward: its status expires early":      func() { a.read(29, 0).Code = expired },
 		"P10.in-time: the second's result is a dup": func() { s.drop(b.result) },
 		"P2.one-process: the first starts again":    func() { p := again(s, a.proc); p.Nonce = 99 },
