@@ -33,11 +33,11 @@ var owners = map[string]credentials.Role{
 
 var (
 	callSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "swarmbox_rpc_served_seconds", Help: "How long this node took to serve unary gRPC calls.",
+		Name: "swarmbox_rpc_served_seconds", Help: "How long this node took to serve unary calls, from nodes or over gRPC.",
 		Buckets: prometheus.ExponentialBuckets(0.0005, 4, 8),
 	}, []string{"method"})
 	callErrors = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "swarmbox_rpc_errors_total", Help: "Unary gRPC calls that this node answered with an error.",
+		Name: "swarmbox_rpc_errors_total", Help: "Unary calls, from nodes or over gRPC, that this node answered with an error.",
 	}, []string{"method", "code"})
 	writeSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "swarmbox_durable_write_seconds", Help: "How long durable writes took.",
@@ -60,8 +60,8 @@ func init() {
 			options := prometheus.CounterOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{"direction": direction}}
 			promauto.NewCounterFunc(options, func() float64 { return float64(count.Load()) })
 		}
-		expose("swarmbox_rpc_messages_total", "gRPC messages, as a client and as a server.", &traffic.Messages)
-		expose("swarmbox_rpc_bytes_total", "Bytes of gRPC messages, without framing.", &traffic.Bytes)
+		expose("swarmbox_rpc_messages_total", "Messages between nodes or over gRPC, as a client and as a server.", &traffic.Messages)
+		expose("swarmbox_rpc_bytes_total", "Bytes of those messages, without framing.", &traffic.Bytes)
 	}
 }
 
