@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// coresPerThread leaves each thread idle enough that little waits for it. A process that wants more
-	// than its threads can give then gets over twice as many at the next look.
-	coresPerThread = 0.4
+	// coresPerThread is high, since a second thread is mostly woken for nothing. A process that wants
+	// more than its threads can give gets half as many again at each look.
+	coresPerThread = 0.65
 	// A process that blocks gets a second thread from this much CPU on.
 	blockingAloneCores = 0.08
 	// shrinkAfter is how long a process keeps what it needed, since each change stops it for a moment.

@@ -24,7 +24,7 @@ func TestThreadsFollowTheWork(t *testing.T) {
 	p := newPlan(Options{}, 32, 100, usage{})
 	spend(p, shrinkAfter, 0.3, 0, 0)
 	require.Equal(t, 1, p.threads)
-	spend(p, 4*leastLookGap, 100, 0, 0)
+	spend(p, 7*leastLookGap, 100, 0, 0)
 	require.Equal(t, 32, p.threads, "a burst gets every thread within a few looks")
 	spend(p, shrinkAfter, 0.01, 0, 0)
 	require.Equal(t, 32, p.threads, "and keeps them for the next")
