@@ -8,7 +8,7 @@ import (
 
 // slack is how much later than it asks the monitor may be woken. It delays only the monitor's
 // duties, such as finding other work for a thread that is blocked in a system call.
-const slack = time.Millisecond
+const slack = 5 * time.Millisecond
 
 // calmMonitor slows the Go runtime's monitor thread, if this process has the right to.
 //
