@@ -13,6 +13,8 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [keys.md](keys.md) | Witnesses against a ledger and against no key, healthy and under faults |
 | [hedging-and-the-ledger.md](hedging-and-the-ledger.md) | A second offer waits until the ledger could settle a split vote |
 | [messages-per-sandbox.md](messages-per-sandbox.md) | The first large run collapsed; fewer messages, and a bound on every retry, cured it |
+| [transport.md](transport.md) | Calls between nodes use a framing of our own: against gRPC, its streams and DRPC |
+| [thrift.md](thrift.md) | A node takes threads and heap in proportion to its work |
 | [answers-as-they-come.md](answers-as-they-come.md) | A batch waited for the slowest of its offers, so creates are answered in a stream |
 | [placement.md](placement.md) | Workers are drawn by their room, offers sized by the view's error, and room kept for large shapes |
 | [state-streams.md](state-streams.md) | Digests against every update, and why cells should be few and large |
