@@ -53,11 +53,13 @@ func (o *Offer) Answered(now time.Time, resp *nodev1.PlaceResponse) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	l.offers, l.offered = l.offers-1, l.offered.Minus(o.shape)
+	taken := o.taken(resp)
+	if v.budget.earn(earnedPerSandbox * float64(taken.Slots)); l.repliedAt.IsZero() && taken.Slots > 0 {
+		v.budget.earn(1) // its dial was not wasted
+	}
 	if resp != nil {
 		l.free, l.repliedAt = sandbox.ResourcesOf(resp.Free), now
 	}
-	taken := o.taken(resp)
-	v.budget.earn(earnedPerSandbox * float64(taken.Slots))
 	switch {
 	case resp == nil || resp.Behind == nodev1.PlaceResponse_CLAIMS:
 		l.slowAt = now

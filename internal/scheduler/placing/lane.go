@@ -1,17 +1,13 @@
 package placing
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // Too many creates in flight make every one of them slow, and none the sooner. By Little's law, if a
 // lane has only as many out as it placed in the last target, each takes about that long. So that is its
-// window. It grows at once on a fleet that is quicker, and remembers nothing of a bad spell.
-//
-// The rest wait. A burst is worth waiting out, but a queue that stands and is still fed is overload,
-// and then none waits for longer than half a target.
+// window, and it grows at once on a fleet that is quicker. The rest wait. A burst is worth waiting out,
+// but a queue that stands and is still fed is overload, and then none waits for over half a target.
 const (
+	target = 80 * time.Millisecond
 	// leastWindow is shared among a scheduler's lanes. While workers are prompt they get a burst of
 	// this many times as much.
 	leastWindow, burst = 64, 4
@@ -21,6 +17,7 @@ const (
 	patience = time.Second
 	// An offer costs the same however many creates are in it. So while one is out, fewer than this
 	// wait for its reply, and for company.
+	company = 16
 )
 
 // A lane holds the creates of one home cell, so that a cell in trouble holds up no other's.
@@ -28,14 +25,12 @@ type lane struct {
 	*Placer
 	home  uint32
 	least int
-	rivals
 
 	queue           []*Create // not yet offered, oldest first
 	out             int       // offered, and not ended
 	arrived, placed recent
 	// The lane has been held back from and until these times, with no break as long as standingAfter.
 	heldSince, heldAt time.Time
-	full              bool   // when it last advanced, it was left with no window to spare
 	last              *offer // the latest, until it is answered
 	waking            bool
 
@@ -43,30 +38,13 @@ type lane struct {
 	looking  *lookUp // the latest, until it is answered or old
 }
 
-// recent counts events, and forgets them at such a pace that it holds one target's worth.
-type recent struct {
-	count float64
-	asOf  time.Time
-}
-
-func (r *recent) at(now time.Time) float64 {
-	if now.After(r.asOf) {
-		r.count, r.asOf = r.count*faded(now.Sub(r.asOf)), now
-	}
-	return r.count
-}
-
-// add counts an event of some time ago.
-func (r *recent) add(now time.Time, ago time.Duration) { r.count = r.at(now) + faded(ago) }
-
-func faded(after time.Duration) float64 { return math.Exp(-float64(after) / float64(target)) }
-
 func (l *lane) window(now time.Time) int {
-	if n, ok := l.rivalWindow(); ok {
-		return n
+	promptness := max(0, 1-float64(l.fleet.usual)/float64(target))
+	window := max(l.least, int(l.placed.at(now)+promptness*float64(burst*l.least)))
+	if l.fleet.pressed(now) {
+		return window
 	}
-	promptness := max(0, 1-float64(l.usual)/float64(target))
-	return max(l.least, int(l.placed.at(now)+promptness*float64(burst*l.least)))
+	return max(window, int(max(l.fleet.proven.count, l.fleet.arrived.count))/len(l.lanes))
 }
 
 // advance offers what the window allows, and sheds what should wait no longer.
@@ -80,14 +58,12 @@ func (l *lane) advance() {
 		l.offer(l.view.Search(l.home), l.take(n))
 	}
 
-	if l.full = l.out+len(l.queue) >= l.window(now); l.full {
+	if l.out+len(l.queue) >= l.window(now) {
 		l.held(now)
 	}
 
 	excess, longest := 0, patience
-	if rival == "codel" {
-		excess = l.rivalExcess(now)
-	} else if rival == "impatient" || rival != "patient" && l.overloaded(now) {
+	if l.overloaded(now) {
 		longest = target / 2
 	}
 	for excess < len(l.queue) && now.Sub(l.queue[excess].cameAt) >= longest {
@@ -115,7 +91,7 @@ func (l *lane) companyUntil() time.Time {
 	if l.last == nil {
 		return time.Time{}
 	}
-	return l.last.sentAt.Add(2 * l.usual)
+	return l.last.sentAt.Add(2 * l.fleet.usual)
 }
 
 func (l *lane) held(now time.Time) {
@@ -123,12 +99,13 @@ func (l *lane) held(now time.Time) {
 		l.heldSince = now
 	}
 	if l.heldAt = now; now.Sub(l.heldSince) < target { // the burst that began it does not count as feeding it
-		l.arrived.count = min(l.arrived.at(now), l.placed.at(now))
+		l.arrived.count = min(l.arrived.at(now), l.placed.at(now)/2)
 	}
 }
 
 func (l *lane) overloaded(now time.Time) bool {
-	return now.Sub(l.heldAt) <= standingAfter && l.heldAt.Sub(l.heldSince) > standingAfter && l.arrived.at(now) > l.placed.at(now)
+	return l.fleet.pressed(now) && now.Sub(l.heldAt) <= standingAfter && l.heldAt.Sub(l.heldSince) > standingAfter &&
+		l.arrived.at(now) > l.placed.at(now)
 }
 
 func (l *lane) shed(creates []*Create) {

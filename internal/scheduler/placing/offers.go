@@ -15,7 +15,6 @@ const (
 	// An offer is slow once it has taken so many times the usual, so a fleet that is slow all over is
 	// not sent everything twice.
 	slowFactor, leastSlow = 4, 50 * time.Millisecond
-	usualOf               = 16 // replies
 )
 
 type offer struct {
@@ -62,10 +61,8 @@ func (l *lane) send(o *offer) {
 	}
 	l.last, o.wanted, o.sentAt = o, len(o.creates), l.world.Now()
 	o.cancel = l.world.Offer(l.home, o.Offer, func(resp *nodev1.PlaceResponse, sent bool) { l.takeReply(o, resp, sent) })
-	o.stopTimer = l.world.After(l.slowAfter(), func() { l.hedge(o) })
+	o.stopTimer = l.world.After(l.fleet.slowAfter(), func() { l.hedge(o) })
 }
-
-func (l *lane) slowAfter() time.Duration { return min(max(slowFactor*l.usual, leastSlow), patience) }
 
 // hedge offers elsewhere what a slow worker has not decided, which is safe since only one candidate
 // can win a key. But two may split the witnesses' votes, and only the home ledger can settle that. So
@@ -91,11 +88,10 @@ func (l *lane) takeReply(o *offer, resp *nodev1.PlaceResponse, sent bool) {
 	if o.stopTimer(); l.last == o {
 		l.last = nil
 	}
-	if len(resp.GetPlacements()) == len(o.creates) {
-		l.rivalReply(now.Sub(o.sentAt), len(o.creates))
-		l.usual += (min(now.Sub(o.sentAt), l.slowAfter()) - l.usual) / usualOf
-	} else {
+	if len(resp.GetPlacements()) != len(o.creates) {
 		resp = nil
+	} else if resp.Placements[0].Refusal == "" { // a refusal is quick however slow the witnesses are
+		l.fleet.replied(now, now.Sub(o.sentAt))
 	}
 	o.Answered(now, resp)
 
@@ -110,6 +106,7 @@ func (l *lane) takeReply(o *offer, resp *nodev1.PlaceResponse, sent bool) {
 			c.unknown = c.unknown || sent
 		case resp.Placements[i].Winner != nil:
 			l.placed.add(now, now.Sub(o.sentAt)/2) // or a slow reply to a whole window would never shrink it
+			l.fleet.placed.add(now, 0)
 			c.win(resp.Placements[i].Winner, resp.Placements[i].Fresh)
 			continue
 		case resp.Placements[i].Refusal != "":

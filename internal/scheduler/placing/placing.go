@@ -63,15 +63,14 @@ type Placer struct {
 	world World
 	view  *placement.View
 	lanes []*lane
-	// usual is a moving mean of how long workers take to reply.
-	usual time.Duration
+	fleet gauge
 }
 
 // New returns a placer for so many cells.
 func New(world World, view *placement.View, cells int) *Placer {
-	p := &Placer{world: world, view: view}
+	p := &Placer{world: world, view: view, fleet: newGauge()}
 	for home := range uint32(cells) {
-		p.lanes = append(p.lanes, &lane{Placer: p, home: home, least: max(1, leastWindow/cells)})
+		p.lanes = append(p.lanes, &lane{Placer: p, home: home, least: max(1, leastWindow/cells), arrived: recent{span: target}, placed: recent{span: target}})
 	}
 	return p
 }
@@ -79,15 +78,13 @@ func New(world World, view *placement.View, cells int) *Placer {
 // Place takes creates. Each ends by itself, unless a worker or the witnesses stay silent.
 func (p *Placer) Place(creates []*Create) {
 	now, blind := p.world.Now(), !p.view.Complete()
+	p.fleet.callSize = len(creates)
 	for _, c := range creates {
 		l := p.lanes[c.Key.Home(len(p.lanes))]
 		c.lane, c.cameAt, c.blind = l, now, blind
-		if rival == "dagor" && !l.rivalAdmits(now) {
-			l.shed([]*Create{c})
-			continue
-		}
 		l.queue = append(l.queue, c)
 		l.arrived.add(now, 0)
+		p.fleet.arrived.add(now, 0)
 	}
 	for _, l := range p.lanes {
 		if n := len(l.queue); n > 0 && l.queue[n-1].cameAt.Equal(now) {

@@ -92,7 +92,7 @@ func (o sentOffer) refuse() { o.answer(&nodev1.Placement{Refusal: "it is full"},
 
 func TestSinglesThatComeWhileAnOfferIsOutShareTheNext(t *testing.T) {
 	s := newScript(1000)
-	s.usual = 10 * time.Millisecond
+	s.fleet.usual = 10 * time.Millisecond
 	for range 5 {
 		s.create()
 	}

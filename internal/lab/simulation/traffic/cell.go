@@ -18,11 +18,11 @@ type cell struct {
 	witnesses [3]*queue
 	members   []*worker
 
-	ledgerBackAt, witnessesBackAt time.Duration
+	ledgerBackAt, witnessesBackAt, slowUntil time.Duration
 }
 
 func (w *world) addCell() {
-	c := &cell{world: w, number: uint32(len(w.cells)), ledger: w.newCPU(), ledgerBackAt: w.now, witnessesBackAt: w.now}
+	c := &cell{world: w, number: uint32(len(w.cells)), ledger: w.newCPU(), ledgerBackAt: w.now, witnessesBackAt: w.now, slowUntil: w.now}
 	c.witnesses = [3]*queue{w.newCPU(), w.newCPU(), w.newCPU()}
 	w.cells = append(w.cells, c)
 	for _, group := range w.Workers {
@@ -90,7 +90,10 @@ func (c *cell) claim(from *queue, jobs []*Job, candidates []*nodev1.Binding, dec
 		}
 	}
 	from.book(time.Duration(len(jobs)) * itemCPU)
-	silent := len(c.witnesses)
+	silent, fsync := len(c.witnesses), fsyncTime
+	if c.now < c.slowUntil {
+		fsync = 250 * time.Millisecond
+	}
 	count := func() {
 		if silent--; silent > 0 {
 			return
@@ -107,7 +110,7 @@ func (c *cell) claim(from *queue, jobs []*Job, candidates []*nodev1.Binding, dec
 	}
 	for _, witness := range c.witnesses {
 		from.send(witness, len(candidates), func() {
-			c.after(max(0, c.witnessesBackAt-c.now)+fsyncTime, func() { witness.send(from, len(candidates), count) })
+			c.after(max(0, c.witnessesBackAt-c.now)+fsync, func() { witness.send(from, len(candidates), count) })
 		})
 	}
 }

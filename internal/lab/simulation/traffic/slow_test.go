@@ -3,6 +3,7 @@
 package traffic
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -18,6 +19,17 @@ func TestASilentHostIsHedgedAround(t *testing.T) {
 		require.Less(t, o.ToAnswer(99), 100*ms)
 		require.Less(t, o.ToAnswer(100), 250*ms)
 	})
+}
+
+// The first design took this for overload, and refused up to 40%. The second did so if more came meanwhile.
+func TestSlowIsNotBusy(t *testing.T) {
+	for _, batch := range []int{1, 20} {
+		t.Run(fmt.Sprint("by", batch), func(t *testing.T) {
+			s := fleet(steady(20*second, 1700, batch), steady(10*second, 5000, batch)).with(Fault{WitnessesSlow, 4 * second, 40 * second, 0})
+			s.Schedulers, s.Lifetime = 4, 500*ms
+			check(t, s, func(t *testing.T, o *Outcome) { require.Equal(t, 1.0, accepted(o.Jobs)) })
+		})
+	}
 }
 
 // Bug 7.

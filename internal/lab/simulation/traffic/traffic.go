@@ -72,6 +72,7 @@ const (
 	StartsSlow                     // its kernel takes 100 times as long
 	HostLate                       // it joins only when the fault ends
 	WitnessesPaused
+	WitnessesSlow // each vote takes a quarter of a second
 	LedgerPaused
 )
 
@@ -135,6 +136,8 @@ func (w *world) inject(f Fault) {
 		switch f.Kind {
 		case WitnessesPaused:
 			w.cells[0].witnessesBackAt = until
+		case WitnessesSlow:
+			w.cells[0].slowUntil = until
 		case LedgerPaused:
 			w.cells[0].ledgerBackAt = until
 		}
