@@ -22,8 +22,11 @@ func TestAWorkerThatCannotStartIsLeftAloneUntilItCan(t *testing.T) {
 		key++
 		return a.createAtOnce(echo("r", key)).Worker == sick.Name
 	}
-	// The worker's child holds its fence, and that one's children make its sandboxes.
-	spawners := childrenOf(childrenOf(sick.PID())...)
+	// The worker's child holds its fence, and all below that make its sandboxes: more, the more cores there are.
+	var spawners []int
+	for level := childrenOf(sick.PID()); len(level) > 0; spawners = append(spawners, level...) {
+		level = childrenOf(level...)
+	}
 	require.NotEmpty(t, spawners)
 	signal := func(sig syscall.Signal) {
 		for _, pid := range spawners {
