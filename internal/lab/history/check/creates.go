@@ -93,7 +93,7 @@ func (j *judge) acceptance(s *sandbox) {
 		j.require(fenced, c.Returned.Add(j.e) >= cut.until, "a worker accepted a new key after 10 s without publishing", cut.cause, c)
 	}
 
-	startBy := s.worker.slowed.after(c.Returned, startWithin+j.e)
+	startBy := j.doneBy(s.worker, s.sent, c.Returned, startWithin+j.e)
 	if p == nil {
 		ended := len(s.losses) > 0 || s.resultWith(apiv1.Reason_killed, apiv1.Reason_failed_to_start)
 		j.require(acceptedRuns, ended || s.blind, "an accepted sandbox neither started nor visibly ended", c, first(s.delivered))

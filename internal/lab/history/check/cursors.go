@@ -77,7 +77,8 @@ func (j *judge) expiredUnread(s *sandbox, visits []*history.Visit) bool {
 // excuses only so many results, so it counts this one.
 func (j *judge) damaged(s *sandbox, t history.Time) bool {
 	exit := s.lastSignOfLife().Add(-j.e)
-	inSpool := s.worker.faults.hit(damages, exit.Add(-recordWithin), min(t, j.shippedBy(s)))
+	r := first(s.delivered)
+	inSpool := (r == nil || r.At > t) && s.worker.faults.hit(damages, exit.Add(-recordWithin), min(t, j.shippedBy(s)))
 	if !s.damaged && (inSpool || j.storeFaults.hit(damages, exit, t.Add(j.e))) {
 		s.damaged = true
 		j.found.Damaged++

@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -213,4 +214,47 @@ func TestAnExitThatWentWithItsObserverMayHaveComeJustBeforeTheCrash(t *testing.T
 	a.proc.Finished, a.proc.Alive, a.proc.Gone = 0, 0, 0
 	a.lost(72).Exited = true
 	require.Empty(t, s.judge(t).Violations)
+}
+
+// The checker caught each of these before its excuses were rewritten.
+func TestAFaultThatIsOverExcusesNoMoreThanItDid(t *testing.T) {
+	for name, tell := range map[string]func(*story){
+		"P5.not-queued: accepted after a restart": func(s *story) {
+			s.fault("kill", 20, 25, "w0")
+			s.run("w0", 26, 50).proc.Started = at(30)
+		},
+		"P5.not-queued: accepted after the ledger's pause, and killed as it waited": func(s *story) {
+			s.fault("pause", 20, 25, "l0", "l1")
+			a := s.run("w0", 26, 50).killed(32)
+			a.kill(32)
+			s.drop(a.proc)
+		},
+		"kill: sent after a restart": func(s *story) {
+			s.fault("kill", 20, 25, "w0")
+			s.run("w0", 25.5, 80).killed(32).kill(26)
+		},
+		"P5.answered: 11 s after a quorum restarted": func(s *story) {
+			s.fault("kill", 20, 30, "l0", "l1")
+			s.refuse(41).Code = unavailable
+		},
+		"P5.answered: only the store was split off": func(s *story) {
+			s.fault("split", 20, 24, "store")
+			s.refuse(26).Code = unavailable
+		},
+		"P5.room: a witness that was only cut off is back": func(s *story) {
+			s.fault("partition", 20, 24, "w0")
+			s.fault("partition", 20, 80, "w1", "w2")
+			s.refuse(50)
+		},
+		"P10.durable: the spool was damaged after the result was read": func(s *story) {
+			second := again(s, s.run("w0", 10, 20).result)
+			s.fault("corrupt_spool", 22, 25, "w0")
+			second.Again, second.At, second.Code = true, at(100), apiv1.Error_result_lost
+		},
+	} {
+		s := newStory()
+		tell(s)
+		rule, _, _ := strings.Cut(name, ": ")
+		require.Contains(t, s.judge(t).Broken(), rule, name)
+	}
 }

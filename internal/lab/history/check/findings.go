@@ -103,7 +103,7 @@ func newFindings(s *setting, shard Shard) *Findings {
 		until := from.Add(time.Second + onTime)
 		freeze, isFrozen := frozen.find(from, from)
 		f.Seconds[i].Weather = Weather{
-			Calm:      !s.during(from, until, storms, s.toKey[""], s.anywhere.unfit),
+			Calm:      !s.during(from, until, storms, s.toKey[""], s.toWorker),
 			Mild:      !storms.touch(from, until),
 			StoreDown: s.storeDown.touch(from.Add(-resultWithin), until),
 			Clear:     !s.anywhere.catchingUp.touch(from, until),

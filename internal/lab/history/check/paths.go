@@ -17,6 +17,8 @@ type paths struct {
 	// toKey is for a create through one scheduler. A key's home cell is the system's business, so
 	// every cell counts.
 	toKey map[string]intervals
+	// toWorker is for the offer of a new key, which could go to any worker.
+	toWorker intervals
 	// noWitness is when all of some cell's witnesses may have been down.
 	noWitness intervals
 	// keysErased is when they may all have lost their disks.
@@ -67,13 +69,14 @@ func (s *setting) troubleBetween(scheduler *history.Node, cell int) intervals {
 }
 
 // allWitnessesDown returns when so many of a cell's workers were impaired that all its witnesses may have
-// been among them. Who they are is the system's word, so it is not used. It takes two to resume.
+// been among them. Who they are is the system's word, so it is not used. After a crash it takes two to resume.
 func (s *setting) allWitnessesDown(workers cellRole) intervals {
 	hit, all := s.each(workers, hinders|splits), min(witnesses, len(s.members[workers]))
 	down, allButOne := atLeast(all, hit), atLeast(max(all-1, 1), hit)
 	for n, i := range down {
-		longer, _ := allButOne.find(i.until, i.until)
-		down[n].until = longer.until
+		if longer, _ := allButOne.find(i.until, i.until); i.crash {
+			down[n].until = longer.until
+		}
 	}
 	return down.lingering(aftermath)
 }
@@ -105,7 +108,7 @@ func (j *judge) mayFailCreate(s *sandbox, c *history.Create, wasBound bool) bool
 	if j.during(c.Sent, c.Returned, j.toKey[j.schedulerCalled(c.Scheduler)], j.noWitness, j.split) {
 		return true
 	}
-	return !wasBound && j.during(c.Sent, c.Returned, j.anywhere.unfit) || slices.ContainsFunc(j.keysErased, func(erased interval) bool {
+	return !wasBound && j.during(c.Sent, c.Returned, j.toWorker) || slices.ContainsFunc(j.keysErased, func(erased interval) bool {
 		// Keys that were published before then are not in doubt, nor are those that were accepted since.
 		safe := wasBound && (j.knownBy(s.worker, s.bound) < erased.from || s.bound > erased.until.Add(rejoinWithin))
 		return !safe && j.during(c.Sent, c.Returned, intervals{j.keysInDoubt(erased)})

@@ -29,7 +29,7 @@ func (j *judge) process(s *sandbox, p *history.Proc) {
 		if k.Code != history.OK || s.accepted == nil || s.accepted.Returned > k.Sent {
 			continue
 		}
-		if due := w.slowed.after(k.Returned, killWithin); due < forever {
+		if due := j.doneBy(w, k.Sent, k.Returned, killWithin); due < forever {
 			j.deadBy(killWorks, w, p, due, "it should have been killed", k)
 		}
 	}

@@ -123,6 +123,8 @@ func (s *setting) prepare() error {
 		}
 	}
 	s.anywhere = s.anyWorker()
+	lately := s.faultsOn(history.Worker, history.Ledger).maybe(hinders | splits).lingering(func(interval) time.Duration { return rejoinWithin })
+	s.toWorker = atLeast(2, []intervals{s.anywhere.unfit, lately})
 	for id := range s.losses {
 		s.lostIn[history.BucketOf(id)] = append(s.lostIn[history.BucketOf(id)], id)
 	}
@@ -152,7 +154,8 @@ func (s *setting) prepareFaults() error {
 		}
 	}
 	s.storeFaults, s.paths = s.faultsOn(history.Store), s.findPaths()
-	s.storeDown, s.split = s.storeFaults.maybe(hinders), s.faults.maybe(splits).lingering(aftermath)
+	s.storeDown = s.storeFaults.maybe(hinders)
+	s.split = s.faultsOn(history.Worker, history.Scheduler, history.Ledger, history.Collector).maybe(splits).lingering(aftermath)
 	services := s.faultsOn(history.Scheduler, history.Ledger, history.Collector)
 	s.noReading = union(s.storeDown, s.allDown(cellRole{role: history.Scheduler}), services.maybe(splits))
 	s.noFeed = union(s.noReading.lingering(aftermath), s.toKey[""], s.faultsOn(history.Collector).maybe(hinders).lingering(aftermath))

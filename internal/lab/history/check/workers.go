@@ -85,6 +85,15 @@ func (s *setting) anyWorker() *worker {
 	}
 }
 
+// doneBy returns when a worker must have done what it agreed to in a call. Trouble stops the clock,
+// unless it was over before the call was sent.
+func (j *judge) doneBy(w *worker, sent, returned history.Time, allowed time.Duration) history.Time {
+	if due := returned.Add(allowed); !j.during(sent, due, w.troubled) {
+		return due
+	}
+	return w.slowed.after(returned, allowed)
+}
+
 // knownBy returns when what happened on a worker at t must show in reads.
 func (j *judge) knownBy(w *worker, t history.Time) history.Time {
 	lag := maxStatusLag + j.e
