@@ -75,3 +75,8 @@ wrong answer, because a trainer would score the platform's fault as its own kill
 We expected the stricter checker to find bugs in the old scenarios. It judged the saved histories of 28 scenarios and
 four soak runs of the old code, and found nothing that the old checker had not. The system was better than its excuses; the bugs
 were where no scenario went.
+
+We also took the rewrite to be stricter everywhere. Someone who had not written it looked for histories that the old checker
+caught and the new one passed, and found six. Most were one mistake: an aftermath stopped the clock for calls that were
+sent after the fault. `TestAFaultThatIsOverExcusesNoMoreThanItDid` holds those that were taken back. Two excuses stay wider, as
+the guarantees say: after three witnesses have crashed it takes two to resume, and a loss that was never published waits for the witnesses.
