@@ -36,6 +36,9 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [sandbox-memory.md](sandbox-memory.md) | What an idle sandbox costs, and why there are lean ones |
 | [one-host-speed.md](one-host-speed.md) | The nodes shared one session, and so one share of the CPU; the mount lock is what is left |
 | [fence-on-a-full-host.md](fence-on-a-full-host.md) | Killing takes time, so a crowded host has a shorter lease |
+| [fence-by-design.md](fence-by-design.md) | No estimate was enough, so a fence ends the programs first, at the highest weight |
+| [cold-slots.md](cold-slots.md) | CPU quotas, superblocks and polling inits: what grows with a host's cgroups |
+| [helpers-out-of-reach.md](helpers-out-of-reach.md) | A payload attacked its init and not the host, so helpers keep three rules |
 | [restarting-a-full-host.md](restarting-a-full-host.md) | A restarted worker keeps its cgroups, once they are empty |
 
 ## Clients and tools
