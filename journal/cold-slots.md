@@ -52,3 +52,6 @@ My first reproduction was the first row, and showed nothing.
 
 After a power loss, 25 of 356 workers had rejoined in 85 s, and results were late. They had been started from another session, and so under another memory cgroup. Each removed all of its old cgroups and made
 new ones before it joined. Now a worker that has run before joins first, and the host's workers do those chores one at a time (`feb3adc`). It keeps the CPU cgroups if only the others moved.
+
+All 399 then rejoined in 7 s. But for the next minute that machine accepted creates that waited 5 to 14 s to start. I had thought that one remover at a time would leave the locks free enough. It seems that
+it does not, since the kernel finishes each removal later, on its own thread. So a worker that has moved now offers no room until the host's last has finished. Removing slowly instead would have kept gigabytes of dead cgroups while the host refilled.

@@ -40,7 +40,7 @@ that queued behind each other missed their backstop. And any worker that started
 With 356 worker processes and 22,000 sandboxes on 8 slower cores, `06a9746` was 0.46 s late for 387 programs. My benchmark gave every worker the same deadline, and I had taken that for the worst case. Real deadlines are
 spread over a second, so the first workers cleared their namespaces while the last ones' programs were dying, and holders gave up at 800 ms. That is a reading, not a profile. Now no namespace goes until 1.3 s after its deadline (`feb3adc`).
 
-REAL
+In the same fault run after that (`c5fac6f`, one run), the fence was on time with 400 workers and 24,000 sandboxes. By how much was not measured.
 
 ## What it costs
 

@@ -32,6 +32,8 @@ func (simulator) Host() admission.Host {
 	return admission.Host{Starts: new(admission.Starts), Cores: cores, Boot: time.Now()}
 }
 
+func (simulator) Ready() bool { return true }
+
 func (s simulator) Roots() []string { return slices.Sorted(maps.Keys(s.roots)) }
 func (simulator) Close() error      { return nil }
 

@@ -34,6 +34,7 @@ type Conditions struct {
 	Lease       *lease.Lease // nil between incarnations
 	Incarnation uint32
 	Draining    bool
+	Unready     bool // its runtime is
 	DiskFailing bool
 	SpoolBytes  int64
 }
@@ -111,6 +112,8 @@ func (d *Desk) closedBecause(c Conditions) string {
 		return "it has no lease"
 	case c.Draining:
 		return "it is draining"
+	case c.Unready:
+		return "its host is still clearing up after a restart"
 	case c.DiskFailing:
 		return "its disk is full or failing"
 	case c.SpoolBytes+d.resultBytes >= d.cfg.SpoolBytes:

@@ -27,6 +27,9 @@ type Runtime interface {
 	Roots() []string
 	// Host counts the starts of all the workers that share this kernel.
 	Host() admission.Host
+	// Ready is false while a worker that has come back could start nothing on time. It needs an
+	// enclosure to become true, and then stays so.
+	Ready() bool
 	// Enclose makes an empty enclosure. A worker has at most one open at a time.
 	Enclose(deadline time.Time) (Enclosure, error)
 	Close() error

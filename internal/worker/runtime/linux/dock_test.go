@@ -169,3 +169,21 @@ func TestAReturningWorkerMakesItsSparesAfterItIsOpen(t *testing.T) {
 		require.NoError(t, r.Close())
 	}
 }
+
+func TestAWorkerThatHasMovedIsNotReadyUntilTheHostsLastHasFinished(t *testing.T) {
+	t.Parallel()
+	hostDir := t.TempDir()
+	moved := func() *enclosure {
+		d := &dock{stale: []string{hostDir + "/old/cgroup"}}
+		r := &linuxRuntime{hostDir: hostDir, dock: d, berths: newBerthPool(1, nil, d), returning: true}
+		require.NoError(t, r.announceMove())
+		t.Cleanup(func() { require.NoError(t, r.Close()) })
+		return &enclosure{linuxRuntime: r, broken: t.Context()}
+	}
+	first, last := moved(), moved()
+	go first.catchUp()
+	require.Never(t, first.Ready, 3*restockDelay, 20*time.Millisecond)
+	last.catchUp()
+	require.True(t, last.Ready())
+	require.Eventually(t, first.Ready, time.Minute, 20*time.Millisecond)
+}

@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -64,6 +65,8 @@ type linuxRuntime struct {
 	undo     []func() error
 
 	returning                  bool // it has run before, and has yet to catch up on its chores
+	moving                     atomic.Bool
+	moves                      *os.File // nil unless it has moved
 	spareBerths, spareNetworks int
 	releaseSuperblocks         func()
 }

@@ -2,7 +2,6 @@ package linux
 
 import (
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -55,6 +54,8 @@ func (r *linuxRuntime) stockUp() error {
 	if !r.returning {
 		r.dock.removeStale()
 		r.releaseSuperblocks = sync.OnceFunc(r.holdSuperblocks())
+	} else if err := r.announceMove(); err != nil {
+		return err
 	}
 	r.undo = append(r.undo, func() error {
 		r.releaseSuperblocks()
@@ -68,21 +69,6 @@ func (r *linuxRuntime) stockUp() error {
 		e.restock()
 	}
 	return e.Close()
-}
-
-// catchUp does what stockUp has put off. A host's workers take turns, or its starts would wait behind
-// hundreds of them for the kernel's locks.
-func (e *enclosure) catchUp() {
-	for e.returning {
-		if turn, err := tryLock(filepath.Join(e.hostDir, "chores")); err == nil {
-			e.dock.removeStale()
-			e.restock()
-			e.returning = false
-			turn.Close()
-		} else if !ctxtime.Sleep(e.broken, restockDelay) {
-			return
-		}
-	}
 }
 
 // keepSpares runs until the spawner dies.
