@@ -23,6 +23,8 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [killing-a-run.md](killing-a-run.md) | KillRun waits for every worker, so that it spares the run's next use |
 | [ledger-log.md](ledger-log.md) | Raft believes its disk, so a replica compares disks before etcd starts |
 | [result-segments.md](result-segments.md) | Results travel in segments that many workers share, not in an object each |
+| [turns.md](turns.md) | After an outage, workers ship in turns, at a pace that leaves room for creates |
+| [following-many-runs.md](following-many-runs.md) | One poll for each cell serves all readers, and a lone result waits for no company |
 | [feed-index.md](feed-index.md) | A day of the feed is indexed in the store, and names each result, so damage costs only what it touches |
 | [catching-up.md](catching-up.md) | Readers, and not the store, were slow after an outage, so pages come in a stream |
 | [credentials.md](credentials.md) | A certificate's role says what it may call; what TLS costs |

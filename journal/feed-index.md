@@ -14,7 +14,7 @@ To report a *missing* segment's results, their IDs must be kept somewhere else. 
 
 ## The choice
 
-A cell has one feed for all its runs, and each result or loss takes one position in it. The ledger keeps the **tail**, at 32 bytes a result,
+A cell has one feed for all its runs, and each result or loss takes one position in it. The ledger keeps the **tail**, at 40 bytes a result,
 with its ID and length. When that has 262,144 results (four minutes of a full cell), or is older than the key retention, a collector
 writes it to the store as a **volume**: sorted by a 32-bit fingerprint of the run, in chunks of 32 KB, in two copies. The ledger then keeps only
 the fingerprints and each chunk's last key. So it can still say "nothing for that run" without the store, and otherwise names the one chunk to read.
@@ -40,6 +40,9 @@ a process takes up to twice that, for the garbage collector.
 |---|---|---|---|---|---|
 | 1,000 at once | 74 MB | 122 MB | **164 MB** | 82 MB | 12 µs |
 | a new one for every 100 jobs of the fleet, so 21 million a day in each cell | 219 MB | 333 MB | **447 MB** | 226 MB | 128 µs |
+
+With a million runs made in a minute, three viewers of the live page now lose no sandbox, and no other read of the ledger took over 0.3 s (simulated, three cores, once).
+Each replica then held 1.4 GB, since all those runs still had their records.
 
 What grows in the first row is the list of segments, at about 200 bytes each.
 

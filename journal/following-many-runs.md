@@ -24,7 +24,9 @@ Runs are skewed (Zipf 1.1), every one is followed, and the checker passed each o
 | commit | 8 runs | 2,000 runs | more by | p99 from exit to read, s |
 |---|---|---|---|---|
 | `1da9609`, a beat of 0.5 s | 7.98, 6.60, 7.03 | 8.05, 8.01, 8.39 | 1%, 21%, 19% | 0.8 to 0.9, and 1.2 |
-@FINAL@
+
+That was too near the aim of a fifth, so `e726f1a` lengthened the beat to 0.75 s. It was not measured again at that size. At 1,600 creates a second on three cores of a busy machine,
+with as many runs for each result, 160 runs took 0.75, 0.71 and 0.77 cores where 8 took 0.71, 0.70 and 0.67: 5%, 1% and 14% more, and 1.5 s from exit to read.
 
 `987c312` cannot hold this rate, so it has no row. What is left is the readers' calls, about 4,000 a second whatever the rate of creates. So the share is larger at
 a low rate: at 1,600 a second on three cores of a busy machine, where a run has less than a result a second, 2,000 runs cost 32% more (once, at `f3f95e0`).
