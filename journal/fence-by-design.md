@@ -42,6 +42,9 @@ spread over a second, so the first workers cleared their namespaces while the la
 
 In the same fault run after that (`c5fac6f`, one run), the fence was on time with 400 workers and 24,000 sandboxes. By how much was not measured.
 
+`scripts/crowded-fence` repeats finding 13 with a whole cluster on four cores: 100 workers, 4,531 real lean sandboxes and twelve spinning programs, and every ledger killed. In one run of `30be83f` on the busy machine, all were dead
+8.32 s after the ledgers, with the full lease of 8.4 s from each worker's last renewal, and the checker passed it. A like test on a quiet machine had taken 9.8 to 10.3 s with a lease of 7.4.
+
 ## What it costs
 
 A fenced worker rejoins 1.3 s later. A program that forks faster than the holder reads is killed by its init, or at worst with its namespace, 9.7 s after the cut. The time still grows with the sandboxes on each core.
