@@ -53,6 +53,17 @@ func (inc *incarnation) arrive(p *ledgerv1.Publish, now time.Time) {
 	inc.appliedAt = append(inc.appliedAt, now)
 }
 
+// renew counts from when the publish would have been just in time. It can date that from either end,
+// and so can the worker, which takes the later: a slow link makes the publish look later than it was.
+func (inc *incarnation) renew(p *ledgerv1.Publish, now time.Time) {
+	i := inc.echoed(p.Request.Echo)
+	inc.Renewed, inc.LateMs, inc.Echoed = p.Request.Number, p.LateMs, inc.Arrivals[i].Number
+	late := min(time.Duration(p.LateMs)*time.Millisecond, max(0, now.Sub(inc.appliedAt[i])-timing.EchoAge))
+	if from := now.Add(-late); from.After(inc.renewedAt) {
+		inc.renewedAt = from
+	}
+}
+
 func (s *State) liveIncarnation(number uint32) *incarnation {
 	if inc := s.incarnations[number]; inc != nil && !inc.Ended {
 		return inc
@@ -125,11 +136,8 @@ func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
 	if inc == nil || inc.Worker.Name != req.Name || req.Number < inc.Last.Number {
 		return
 	}
-	if late := time.Duration(p.LateMs) * time.Millisecond; late < timing.Lease && req.Number > inc.Renewed {
-		inc.Renewed, inc.LateMs = req.Number, p.LateMs
-		if from := now.Add(-late); from.After(inc.renewedAt) {
-			inc.renewedAt = from
-		}
+	if int64(p.LateMs) < timing.Lease.Milliseconds() && req.Number > inc.Renewed {
+		inc.renew(p, now)
 	}
 	if req.Number == inc.Last.Number {
 		return
@@ -160,7 +168,7 @@ func (s *State) Published(req *nodev1.PublishRequest) *nodev1.PublishResponse {
 	resp.LingerMs = s.lingerMs()
 	if inc.Renewed >= req.Number {
 		if resp.Renewed = inc.LateMs == 0; !resp.Renewed {
-			resp.PartMs = uint32(timing.Lease.Milliseconds()) - inc.LateMs
+			resp.PartMs, resp.PartAfter = uint32(timing.Lease.Milliseconds())-inc.LateMs, inc.Echoed
 		}
 	}
 	resp.CancelledRuns = s.cancelledSince(req.Cancels)

@@ -169,6 +169,7 @@ func TestALateEchoRenewsOnlyAsLongAsTheVerdictWaits(t *testing.T) {
 		if require.Equal(t, hearsClock, resp.Renewed); !hearsClock {
 			lease = time.Duration(resp.PartMs) * time.Millisecond
 			require.Equal(t, timing.Lease-2*time.Second, lease)
+			require.EqualValues(t, 1, resp.PartAfter)
 		}
 		deadBy := c.now.Add(lease + timing.FenceWithin - timing.Lease)
 		require.Empty(t, c.verdicts(deadBy, true))

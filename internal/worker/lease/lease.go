@@ -27,7 +27,7 @@ type Lease struct {
 	deadline    time.Time
 
 	number, echo uint64
-	sent         []sent // the publishes up to number that are yet to be a whole lease old
+	sent         []sent // the publishes up to number that a lease could still be counted from
 	answeredAt   time.Time
 	due          time.Time
 	cancels      uint64
@@ -102,7 +102,7 @@ func (l *Lease) Due() time.Time { return l.due }
 // Next returns the next publish. It may be repeated, but not changed.
 func (l *Lease) Next(now time.Time) *nodev1.PublishRequest {
 	l.number, l.sent, l.due = l.number+1, append(l.sent, sent{now, l.cancels}), now.Add(timing.PublishEvery)
-	for now.Sub(l.sent[0].at) > timing.Lease {
+	for now.Sub(l.sent[0].at) > timing.EchoAge+timing.Lease {
 		l.sent = l.sent[1:]
 	}
 	req := &nodev1.PublishRequest{Incarnation: l.incarnation, Name: l.name, Number: l.number, Echo: l.echo, Cancels: l.cancels}
@@ -123,12 +123,11 @@ func (l *Lease) Acknowledged(resp *nodev1.PublishResponse, now time.Time) bool {
 	if resp.Ended || !l.deadline.IsZero() && !now.Before(l.deadline) {
 		return false
 	}
-	later := l.number - resp.Number
-	if later >= uint64(len(l.sent)) {
+	asked, ok := l.find(resp.Number)
+	if !ok {
 		resp.CancelledRuns = nil
 		return true
 	}
-	asked := l.sent[len(l.sent)-1-int(later)]
 	l.renew(resp, asked.at)
 	if asked.cancels == l.cancels {
 		l.cancels = resp.Cancels
@@ -154,11 +153,20 @@ func (l *Lease) Acknowledged(resp *nodev1.PublishResponse, now time.Time) bool {
 	return true
 }
 
+func (l *Lease) find(number uint64) (sent, bool) {
+	if later := l.number - number; later < uint64(len(l.sent)) {
+		return l.sent[len(l.sent)-1-int(later)], true
+	}
+	return sent{}, false
+}
+
 // renew counts from the sending, since the ledger may have begun its own count at any time after that.
 func (l *Lease) renew(resp *nodev1.PublishResponse, sentAt time.Time) {
 	length := time.Duration(resp.PartMs) * time.Millisecond
 	if resp.Renewed {
 		length = timing.Lease
+	} else if echoed, ok := l.find(resp.PartAfter); ok {
+		length = max(length, timing.Lease-max(0, sentAt.Sub(echoed.at)-timing.EchoAge))
 	}
 	// Part of a lease is worth nothing before the first, when there are no sandboxes to save.
 	if until := sentAt.Add(length); until.After(l.deadline) && (resp.Renewed || !l.deadline.IsZero()) {

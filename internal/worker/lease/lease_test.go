@@ -47,6 +47,8 @@ func TestAnswersToOverlappingPublishesMayComeInAnyOrder(t *testing.T) {
 	require.EqualValues(t, 3, l.Next(at(4)).Echo)
 	l.Acknowledged(&nodev1.PublishResponse{Number: 4, PartMs: 7000}, at(5))
 	require.Equal(t, at(3+7), l.Deadline())
+	l.Acknowledged(&nodev1.PublishResponse{Number: 5, PartMs: 1000, PartAfter: 1}, at(6))
+	require.Equal(t, at(0).Add(timing.EchoAge+timing.Lease), l.Deadline())
 }
 
 func TestAChangeIsInEveryPublishUntilOneThatHadItIsAnswered(t *testing.T) {

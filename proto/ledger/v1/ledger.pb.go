@@ -932,6 +932,8 @@ type Incarnation struct {
 	// The latest publish that renewed its lease, wholly or in part, and how late its echo was.
 	Renewed uint64 `protobuf:"varint,4,opt,name=renewed,proto3" json:"renewed,omitempty"`
 	LateMs  uint32 `protobuf:"varint,13,opt,name=late_ms,json=lateMs,proto3" json:"late_ms,omitempty"`
+	// The one among arrivals that it echoed.
+	Echoed uint64 `protobuf:"varint,14,opt,name=echoed,proto3" json:"echoed,omitempty"`
 	// Its publishes, from the one that the latest echoes; a join counts as number 0. The worker made the
 	// latest only after the first of these had arrived, so its sandboxes' states are at least that recent.
 	Arrivals      []*Arrival `protobuf:"bytes,12,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
@@ -1002,6 +1004,13 @@ func (x *Incarnation) GetRenewed() uint64 {
 func (x *Incarnation) GetLateMs() uint32 {
 	if x != nil {
 		return x.LateMs
+	}
+	return 0
+}
+
+func (x *Incarnation) GetEchoed() uint64 {
+	if x != nil {
+		return x.Echoed
 	}
 	return 0
 }
@@ -1342,14 +1351,15 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"b\n" +
 	"\rStoredSegment\x12-\n" +
 	"\x04name\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\x04name\x12\x1c\n" +
-	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xc1\x02\n" +
+	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xd9\x02\n" +
 	"\vIncarnation\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x1d\n" +
 	"\n" +
 	"join_nonce\x18\x02 \x01(\x06R\tjoinNonce\x124\n" +
 	"\x04last\x18\x03 \x01(\v2 .swarmbox.node.v1.PublishRequestR\x04last\x12\x18\n" +
 	"\arenewed\x18\x04 \x01(\x04R\arenewed\x12\x17\n" +
-	"\alate_ms\x18\r \x01(\rR\x06lateMs\x127\n" +
+	"\alate_ms\x18\r \x01(\rR\x06lateMs\x12\x16\n" +
+	"\x06echoed\x18\x0e \x01(\x04R\x06echoed\x127\n" +
 	"\barrivals\x18\f \x03(\v2\x1b.swarmbox.ledger.v1.ArrivalR\barrivals\x12\x14\n" +
 	"\x05ended\x18\x06 \x01(\bR\x05ended\x12\x19\n" +
 	"\bended_ms\x18\a \x01(\x03R\aendedMsJ\x04\b\x05\x10\x06J\x04\b\b\x10\t\"6\n" +

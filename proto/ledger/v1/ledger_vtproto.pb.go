@@ -419,6 +419,7 @@ func (m *Incarnation) CloneVT() *Incarnation {
 	r.JoinNonce = m.JoinNonce
 	r.Renewed = m.Renewed
 	r.LateMs = m.LateMs
+	r.Echoed = m.Echoed
 	r.Ended = m.Ended
 	r.EndedMs = m.EndedMs
 	if rhs := m.Worker; rhs != nil {
@@ -1622,6 +1623,11 @@ func (m *Incarnation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Echoed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Echoed))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.LateMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LateMs))
 		i--
@@ -2435,6 +2441,9 @@ func (m *Incarnation) SizeVT() (n int) {
 	}
 	if m.LateMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LateMs))
+	}
+	if m.Echoed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Echoed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5052,6 +5061,25 @@ func (m *Incarnation) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LateMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Echoed", wireType)
+			}
+			m.Echoed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Echoed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8280,6 +8308,25 @@ func (m *Incarnation) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LateMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Echoed", wireType)
+			}
+			m.Echoed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Echoed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

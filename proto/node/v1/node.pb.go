@@ -1821,6 +1821,8 @@ type PublishResponse struct {
 	Renewed bool `protobuf:"varint,2,opt,name=renewed,proto3" json:"renewed,omitempty"`
 	// If not, it still runs this long from then: its echo was late, but not too late.
 	PartMs uint32 `protobuf:"varint,13,opt,name=part_ms,json=partMs,proto3" json:"part_ms,omitempty"`
+	// Or, if that is longer, it runs as if it had been sent EchoAge after this earlier publish.
+	PartAfter uint64 `protobuf:"varint,15,opt,name=part_after,json=partAfter,proto3" json:"part_after,omitempty"`
 	// The address of the replica that leads, if that is known.
 	Leader        string   `protobuf:"bytes,14,opt,name=leader,proto3" json:"leader,omitempty"`
 	Panel         *Panel   `protobuf:"bytes,3,opt,name=panel,proto3" json:"panel,omitempty"`
@@ -1887,6 +1889,13 @@ func (x *PublishResponse) GetRenewed() bool {
 func (x *PublishResponse) GetPartMs() uint32 {
 	if x != nil {
 		return x.PartMs
+	}
+	return 0
+}
+
+func (x *PublishResponse) GetPartAfter() uint64 {
+	if x != nil {
+		return x.PartAfter
 	}
 	return 0
 }
@@ -4484,12 +4493,14 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x11handed_over_epoch\x18\f \x01(\rR\x0fhandedOverEpoch\x12\x18\n" +
 	"\acancels\x18\x0e \x01(\x04R\acancels\x12!\n" +
 	"\fkilling_runs\x18\x14 \x03(\tR\vkillingRuns\x12.\n" +
-	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wantedJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10\"\xb7\x02\n" +
+	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wantedJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10\"\xd6\x02\n" +
 	"\x0fPublishResponse\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x16\n" +
 	"\x06number\x18\f \x01(\x04R\x06number\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\bR\arenewed\x12\x17\n" +
-	"\apart_ms\x18\r \x01(\rR\x06partMs\x12\x16\n" +
+	"\apart_ms\x18\r \x01(\rR\x06partMs\x12\x1d\n" +
+	"\n" +
+	"part_after\x18\x0f \x01(\x04R\tpartAfter\x12\x16\n" +
 	"\x06leader\x18\x0e \x01(\tR\x06leader\x12-\n" +
 	"\x05panel\x18\x03 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x1e\n" +
 	"\n" +

@@ -589,6 +589,7 @@ func (m *PublishResponse) CloneVT() *PublishResponse {
 	r.Number = m.Number
 	r.Renewed = m.Renewed
 	r.PartMs = m.PartMs
+	r.PartAfter = m.PartAfter
 	r.Leader = m.Leader
 	r.Panel = m.Panel.CloneVT()
 	r.Cancels = m.Cancels
@@ -3130,6 +3131,11 @@ func (m *PublishResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PartAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartAfter))
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.Leader) > 0 {
 		i -= len(m.Leader)
@@ -6253,6 +6259,9 @@ func (m *PublishResponse) SizeVT() (n int) {
 	l = len(m.Leader)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PartAfter != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartAfter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11141,6 +11150,25 @@ func (m *PublishResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Leader = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartAfter", wireType)
+			}
+			m.PartAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20809,6 +20837,25 @@ func (m *PublishResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Leader = stringValue
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartAfter", wireType)
+			}
+			m.PartAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
