@@ -70,6 +70,14 @@ type incarnation struct {
 	lease  *lease.Lease
 	// In true time: when the kernel kills its sandboxes, and when it last heard from its ledger.
 	fenceAt, heardAt time.Duration
+	expiresAt        time.Duration // when it stops publishing
+	heardClockMs     int64
+	answers          []answer
+}
+
+type answer struct {
+	req  *nodev1.PublishRequest
+	resp *nodev1.PublishResponse
 }
 
 // enclosed reports whether its sandboxes can be alive.
@@ -124,29 +132,40 @@ func (w *worker) join() *incarnation {
 
 // keepLease publishes until the incarnation is over, and reports whether the worker is to leave.
 func (w *worker) keepLease(inc *incarnation) (leaving bool) {
-	for !w.stopping {
-		req := w.nextPublish(inc)
-		resp := w.publish(inc, req)
-		if resp == nil || !inc.lease.Acknowledged(resp, w.clock()) {
-			return false
+	inc.expiresAt = w.now + timing.Lease
+	for !w.stopping && w.now < inc.expiresAt {
+		w.publish(inc)
+		for due := false; !due; {
+			w.sleep(w.between(0, publishPace))
+			wait := min(w.trueTime(inc.lease.Due()), inc.expiresAt) - w.now
+			due = !w.await(wait, func() bool { return len(inc.answers) > 0 || w.news && !inc.lease.Unanswered() }) || len(inc.answers) == 0
+			for ; len(inc.answers) > 0; inc.answers = inc.answers[1:] {
+				if !w.hear(inc, inc.answers[0].resp) {
+					return false
+				}
+				if inc.answers[0].req.Draining && !inc.lease.Unanswered() && w.drained(inc) {
+					return true
+				}
+			}
 		}
-		inc.heardAt = w.now
-		w.cancelRuns(inc, resp.CancelledRuns)
-		w.keeper.hear(resp.Panel)
-		if !resp.Renewed {
-			continue
-		}
-		if w.current == inc && !inc.enclosed() {
-			return false
-		}
-		if req.Draining && w.drained(inc) {
-			return true
-		}
-		if w.current, inc.fenceAt = inc, w.trueTime(inc.lease.Deadline()); w.Plant == LateFence {
+	}
+	return w.now < inc.expiresAt
+}
+
+// hear reports whether the incarnation goes on.
+func (w *worker) hear(inc *incarnation, resp *nodev1.PublishResponse) bool {
+	before := inc.lease.Deadline()
+	if !inc.lease.Acknowledged(resp, w.clock()) || w.current == inc && !inc.enclosed() {
+		return false
+	}
+	inc.heardAt = w.now
+	w.cancelRuns(inc, resp.CancelledRuns)
+	w.keeper.hear(resp.Panel)
+	if deadline := inc.lease.Deadline(); deadline.After(before) {
+		if w.current, inc.fenceAt = inc, w.trueTime(deadline); w.Plant == LateFence {
 			inc.fenceAt += 4 * time.Second
 		}
-		w.sleep(w.between(0, publishPace))
-		w.await(timing.PublishEvery-publishPace, func() bool { return w.news })
+		inc.expiresAt = inc.fenceAt
 	}
 	return true
 }
@@ -160,16 +179,30 @@ func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
 	return req
 }
 
-func (w *worker) publish(inc *incarnation, req *nodev1.PublishRequest) *nodev1.PublishResponse {
-	timeout := timing.Lease
-	if w.current == inc {
-		timeout = inc.fenceAt - w.now
+// publish does not wait for the answer, nor for those to earlier publishes.
+func (w *worker) publish(inc *incarnation) {
+	if inc.lease.Unanswered() {
+		ask(w.process, pick(w.world, w.host.cell.machines).address, func(r *replica) *int64 {
+			return new(r.state.ClockMs(r.clock()))
+		}, func(clockMs *int64) {
+			if clockMs != nil {
+				inc.heardClockMs = max(inc.heardClockMs, *clockMs)
+			}
+		})
 	}
-	return callLedger(w.process, w.host.cell.number, timeout, func(r *replica) *nodev1.PublishResponse {
-		if !r.write(r.state.Publish(req, r.clock())) {
-			return nil
+	req := w.nextPublish(inc)
+	req.HeardClockMs = inc.heardClockMs
+	w.spawn(func() {
+		resp := callLedger(w.process, w.host.cell.number, min(ledgerTimeout, inc.expiresAt-w.now), func(r *replica) *nodev1.PublishResponse {
+			if !r.write(r.state.Publish(req, r.clock())) {
+				return nil
+			}
+			return r.state.Published(req)
+		})
+		if resp != nil {
+			inc.answers = append(inc.answers, answer{req, resp})
+			w.publisher.wake(0)
 		}
-		return r.state.Published(req)
 	})
 }
 
