@@ -22,6 +22,8 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [reads-after-a-restart.md](reads-after-a-restart.md) | A restarted ledger can say neither running nor lost for 10.5 s, so the last reads wait |
 | [killing-a-run.md](killing-a-run.md) | KillRun waits for every worker, so that it spares the run's next use |
 | [ledger-log.md](ledger-log.md) | Raft believes its disk, so a replica compares disks before etcd starts |
+| [slow-links.md](slow-links.md) | Raft's clock keeps pace with the network, and publishes overlap, so that slow is not taken for dead |
+| [readers-and-renewals.md](readers-and-renewals.md) | Reads take short turns and share their round trips, and a replica steps aside for a checkpoint |
 | [result-segments.md](result-segments.md) | Results travel in segments that many workers share, not in an object each |
 | [turns.md](turns.md) | After an outage, workers ship in turns, at a pace that leaves room for creates |
 | [following-many-runs.md](following-many-runs.md) | One poll for each cell serves all readers, and a lone result waits for no company |

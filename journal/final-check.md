@@ -53,7 +53,7 @@ The fourth check found 14, and tried 13 again. The third found 11 to 13, and tri
 
 | | what was seen | outcome |
 |---|---|---|
-| 14 | In M11 the ledgers were cut off for 4.95 s, from each other too. They had leaders again 5.4 and 5.6 s after the cut began. Two workers of 600 still had no answer at 6.7 and 7.1 s, and fenced 89 sandboxes. Their machine was 60% busy, and had the shortest lease, 7.4 s. | **Open** on `b7955d0`: it breaks guarantee 10. The same cut had lost nothing earlier in the run. Why no answer came is not known. The old lease would have been about 0.9 s longer, but M11 was not run with it. |
+| 14 | In M11 the ledgers were cut off for 4.95 s, from each other too. They had leaders again 5.4 and 5.6 s after the cut began. Two workers of 600 still had no answer at 6.7 and 7.1 s, and fenced 89 sandboxes. Their machine was 60% busy, and had the shortest lease, 7.4 s. | **Open** on `b7955d0`: it breaks guarantee 10. The same cut had lost nothing earlier in the run. Why no answer came is not known. The old lease would have been about 0.9 s longer, but M11 was not run with it. [Traced and mended](slow-links.md#the-slow-renewal-after-a-cut) since, on one machine. |
 | 13 | In M9, every ledger lost power. One machine of five began to kill its 3,900 sandboxes 8.1 s later, but took 2.7 s. 1,347 were alive after the 10 s, the last at 10.7 s; the checker counts one more. Its 4 cores were three quarters busy before the fault, and its workers' own use then rose from 1.1 cores to 1.7 or more. [The estimate](fence-on-a-full-host.md) of the time to kill counts only tasks. | **Eased** in `b7955d0`: M10, which repeats M9, passed with 1.1 s to spare, though on less busy machines. A host that is short of CPU [can still be late](fence-on-a-full-host.md). In M9 all were dead before they read `lost`. |
 | 12 | Pages reach 34 MB, so a gRPC client with the default limit of 4 MiB fails on both feed calls. No document said so. | `api.proto` does since `88f3b03`. |
 | 11 | 60 readers that stopped reading their streams took a scheduler from 0.1 to 2.5 GB. Others were still served. | 1.2 GB since `88f3b03`. [Bounded](ports.md) since. |

@@ -37,6 +37,23 @@ etcd checks its WAL but not its database. So our values carry a checksum, and a 
 The price is that we read and write etcd's files, through its own packages. A new version of etcd
 must pass these tests before it is taken.
 
+### Five replicas
+
+The same rules hold, with "all five" for "all three" and two bad disks for one. One case is new: a candidate may hold a joiner's
+forgotten vote, and be among the two that the leader's proof does not need. But it then lacks the proof's entry, so none of the three that
+have it will vote for it.
+
+### What we still do to etcd, and why
+
+| what | why there is no supported way, in etcd 3.7.4 |
+|---|---|
+| Write its WAL and its list of members | Its own ways to replace a disk are to remove the member and add it back, which needs a quorum, or to restore a snapshot, which makes a new cluster and forgets terms and votes. |
+| Replace the private `streamRt` | Its streams never time out (below), and it takes no dialler. Only the reading end dials, and it never writes, so nothing that the listening end does can wake it. |
+| Replace the private `ticker` | `TickMs` is read once, at the start. [The one exported way](slow-links.md#rafts-clock-keeps-pace-with-the-network) to call an election cannot end a split vote. |
+
+Both fields are in `private.go`, and a version that moves either fails every test. The supported way to have all three is to use etcd's `raft`
+package without its server. That means our own storage, snapshots and transport, which we have not built.
+
 ## What costs availability
 
 | what happens | result |

@@ -1,0 +1,99 @@
+# A slow network, or a cut, must not cost a lease
+
+All figures are real processes on three pinned cores of a busy 32-core Xeon, with Linux's default congestion control set
+to BBR. "Before" is `64a65e6`, which behaves as `987c312` does. A worker logs `the lease was renewed late`, with what was
+left, and the margins below are the least of those.
+
+## The problem
+
+With the ledgers' packets 250 ms late, [slow-ledger](../test/faults/soak/slow-ledger.json) lost the whole cell: 1,677
+sandboxes in one run, and half of all creates were refused. Three things each did that alone.
+
+1. Raft's timeout was 400 ms, so no leader lasted.
+2. A worker waited for one answer before it published again, and a lease counts from the sending. So it needed two round
+   trips of lease: 6 s through the leader at 1 s of delay, and 10 s through a follower. Each replica's writes waited for each other too.
+3. A dial gave up after 2 s (400 ms between ledgers), and a handshake takes two round trips.
+
+## Raft's clock keeps pace with the network
+
+To a follower, a link that suddenly slows looks just like a dead leader. What differs is whether the *other* follower still answers.
+
+| option | verdict |
+|---|---|
+| A timeout of 5 s | Not built. A dead leader would cost 5 to 10 s, and the cell. |
+| A timeout from the measured round trip | Not built. The measurement comes a round trip after the leader has stepped down. |
+| A long timeout, and elections called by our own detector through `MsgTimeoutNow` | Not built. It needs no private field, but after a split vote both candidates wait out the long timeout. |
+| **A replica ticks at most four ticks ahead of what a majority has echoed** | Chosen (`39b2363`, `etcdlog/pace.go`). |
+
+Milliseconds without a commit (`BenchmarkOutage`): the range of three runs' medians, taken in turn, and the worst of 15 faults.
+
+| | before | after |
+|---|---|---|
+| leader killed | 424-540, 735 | 492-544, 715 |
+| leader cut off | 460-595, 734 | 527-586, 748 |
+| leader cannot receive | 645-798, 963 | 619-808, 914 |
+| all cut for 5 s, from the end | 227-422, 554 | 157-180, 627 |
+
+An idle replica takes 0.2-0.4% of a core more. A leader that was killed while the ledgers' packets were 100 or 250 ms late was replaced in
+2 and 4 s, and nothing was lost. At 500 ms it took 10 s, and the cell was fenced (one run).
+
+Stopping the clock had a catch: a leader whose followers both restart never steps down, and they cannot join until it does. So a
+joining peer's question restarts it.
+
+## Publishes overlap
+
+A worker now publishes every second, answered or not, and each publish has all the changes that are yet to be acknowledged. With
+that, and the dialling below, slow-ledger passes with 3.0 s of lease to spare. The same schedule of delays on the workers' packets loses
+nothing, and nor does 10% loss on the ledgers', the workers' or all links (one run each, simulated sandboxes). With the workers' packets
+late, 8% of creates were refused, as the held ones all arrived at the end of a delay.
+
+The hard case is **both at once, from nothing to 1 s**. A publish then takes 4 s, and TCP adds up to 3: it takes the delay for a loss, and
+sends nothing more for a round trip. And a publish may renew only if it shows that its worker heard the ledger lately, or a deaf worker would
+not read `lost` by 15 s. Each row adds to the last. A case is one of 12 workers in one such delay, with simulated sandboxes.
+
+| | fenced | least left of the rest |
+|---|---|---|
+| The echo may be 3.3 s old, not 2.2 | 20 of 48 | |
+| A later echo renews in part (`4b68444`) | 35 of 36, in shorter runs with another mix of delays | |
+| Reno for Raft's streams, and every replica dialled at the join (`02cb1a5`) | 9 and 7 of 36 | |
+| The worker echoes a replica's clock, which needs no commit | 1 of 72 | 0.01 s |
+| It publishes to the leader | 4 of 192 | 0.04 s |
+| A late echo is dated from the worker's end too | 1 of 72 | 0.65 s |
+
+**So this case can still fence a worker in a hundred**, when its very first answer takes over 7.4 s. Half a second on both is safe. The
+price of the older echo is that a worker which cannot hear, but whose publishes still arrive, reads `lost` after 13.9 s and not 13.
+
+### Two wrong turns
+
+**Reno always.** BBR sizes its window by the fastest recent round trip, so with it the hard case fenced 63 of 72. But the soak scenario
+*links-slow-together* then lost the cell under 200 ms of delay with 10% loss: Reno's window was 2 to 5 packets, with 300 KB waiting behind it.
+
+**Fewer copies.** We blamed the bytes, since an overlapping publish goes to every replica. Sending it only to a leader that is answering
+(`1889387`, removed in `d2d4b13`) cured nothing, and fenced 7 of 36 in the hard case: the copies ride out each other's stalls.
+
+| Raft's streams | 1 s on both | 200 ms and 10% loss, for 55 s |
+|---|---|---|
+| BBR | 63 of 72 fenced | none, 4.2 s left |
+| Reno | 1 of 144 | the cell, in every run |
+| **Reno, and BBR for 10 s after a loss** (`208ea82`) | 4 of 120 | none in two runs, 3.6 s left |
+
+A kernel without BBR gets the middle row.
+
+## The slow renewal after a cut
+
+This is [finding 14](final-check.md#findings): two workers of 600 had no answer 1.1 to 1.7 s after their ledgers had a leader again. Their logs are gone, but
+a stuck replica would have held up a third of the workers, so the cause was in each worker. We traced every try of 100 workers through twelve cuts.
+The slowest had begun a dial 1.6 s before the cut ended. TCP repeats a SYN after 1 s and then, on older kernels, after 3; the dial gave up at
+2 s, and gRPC backed off for up to 0.6 s more. So a worker could be 1.6 s late, on top of 1 s since its last publish, the cut, and two commits:
+7.85 s, where a crowded host's lease was 7.4. Nothing that we ran was that unlucky on all three replicas.
+
+Now a dial begins a new attempt every 200 ms and keeps the earlier ones (`platform/redial`), there is no election to wait for, and the first
+publish to get through renews in part. The [fence](fence-on-a-full-host.md) no longer needs a shorter lease, so it is 8.4 s everywhere.
+
+| most lease used, in cuts of 5 s | before | after |
+|---|---|---|
+| 40 workers, 8 cuts | 6.76 s | 6.50 s |
+| 100 workers, 12 cuts | 6.80 s | 6.29 s |
+| *ledger-cuts-again-and-again*, real sandboxes, which requires a second to spare | | 6.37 s |
+
+A cut of under 3 s between ledgers can now be felt for 3 s and not 1.5, since a silent stream is given that long.
