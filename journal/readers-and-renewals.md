@@ -8,7 +8,7 @@ Real processes, with stand-ins for workers, all on three pinned cores of a busy 
 
 Reads and the log share one lock. An entry waits for every reader that holds it, and a `List` held it for a pass over all the
 cell's records. The benchmark has a full cell: 1,000 workers, 1.5 million records and a checkpoint of 98 MB. These are a publish's
-milliseconds in three runs each, taken in turn. Up to 125 of them are the wait for the next write.
+milliseconds in three runs each, mostly in turn. Up to 125 of them are the wait for the next write.
 
 | beside | before (`64a65e6`): p99 | worst | after (`208ea82`): p99 | worst |
 |---|---|---|---|---|

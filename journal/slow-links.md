@@ -6,8 +6,8 @@ left, and the margins below are the least of those.
 
 ## The problem
 
-With the ledgers' packets 250 ms late, [slow-ledger](../test/faults/soak/slow-ledger.json) lost the whole cell: 1,677
-sandboxes in one run, and half of all creates were refused. Three things each did that alone.
+On `987c312`, [slow-ledger](../test/faults/soak/slow-ledger.json) lost the whole cell from its first delay on, which is 250 ms: 1,677
+sandboxes in one run, with half of all creates refused. We found three causes.
 
 1. Raft's timeout was 400 ms, so no leader lasted.
 2. A worker waited for one answer before it published again, and a lease counts from the sending. So it needed two round
@@ -35,7 +35,7 @@ Milliseconds without a commit (`BenchmarkOutage`): the range of three runs' medi
 | all cut for 5 s, from the end | 227-422, 554 | 157-180, 627 |
 
 An idle replica takes 0.2-0.4% of a core more. A leader that was killed while the ledgers' packets were 100 or 250 ms late was replaced in
-2 and 4 s, and nothing was lost. At 500 ms it took 10 s, and the cell was fenced (one run).
+1.1 and 2.4 s, and nothing was lost. At 500 ms it took 9 s, and the cell was fenced (one run).
 
 Stopping the clock had a catch: a leader whose followers both restart never steps down, and they cannot join until it does. So a
 joining peer's question restarts it.
@@ -54,7 +54,7 @@ not read `lost` by 15 s. Each row adds to the last. A case is one of 12 workers 
 | | fenced | least left of the rest |
 |---|---|---|
 | The echo may be 3.3 s old, not 2.2 | 20 of 48 | |
-| A later echo renews in part (`4b68444`) | 35 of 36, in shorter runs with another mix of delays | |
+| A later echo renews in part (`4b68444`) | 13 of 48; and 35 of 36 in the shorter runs that the rows below use | |
 | Reno for Raft's streams, and every replica dialled at the join (`02cb1a5`) | 9 and 7 of 36 | |
 | The worker echoes a replica's clock, which needs no commit | 1 of 72 | 0.01 s |
 | It publishes to the leader | 4 of 192 | 0.04 s |
@@ -62,6 +62,9 @@ not read `lost` by 15 s. Each row adds to the last. A case is one of 12 workers 
 
 **So this case can still fence a worker in a hundred**, when its very first answer takes over 7.4 s. Half a second on both is safe. The
 price of the older echo is that a worker which cannot hear, but whose publishes still arrive, reads `lost` after 13.9 s and not 13.
+
+The simulation overlaps its publishes too, but in 100 seeds did not notice when we made every partial renewal a whole one.
+`TestNoAnswerGivesALeaseThatOutlastsTheVerdict` does.
 
 ### Two wrong turns
 
