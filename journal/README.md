@@ -16,6 +16,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [transport.md](transport.md) | Calls between nodes use a framing of our own: against gRPC, its streams and DRPC |
 | [thrift.md](thrift.md) | A node takes threads and heap in proportion to its work |
 | [answers-as-they-come.md](answers-as-they-come.md) | A batch waited for the slowest of its offers, so creates are answered in a stream |
+| [overload.md](overload.md) | Little's law and a standing queue say when to refuse; singles share offers; slow is not busy |
 | [placement.md](placement.md) | Workers are drawn by their room, offers sized by the view's error, and room kept for large shapes |
 | [state-streams.md](state-streams.md) | Digests against every update, and why cells should be few and large |
 | [ledger-state.md](ledger-state.md) | What a ledger keeps, which clocks it trusts, and how often it writes |

@@ -99,3 +99,16 @@ two must end the same. Each new fuzz test ran for only seconds, 40 at most. `App
 
 A `Place`, `Claim` or `Copy` that names a far later epoch can still stall a worker's claims or its votes.
 Nodes are trusted not to lie, and [credentials](../docs/credentials.md) keep others out.
+
+## Later: the real create path, and runs that outlive a retention
+
+Since `b476d27` the client's creates go through three real placers, with views up to 1, 4 and 30 s old, and each worker has a real desk, so a 429 is
+checked too: its call started nothing, and its key was free. The one seed that then broke had delivered an offer twice, which no connection does; a
+transport that ever retried an offer would break that promise. Load has [a simulation of its own](overload.md).
+
+Since `f34fa2e` each cell's feed is copied as it is committed, and every page that a reader gets is held against the copy. Collectors file volumes and sweep
+the store, readers go away and resume, and runs are killed while creates go on. One seed in twenty also runs long: 20 minutes of faults, with results kept
+for 10 to 90 s and run names that rest and come back. Three more bugs can be planted: an eager sweep, a cursor that skips, and a kill that does not wait.
+
+At `940483e`, 1,500 short seeds and 75 long ones broke nothing. Before that, 11 long seeds of 200 ended with objects still in the store. The simulated collector
+had dated them by a clock that ran on through outages. A real one can too, if it hears a replica that sat through one, and its objects then stay that much longer.

@@ -65,6 +65,7 @@ func (l *lane) advance() {
 	excess, longest := 0, patience
 	if l.overloaded(now) {
 		longest = target / 2
+		l.fleet.proven = recent{span: provenFor} // whatever the fleet once took, it does not now
 	}
 	for excess < len(l.queue) && now.Sub(l.queue[excess].cameAt) >= longest {
 		excess++

@@ -16,7 +16,7 @@ import (
 
 var (
 	seeds = flag.Uint64("traffic-seeds", 1, "how many seeds to run each scenario with")
-	full  = flag.Bool("full-size", false, "also run the customer's whole launch, which takes minutes and 4 GB")
+	full  = flag.Bool("full-size", false, "also run the customer's whole launch, which takes minutes and 6 GB")
 )
 
 const second, ms = time.Second, time.Millisecond

@@ -1,0 +1,80 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/lease"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// A worker is a desk with a lease, on a host of one core.
+type worker struct {
+	*Desk
+	Conditions
+}
+
+var boot = time.Unix(1e9, 0)
+
+func newWorker(starts *Starts) *worker {
+	capacity := sandbox.Resources{Slots: 1000, CPUMillis: 1000, MemoryMiB: 1000}
+	w := &worker{Desk: New(Config{Capacity: capacity, SpoolBytes: 1, Host: Host{Starts: starts, Cores: 1, Boot: boot}})}
+	w.Now, w.Lease = boot, lease.New("w", &nodev1.JoinResponse{})
+	w.Lease.Acknowledged(&nodev1.PublishResponse{Renewed: true, Number: w.Lease.Next(boot).Number}, boot)
+	return w
+}
+
+// take offers so many at some time, and lets all that are admitted win.
+func (w *worker) take(at time.Duration, count int, lastResort bool) []*Ticket {
+	w.Now = boot.Add(at)
+	req := &nodev1.PlaceRequest{Specs: slices.Repeat([]*sandbox.Spec{{CpuMillis: 1, MemoryMib: 1}}, count), LastResort: lastResort}
+	tickets, _ := w.Admit(w.Conditions, req, false)
+	tickets = slices.DeleteFunc(tickets, func(t *Ticket) bool { return t == nil })
+	for _, t := range tickets {
+		w.Decide(w.Conditions, t, &nodev1.Binding{Id: t.ID.Proto()})
+	}
+	return tickets
+}
+
+func TestAHostMayHaveWaitingABurstAndWhatItLatelyStarted(t *testing.T) {
+	starts := new(Starts)
+	one, other := newWorker(starts), newWorker(starts)
+	burst := one.take(0, 500, false)
+	require.Len(t, burst, startsPerCore)
+	require.Empty(t, other.take(0, 1, true))
+
+	for _, ticket := range burst {
+		one.Started(boot, ticket)
+	}
+	require.Len(t, other.take(tick, 500, false), 2*startsPerCore)
+}
+
+func TestALateHostIsALastResortAndAStuckWorkerNotEvenThat(t *testing.T) {
+	starts := new(Starts)
+	stuck, other := newWorker(starts), newWorker(starts)
+	first := stuck.take(0, 2, false)
+	require.Empty(t, other.take(2*lateAfter, 1, false))
+	require.Len(t, stuck.take(2*lateAfter, 1, true), 1)
+	require.Empty(t, stuck.take(stuckAfter+tick, 1, true))
+
+	for _, ticket := range first {
+		stuck.Started(stuck.Now, ticket)
+	}
+	require.NotEmpty(t, other.take(stuckAfter+tick, 1, false), "the stall is forgotten at once")
+}
+
+func TestOnlyALiveWorkersStuckStartsGoOnCounting(t *testing.T) {
+	for _, lives := range []bool{false, true} {
+		starts := new(Starts)
+		stuck, other := newWorker(starts), newWorker(starts)
+		stuck.take(0, 1, false)
+		for ; lives && stuck.Now.Before(boot.Add(5*time.Second)); stuck.Now = stuck.Now.Add(time.Second) {
+			stuck.Report(stuck.Conditions, &nodev1.PublishRequest{})
+		}
+		require.Equal(t, lives, len(other.take(5*time.Second, 1, false)) == 0)
+	}
+}
