@@ -82,6 +82,12 @@ The simulation overlaps its publishes too, but in 100 seeds did not notice when 
 
 A kernel without BBR gets the middle row.
 
+That switch had a fault of its own, which the soak found: *slow-ledger* lost its whole cell. When a delay ends, packets overtake those
+still on their way, which passed for loss. So the streams were on BBR when the next delay began, 10 s later (`ss` showed no Reno
+stream in between). Loss is now believed only if its signs span 1.5 s. Side by side, simulated, the cell was lost in 2 runs of 6
+without that and in none of 6 with it, and *links-slow-together* passed 3 of 3. A link that is truly lossy, and
+then becomes a second late within 10 s, has not been tried.
+
 ## The slow renewal after a cut
 
 This is [finding 14](final-check.md#findings): two workers of 600 had no answer 1.1 to 1.7 s after their ledgers had a leader again. Their logs are gone, but
