@@ -15,6 +15,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [messages-per-sandbox.md](messages-per-sandbox.md) | The first large run collapsed; fewer messages, and a bound on every retry, cured it |
 | [transport.md](transport.md) | Calls between nodes use a framing of our own: against gRPC, its streams and DRPC |
 | [thrift.md](thrift.md) | A node takes threads and heap in proportion to its work |
+| [single-creates.md](single-creates.md) | What a single create costs now, the highest rate, and 2 cells against 24 |
 | [answers-as-they-come.md](answers-as-they-come.md) | A batch waited for the slowest of its offers, so creates are answered in a stream |
 | [overload.md](overload.md) | Little's law and a standing queue say when to refuse; singles share offers; slow is not busy |
 | [placement.md](placement.md) | Workers are drawn by their room, offers sized by the view's error, and room kept for large shapes |
