@@ -72,11 +72,13 @@ Single runs unless they say otherwise. "Quiet" is a 32-core virtual machine that
 
 | | machine, commit | result |
 |---|---|---|
-| 50,000 a second in batches of 100, for 12 s | 6 shared; just after `7f14e81` | 23,900 started a second; p99 415 ms to accepted and 180 to refused; no promise broken; 26 ms again 1 s after |
+| 50,000 a second in batches of 100, for 12 s | 6 shared; `f5cb8b7` | 23,900 started a second; p99 415 ms to accepted and 180 to refused; no promise broken; 26 ms again 1 s after. With a second cluster on those cores, 996 and 250 ms |
+| 120,000 a second in batches of 100, 15 cells | quiet; `f5cb8b7` | 68,300 started a second, but a p99 of 1.4 s, some 503s, and refusals after it was over |
 | the same, in turn with the code before this | 6 shared; `7f14e81`, `987c312` | 23,500 and 29,200 a second, p99 724 and 986 ms; against 20,300 and 15,700, p99 34 and 50 s, and thousands of 503s |
 | 42,000 singles a second | quiet; after `67e037f` | 41,500 started, none refused, p99 238 ms |
 | `waves.json`: 10,000 at once, of three shapes, to 90% full | quiet; after `67e037f` | all running in 414 ms and then 187 ms. At 45,000 a second the aim is 578 |
-| `herd.json`, its first 20 s | quiet; after `67e037f` | p99 47 ms |
+| `herd.json --view-delay 1s`, its first 50 s | quiet; `f5cb8b7` | p99 137 ms, none refused |
+| the same, whole | 10 shared; `f5cb8b7` | p99 317 ms, with the load itself 155 ms late; none refused, 1.06 attempts |
 | all a host's starts stalled for 2.9 s, real sandboxes | 4 shared; after `f34fa2e` | every create of the next second was on time. So it was at `987c312`, at this rate of 300 a second |
 | one worker of four stalled, real sandboxes | the same | 20 late starts, all in the first second, and no refusal |
 | one host of ten sick | model | it takes no create after the first second, and is first offered 2% of them |
@@ -88,12 +90,14 @@ Single runs unless they say otherwise. "Quiet" is a 32-core virtual machine that
 - **`workloads/flood.json` fails on one 32-core machine.** A call costs the load and the scheduler about 100 µs each, refused or not, and the load could not
   send over about 42,000 a second beside the cluster. It fell seconds behind, with 21,000-39,000 started a second and next to nothing refused. At first it also collapsed by itself, on
   one context's lock, a timer for each call, and schedulers that it took for silent; `67e037f` mended those. More CPU weight, real-time priority, shorter time slices and
-  several senders did not help. For the same reason a flood of singles cannot keep 85% of the best rate where the clients share the machine.
-- In a real flood the accepted wait about 400 ms at the p99, not 250. We believe that is a worker kept from its CPU, and then a hedge; hedging twice as soon gained nothing.
+  several senders did not help. With 12 of the CPUs to itself the load did send all 60,000 on time; the cluster then started 19,000 a second on the other 20, with a p99 of 754 ms and
+  some 503s. With 8 or 10 the load fell behind again. That was not landed. For the same reason a flood of singles cannot keep 85% of the best rate where the clients share the machine.
+- In a real flood the accepted wait 400 ms or more at the p99, not 250. We believe that is processes kept from their CPUs, which the model's one queue for a machine leaves out; hedging twice as soon gained nothing.
 - A load within a tenth of the best rate is no surge, so it waits for up to a second or two before any is refused (model: a p99 of 951 ms).
 - A wide fleet keeps two creates out in every lane, and its flood is answered in 650 ms (model), not 250.
 - A scheduler that is new, or suddenly given far more, while its workers are slow for another reason, takes that for overload. It still
   places 64 creates in each round trip.
-- With a witness paused and the ledgers 250 ms late, creates take 1.5-4 s, and 0.7% of 1,700 a second were refused with room.
+- **`workloads/slow-not-busy.json` fails, and `987c312` refused nothing in it.** With a witness paused and the ledgers 250 ms late, creates take 1.5-4 s, which is more than a
+  lane's patience: 0.7% and 4.6% of a run were refused with room. Its first two faults alone passed three runs of three, but in one run of the whole the second cost 134 refusals as it began.
 - The create path is no shorter. The same files, with their successors, had 2,093 lines and 54 constants, and have 2,324 and 51. Keeping I/O out costs
   an interface and a driver for each core, and sharing offers and telling slow from busy are new.
