@@ -40,8 +40,11 @@ what it found (9 to 15), and [guarantees.md](../docs/guarantees.md) the list of 
 | `5ed633e` | the suite, within all of `make test` from empty caches | 29 of 29. |
 | `a8503a2` | the suite, with a third of every core taken | 28 of 29, and a wrong test: the proof of *collector-dies-before-commit*. |
 | `94268a1`, and `b7955d0` three times | the suite, within all of `make test` from a fresh clone | 29 of 29, each time. |
+| before `7e16056` | the suite twice, and five of the soak | Every failure was a late start or a refusal. Six came in seconds when other clusters' starts stalled too; seven came when we put twelve clusters on five cores. |
 | `7e16056` | all of `make soak`, with [narrower excuses](narrow-excuses.md), seven at once on five cores of a busy machine | 41 of 45. *links-slow-together* lost its whole cell to a stall of Raft under 10% loss. *retentions-mixed* met a true 503 that its rule forbade. *mixed-1* refused 2 creates and *ledger-leader-cut* started 3 late, each in a second in which another cluster's starts stalled too. |
 | `5ee0485` | the suite, five at once on those cores | 34 of 34. |
+| `4a73d91` | four of the soak, with the fixes for its first two failures | Three passed. *slow-ledger* lost its whole cell, to [a fault in one of those fixes](slow-links.md#two-wrong-turns). |
+| `64f7341` | the suite, five at once, with that mended | 34 of 34. |
 
 No run had a duplicate, a wrong or missing result, a worker over its capacity, or a late fence.
 
