@@ -212,12 +212,14 @@ func (w *Workload) fillDefaults() {
 			w.Phases[i].Batch = 1
 		}
 	}
-	// A workload that times its refusals, and asks for no share to be accepted, has its peak as a flood.
+	// A workload that times its refusals, and asks for no share to be accepted, has its peak as a flood,
+	// provided that some phase is slower.
 	if e := w.Expect; e.RefuseP99Ms != nil && e.MinAcceptedFraction == nil && e.MinShapeFraction == nil && e.WorstSecondFraction == nil &&
 		!slices.ContainsFunc(w.Phases, func(p Phase) bool { return p.Flood }) {
 		peak, _ := w.PeakPhase()
+		hasCalm := slices.ContainsFunc(w.Phases, func(p Phase) bool { return p.CreatesPerS < peak.CreatesPerS })
 		for i := range w.Phases {
-			w.Phases[i].Flood = w.Phases[i].CreatesPerS == peak.CreatesPerS
+			w.Phases[i].Flood = hasCalm && w.Phases[i].CreatesPerS == peak.CreatesPerS
 		}
 	}
 }

@@ -47,6 +47,9 @@ func TestOnlyAWorkloadThatAsksForNoShareIsAFloodWithoutSayingSo(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []bool{false, want, false}, []bool{w.Phases[0].Flood, w.Phases[1].Flood, w.Phases[2].Flood}, expect)
 	}
+	w, err := Parse([]byte(strings.Replace(unsaid, "60000", "5000", 1)))
+	require.NoError(t, err)
+	require.False(t, w.Phases[1].Flood, "it has only one rate")
 }
 
 func TestMistakesAreNamed(t *testing.T) {
