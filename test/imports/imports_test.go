@@ -35,6 +35,8 @@ var foundations = map[string][]string{
 	"internal/sandbox":  {"proto"},
 	"internal/timing":   {},
 	"internal/platform": {"internal/platform", "internal/timing", "proto"},
+
+	"internal/platform/topology": {},
 }
 
 // violations checks one package against everything of ours that it depends on, however indirectly.
