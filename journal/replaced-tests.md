@@ -76,3 +76,27 @@ can still say 503 meanwhile.
 `TestAVerdictComesAfterTheFenceAndBeforeStateIsOverdue` tries every delay both ways. It and seed 1823
 fail without the fix. With it, and the strict check, seeds 0 to 9,999 pass (simulated; up to 6,299 at
 `d8adaa0`, the rest at `b4d0a60`), and so did the [fault suite](fault-suite.md) at `27033cd`.
+
+## The second round
+
+This compares 669c35d with `987c312`. No fault scenario or workload that existed then has
+changed, nor has the drawing of victims, and no step has left `make test`. The old and the new checker judged the same
+12,000 random one-sandbox stories, and some written by hand. The fault suite was not run for these verdicts.
+
+| change | verdict |
+|---|---|
+| `bc0433b` checker: each excuse is as narrow as its fault | Stricter in 847 of the stories, but **not as strict** in five ways. A create or kill sent after a fault got up to 10 s more. A 503 was excused for 15 s after a quorum restarted, not 10, and by a split of the store alone. Three cut workers excused refusals until two were back. A damaged spool excused a result that had been read. All **undone** in `d012ca0`, which changed the verdict on none of 43 saved histories. |
+| the same: after three workers crash, refusals are excused until two are back; while three are down, so is the late loss of a sandbox under 5 s old | **Looser**, and left so: the guarantees already said both. No fault scenario needed it before. |
+| `3e2739b` a flood excuses `P5.room` | **Looser** only for a flood and the 2 s after it, and no older workload has one. A workload that limits `refuse_p99_ms` and no fraction has one without saying so; that could excuse a whole run, and now needs a slower phase too. |
+| `538a8b4` checker: 503 for an expired key that was offered twice | Needs no fault, but no older scenario outlives a key. |
+| `3491654` the load goes through the Go client | As strict: every try of a create, read or kill by ID is recorded as it came, with the same timeout at first. A run's kill is one record for all its tries. A lone create uses `CreateBatch`. |
+| schedulers, witnesses, and a load of over 5,000 calls a second get more of a busy machine | The first two are changes to the system. No older fault scenario is that fast. |
+| `b476d27` the tests of placement's model, backlogs, hedges, last resorts and the gate go with their code | As strict: the four limits on placement are the same, on the real code, though with one fixed seed. The new tests catch a missing host budget, window, or check for late starts. |
+| `cb52851` the tests of expiry by epochs, and `DROP_AT_ONCE` | As strict: terms have their own tests and failing models. The simulation catches a witness that never frees a key. |
+| `0e23cba` the large model of three claimants over three epochs with expiry | **Looser**: it no longer fits in memory. Two claimants, or two epochs, remain. |
+| `4b68444` a crowded host no longer gets a shorter lease, and that test goes | The fence's own tests only gained cases, and the test of `timing` catches a longer lease. Neither then nor now does `make test` fence a crowded host. |
+| `4b68444` a worker that cannot hear is lost by 14 s, not 13 | **Looser**, within the promised 15. It fails at 13. |
+| `cf08d41` a damaged result is reported as `result_lost` | **Looser** by design: the old test forbade reading past it. Its bytes are still never returned. |
+| `704d92a` `topology` may import the rest of `platform` | **Not as strict.** Restored. |
+| `f2c83b4` a burst gets every thread in 7 looks, not 4 | **Looser**, with the policy that it tests. The test is of this round. |
+| `7f14e81` *slow-not-busy* is added without its last two faults | **Looser** than the workload that found the bug. With a witness paused and the ledgers 250 ms late, it still refuses with room, which `987c312` did not. No `make` target runs it. |
