@@ -60,6 +60,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 
 | | |
 |---|---|
+| [full-size.md](full-size.md) | The customer's run on 105 machines: what only real machines showed, and what is still unexplained |
 | [bench.md](bench.md) | The load generator's failover, and faults on one machine |
 | [checker.md](checker.md) | Judging ten million sandboxes without believing the system |
 | [narrow-excuses.md](narrow-excuses.md) | A fault excuses only what it can have caused; and runs that outlive their retentions |
