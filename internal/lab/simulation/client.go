@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -113,18 +114,44 @@ func (c *client) read(boxes []*box) {
 	for i, b := range boxes {
 		sent[i] = c.expect(b)
 	}
-	ask(c.process, pick(c.world, c.cells[boxes[0].id.Cell].machines).address, func(r *replica) *nodev1.StatusResponse {
+	replicas := c.cells[boxes[0].id.Cell].machines
+	first := c.random.IntN(len(replicas))
+	c.readFrom(slices.Concat(replicas[first:], replicas[:first]), boxes, sent)
+}
+
+// readFrom asks the first replica. One that has only just caught up, and so cannot answer for some
+// sandboxes, sends a real client on to the next. The last one's word stands.
+func (c *client) readFrom(replicas []*machine, boxes []*box, sent []expectation) {
+	type answer struct {
+		status   *nodev1.Status
+		starting bool
+	}
+	ask(c.process, replicas[0].address, func(r *replica) *[]answer {
 		if !r.write() {
 			return nil
 		}
-		resp := &nodev1.StatusResponse{}
+		var answers []answer
 		for _, b := range boxes {
-			resp.Statuses = append(resp.Statuses, r.state.Status(b.id, r.clock()))
+			starting := r.state.Statuses(&nodev1.StatusRequest{Ids: []*nodev1.ID{b.id.Proto()}}, r.clock()) == nil
+			answers = append(answers, answer{r.state.Status(b.id, r.clock()), starting})
 		}
-		return resp
-	}, func(resp *nodev1.StatusResponse) {
-		for i, status := range resp.GetStatuses() {
-			c.wasRead(boxes[i], sent[i], status)
+		return &answers
+	}, func(answers *[]answer) {
+		if answers == nil {
+			return
+		}
+		var rest []*box
+		var restSent []expectation
+		for i, a := range *answers {
+			if a.starting && len(replicas) > 1 {
+				rest, restSent = append(rest, boxes[i]), append(restSent, sent[i])
+			} else {
+				c.wasRead(boxes[i], sent[i], a.status)
+			}
+		}
+		if len(rest) > 0 {
+			c.note("read passed on", "%d by %s", len(rest), replicas[0].name)
+			c.spawn(func() { c.readFrom(replicas[1:], rest, restSent) })
 		}
 	})
 }
