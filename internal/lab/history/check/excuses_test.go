@@ -258,3 +258,14 @@ func TestAFaultThatIsOverExcusesNoMoreThanItDid(t *testing.T) {
 		require.Contains(t, s.judge(t).Broken(), rule, name)
 	}
 }
+
+func TestAnUnseenExitCameNoLaterThanAReadOfIt(t *testing.T) {
+	s := newStory()
+	s.fault("power_loss", 60, 0, s.watch.Workers...)
+	s.tornObserver = true
+	a := s.run("w0", 10, 12)
+	a.proc.Finished, a.proc.Alive, a.proc.Gone = 0, 0, 0
+	a.read(13, exited)
+	a.lost(72).Exited = true
+	require.Contains(t, s.judge(t).Broken(), "P9.explained")
+}

@@ -135,14 +135,21 @@ func (j *judge) lossDue(w *worker, t history.Time, published bool) history.Time 
 	return min(obstacles.clearFrom(t, resultWithin).Add(resultWithin), obstacles.lingering(aftermath).after(t, resultWithin)).Add(j.e)
 }
 
+func (s *sandbox) firstReadExited() (first *history.Read) {
+	for _, r := range s.reads {
+		if r.Code == history.OK && r.State == apiv1.State_exited && (first == nil || r.Returned < first.Returned) {
+			first = r
+		}
+	}
+	return first
+}
+
 // recorded returns the time of an exit that the worker has surely recorded, and what shows it.
 // It returns no record if there was none.
 func (j *judge) recorded(s *sandbox) (exit history.Time, witness history.Record) {
 	exit = forever
-	for _, r := range s.reads {
-		if r.Code == history.OK && r.State == apiv1.State_exited && r.Returned < exit {
-			exit, witness = r.Returned, r
-		}
+	if r := s.firstReadExited(); r != nil {
+		exit, witness = r.Returned, r
 	}
 	if l := first(s.losses); l != nil && l.Exited && l.At < exit {
 		exit, witness = l.At, l

@@ -107,12 +107,19 @@ func (j *judge) storedBy(w *worker, t history.Time, allowed time.Duration) histo
 }
 
 // shippedBy returns when a sandbox's result should no longer be on its worker alone. If nobody saw
-// its end, that may have come at any time.
+// its end, that may have come at any time before a read said so.
 func (j *judge) shippedBy(s *sandbox) history.Time {
-	if s.proc == nil || s.proc.Gone == 0 {
+	end := forever
+	if s.proc != nil && s.proc.Gone != 0 {
+		end = s.proc.Gone
+	}
+	if r := s.firstReadExited(); r != nil {
+		end = min(end, r.Returned)
+	}
+	if end == forever {
 		return forever
 	}
-	return j.storedBy(s.worker, s.proc.Gone, shipWithin)
+	return j.storedBy(s.worker, end, shipWithin)
 }
 
 // lastDeath is the latest that a crash or a fence can end a process. A lease can run out just
