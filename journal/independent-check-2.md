@@ -57,7 +57,8 @@ In *flood*, refusals by a scheduler with no fault took 10 ms at the median, 80 m
 ## The judge's own mistakes
 
 Three rules failed on `5ee0485`, and were changed before the second run. No trial was run again to make it pass; the same records were judged again.
-**Nobody else has yet reviewed these changes.**
+A reviewer found all three looser than they need be. The first is now bounded by the program's start, and the second holds only for a create whose key was also sent by another call.
+The nine records of `356d1b8` pass with both. **The third is still loose**: it dates a result from its program's exit, so one that a fault delayed could expire early unnoticed.
 
 | rule | failed in | why it was wrong, and what it is now |
 |---|---|---|

@@ -79,7 +79,8 @@ class Judge:
         ok = self.oks[id][0]
         before = itertools.takewhile(lambda e: e is not ok, (e for e in self.creates[key_of(ok)] if e["token"] == ok["token"]))
         unknown = itertools.takewhile(lambda e: e["status"] in (0, 429, 503), reversed(list(before)))
-        return min(e["sent"] for e in [ok, *unknown] if e["status"] != 429)
+        sent = min(e["sent"] for e in [ok, *unknown] if e["status"] != 429)
+        return max(sent, self.program[id]["start"] - 3) if id in self.program else sent  # a start waits 3 s at most
 
     def keys(self):
         retention_s = self.setup["retention_s"]
@@ -147,7 +148,8 @@ class Judge:
         for e in self.ops["create"] + self.ops["get"]:
             calm = not any(f["sent"] <= e["back"] and e["sent"] <= f["back"] + FELT_S for f in self.faults)
             if calm:
-                hold("503 and stale need a fault", e["status"] != 503 and (not e["body"].get("stale") or e["body"]["state"] == "unknown"), e)
+                retry = e["op"] == "create" and any(other is not e and other["sent"] < e["back"] for other in self.creates[key_of(e)])
+                hold("503 and stale need a fault", e["status"] != 503 and (not e["body"].get("stale") or retry and e["body"]["state"] == "unknown"), e)
             if calm and e["status"] == 429:
                 # All that held a slot at some time in the last 2 s, by when every scheduler should know of room.
                 held = bisect.bisect(starts, e["back"] + 1) - bisect.bisect(lasts, e["sent"] - 2)
