@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"html/template"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -99,8 +100,17 @@ func (r *Report) coresChart() plot.Chart {
 	return chart
 }
 
+// spans draws as one the shares of a fault that many machines did at once.
 func (r *Report) spans() (spans []plot.Span) {
+	var whole []Fault
 	for _, f := range r.Faults {
+		if i := slices.IndexFunc(whole, func(w Fault) bool { return w.Do == f.Do && math.Abs(w.FromS-f.FromS) < 0.1 }); i >= 0 && len(r.Machines) > 1 {
+			whole[i].Victims += f.Victims
+		} else {
+			whole = append(whole, f)
+		}
+	}
+	for _, f := range whole {
 		span := plot.Span{Label: f.Do + " " + f.Nodes[0], FromS: f.FromS, ToS: float64(len(r.Seconds))}
 		if f.Victims > 1 {
 			span.Label += fmt.Sprintf(" +%d", f.Victims-1)
