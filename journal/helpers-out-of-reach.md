@@ -55,3 +55,9 @@ On 8 cores the median is 2% lower, and every pair is slower, the worst by 10%. O
 - **An init that the host killed** for want of memory used to read `killed`, which a trainer scores. It reads `lost`.
 
 A payload without a uid of its own (a worker that is not root) can still signal its helpers. [security.md](../docs/security.md) says so.
+
+## A test that was not flaky
+
+`TestHelpersKeepNothingOfTheHostsOpen` failed once, then passed 245 times alone, and we put it down to a race in the test. It then failed in a whole run,
+and named another test's file. Helpers inherited whatever descriptors the worker had that exec does not close; only the program itself closed them. The holder now does,
+and the test leaves one open on purpose.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
@@ -54,6 +55,10 @@ func TestNoHelperOpensAPathForThePayload(t *testing.T) {
 func TestHelpersKeepNothingOfTheHostsOpen(t *testing.T) {
 	needRoot(t) // to look
 	t.Parallel()
+	// Whatever started the worker may have left it a descriptor that exec does not close.
+	inherited, err := unix.Open("/", unix.O_RDONLY, 0)
+	require.NoError(t, err)
+	defer unix.Close(inherited)
 	h := enclose(t, linux.Config{})
 	for _, writable := range []bool{false, true} {
 		own, command := marker(), marker()

@@ -60,7 +60,8 @@ int main(void) {
     int ends[2];
     must(pipe2(ends, O_CLOEXEC), "pipe");
     lifeline = ends[0];
-    close(EXECUTABLE_FD);
+    // Beyond ours are any that the worker was started with, which every helper would inherit.
+    must(syscall(SYS_close_range, EXECUTABLE_FD, ~0U, 0), "close descriptors");
     pid_t spawner =
         must(syscall(SYS_clone, CLONE_NEWPID | SIGCHLD, 0, 0, 0, 0), "make a pid namespace");
     if (spawner == 0) {
