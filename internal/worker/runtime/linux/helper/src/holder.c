@@ -57,11 +57,11 @@ int main(void) {
     prctl(PR_SET_NAME, "swarmbox-helper");
     prctl(PR_SET_TIMERSLACK, 50000); // the usual, whatever the worker's thread had
     signal(SIGCHLD, SIG_IGN);        // the spawner leaves no zombie
+    // Beyond ours are any that the worker was started with, which every helper would inherit.
+    must(syscall(SYS_close_range, EXECUTABLE_FD, ~0U, 0), "close descriptors");
     int ends[2];
     must(pipe2(ends, O_CLOEXEC), "pipe");
     lifeline = ends[0];
-    // Beyond ours are any that the worker was started with, which every helper would inherit.
-    must(syscall(SYS_close_range, EXECUTABLE_FD, ~0U, 0), "close descriptors");
     pid_t spawner =
         must(syscall(SYS_clone, CLONE_NEWPID | SIGCHLD, 0, 0, 0, 0), "make a pid namespace");
     if (spawner == 0) {
