@@ -106,3 +106,13 @@ publish to get through renews in part. The [fence](fence-on-a-full-host.md) no l
 | *ledger-cuts-again-and-again*, real sandboxes, which requires a second to spare | | 6.37 s |
 
 A cut of under 3 s between ledgers can now be felt for 3 s and not 1.5, since a silent stream is given that long.
+
+## Open: a group that did not come back
+
+`TestOutages` failed once, at `f8ee270`, on a machine that other tests were saturating. After a 3.5 s cut of all replicas, and then a 3 s pause of all, each
+logged the same leader within 30 ms of waking. Then fewer than 50 appends succeeded in the two minutes before the test gave up, with no election and nothing more in any log. **In a cluster that would lose the cell's sandboxes.**
+
+The cause is not known. The test passed in three earlier whole runs and 14 times more afterwards, and 28 groups that repeated just those two outages for about a minute never stuck.
+The pause is as long as `streamTimeout`, so every stream is dialled afresh as the replicas wake. Losing touch is not logged, and stops Raft's clock, so silence fits streams
+that never came back. It also fits heartbeats that flow while the stream of entries does not. The pace, `redial` and the peer port's limits are all new since `987c312`.
+The next step is for the test to dump the replicas' goroutines when it gives up.
