@@ -41,6 +41,7 @@ var kinds = map[apiv1.Error_Code]error{
 	apiv1.Error_unauthenticated: ErrUnauthenticated,
 	apiv1.Error_forbidden:       ErrForbidden,
 	apiv1.Error_result_lost:     ErrLost,
+	apiv1.Error_lost:            ErrLost,
 }
 
 // An Error is a call's failure, after any retries.

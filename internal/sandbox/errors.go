@@ -12,7 +12,7 @@ func NotFound(format string, args ...any) *apiv1.Error {
 	return apiv1.Errorf(apiv1.Error_not_found, format, args...)
 }
 
-// Conflict is for a key that names a different request, or a sandbox that is no longer live.
+// Conflict is for a key that names a different request, or a sandbox that has ended.
 func Conflict(format string, args ...any) *apiv1.Error {
 	return apiv1.Errorf(apiv1.Error_conflict, format, args...)
 }
@@ -25,6 +25,11 @@ func Expired(format string, args ...any) *apiv1.Error {
 // ResultLost is for what was stored, and cannot be read back from a store that is up.
 func ResultLost(format string, args ...any) *apiv1.Error {
 	return apiv1.Errorf(apiv1.Error_result_lost, format, args...)
+}
+
+// Lost is for a call on a sandbox that the platform has lost, or no longer knows. The sandbox must be dead.
+func Lost(format string, args ...any) *apiv1.Error {
+	return apiv1.Errorf(apiv1.Error_lost, format, args...)
 }
 
 // Refused promises that the call started nothing.

@@ -23,6 +23,7 @@ var httpStatuses = map[apiv1.Error_Code]int{
 	apiv1.Error_conflict:        http.StatusConflict,
 	apiv1.Error_expired:         http.StatusGone,
 	apiv1.Error_result_lost:     http.StatusGone,
+	apiv1.Error_lost:            http.StatusGone,
 	apiv1.Error_refused:         http.StatusTooManyRequests,
 	apiv1.Error_unavailable:     http.StatusServiceUnavailable,
 }

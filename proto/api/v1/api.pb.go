@@ -151,7 +151,7 @@ const (
 	Error_bad_request Error_Code = 1
 	// 404: no such sandbox, result or file.
 	Error_not_found Error_Code = 2
-	// 409: the key was used for a different request, or the sandbox is no longer live.
+	// 409: the key was used for a different request, or the sandbox has ended.
 	Error_conflict Error_Code = 3
 	// 410: it was kept for its retention, and is gone.
 	Error_expired Error_Code = 4
@@ -165,21 +165,24 @@ const (
 	Error_forbidden Error_Code = 8
 	// 410: it was stored, but the store has damaged or lost it.
 	Error_result_lost Error_Code = 9
+	// 410: the platform lost the sandbox, or no longer knows it. This says nothing about its program.
+	Error_lost Error_Code = 10
 )
 
 // Enum value maps for Error_Code.
 var (
 	Error_Code_name = map[int32]string{
-		0: "code_unspecified",
-		1: "bad_request",
-		2: "not_found",
-		3: "conflict",
-		4: "expired",
-		5: "refused",
-		6: "unavailable",
-		7: "unauthenticated",
-		8: "forbidden",
-		9: "result_lost",
+		0:  "code_unspecified",
+		1:  "bad_request",
+		2:  "not_found",
+		3:  "conflict",
+		4:  "expired",
+		5:  "refused",
+		6:  "unavailable",
+		7:  "unauthenticated",
+		8:  "forbidden",
+		9:  "result_lost",
+		10: "lost",
 	}
 	Error_Code_value = map[string]int32{
 		"code_unspecified": 0,
@@ -192,6 +195,7 @@ var (
 		"unauthenticated":  7,
 		"forbidden":        8,
 		"result_lost":      9,
+		"lost":             10,
 	}
 )
 
@@ -3910,7 +3914,7 @@ var File_api_v1_api_proto protoreflect.FileDescriptor
 const file_api_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/v1/api.proto\x12\vswarmbox.v1\"\a\n" +
-	"\x05Empty\"\x9e\x03\n" +
+	"\x05Empty\"\xa8\x03\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.swarmbox.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
@@ -3918,7 +3922,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\rretry_after_s\x18\x04 \x01(\x01R\vretryAfterS\x12\x1b\n" +
 	"\x06cursor\x18\n" +
 	" \x01(\tH\x00R\x06cursor\x88\x01\x01\x12-\n" +
-	"\x05image\x18\x1e \x01(\v2\x12.swarmbox.v1.ImageH\x01R\x05image\x88\x01\x01\"\xaa\x01\n" +
+	"\x05image\x18\x1e \x01(\v2\x12.swarmbox.v1.ImageH\x01R\x05image\x88\x01\x01\"\xb4\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10code_unspecified\x10\x00\x12\x0f\n" +
 	"\vbad_request\x10\x01\x12\r\n" +
@@ -3929,7 +3933,9 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\vunavailable\x10\x06\x12\x13\n" +
 	"\x0funauthenticated\x10\a\x12\r\n" +
 	"\tforbidden\x10\b\x12\x0f\n" +
-	"\vresult_lost\x10\tB\t\n" +
+	"\vresult_lost\x10\t\x12\b\n" +
+	"\x04lost\x10\n" +
+	"B\t\n" +
 	"\a_cursorB\b\n" +
 	"\x06_image\"T\n" +
 	"\x04File\x12\x12\n" +

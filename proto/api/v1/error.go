@@ -19,6 +19,7 @@ var grpcCodes = map[Error_Code]codes.Code{
 	Error_unauthenticated: codes.Unauthenticated,
 	Error_forbidden:       codes.PermissionDenied,
 	Error_result_lost:     codes.DataLoss,
+	Error_lost:            codes.DataLoss,
 }
 
 // Errorf returns an Error that says whether to retry.

@@ -84,6 +84,7 @@ _CODES = [
     (pb.Error.unauthenticated, grpc.StatusCode.UNAUTHENTICATED, Unauthenticated),
     (pb.Error.forbidden, grpc.StatusCode.PERMISSION_DENIED, Forbidden),
     (pb.Error.result_lost, grpc.StatusCode.DATA_LOSS, SandboxLost),
+    (pb.Error.lost, grpc.StatusCode.DATA_LOSS, SandboxLost),
 ]
 _BY_API_CODE = {code: kind for code, _, kind in _CODES}
 _BY_GRPC_CODE = {code: kind for _, code, kind in _CODES}

@@ -52,6 +52,7 @@ class Error(_message.Message):
         unauthenticated: _ClassVar[Error.Code]
         forbidden: _ClassVar[Error.Code]
         result_lost: _ClassVar[Error.Code]
+        lost: _ClassVar[Error.Code]
     code_unspecified: Error.Code
     bad_request: Error.Code
     not_found: Error.Code
@@ -62,6 +63,7 @@ class Error(_message.Message):
     unauthenticated: Error.Code
     forbidden: Error.Code
     result_lost: Error.Code
+    lost: Error.Code
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRYABLE_FIELD_NUMBER: _ClassVar[int]
