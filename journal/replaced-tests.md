@@ -281,3 +281,9 @@ That is the commit of "Afterwards". This check is from reading. One of its three
 
 **A non-author's check**, from reading: each of the three is as strict as it was at `51a2d0b`, or stricter. No seed, limit or assertion was dropped. A page is still not judged if disks are lost while it is being read.
 Envelopes between replicas stay in order and are never duplicated, as on a real connection.
+
+## For 0.4.0
+
+| test | why it changed | now |
+|---|---|---|
+| `testOldProtocol`, and the greetings in `wire/identity_test.go` | The greeting was raised to 3. | Both earlier greetings are refused. |

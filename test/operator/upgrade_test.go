@@ -15,17 +15,22 @@ import (
 	"github.com/swarmbox/swarmbox/internal/worker"
 )
 
-// testOldProtocol greets a ledger as a worker of 0.2.0 does.
+// testOldProtocol greets a ledger as the workers of 0.2.0 and 0.3.0 do.
 func (c secured) testOldProtocol(t *testing.T) {
+	c.requireRefused(t, "swarmbox wire 1\n")
+	c.requireRefused(t, "swarmbox wire 2\n")
+}
+
+func (c secured) requireRefused(t *testing.T, greeting string) {
 	conn, err := tls.Dial("tcp", c.Role(cluster.Ledger)[0].Address, c.intruder.Node.MutualTLS())
 	require.NoError(t, err)
 	defer conn.Close()
 	require.NoError(t, conn.SetDeadline(time.Now().Add(patience)))
-	_, err = io.WriteString(conn, "swarmbox wire 1\n")
+	_, err = io.WriteString(conn, greeting)
 	require.NoError(t, err)
 	heard, err := io.ReadAll(conn)
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded, "the ledger kept the connection")
-	require.True(t, strings.HasPrefix(string(heard), "swarmbox wire 2\n"), "%q", heard)
+	require.True(t, strings.HasPrefix(string(heard), "swarmbox wire 3\n"), "%q", heard)
 }
 
 func TestSystemdAndHelmAllowForTheDefaultDrain(t *testing.T) {
