@@ -58,6 +58,14 @@ test-upgrade: build fault-deps
 	mv out/upgrade/bin/swarmbox bin/swarmbox-old && rm -rf out/upgrade
 	bin/swarmbox bench test/faults/scenarios/rolling-restart.json --tls --binary bin/swarmbox-old
 
+# The independent check takes a quarter of an hour, and is not part of make test. See test/independent/README.md.
+.PHONY: independent
+CHECK ?= all
+independent: build
+	@scripts/need nft:nftables ip:iproute2 nsenter:util-linux /usr/bin/python3:python3
+	python3 test/independent/run.py self-test
+	python3 test/independent/run.py $(CHECK)
+
 # This measures a scheduler's memory, which the race detector would multiply.
 .PHONY: siege
 siege:
