@@ -113,7 +113,7 @@ func targetOf(panel *nodev1.Panel, seat *nodev1.Seat) rpc.Target {
 }
 
 func (w world) isOwn(seat *nodev1.Seat) bool {
-	return w.keeper != nil && seat.Boot == w.keeper.witness.Boot()
+	return w.keeper != nil && w.keeper.witness.Holds(seat)
 }
 
 func call[Resp any](w world, then func(*Resp), do func(context.Context) (*Resp, error)) {

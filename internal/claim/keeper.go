@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -116,7 +117,7 @@ func (k *Keeper) Hear(panel *nodev1.Panel) {
 // connect dials every seat ahead of the first claim, so that a stall of the relay sets off no dials.
 func (k *Keeper) connect(panel *nodev1.Panel) {
 	for _, seat := range panel.Seats {
-		if seat.Boot != k.witness.Boot() {
+		if !k.witness.Holds(seat) {
 			k.claimant.peers.Conn(targetOf(panel, seat)).Connect()
 		}
 	}
@@ -134,7 +135,9 @@ func (k *Keeper) Needed() bool {
 	return panel == nil || k.seated(panel) || k.witness.Needed(panel)
 }
 
-func (k *Keeper) seated(panel *nodev1.Panel) bool { return round.Seated(panel, k.witness.Boot()) }
+func (k *Keeper) seated(panel *nodev1.Panel) bool {
+	return slices.ContainsFunc(panel.GetSeats(), k.witness.Holds)
+}
 
 // Run follows the panel until ctx ends. A worker with no seat does nothing here.
 func (k *Keeper) Run(ctx context.Context) {

@@ -31,8 +31,8 @@ func (c *collector) Ship(ctx context.Context, req *nodev1.ShipRequest) (*nodev1.
 	p := parcel{request: req, bytes: req.SizeVT(), done: make(chan outcome, 1)}
 	for _, sh := range req.Shipments {
 		p.exitBytes += sh.Exit.SizeVT()
-		if sh.Exit == nil {
-			return nil, sandbox.BadRequest("a shipment has no exit")
+		if sh.Exit == nil || sh.Exit.ResultLost {
+			return nil, sandbox.BadRequest("a shipment has no exit, or one that says that its result is lost")
 		}
 	}
 	if wire.PeerOf(ctx) != "" {

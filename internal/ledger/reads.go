@@ -114,7 +114,8 @@ func (l *ledger) Audit(ctx context.Context, req *nodev1.AuditRequest) (*nodev1.A
 	}
 	resp := &nodev1.AuditResponse{RetentionMs: l.cfg.stateConfig().Retention.Milliseconds()}
 	return resp, l.inTurns(ctx, req.Ids, func(s *state.State, ids []*nodev1.ID) {
-		resp.Fates = append(resp.Fates, s.Audit(&nodev1.AuditRequest{Ids: ids}).Fates...)
+		runs := req.Runs[min(len(resp.Fates), len(req.Runs)):]
+		resp.Fates = append(resp.Fates, s.Audit(&nodev1.AuditRequest{Ids: ids, Runs: runs}).Fates...)
 	})
 }
 

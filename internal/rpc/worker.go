@@ -47,7 +47,7 @@ func checkWorkerRequest(ctx context.Context, request any, _ *grpc.UnaryServerInf
 	case *nodev1.ClaimRequest:
 		err = checkBindings(r.Claims)
 	case *nodev1.AuditRequest:
-		err = atMost(len(r.Ids), maxBindings, "IDs")
+		err = cmp.Or(atMost(len(r.Ids), maxBindings, "IDs"), atMost(len(r.Runs), len(r.Ids), "runs"), each(r.Runs, checkRun))
 	}
 	if err != nil {
 		return nil, err
@@ -64,13 +64,15 @@ func checkName(ctx context.Context, name string) error {
 	return atMost(len(name), maxNameBytes, "bytes of a worker's name")
 }
 
+func checkRun(run string) error { return atMost(len(run), maxNameBytes, "bytes of a run's name") }
+
 func checkChange(c *nodev1.Change) error {
-	return cmp.Or(atMost(len(c.GetRun()), maxNameBytes, "bytes of a run's name"), atMost(c.SizeVT(), maxChangeBytes, "bytes of a change"))
+	return cmp.Or(checkRun(c.GetRun()), atMost(c.SizeVT(), maxChangeBytes, "bytes of a change"))
 }
 
 func checkBindings(bindings []*nodev1.Binding) error {
 	return cmp.Or(atMost(len(bindings), maxBindings, "keys"), each(bindings, func(b *nodev1.Binding) error {
-		return atMost(b.SizeVT(), maxBindingBytes, "bytes of a binding")
+		return cmp.Or(atMost(b.SizeVT(), maxBindingBytes, "bytes of a binding"), checkRun(b.GetRun()))
 	}))
 }
 

@@ -103,6 +103,9 @@ func Open(fs wal.FS, dir, name string, boot uint64) (*Witness, error) {
 // Boot names the run of the process that the witness belongs to.
 func (w *Witness) Boot() uint64 { return w.boot }
 
+// Holds reports whether a seat is this witness's. Another worker can join with its boot, but not with its name.
+func (w *Witness) Holds(seat *nodev1.Seat) bool { return seat.Boot == w.boot && seat.Name == w.name }
+
 // Close closes the log.
 func (w *Witness) Close() error { return w.log.Close() }
 

@@ -30,7 +30,7 @@ func (a *Auditor) Fates(ctx context.Context, bindings []*nodev1.Binding) ([]node
 	a.byCell(ctx, bindings, func(ctx context.Context, cell *Cell, indexes []int) error {
 		req := &nodev1.AuditRequest{}
 		for _, i := range indexes {
-			req.Ids = append(req.Ids, bindings[i].Id)
+			req.Ids, req.Runs = append(req.Ids, bindings[i].Id), append(req.Runs, bindings[i].Run)
 		}
 		resp, err := Call(ctx, cell, nodev1.LedgerClient.Audit, req)
 		if len(resp.GetFates()) == len(indexes) {

@@ -15,6 +15,7 @@ import (
 const (
 	recordBytes                 = 63
 	resultLostFlag, expiredFlag = 1, 2
+	adoptedFlag                 = 4
 )
 
 // Checkpoint encodes the whole state.
@@ -26,7 +27,9 @@ func (s *State) Checkpoint() []byte {
 		for i := range inc.records {
 			records = inc.records[i].appendTo(records)
 		}
-		c.Incarnations = append(c.Incarnations, &ledgerv1.IncarnationCheckpoint{Incarnation: inc.Incarnation, Records: records, Labels: inc.labels})
+		c.Incarnations = append(c.Incarnations, &ledgerv1.IncarnationCheckpoint{
+			Incarnation: inc.Incarnation, Records: records, Labels: inc.labels, Adoptions: inc.sortedAdoptions(),
+		})
 	}
 	for _, number := range slices.Sorted(maps.Keys(s.runsByNumber)) {
 		c.Runs = append(c.Runs, s.runsByNumber[number].Run)
@@ -73,6 +76,9 @@ func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
 		inc.records = make([]record, 0, len(saved.Records)/recordBytes)
 		for b := range slices.Chunk(saved.Records, recordBytes) {
 			inc.records = append(inc.records, decodeRecord(b))
+		}
+		for _, a := range saved.Adoptions {
+			inc.noteAdoption(adoption{a.Seq, a.Run})
 		}
 		s.incarnations[inc.number()] = inc
 		if !inc.Ended {
@@ -130,6 +136,9 @@ func (r *record) appendTo(b []byte) []byte {
 	if r.expired {
 		flags |= expiredFlag
 	}
+	if r.adopted {
+		flags |= adoptedFlag
+	}
 	return append(b, r.stateByte, r.reason, flags)
 }
 
@@ -139,5 +148,6 @@ func decodeRecord(b []byte) record {
 		run: le.Uint32(b[32:]), segment: le.Uint32(b[36:]), offset: le.Uint32(b[40:]), length: le.Uint32(b[44:]),
 		closedS: le.Uint32(b[48:]), exitCode: int32(le.Uint32(b[52:])),
 		size: le.Uint32(b[56:]), stateByte: b[60], reason: b[61], resultLost: b[62]&resultLostFlag != 0, expired: b[62]&expiredFlag != 0,
+		adopted: b[62]&adoptedFlag != 0,
 	}
 }

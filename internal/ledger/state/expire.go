@@ -29,7 +29,7 @@ func (s *State) expire(e *ledgerv1.Expire) {
 			}
 		}
 		inc.records = slices.DeleteFunc(inc.records, func(r record) bool {
-			resultMayCome := inc.Ended && r.segment == 0
+			resultMayCome := r.segment == 0 && (inc.Ended || r.resultLost)
 			// Only below the settled mark does a missing record read as expired.
 			if !abandoned && (!r.expired || resultMayCome || r.seq >= inc.Last.Settled) {
 				return false

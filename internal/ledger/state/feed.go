@@ -47,6 +47,16 @@ func (s *State) appendFeed(incarnation uint32, r *record, kind itemKind) {
 	s.appendTail(r.item(incarnation, kind), s.head.FeedHead)
 }
 
+// followsTail reports whether the feed's last item is a result of the same run, which ends in the store where this one begins.
+func (s *State) followsTail(r *record) bool {
+	if len(s.tail) == 0 {
+		return false
+	}
+	last := s.tail[len(s.tail)-1]
+	isResult := last.kind == itemResult || last.kind == itemAdjacent
+	return isResult && last.run == r.run && last.segment == r.segment && last.offset+last.length == r.offset
+}
+
 func (s *State) appendTail(it item, position uint64) {
 	if run := s.runsByNumber[it.run]; it.kind != itemAdjacent {
 		run.starts = append(run.starts, position)

@@ -24,6 +24,8 @@ type incarnation struct {
 	*ledgerv1.Incarnation
 	records []record // in order of seq
 	labels  map[uint64]*ledgerv1.Labels
+	// adoptions has the runs that were told of a loss, other than the one that its record names.
+	adoptions map[adoption]bool
 
 	// renewedAt is when this replica applied the last renewal, less that renewal's lateness. The worker counts its lease
 	// from when it sent the publish, which is earlier, so its lease always ends first.
@@ -163,16 +165,22 @@ func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
 		return
 	}
 	for _, change := range req.Changes {
-		s.step(inc, change)
+		r := s.step(inc, change)
+		if r != nil && change.ResultLost {
+			s.loseResult(inc, r)
+		}
 	}
 	inc.arrive(p, now)
 	changes, previous := req.Changes, inc.Last
 	req.Changes = nil
 	inc.Last = req.CloneVT()
 	req.Changes = changes
+	if !s.accountedFor(inc, previous, req) {
+		inc.Last.Settled, inc.Last.Voided = previous.Settled, previous.Voided
+	}
 	if p.ChangesDeferred {
 		// These fields describe the sandboxes, so they are deferred with the changes. Meanwhile reads say stale.
-		inc.Last.Settled, inc.Last.Cancels, inc.Last.KillingRuns = previous.Settled, previous.Cancels, previous.KillingRuns
+		inc.Last.Cancels, inc.Last.KillingRuns = previous.Cancels, previous.KillingRuns
 		inc.Last.Stalled = true
 	} else {
 		inc.ChangesTaken = req.Number
@@ -182,6 +190,18 @@ func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
 	if req.Leaving {
 		s.end(inc)
 	}
+}
+
+// accountedFor reports whether each number between two publishes' settled marks has a record or was voided. Below the mark, a
+// result with no record is taken to have been counted long ago, and its worker deletes it. So the worker's word is not enough.
+func (s *State) accountedFor(inc *incarnation, from, to *nodev1.PublishRequest) bool {
+	first := max(from.Settled, s.firstSeq(), 1)
+	if to.Settled < first || to.Voided < from.Voided {
+		return false
+	}
+	begin, _ := inc.search(first)
+	end, _ := inc.search(to.Settled)
+	return uint64(end-begin)+to.Voided-from.Voided >= to.Settled-first
 }
 
 // Published answers a publish that has been applied.

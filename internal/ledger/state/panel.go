@@ -61,7 +61,7 @@ func (s *State) hearWitness(inc *incarnation) {
 	panel := s.head.Panel
 	switch {
 	case panel.Fast || !seated(panel.Seats, inc):
-	case panel.Closing && inc.Last.HandedOverEpoch == panel.Epoch:
+	case panel.Closing && s.allHandedOver():
 		// Every key is in the log now, so the next witnesses have no map to copy.
 		s.nextEpoch(func(p *nodev1.Panel) { p.Base, p.Seats, p.Sources, p.Rebuild = p.Epoch, nil, nil, false })
 	case !panel.Closing && s.settledSeats() == len(panel.Seats):
@@ -72,8 +72,23 @@ func (s *State) hearWitness(inc *incarnation) {
 	}
 }
 
+// holds goes by the name too, which a certificate bears out. A boot is no secret: every worker is told the panel.
+func (inc *incarnation) holds(seat *nodev1.Seat) bool {
+	return inc.Worker.Boot == seat.Boot && inc.Worker.Name == seat.Name
+}
+
 func seated(seats []*nodev1.Seat, inc *incarnation) bool {
-	return slices.ContainsFunc(seats, func(seat *nodev1.Seat) bool { return seat.Boot == inc.Worker.Boot })
+	return slices.ContainsFunc(seats, inc.holds)
+}
+
+// allHandedOver reports whether every witness of a closing panel has logged its map. One witness's word could drop every key.
+func (s *State) allHandedOver() bool {
+	for _, seat := range s.head.Panel.Seats {
+		if inc := s.occupant(seat); inc == nil || inc.Last.HandedOverEpoch != s.head.Panel.Epoch {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *State) settledSeats() (n int) {
@@ -88,7 +103,7 @@ func (s *State) settledSeats() (n int) {
 // occupant returns the latest live incarnation of a seat's process, if there is one.
 func (s *State) occupant(seat *nodev1.Seat) *incarnation {
 	for _, inc := range slices.Backward(s.live) {
-		if inc.Worker.Boot == seat.Boot {
+		if inc.holds(seat) {
 			return inc
 		}
 	}

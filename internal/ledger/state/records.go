@@ -30,6 +30,8 @@ type record struct {
 	resultLost bool
 	// An expired record is kept only in case its result comes late. To every reader it is gone.
 	expired bool
+	// An adopted record has only a witness's word for its run and key.
+	adopted bool
 }
 
 func (r *record) state() apiv1.State { return apiv1.State(r.stateByte) }
@@ -59,13 +61,18 @@ func (s *State) recordFor(inc *incarnation, c *nodev1.Change) *record {
 		seq: c.Seq, key: sandbox.KeyFrom(c.Key), specHash: c.SpecHash, run: run.Number,
 		stateByte: uint8(apiv1.State_accepted),
 	})
-	if len(c.Labels) > 0 {
-		if inc.labels == nil {
-			inc.labels = map[uint64]*ledgerv1.Labels{}
-		}
-		inc.labels[c.Seq] = &ledgerv1.Labels{Labels: c.Labels}
-	}
+	inc.keepLabels(c)
 	return &inc.records[i]
+}
+
+func (inc *incarnation) keepLabels(c *nodev1.Change) {
+	if len(c.Labels) == 0 {
+		return
+	}
+	if inc.labels == nil {
+		inc.labels = map[uint64]*ledgerv1.Labels{}
+	}
+	inc.labels[c.Seq] = &ledgerv1.Labels{Labels: c.Labels}
 }
 
 // move makes every change of a sandbox's state, and only ever forward.
@@ -111,9 +118,6 @@ func (s *State) step(inc *incarnation, c *nodev1.Change) *record {
 		r.exitCode, r.reason = c.ExitCode, uint8(c.Reason)
 		s.head.Backlog++
 	}
-	if r != nil && c.ResultLost {
-		s.loseResult(inc, r)
-	}
 	return r
 }
 
@@ -138,16 +142,6 @@ func (r *record) closed() bool {
 
 func (r *record) awaitsResult() bool {
 	return r.state() == apiv1.State_exited && r.segment == 0 && !r.resultLost
-}
-
-func (s *State) adopt(req *nodev1.AdoptRequest) {
-	for _, b := range req.Winners {
-		if inc := s.incarnations[b.Id.GetIncarnation()]; inc != nil && inc.Ended {
-			if r := s.recordFor(inc, &nodev1.Change{Seq: b.Id.Seq, Key: b.Key, SpecHash: b.SpecHash, Run: b.Run}); r != nil {
-				s.lose(inc, r)
-			}
-		}
-	}
 }
 
 func (s *State) id(inc *incarnation, r *record) sandbox.ID {
@@ -179,8 +173,11 @@ func (s *State) find(id sandbox.ID) (nodev1.AuditResponse_Fate, *incarnation, *r
 // Audit says what became of each sandbox.
 func (s *State) Audit(req *nodev1.AuditRequest) *nodev1.AuditResponse {
 	resp := &nodev1.AuditResponse{RetentionMs: s.cfg.Retention.Milliseconds()}
-	for _, id := range req.Ids {
-		fate, _, _ := s.find(sandbox.IDOf(id))
+	for i, id := range req.Ids {
+		fate, inc, _ := s.find(sandbox.IDOf(id))
+		if inc != nil && i < len(req.Runs) && s.adoptedElsewhere(inc, adoption{id.GetSeq(), req.Runs[i]}) {
+			fate = nodev1.AuditResponse_ORPHANED
+		}
 		resp.Fates = append(resp.Fates, fate)
 	}
 	return resp

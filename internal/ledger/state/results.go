@@ -32,17 +32,17 @@ func (s *State) commit(req *nodev1.CommitRequest) {
 	if !s.keepSegment(req.Segment, req.Collector) {
 		return
 	}
-	var run, to, size uint32 // the last feed entry, which adjacent results of its run extend
+	var size uint32 // of the last feed entry, which adjacent results of its run extend
 	for _, e := range req.Entries {
 		r := s.store(e, s.segmentCount())
 		if r == nil {
 			continue
 		}
 		kind := itemAdjacent
-		if r.run != run || e.Offset != to || size+r.size > maxExtentBytes {
-			kind, run, size = itemResult, r.run, 0
+		if !s.followsTail(r) || size+r.size > maxExtentBytes {
+			kind, size = itemResult, 0
 		}
-		to, size = e.Offset+e.Length, size+r.size
+		size += r.size
 		s.appendFeed(e.Incarnation, r, kind)
 	}
 }
@@ -86,6 +86,9 @@ func (s *State) store(e *nodev1.CommitRequest_Entry, segment uint32) *record {
 	r := s.step(inc, e.Exit) // a result can outrun the publish of its exit
 	if r == nil || r.segment != 0 {
 		return nil
+	}
+	if r.adopted {
+		s.reclaim(inc, r, e.Exit)
 	}
 	if r.awaitsResult() {
 		s.head.Backlog--

@@ -20,7 +20,11 @@ type run struct {
 
 func (s *State) runNamed(name string) *run {
 	if s.runs[name] == nil {
+		// The counter wraps, and a run can last for ever. Zero stands for no run.
 		s.head.LastRun++
+		for s.head.LastRun == 0 || s.runsByNumber[s.head.LastRun] != nil {
+			s.head.LastRun++
+		}
 		s.addRun(&ledgerv1.Run{Number: s.head.LastRun, Name: name, Counts: &apiv1.Counts{}})
 	}
 	return s.runs[name]

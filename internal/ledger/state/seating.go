@@ -115,7 +115,9 @@ func (s *State) improve(chosen, others []*incarnation) []*incarnation {
 func (s *State) best(candidates, beside []*incarnation) (best *incarnation) {
 	bestRank := -1
 	for _, inc := range candidates {
-		taken := slices.ContainsFunc(beside, func(other *incarnation) bool { return other.Worker.Name == inc.Worker.Name })
+		taken := slices.ContainsFunc(beside, func(other *incarnation) bool {
+			return other.Worker.Name == inc.Worker.Name || other.Worker.Boot == inc.Worker.Boot // a claim names its seat by the boot
+		})
 		if rank := s.rank(inc, beside); !taken && rank > bestRank {
 			best, bestRank = inc, rank
 		}

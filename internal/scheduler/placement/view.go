@@ -204,7 +204,7 @@ func (v *View) Describe(now time.Time, number uint32, withWorkers bool, seats []
 			workers = append(workers, &apiv1.Fleet_Worker{
 				Name: w.name, Cell: number, Address: w.address, Roots: w.roots, Runtime: w.runtime,
 				Capacity: w.capacity.Proto(), Free: c.published(w).Proto(), Pid: w.pid,
-				Witness: slices.ContainsFunc(seats, func(seat *nodev1.Seat) bool { return seat.Boot == w.boot }),
+				Witness: slices.ContainsFunc(seats, func(seat *nodev1.Seat) bool { return seat.Boot == w.boot && seat.Name == w.name }),
 			})
 		}
 	}

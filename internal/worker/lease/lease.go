@@ -37,8 +37,18 @@ type Lease struct {
 	news    map[uint64]news
 	unsent  int
 	settled uint64
-	closed  []bool // for each minted seq from settled on, whether it has been published or voided
+	voided  uint64 // how many numbers below settled were voided
+	fates   []fate // for each minted seq from settled on
 }
+
+// A fate is what has become of a sequence number.
+type fate uint8
+
+const (
+	open fate = iota
+	published
+	void
+)
 
 type sent struct {
 	at      time.Time
@@ -47,7 +57,10 @@ type sent struct {
 
 type news struct {
 	change  *nodev1.Change
-	firstIn uint64 // the first publish that had it, if any has
+	firstIn uint64 // the first publish that had this step, if any has
+	// pinned is set once a publish has had any step of the sandbox. The settled mark may have passed it then, and that
+	// publish may never arrive, so every later one must have the sandbox too.
+	pinned bool
 }
 
 // New returns the lease of an incarnation that has just joined. It has yet to be renewed.
@@ -63,19 +76,22 @@ func (l *Lease) Accepting(now time.Time) bool { return l.deadline.Sub(now) > tim
 
 // Mint returns the next sequence number. It must later be noted or voided.
 func (l *Lease) Mint() uint64 {
-	l.closed = append(l.closed, false)
-	return l.settled + uint64(len(l.closed)) - 1
+	l.fates = append(l.fates, open)
+	return l.settled + uint64(len(l.fates)) - 1
 }
 
 // Void says that a candidate lost its claim, so that nobody will ever be told of it.
-func (l *Lease) Void(seq uint64) { l.close(seq) }
+func (l *Lease) Void(seq uint64) { l.close(seq, void) }
 
-func (l *Lease) close(seq uint64) {
+func (l *Lease) close(seq uint64, as fate) {
 	if seq >= l.settled {
-		l.closed[seq-l.settled] = true
+		l.fates[seq-l.settled] = as
 	}
-	for len(l.closed) > 0 && l.closed[0] {
-		l.closed, l.settled = l.closed[1:], l.settled+1
+	for len(l.fates) > 0 && l.fates[0] != open {
+		if l.fates[0] == void {
+			l.voided++
+		}
+		l.fates, l.settled = l.fates[1:], l.settled+1
 	}
 }
 
@@ -88,7 +104,7 @@ func (l *Lease) Note(change *nodev1.Change) {
 	if !queued || old.firstIn != 0 {
 		l.unsent++
 	}
-	l.news[change.Seq] = news{change: change}
+	l.news[change.Seq] = news{change: change, pinned: old.pinned}
 }
 
 // Waiting reports whether there are changes that no publish has had.
@@ -110,17 +126,18 @@ func (l *Lease) Next(now time.Time) *nodev1.PublishRequest {
 	bytes := 0
 	for _, seq := range l.order[:min(len(l.order), maxChanges)] {
 		n := l.news[seq]
-		if bytes >= fullChangeBytes && n.firstIn == 0 { // one that has been sent must be in every later publish
+		if bytes >= fullChangeBytes && !n.pinned {
 			continue
 		}
 		bytes += n.change.SizeVT()
 		req.Changes = append(req.Changes, n.change)
 		if n.firstIn == 0 {
-			l.news[seq], l.unsent = news{n.change, l.number}, l.unsent-1
-			l.close(seq)
+			n.firstIn, n.pinned = l.number, true
+			l.news[seq], l.unsent = n, l.unsent-1
+			l.close(seq, published)
 		}
 	}
-	req.Settled = l.settled
+	req.Settled, req.Voided = l.settled, l.voided
 	return req
 }
 

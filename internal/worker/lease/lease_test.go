@@ -122,3 +122,28 @@ func TestTheSettledMarkWaitsForEveryEarlierCandidate(t *testing.T) {
 	l.Note(&nodev1.Change{Seq: undecided, State: apiv1.State_running})
 	require.Equal(t, winner+1, l.Next(start).Settled)
 }
+
+// An exit is a few bytes larger than the start that it replaces.
+func TestAFullPublishLeavesOutNoSandboxThatItsMarkHasPassed(t *testing.T) {
+	l := New("w", &nodev1.JoinResponse{})
+	labels := map[string]string{"a": string(make([]byte, 200))}
+	for range maxChanges {
+		l.Note(&nodev1.Change{Seq: l.Mint(), State: apiv1.State_running, Labels: labels})
+	}
+	for _, started := range l.Next(start).Changes { // and it never arrives
+		l.Note(&nodev1.Change{Seq: started.Seq, State: apiv1.State_exited, ExitCode: -1, Labels: labels})
+	}
+	req := l.Next(start)
+	require.Less(t, len(req.Changes), maxChanges)
+	require.EqualValues(t, req.Settled-1, len(req.Changes))
+}
+
+func TestAPublishCountsTheVoidedNumbersBelowItsMark(t *testing.T) {
+	l := New("w", &nodev1.JoinResponse{})
+	first, undecided, last := l.Mint(), l.Mint(), l.Mint()
+	l.Void(first)
+	l.Void(last)
+	require.EqualValues(t, 1, l.Next(start).Voided)
+	l.Note(&nodev1.Change{Seq: undecided, State: apiv1.State_running})
+	require.EqualValues(t, 2, l.Next(start).Voided)
+}

@@ -111,6 +111,7 @@ type Command struct {
 	Expire        *Expire       `protobuf:"bytes,12,opt,name=expire,proto3" json:"expire,omitempty"`
 	File          *v1.IndexFile `protobuf:"bytes,20,opt,name=file,proto3" json:"file,omitempty"`
 	Damage        *v1.Damage    `protobuf:"bytes,21,opt,name=damage,proto3" json:"damage,omitempty"`
+	Silence       *Silence      `protobuf:"bytes,70,opt,name=silence,proto3" json:"silence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +251,13 @@ func (x *Command) GetDamage() *v1.Damage {
 	return nil
 }
 
+func (x *Command) GetSilence() *Silence {
+	if x != nil {
+		return x.Silence
+	}
+	return nil
+}
+
 type Publish struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Request *v1.PublishRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
@@ -374,6 +382,68 @@ func (x *Verdict) GetRenewed() uint64 {
 	return 0
 }
 
+// Silence says that an incarnation has had no renewal since this publish, for at least so long. A replica that
+// restarts counts on from there.
+type Silence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint32                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Renewed       uint64                 `protobuf:"varint,2,opt,name=renewed,proto3" json:"renewed,omitempty"`
+	Ms            int64                  `protobuf:"varint,3,opt,name=ms,proto3" json:"ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Silence) Reset() {
+	*x = Silence{}
+	mi := &file_ledger_v1_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Silence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Silence) ProtoMessage() {}
+
+func (x *Silence) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_v1_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Silence.ProtoReflect.Descriptor instead.
+func (*Silence) Descriptor() ([]byte, []int) {
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Silence) GetIncarnation() uint32 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Silence) GetRenewed() uint64 {
+	if x != nil {
+		return x.Renewed
+	}
+	return 0
+}
+
+func (x *Silence) GetMs() int64 {
+	if x != nil {
+		return x.Ms
+	}
+	return 0
+}
+
 // Reseat follows this epoch with a new one.
 type Reseat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -386,7 +456,7 @@ type Reseat struct {
 
 func (x *Reseat) Reset() {
 	*x = Reseat{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[4]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +468,7 @@ func (x *Reseat) String() string {
 func (*Reseat) ProtoMessage() {}
 
 func (x *Reseat) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[4]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +481,7 @@ func (x *Reseat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reseat.ProtoReflect.Descriptor instead.
 func (*Reseat) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reseat) GetEpoch() uint32 {
@@ -445,7 +515,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[5]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +527,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[5]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +540,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Expire) GetRetentionMs() int64 {
@@ -501,7 +571,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[6]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +583,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[6]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +596,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Checkpoint) GetHeader() *Header {
@@ -607,7 +677,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[7]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +689,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[7]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +702,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Header) GetFolder() uint64 {
@@ -815,7 +885,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +897,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +910,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Mark) GetAtMs() int64 {
@@ -876,7 +946,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +958,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +971,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Cancel) GetRequest() *v1.CancelRunRequest {
@@ -935,7 +1005,7 @@ type StoredSegment struct {
 
 func (x *StoredSegment) Reset() {
 	*x = StoredSegment{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1017,7 @@ func (x *StoredSegment) String() string {
 func (*StoredSegment) ProtoMessage() {}
 
 func (x *StoredSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1030,7 @@ func (x *StoredSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSegment.ProtoReflect.Descriptor instead.
 func (*StoredSegment) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoredSegment) GetName() *v1.Segment {
@@ -992,16 +1062,18 @@ type Incarnation struct {
 	// latest only after the first of these had arrived, so its sandboxes' states are at least that recent.
 	Arrivals []*Arrival `protobuf:"bytes,12,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
 	// The latest publish whose changes were not deferred.
-	ChangesTaken  uint64 `protobuf:"varint,15,opt,name=changes_taken,json=changesTaken,proto3" json:"changes_taken,omitempty"`
-	Ended         bool   `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
-	EndedMs       int64  `protobuf:"varint,7,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
+	ChangesTaken uint64 `protobuf:"varint,15,opt,name=changes_taken,json=changesTaken,proto3" json:"changes_taken,omitempty"`
+	// The longest silence that has been logged since its last renewal.
+	SilentMs      int64 `protobuf:"varint,70,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
+	Ended         bool  `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
+	EndedMs       int64 `protobuf:"varint,7,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1085,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1098,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Incarnation) GetWorker() *v1.WorkerInfo {
@@ -1085,6 +1157,13 @@ func (x *Incarnation) GetChangesTaken() uint64 {
 	return 0
 }
 
+func (x *Incarnation) GetSilentMs() int64 {
+	if x != nil {
+		return x.SilentMs
+	}
+	return 0
+}
+
 func (x *Incarnation) GetEnded() bool {
 	if x != nil {
 		return x.Ended
@@ -1109,7 +1188,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1200,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1213,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Arrival) GetNumber() uint64 {
@@ -1160,7 +1239,7 @@ type Labels struct {
 
 func (x *Labels) Reset() {
 	*x = Labels{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1251,7 @@ func (x *Labels) String() string {
 func (*Labels) ProtoMessage() {}
 
 func (x *Labels) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1264,7 @@ func (x *Labels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Labels.ProtoReflect.Descriptor instead.
 func (*Labels) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Labels) GetLabels() map[string]string {
@@ -1201,13 +1280,14 @@ type IncarnationCheckpoint struct {
 	// Fixed-size records, back to back.
 	Records       []byte             `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
 	Labels        map[uint64]*Labels `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Adoptions     []*Adoption        `protobuf:"bytes,70,rep,name=adoptions,proto3" json:"adoptions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IncarnationCheckpoint) Reset() {
 	*x = IncarnationCheckpoint{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1299,7 @@ func (x *IncarnationCheckpoint) String() string {
 func (*IncarnationCheckpoint) ProtoMessage() {}
 
 func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1312,7 @@ func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationCheckpoint.ProtoReflect.Descriptor instead.
 func (*IncarnationCheckpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IncarnationCheckpoint) GetIncarnation() *Incarnation {
@@ -1256,6 +1336,66 @@ func (x *IncarnationCheckpoint) GetLabels() map[uint64]*Labels {
 	return nil
 }
 
+func (x *IncarnationCheckpoint) GetAdoptions() []*Adoption {
+	if x != nil {
+		return x.Adoptions
+	}
+	return nil
+}
+
+// Adoption says that a run was told of a sandbox's loss, though the sandbox's record names another run.
+type Adoption struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Run           string                 `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Adoption) Reset() {
+	*x = Adoption{}
+	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Adoption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Adoption) ProtoMessage() {}
+
+func (x *Adoption) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
+func (*Adoption) Descriptor() ([]byte, []int) {
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Adoption) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Adoption) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
 type Run struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -1271,7 +1411,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1423,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1436,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Run) GetNumber() uint32 {
@@ -1342,7 +1482,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05Batch\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\x12&\n" +
-	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\"\xec\x05\n" +
+	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\"\xa3\x06\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\x06R\x05found\x12\x1e\n" +
 	"\n" +
@@ -1362,7 +1502,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06forget\x18\v \x03(\v2\x19.swarmbox.node.v1.BindingR\x06forget\x122\n" +
 	"\x06expire\x18\f \x01(\v2\x1a.swarmbox.ledger.v1.ExpireR\x06expire\x12/\n" +
 	"\x04file\x18\x14 \x01(\v2\x1b.swarmbox.node.v1.IndexFileR\x04file\x120\n" +
-	"\x06damage\x18\x15 \x01(\v2\x18.swarmbox.node.v1.DamageR\x06damage\"\xae\x01\n" +
+	"\x06damage\x18\x15 \x01(\v2\x18.swarmbox.node.v1.DamageR\x06damage\x125\n" +
+	"\asilence\x18F \x01(\v2\x1b.swarmbox.ledger.v1.SilenceR\asilence\"\xae\x01\n" +
 	"\aPublish\x12:\n" +
 	"\arequest\x18\x01 \x01(\v2 .swarmbox.node.v1.PublishRequestR\arequest\x12\x17\n" +
 	"\alate_ms\x18\x04 \x01(\rR\x06lateMs\x12\x1d\n" +
@@ -1371,7 +1512,11 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x10changes_deferred\x18\x05 \x01(\bR\x0fchangesDeferredJ\x04\b\x02\x10\x03\"E\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x18\n" +
-	"\arenewed\x18\x02 \x01(\x04R\arenewed\"f\n" +
+	"\arenewed\x18\x02 \x01(\x04R\arenewed\"U\n" +
+	"\aSilence\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x18\n" +
+	"\arenewed\x18\x02 \x01(\x04R\arenewed\x12\x0e\n" +
+	"\x02ms\x18\x03 \x01(\x03R\x02ms\"f\n" +
 	"\x06Reseat\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12,\n" +
 	"\x05seats\x18\x02 \x03(\v2\x16.swarmbox.node.v1.SeatR\x05seats\x12\x18\n" +
@@ -1426,7 +1571,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"b\n" +
 	"\rStoredSegment\x12-\n" +
 	"\x04name\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\x04name\x12\x1c\n" +
-	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xfe\x02\n" +
+	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\x9b\x03\n" +
 	"\vIncarnation\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x1d\n" +
 	"\n" +
@@ -1436,7 +1581,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\alate_ms\x18\r \x01(\rR\x06lateMs\x12\x16\n" +
 	"\x06echoed\x18\x0e \x01(\x04R\x06echoed\x127\n" +
 	"\barrivals\x18\f \x03(\v2\x1b.swarmbox.ledger.v1.ArrivalR\barrivals\x12#\n" +
-	"\rchanges_taken\x18\x0f \x01(\x04R\fchangesTaken\x12\x14\n" +
+	"\rchanges_taken\x18\x0f \x01(\x04R\fchangesTaken\x12\x1b\n" +
+	"\tsilent_ms\x18F \x01(\x03R\bsilentMs\x12\x14\n" +
 	"\x05ended\x18\x06 \x01(\bR\x05ended\x12\x19\n" +
 	"\bended_ms\x18\a \x01(\x03R\aendedMsJ\x04\b\x05\x10\x06J\x04\b\b\x10\t\"6\n" +
 	"\aArrival\x12\x16\n" +
@@ -1446,14 +1592,18 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06labels\x18\x01 \x03(\v2&.swarmbox.ledger.v1.Labels.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9a\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd6\x02\n" +
 	"\x15IncarnationCheckpoint\x12A\n" +
 	"\vincarnation\x18\x01 \x01(\v2\x1f.swarmbox.ledger.v1.IncarnationR\vincarnation\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12M\n" +
-	"\x06labels\x18\x03 \x03(\v25.swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntryR\x06labels\x1aU\n" +
+	"\x06labels\x18\x03 \x03(\v25.swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntryR\x06labels\x12:\n" +
+	"\tadoptions\x18F \x03(\v2\x1c.swarmbox.ledger.v1.AdoptionR\tadoptions\x1aU\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.swarmbox.ledger.v1.LabelsR\x05value:\x028\x01\"\x98\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.swarmbox.ledger.v1.LabelsR\x05value:\x028\x01\".\n" +
+	"\bAdoption\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\tR\x03run\"\x98\x01\n" +
 	"\x03Run\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
@@ -1473,82 +1623,86 @@ func file_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_v1_ledger_proto_rawDescData
 }
 
-var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*Batch)(nil),                 // 0: swarmbox.ledger.v1.Batch
 	(*Command)(nil),               // 1: swarmbox.ledger.v1.Command
 	(*Publish)(nil),               // 2: swarmbox.ledger.v1.Publish
 	(*Verdict)(nil),               // 3: swarmbox.ledger.v1.Verdict
-	(*Reseat)(nil),                // 4: swarmbox.ledger.v1.Reseat
-	(*Expire)(nil),                // 5: swarmbox.ledger.v1.Expire
-	(*Checkpoint)(nil),            // 6: swarmbox.ledger.v1.Checkpoint
-	(*Header)(nil),                // 7: swarmbox.ledger.v1.Header
-	(*Mark)(nil),                  // 8: swarmbox.ledger.v1.Mark
-	(*Cancel)(nil),                // 9: swarmbox.ledger.v1.Cancel
-	(*StoredSegment)(nil),         // 10: swarmbox.ledger.v1.StoredSegment
-	(*Incarnation)(nil),           // 11: swarmbox.ledger.v1.Incarnation
-	(*Arrival)(nil),               // 12: swarmbox.ledger.v1.Arrival
-	(*Labels)(nil),                // 13: swarmbox.ledger.v1.Labels
-	(*IncarnationCheckpoint)(nil), // 14: swarmbox.ledger.v1.IncarnationCheckpoint
-	(*Run)(nil),                   // 15: swarmbox.ledger.v1.Run
-	nil,                           // 16: swarmbox.ledger.v1.Labels.LabelsEntry
-	nil,                           // 17: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	(*v1.JoinRequest)(nil),        // 18: swarmbox.node.v1.JoinRequest
-	(*v1.DecideRequest)(nil),      // 19: swarmbox.node.v1.DecideRequest
-	(*v1.AdoptRequest)(nil),       // 20: swarmbox.node.v1.AdoptRequest
-	(*v1.CommitRequest)(nil),      // 21: swarmbox.node.v1.CommitRequest
-	(*v1.CancelRunRequest)(nil),   // 22: swarmbox.node.v1.CancelRunRequest
-	(*v1.Binding)(nil),            // 23: swarmbox.node.v1.Binding
-	(*v1.IndexFile)(nil),          // 24: swarmbox.node.v1.IndexFile
-	(*v1.Damage)(nil),             // 25: swarmbox.node.v1.Damage
-	(*v1.PublishRequest)(nil),     // 26: swarmbox.node.v1.PublishRequest
-	(*v1.Seat)(nil),               // 27: swarmbox.node.v1.Seat
-	(*v11.Counts)(nil),            // 28: swarmbox.v1.Counts
-	(*v1.Panel)(nil),              // 29: swarmbox.node.v1.Panel
-	(*v1.Segment)(nil),            // 30: swarmbox.node.v1.Segment
-	(*v1.WorkerInfo)(nil),         // 31: swarmbox.node.v1.WorkerInfo
+	(*Silence)(nil),               // 4: swarmbox.ledger.v1.Silence
+	(*Reseat)(nil),                // 5: swarmbox.ledger.v1.Reseat
+	(*Expire)(nil),                // 6: swarmbox.ledger.v1.Expire
+	(*Checkpoint)(nil),            // 7: swarmbox.ledger.v1.Checkpoint
+	(*Header)(nil),                // 8: swarmbox.ledger.v1.Header
+	(*Mark)(nil),                  // 9: swarmbox.ledger.v1.Mark
+	(*Cancel)(nil),                // 10: swarmbox.ledger.v1.Cancel
+	(*StoredSegment)(nil),         // 11: swarmbox.ledger.v1.StoredSegment
+	(*Incarnation)(nil),           // 12: swarmbox.ledger.v1.Incarnation
+	(*Arrival)(nil),               // 13: swarmbox.ledger.v1.Arrival
+	(*Labels)(nil),                // 14: swarmbox.ledger.v1.Labels
+	(*IncarnationCheckpoint)(nil), // 15: swarmbox.ledger.v1.IncarnationCheckpoint
+	(*Adoption)(nil),              // 16: swarmbox.ledger.v1.Adoption
+	(*Run)(nil),                   // 17: swarmbox.ledger.v1.Run
+	nil,                           // 18: swarmbox.ledger.v1.Labels.LabelsEntry
+	nil,                           // 19: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	(*v1.JoinRequest)(nil),        // 20: swarmbox.node.v1.JoinRequest
+	(*v1.DecideRequest)(nil),      // 21: swarmbox.node.v1.DecideRequest
+	(*v1.AdoptRequest)(nil),       // 22: swarmbox.node.v1.AdoptRequest
+	(*v1.CommitRequest)(nil),      // 23: swarmbox.node.v1.CommitRequest
+	(*v1.CancelRunRequest)(nil),   // 24: swarmbox.node.v1.CancelRunRequest
+	(*v1.Binding)(nil),            // 25: swarmbox.node.v1.Binding
+	(*v1.IndexFile)(nil),          // 26: swarmbox.node.v1.IndexFile
+	(*v1.Damage)(nil),             // 27: swarmbox.node.v1.Damage
+	(*v1.PublishRequest)(nil),     // 28: swarmbox.node.v1.PublishRequest
+	(*v1.Seat)(nil),               // 29: swarmbox.node.v1.Seat
+	(*v11.Counts)(nil),            // 30: swarmbox.v1.Counts
+	(*v1.Panel)(nil),              // 31: swarmbox.node.v1.Panel
+	(*v1.Segment)(nil),            // 32: swarmbox.node.v1.Segment
+	(*v1.WorkerInfo)(nil),         // 33: swarmbox.node.v1.WorkerInfo
 }
 var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: swarmbox.ledger.v1.Batch.commands:type_name -> swarmbox.ledger.v1.Command
-	18, // 1: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
+	20, // 1: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
 	2,  // 2: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
 	3,  // 3: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
-	4,  // 4: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
-	19, // 5: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
-	20, // 6: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
-	21, // 7: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
-	22, // 8: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
-	23, // 9: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
-	5,  // 10: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
-	24, // 11: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
-	25, // 12: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
-	26, // 13: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
-	27, // 14: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
-	7,  // 15: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
-	14, // 16: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
-	15, // 17: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
-	23, // 18: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
-	28, // 19: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
-	29, // 20: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
-	9,  // 21: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
-	10, // 22: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
-	24, // 23: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
-	8,  // 24: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
-	22, // 25: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
-	30, // 26: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
-	31, // 27: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	26, // 28: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
-	12, // 29: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
-	16, // 30: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	11, // 31: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	17, // 32: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	28, // 33: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	13, // 34: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry.value:type_name -> swarmbox.ledger.v1.Labels
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	5,  // 4: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
+	21, // 5: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
+	22, // 6: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
+	23, // 7: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
+	24, // 8: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
+	25, // 9: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
+	6,  // 10: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
+	26, // 11: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
+	27, // 12: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
+	4,  // 13: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
+	28, // 14: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
+	29, // 15: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
+	8,  // 16: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
+	15, // 17: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
+	17, // 18: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
+	25, // 19: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
+	30, // 20: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
+	31, // 21: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
+	10, // 22: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
+	11, // 23: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
+	26, // 24: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
+	9,  // 25: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
+	24, // 26: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
+	32, // 27: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
+	33, // 28: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	28, // 29: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
+	13, // 30: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
+	18, // 31: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	12, // 32: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	19, // 33: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	16, // 34: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	30, // 35: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	14, // 36: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry.value:type_name -> swarmbox.ledger.v1.Labels
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }
@@ -1562,7 +1716,7 @@ func file_ledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_v1_ledger_proto_rawDesc), len(file_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

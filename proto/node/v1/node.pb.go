@@ -1732,8 +1732,10 @@ type PublishRequest struct {
 	HeardClockMs int64     `protobuf:"varint,21,opt,name=heard_clock_ms,json=heardClockMs,proto3" json:"heard_clock_ms,omitempty"`
 	Changes      []*Change `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Every sequence number below this has been published, or lost its claim and was never told.
-	Settled uint64        `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
-	Free    *v1.Resources `protobuf:"bytes,7,opt,name=free,proto3" json:"free,omitempty"`
+	Settled uint64 `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
+	// How many of those lost their claims. The ledger takes the mark only if it has had a record of each of the others.
+	Voided uint64        `protobuf:"varint,70,opt,name=voided,proto3" json:"voided,omitempty"`
+	Free   *v1.Resources `protobuf:"bytes,7,opt,name=free,proto3" json:"free,omitempty"`
 	// Its disk has stalled or it has just woken from a pause, so its exits are late.
 	Stalled  bool `protobuf:"varint,8,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	Draining bool `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
@@ -1827,6 +1829,13 @@ func (x *PublishRequest) GetChanges() []*Change {
 func (x *PublishRequest) GetSettled() uint64 {
 	if x != nil {
 		return x.Settled
+	}
+	return 0
+}
+
+func (x *PublishRequest) GetVoided() uint64 {
+	if x != nil {
+		return x.Voided
 	}
 	return 0
 }
@@ -2799,8 +2808,10 @@ func (x *BindingsRequest) GetHome() uint32 {
 }
 
 type AuditRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []*ID                  `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ids   []*ID                  `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	// The run of each, as the caller knows it. A sandbox that was adopted only into other runs is still an orphan.
+	Runs          []string `protobuf:"bytes,70,rep,name=runs,proto3" json:"runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2838,6 +2849,13 @@ func (*AuditRequest) Descriptor() ([]byte, []int) {
 func (x *AuditRequest) GetIds() []*ID {
 	if x != nil {
 		return x.Ids
+	}
+	return nil
+}
+
+func (x *AuditRequest) GetRuns() []string {
+	if x != nil {
+		return x.Runs
 	}
 	return nil
 }
@@ -5136,7 +5154,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"resultLost\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb2\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xca\x04\n" +
 	"\x0ePublishRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -5144,7 +5162,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12$\n" +
 	"\x0eheard_clock_ms\x18\x15 \x01(\x03R\fheardClockMs\x122\n" +
 	"\achanges\x18\x05 \x03(\v2\x18.swarmbox.node.v1.ChangeR\achanges\x12\x18\n" +
-	"\asettled\x18\x06 \x01(\x04R\asettled\x12*\n" +
+	"\asettled\x18\x06 \x01(\x04R\asettled\x12\x16\n" +
+	"\x06voided\x18F \x01(\x04R\x06voided\x12*\n" +
 	"\x04free\x18\a \x01(\v2\x16.swarmbox.v1.ResourcesR\x04free\x12\x18\n" +
 	"\astalled\x18\b \x01(\bR\astalled\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x18\n" +
@@ -5234,9 +5253,10 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\"C\n" +
 	"\x0fBindingsRequest\x12\x1c\n" +
 	"\tpublished\x18\x01 \x01(\bR\tpublished\x12\x12\n" +
-	"\x04home\x18\x02 \x01(\rR\x04home\"6\n" +
+	"\x04home\x18\x02 \x01(\rR\x04home\"J\n" +
 	"\fAuditRequest\x12&\n" +
-	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\"\xa8\x01\n" +
+	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\x12\x12\n" +
+	"\x04runs\x18F \x03(\tR\x04runs\"\xa8\x01\n" +
 	"\rAuditResponse\x12:\n" +
 	"\x05fates\x18\x01 \x03(\x0e2$.swarmbox.node.v1.AuditResponse.FateR\x05fates\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x03R\vretentionMs\"8\n" +

@@ -1,0 +1,82 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// If an incarnation ends before it has published a sandbox, the witnesses that hold the sandbox's key report it, and the
+// ledger adopts it as lost. Any worker can be a witness, and the ledger cannot check what one says. So an adoption takes
+// nothing from anyone: every run that is named is told of the loss, and the owner's result goes to the run that the owner names.
+
+// An adoption is one run's claim to one of an incarnation's sandboxes.
+type adoption struct {
+	seq uint64
+	run string
+}
+
+func (s *State) adopt(req *nodev1.AdoptRequest) {
+	for _, b := range req.Winners {
+		inc := s.incarnations[b.Id.GetIncarnation()]
+		if inc == nil || !inc.Ended {
+			continue
+		}
+		if claim := (adoption{b.Id.GetSeq(), b.Run}); s.adoptedElsewhere(inc, claim) {
+			s.adoptAgain(inc, claim)
+			continue
+		}
+		_, known := inc.search(b.Id.GetSeq())
+		r := s.recordFor(inc, &nodev1.Change{Seq: b.Id.GetSeq(), Key: b.Key, SpecHash: b.SpecHash, Run: b.Run})
+		if r != nil {
+			r.adopted = r.adopted || !known
+			s.lose(inc, r)
+		}
+	}
+}
+
+// adoptedElsewhere reports whether a sandbox is known only from adoptions, none of which named this run.
+func (s *State) adoptedElsewhere(inc *incarnation, claim adoption) bool {
+	i, found := inc.search(claim.seq)
+	return found && inc.records[i].adopted && s.runName(inc.records[i].run) != claim.run && !inc.adoptions[claim]
+}
+
+// adoptAgain tells one more run that a sandbox is lost, and leaves its record as it is.
+func (s *State) adoptAgain(inc *incarnation, claim adoption) {
+	inc.noteAdoption(claim)
+	run := s.runNamed(claim.run)
+	run.Counts.Lost++
+	s.appendFeed(inc.number(), &record{seq: claim.seq, run: run.Number}, itemLost)
+}
+
+func (inc *incarnation) noteAdoption(claim adoption) {
+	if inc.adoptions == nil {
+		inc.adoptions = map[adoption]bool{}
+	}
+	inc.adoptions[claim] = true
+}
+
+// reclaim replaces what a witness said of an adopted sandbox with what its owner says.
+func (s *State) reclaim(inc *incarnation, r *record, exit *nodev1.Change) {
+	run := s.runNamed(exit.Run)
+	if s.adoptedElsewhere(inc, adoption{r.seq, exit.Run}) {
+		run.Counts.Lost++
+	}
+	s.runsByNumber[r.run].Records--
+	run.Records++
+	r.run, r.key, r.specHash, r.adopted = run.Number, sandbox.KeyFrom(exit.Key), exit.SpecHash, false
+	if !r.expired {
+		inc.keepLabels(exit)
+	}
+}
+
+func (inc *incarnation) sortedAdoptions() (saved []*ledgerv1.Adoption) {
+	for claim := range inc.adoptions {
+		saved = append(saved, &ledgerv1.Adoption{Seq: claim.seq, Run: claim.run})
+	}
+	slices.SortFunc(saved, func(a, b *ledgerv1.Adoption) int { return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.Run, b.Run)) })
+	return saved
+}
