@@ -54,7 +54,8 @@ func acceptKeyLossCommand() *cobra.Command {
 		Use:   "accept-key-loss CELL",
 		Short: "Let a cell that has lost its witnesses' disks take new keys again",
 		Long: `A cell that has lost its witnesses' disks cannot tell a new key from one that it has forgotten, so it
-answers "unavailable" until the retention has passed. This command ends that wait.
+answers "unavailable" until the retention has passed. This command ends that wait. It is refused
+for the first 90 s, unless one of the witnesses has restarted, since they may only be cut off.
 
 The risk: a key whose sandbox was accepted just before the loss, and never published, could get a
 second sandbox if it is sent again. If the disks might come back, bring them back instead.`,

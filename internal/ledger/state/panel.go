@@ -116,16 +116,32 @@ func (s *State) missingMap() bool {
 	return !panel.Fast && len(panel.Sources) > 0 && s.settledSeats() == 0 && s.age(s.head.SlowSinceMs) > timing.QuietAfter
 }
 
-// AbandonBase returns the command that gives up on a missing map, or nil if none is missing.
-func (s *State) AbandonBase() *ledgerv1.Command {
+// OldWitnessesMayVoteFor returns how much longer the witnesses of a missing map may go on deciding keys, if they
+// are only cut off. They decide only when all of them agree, so one that has restarted ends that.
+func (s *State) OldWitnessesMayVoteFor() time.Duration {
 	if !s.missingMap() {
+		return 0
+	}
+	for _, source := range s.head.Panel.Sources {
+		restarted := func(inc *incarnation) bool { return inc.Worker.Name == source.Name && inc.Worker.Boot != source.Boot }
+		if slices.ContainsFunc(s.live, restarted) {
+			return 0
+		}
+	}
+	return max(0, deafWitnessGrace-s.age(s.head.SlowSinceMs))
+}
+
+// AbandonBase returns the command that gives up on a missing map. It returns nil if none is missing, or if its witnesses
+// may still be adding to it.
+func (s *State) AbandonBase() *ledgerv1.Command {
+	if !s.missingMap() || s.OldWitnessesMayVoteFor() > 0 {
 		return nil
 	}
 	return &ledgerv1.Command{AbandonBase: s.head.Panel.Base}
 }
 
 func (s *State) abandonBase(base uint32) {
-	if s.missingMap() && s.head.Panel.Base == base {
+	if s.AbandonBase() != nil && s.head.Panel.Base == base {
 		s.nextEpoch(func(p *nodev1.Panel) { p.Base, p.Sources, p.Rebuild = p.Epoch, nil, true })
 	}
 }

@@ -30,6 +30,8 @@ type testWorker struct {
 	next   nodev1.PublishRequest
 	silent bool
 	deaf   bool
+	// Its witness finds no map.
+	unsettled bool
 }
 
 func newCell() *testCell {
@@ -57,8 +59,12 @@ func (c *testCell) pass(d time.Duration) {
 }
 
 func (c *testCell) join(host string) *testWorker {
+	return c.joinAs(fmt.Sprint("w", len(c.workers)+1), host)
+}
+
+func (c *testCell) joinAs(name, host string) *testWorker {
 	n := len(c.workers) + 1
-	w := &testWorker{cell: c, info: &nodev1.WorkerInfo{Name: fmt.Sprint("w", n), Host: host, Boot: uint64(n)}}
+	w := &testWorker{cell: c, info: &nodev1.WorkerInfo{Name: name, Host: host, Boot: uint64(n)}}
 	req := &nodev1.JoinRequest{Worker: w.info, Nonce: uint64(n)}
 	c.apply(&ledgerv1.Command{Join: req}, &ledgerv1.Command{Join: req})
 	w.next.Incarnation, w.next.Name = c.Joined(req).Incarnation, w.info.Name
@@ -74,6 +80,9 @@ func (w *testWorker) publish(changes ...*nodev1.Change) {
 	}
 	req := w.next.CloneVT()
 	req.Changes = changes
+	if w.unsettled {
+		req.SettledEpoch = 0
+	}
 	w.cell.apply(w.cell.Publish(req, w.cell.now))
 	if resp := w.cell.Published(req); !w.deaf {
 		w.next.Echo, w.next.SettledEpoch = req.Number, resp.Panel.Epoch
