@@ -2,7 +2,7 @@
 // collector, which alone reads the registry: it converts the image once, and keeps it in the cell's store.
 // The first few workers read it from there, and the rest from each other.
 //
-// library.go follows what each name stands for, pull.go converts, shelf.go is the store, and
+// library.go answers schedulers, check.go follows what each name stands for, pull.go converts, shelf.go is the store, and
 // spread.go serves workers.
 package images
 
@@ -32,8 +32,11 @@ const DefaultMaxBytes = 16 << 30
 const (
 	// The registry is asked what a name stands for at most this often: when it is in use, and when a
 	// client has asked for a recheck or the last answer was an error.
-	checkEvery, recheckEvery = 15 * time.Second, time.Second
-	checkTimeout             = 10 * time.Second
+	checkEvery, recheckEvery = 10 * time.Second, time.Second
+	// followPushWithin is how long a check is good for, from its start. For a name that is in use, the next has ended by then.
+	followPushWithin = 29 * time.Second
+	// comeBackWithin is how long a check is kept for a client that was told to wait for it.
+	comeBackWithin = 5 * time.Second
 	// answerWithin is how long a call waits for the registry, or for a small image to be converted.
 	answerWithin = 500 * time.Millisecond
 	// maxNames bounds the names in memory. The store remembers the rest.
@@ -72,13 +75,23 @@ type Library struct {
 type name struct {
 	source *registry.Source
 	record func() string // its name in the store
+	// The last result of recordOfPinned, since a password is slow to hash.
+	pinnedDigest, pinnedRecord string
 
 	// Guarded by the library's mu.
-	image      *nodev1.Image
-	pull       *pull // set while the name stands for an image that is not ready
-	err        *apiv1.Error
-	checked    chan struct{} // nil unless a check is in progress
-	checkAfter time.Time     // the last check's end, or later if it found that the image is bad
+	// latest is the registry's last word that anybody here has heard. It has no file if the name was withdrawn.
+	latest    *nodev1.Image
+	recorded  *nodev1.Image // the last that the store is known to have
+	recording bool
+	pull      *pull         // set while the name stands for an image that is not ready
+	err       *apiv1.Error  // why the last check gave no image
+	movedTo   string        // the digest that it failed to convert, if that is why
+	checked   chan struct{} // nil unless a check is in progress
+
+	checkBegan, checkEnded time.Time // of the last that has ended
+	restUntil              time.Time // set if it found that the image is bad
+	recheckSince           time.Time // a recheck is answered only by a check that began after this
+	recheckWaits           bool      // a client has been told to wait for that
 }
 
 // New returns a library that works until ctx ends. folder returns the cell's folder in the store.
@@ -103,10 +116,15 @@ func (l *Library) Prepare(req *nodev1.PrepareImageRequest) *nodev1.PrepareImageR
 	if err != nil {
 		return &nodev1.PrepareImageResponse{Error: apiv1.ErrorOf(err)}
 	}
-	if n.checked == nil && n.due(req.Recheck) {
-		checked := make(chan struct{})
-		n.checked = checked
+	n.learn(req.Known)
+	if req.Recheck {
+		n.wantRecheck()
+	}
+	if n.checked == nil && n.due() {
+		n.checked = make(chan struct{})
 		go l.check(n)
+	}
+	if checked := n.checked; checked != nil && n.pull == nil && n.answer(req.Recheck).Image == nil {
 		l.mu.Unlock()
 		select {
 		case <-checked:
@@ -114,15 +132,70 @@ func (l *Library) Prepare(req *nodev1.PrepareImageRequest) *nodev1.PrepareImageR
 		}
 		l.mu.Lock()
 	}
+	answer := n.answer(req.Recheck)
+	if req.Recheck {
+		n.recheckWaits = answer.Image == nil && answer.Error == nil
+	}
+	return answer
+}
+
+// learn keeps the later of two answers, so that a tag never goes backwards. The other may be nil.
+func (n *name) learn(image *nodev1.Image) {
+	if image.GetConfirmedMs() > n.latest.GetConfirmedMs() {
+		n.latest = image
+	}
+	if image.GetRecorded() && n.recorded == nil {
+		n.recorded = image
+	}
+}
+
+// wantRecheck asks for a new check, unless the last one has only just ended or was made for a client that is still waiting.
+func (n *name) wantRecheck() {
+	keep := recheckEvery
+	if n.recheckWaits {
+		keep = comeBackWithin
+	}
+	if !n.recheckIsPending() && time.Since(n.checkEnded) >= keep {
+		n.recheckSince = time.Now().Add(-recheckEvery)
+	}
+}
+
+func (n *name) recheckIsPending() bool { return n.checkBegan.Before(n.recheckSince) }
+
+func (n *name) due() bool {
+	switch {
+	case time.Now().Before(n.restUntil):
+		return false
+	case n.recheckIsPending():
+		return true
+	case n.err != nil:
+		return time.Since(n.checkEnded) >= recheckEvery
+	}
+	return time.Since(n.checkBegan) >= checkEvery
+}
+
+// answer gives an image only if the registry has been asked lately, whether or not it answered.
+func (n *name) answer(recheck bool) *nodev1.PrepareImageResponse {
+	goodFor := followPushWithin - time.Since(n.checkBegan)
+	if n.source.IsDigest() && !n.checkBegan.IsZero() {
+		goodFor = followPushWithin
+	}
+	resting := time.Now().Before(n.restUntil)
 	switch {
 	case n.pull != nil:
 		return &nodev1.PrepareImageResponse{Status: n.pull.status()}
-	case n.image != nil:
-		return &nodev1.PrepareImageResponse{Image: n.image}
+	case !resting && (goodFor <= 0 || recheck && n.recheckIsPending()):
+		return &nodev1.PrepareImageResponse{Status: &apiv1.Image{Step: "asking its registry"}}
 	case n.err != nil:
-		return &nodev1.PrepareImageResponse{Error: n.err}
+		return &nodev1.PrepareImageResponse{Error: n.err, Status: &apiv1.Image{Digest: n.movedTo}}
+	case n.latest.GetFile() == nil: // another collector has found it withdrawn, and the next check will say so
+		return &nodev1.PrepareImageResponse{Status: &apiv1.Image{Step: "asking its registry"}}
+	case recheck && !isSameImage(n.recorded, n.latest): // a pull promises that the name outlives every node
+		return &nodev1.PrepareImageResponse{Status: &apiv1.Image{Digest: n.latest.Digest, Step: "waiting for the store"}}
 	}
-	return &nodev1.PrepareImageResponse{Status: &apiv1.Image{Step: "asking its registry"}}
+	image := n.latest.CloneVT()
+	image.Recorded = isSameImage(n.recorded, n.latest)
+	return &nodev1.PrepareImageResponse{Image: image, GoodForMs: uint32(goodFor.Milliseconds())}
 }
 
 // find is called with mu held.
@@ -139,14 +212,15 @@ func (l *Library) find(req *nodev1.PrepareImageRequest) (*name, error) {
 		if len(l.names) < maxNames {
 			break
 		}
-		if n.checked == nil {
+		if n.checked == nil && !n.recording {
 			delete(l.names, other)
 		}
 	}
 	if len(l.names) >= maxNames {
 		return nil, sandbox.Unavailable("%d images are being prepared already", maxNames)
 	}
-	l.names[key] = &name{source: source, record: sync.OnceValue(func() string { return l.recordOfName(req.Image, req.RegistryAuth) })}
+	image, auth := req.Image, req.RegistryAuth
+	l.names[key] = &name{source: source, record: sync.OnceValue(func() string { return l.recordOfName(image, auth) })}
 	return l.names[key], nil
 }
 
@@ -165,54 +239,4 @@ func (l *Library) recordOfName(image string, auth *apiv1.RegistryAuth) string {
 // what another repository holds, or decide what that repository's clients run.
 func recordOfDigest(source *registry.Source, digest string) string {
 	return fmt.Sprintf("digest-%x", sha256.Sum256([]byte(source.Repository()+"@"+digest)))
-}
-
-func (n *name) due(recheck bool) bool {
-	if recheck || n.image == nil {
-		return time.Since(n.checkAfter) >= recheckEvery
-	}
-	return time.Since(n.checkAfter) >= checkEvery
-}
-
-// check finds out what a name stands for now, and has that converted.
-func (l *Library) check(n *name) {
-	image, wait, err := l.resolve(n)
-	if err == nil { // before anybody hears that it is ready, so that the name outlives this collector and the registry
-		l.shelf.keep(l.ctx, image, n.record(), recordOfDigest(n.source, image.Digest))
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	n.image, n.pull, n.err, n.checkAfter = image, nil, apiv1.ErrorOf(err), time.Now().Add(wait)
-	close(n.checked)
-	n.checked = nil
-}
-
-// resolve also returns how much longer than usual the next check should wait.
-func (l *Library) resolve(n *name) (*nodev1.Image, time.Duration, error) {
-	record := n.record() // which can wait behind other passwords
-	ctx, cancel := context.WithTimeout(l.ctx, checkTimeout)
-	defer cancel()
-	l.mu.Lock()
-	last := n.image
-	l.mu.Unlock()
-	if last == nil {
-		last, _ = l.shelf.lookUp(ctx, record) // if the store is down, that is found out below
-	}
-	if last != nil && l.tracker.isDamaged(last.File) {
-		last = nil
-	}
-	if last != nil && n.source.Fixed() {
-		return last, 0, nil
-	}
-	digest, err := n.source.Digest(ctx)
-	switch {
-	case last != nil && (digest == last.Digest || apiv1.ErrorOf(err).GetRetryable()): // so runs go on while the registry is down
-		return last, 0, nil
-	case last != nil && err != nil: // or an outage would bring back what the registry has withdrawn
-		l.shelf.forget(ctx, record)
-		return nil, 0, err
-	case err != nil:
-		return nil, 0, err
-	}
-	return l.obtain(n, digest)
 }

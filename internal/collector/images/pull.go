@@ -89,7 +89,7 @@ func (l *Library) load(source *registry.Source, p *pull) (image *nodev1.Image, r
 	if err != nil {
 		return nil, 0, sandbox.Unavailable("the image cannot be prepared now: %v", err)
 	}
-	if image != nil && !l.tracker.isDamaged(image.File) {
+	if image.GetFile() != nil && !l.tracker.isDamaged(image.File) {
 		return image, 0, nil
 	}
 	l.pulling <- struct{}{}
@@ -143,7 +143,7 @@ func (l *Library) convert(source *registry.Source, p *pull) (*nodev1.Image, erro
 
 	p.begin("storing", filesystem.Bytes())
 	image := &nodev1.Image{Digest: p.digest, Config: remote.Config}
-	return image, registry.AsOutage(l.shelf.put(ctx, p.record, image, filesystem, p))
+	return image, l.shelf.put(ctx, p.record, image, filesystem, p)
 }
 
 // A spool is a temporary file with no name. Its failures are not the image's fault.
@@ -173,4 +173,7 @@ func (s *spool) Write(b []byte) (int, error) {
 	return n, registry.AsOutage(err)
 }
 
-func (s *spool) ReadAt(b []byte, offset int64) (int, error) { return s.file.ReadAt(b, offset) }
+func (s *spool) ReadAt(b []byte, offset int64) (int, error) {
+	n, err := s.file.ReadAt(b, offset)
+	return n, registry.AsOutage(err)
+}

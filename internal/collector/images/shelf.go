@@ -1,7 +1,6 @@
 package images
 
 import (
-	"bufio"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -9,13 +8,13 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/collector/images/registry"
 	"github.com/swarmbox/swarmbox/internal/store"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -106,35 +105,47 @@ func (s *shelf) readOnce(ctx context.Context, name string, maxBytes int) ([]byte
 func (s *shelf) put(ctx context.Context, record string, image *nodev1.Image, content io.WriterTo, progress io.Writer) error {
 	file := &nodev1.ImageFile{MadeS: time.Now().Unix(), Nonce: rand.Uint64()}
 	hash := sha256.New()
-	chunks := bufio.NewWriterSize(&chunkWriter{ctx, s, file}, chunkBytes)
+	chunks := &chunkWriter{ctx: ctx, shelf: s, file: file}
 	if _, err := content.WriteTo(io.MultiWriter(chunks, hash, progress)); err != nil {
 		return err
 	}
-	if err := chunks.Flush(); err != nil {
+	if err := chunks.flush(); err != nil {
 		return err
 	}
 	file.Sha256, image.File = hash.Sum(nil), file
-	return s.writeRecord(ctx, record, image)
+	return registry.AsOutage(s.writeRecord(ctx, record, image))
 }
 
-// A chunkWriter must be given whole chunks, until the last.
+// A chunkWriter stores whole chunks, whatever the sizes of its writes. The store's errors are outages.
 type chunkWriter struct {
-	ctx   context.Context
-	shelf *shelf
-	file  *nodev1.ImageFile
+	ctx     context.Context
+	shelf   *shelf
+	file    *nodev1.ImageFile
+	pending []byte
 }
 
 func (w *chunkWriter) Write(data []byte) (int, error) {
-	if w.file.Bytes%chunkBytes != 0 {
-		return 0, errors.New("a chunk follows a short one")
-	}
-	for chunk := range slices.Chunk(data, chunkBytes) {
-		if err := w.shelf.write(w.ctx, fmt.Sprint(chunksOf(w.file), w.file.Bytes/chunkBytes), chunk); err != nil {
+	for rest := data; len(rest) > 0; {
+		n := min(len(rest), chunkBytes-len(w.pending))
+		w.pending, rest = append(w.pending, rest[:n]...), rest[n:]
+		if len(w.pending) < chunkBytes {
+			break
+		}
+		if err := w.flush(); err != nil {
 			return 0, err
 		}
-		w.file.Bytes += uint64(len(chunk))
 	}
 	return len(data), nil
+}
+
+func (w *chunkWriter) flush() error {
+	if len(w.pending) == 0 {
+		return nil
+	}
+	err := w.shelf.write(w.ctx, fmt.Sprint(chunksOf(w.file), w.file.Bytes/chunkBytes), w.pending)
+	w.file.Bytes += uint64(len(w.pending))
+	w.pending = w.pending[:0]
+	return registry.AsOutage(err)
 }
 
 // readFrom returns a file's bytes from an offset to the end of that chunk.
@@ -165,33 +176,37 @@ func (s *shelf) readRecord(ctx context.Context, name string) (*nodev1.ImageRecor
 		return nil, err
 	}
 	record := &nodev1.ImageRecord{}
-	if err != nil || record.UnmarshalVT(data) != nil || record.Image.GetFile() == nil {
+	if err != nil || record.UnmarshalVT(data) != nil || record.Image == nil {
 		return nil, nil
 	}
 	return record, nil
 }
 
-// lookUp returns nil if the store has no such image.
+// lookUp returns nil if the store has no such image, and one with no file if that was withdrawn.
 func (s *shelf) lookUp(ctx context.Context, name string) (*nodev1.Image, error) {
 	record, err := s.readRecord(ctx, name)
 	return record.GetImage(), err
 }
 
-// keep records that some names stand for an image, and that it is in use. If that fails, the next call tries again.
-func (s *shelf) keep(ctx context.Context, image *nodev1.Image, names ...string) {
+// keep records that some names stand for an image, and that it is in use. It leaves a later record as it is.
+func (s *shelf) keep(ctx context.Context, image *nodev1.Image, names ...string) error {
 	for _, name := range names {
 		old, err := s.readRecord(ctx, name)
-		if err == nil && (chunksOf(old.GetImage().GetFile()) != chunksOf(image.File) || age(old.UsedS) > touchEvery) {
-			_ = s.writeRecord(ctx, name, image)
+		switch {
+		case err != nil:
+		case isSameImage(old.GetImage(), image) && age(old.UsedS) <= touchEvery:
+		case old.GetImage().GetConfirmedMs() > image.ConfirmedMs:
+			if isSameImage(old.Image, image) {
+				err = s.writeRecord(ctx, name, old.Image)
+			}
+		default:
+			err = s.writeRecord(ctx, name, image)
+		}
+		if err != nil {
+			return err
 		}
 	}
-}
-
-// forget leaves the record to expire if the store is down.
-func (s *shelf) forget(ctx context.Context, name string) {
-	if folder, err := s.folder(); err == nil {
-		_ = s.store.Delete(ctx, folder, recordPrefix+name)
-	}
+	return nil
 }
 
 func age(unixSeconds int64) time.Duration { return time.Since(time.Unix(unixSeconds, 0)) }

@@ -31,13 +31,13 @@ func TestASweepDeletesOnlyWhatHasGoneUnused(t *testing.T) {
 		require.NoError(t, objects.Put(ctx, ".", "results", nil))
 		put("digest-used") // whose chunks the next leaves behind
 		used, unused := put("digest-used"), put("digest-unused")
-		s.keep(ctx, unused, "name-of-unused", "digest-unused")
+		require.NoError(t, s.keep(ctx, unused, "name-of-unused", "digest-unused"))
 		for range 8 {
-			s.keep(ctx, used, "name-of-used", "digest-used")
+			require.NoError(t, s.keep(ctx, used, "name-of-used", "digest-used"))
 			time.Sleep(25 * time.Hour)
 		}
-		inProgress := &chunkWriter{ctx, s, &nodev1.ImageFile{MadeS: time.Now().Unix()}}
-		_, err = inProgress.Write(content[:1])
+		inProgress := &chunkWriter{ctx: ctx, shelf: s, file: &nodev1.ImageFile{MadeS: time.Now().Unix()}}
+		_, err = inProgress.Write(content[:chunkBytes])
 		require.NoError(t, err)
 
 		require.NoError(t, s.sweep(ctx))
@@ -54,4 +54,33 @@ func TestASweepDeletesOnlyWhatHasGoneUnused(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, content[chunkBytes+3:], tail)
 	})
+}
+
+// pieces are written one at a time.
+type pieces [][]byte
+
+func (p pieces) WriteTo(w io.Writer) (int64, error) {
+	for _, piece := range p {
+		if _, err := w.Write(piece); err != nil {
+			return 0, err
+		}
+	}
+	return 0, nil
+}
+
+// The listing of a large directory is one write.
+func TestAnImageIsStoredWhateverTheSizesOfItsWrites(t *testing.T) {
+	objects, err := store.Open(t.TempDir())
+	require.NoError(t, err)
+	s, image := newShelf(objects, func() (string, error) { return ".", nil }), &nodev1.Image{}
+	content := make([]byte, 3*chunkBytes+100)
+	rand.Read(content)
+	require.NoError(t, s.put(t.Context(), "any", image, pieces{content[:7], content[7 : 2*chunkBytes+50], content[2*chunkBytes+50:]}, io.Discard))
+	var stored []byte
+	for len(stored) < len(content) {
+		chunk, err := s.readFrom(t.Context(), image.File, uint64(len(stored)))
+		require.NoError(t, err)
+		stored = append(stored, chunk...)
+	}
+	require.True(t, bytes.Equal(content, stored))
 }

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	reference "github.com/google/go-containerregistry/pkg/name"
+
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -19,9 +21,12 @@ const (
 	// An answer is renewed in the background once it is this old, and is not used without a try at that
 	// once it is twice as old. An image that is not ready is asked about more often.
 	renewAfter, renewUnreadyAfter = 5 * time.Second, 250 * time.Millisecond
-	// askTimeout is for one collector, which answers within half a second if it is well.
-	askTimeout      = 2 * time.Second
-	collectorsAsked = 2
+	// goodInOutage is how long an image is used again after no collector could say whether its name has moved.
+	goodInOutage = 3 * renewAfter
+	// askTimeout is for one collector, which answers within half a second if it is well. One that may be converting
+	// the image gets longer, since the next would convert it too.
+	askTimeout, askUnreadyTimeout = 2 * time.Second, 8 * time.Second
+	collectorsAsked               = 2
 	// createPatience is how long a create waits for an answer.
 	createPatience   = 750 * time.Millisecond
 	retryAfterOutage = time.Second
@@ -49,13 +54,36 @@ type name struct {
 	asking     chan struct{} // nil unless a collector is being asked
 }
 
-// An answer has an error or a status, and if that is ready, the image as it goes in a spec.
+// An answer has an error, a status or both. If the status is ready it also has the image, and that as it goes in a spec.
 type answer struct {
 	err    *apiv1.Error
 	status *apiv1.Image
+	image  *nodev1.Image
 	pinned []byte
+	// goodUntil is when the image may be further behind a push than is promised.
+	goodUntil time.Time
 	// waitingSince is when this scheduler first found that it was not ready.
 	waitingSince time.Time
+}
+
+func unanswered() answer {
+	return answer{status: &apiv1.Image{Step: "asking its registry"}, waitingSince: time.Now()}
+}
+
+// statusOf returns the status, under the name as a client has spelled it.
+func (a answer) statusOf(image string) *apiv1.Image {
+	status := a.status.CloneVT()
+	status.Name = image
+	return status
+}
+
+// canonical gives all the spellings of a name the same form. One that is not valid is left for a collector to refuse.
+func canonical(image string) (full, repository string) {
+	ref, err := reference.ParseReference(image)
+	if err != nil {
+		return image, image
+	}
+	return ref.Name(), ref.Context().Name()
 }
 
 // New returns an empty cache.
@@ -66,7 +94,7 @@ func New(fleet Fleet) *Cache { return &Cache{fleet: fleet, names: map[sandbox.Im
 func (c *Cache) Pin(ctx context.Context, specs []*sandbox.Spec) []*apiv1.Error {
 	names, asking := make([]*name, len(specs)), make([]<-chan struct{}, len(specs))
 	for i, spec := range specs {
-		names[i], asking[i] = c.look(spec.Image, spec.RegistryAuth, false)
+		names[i], asking[i] = c.look(spec.Image, spec.RegistryAuth)
 		spec.RegistryAuth = nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, createPatience)
@@ -87,7 +115,7 @@ func (a answer) pin(spec *sandbox.Spec) *apiv1.Error {
 		refusal.RetryAfterS = retryAfterOutage.Seconds()
 		return refusal
 	case !a.status.Ready:
-		return sandbox.ImageOnItsWay(a.status, time.Since(a.waitingSince))
+		return sandbox.ImageOnItsWay(a.statusOf(spec.Image), time.Since(a.waitingSince))
 	case len(spec.Command)+len(a.status.Config.GetCommand()) == 0 && !spec.Idle:
 		return sandbox.BadRequest("command must name a program, since image %s has none of its own", spec.Image)
 	}
@@ -98,13 +126,12 @@ func (a answer) pin(spec *sandbox.Spec) *apiv1.Error {
 // Prepare asks afresh, and goes on asking until the image is ready or the wait is over.
 func (c *Cache) Prepare(ctx context.Context, image string, auth *apiv1.RegistryAuth, wait time.Duration) (*apiv1.Image, error) {
 	for until := time.Now().Add(wait); ; {
-		n, asking := c.look(image, auth, true)
-		a := c.await(ctx, n, asking)
+		a := c.recheck(ctx, image, auth)
 		if a.err != nil {
 			return nil, a.err
 		}
 		if a.status.Ready || !time.Now().Before(until) {
-			return a.status, nil
+			return a.statusOf(image), nil
 		}
 		select {
 		case <-time.After(renewUnreadyAfter):
@@ -114,11 +141,29 @@ func (c *Cache) Prepare(ctx context.Context, image string, auth *apiv1.RegistryA
 	}
 }
 
-// look begins to renew a name's answer if that is due. The channel is nil unless the caller should wait for it.
-func (c *Cache) look(image string, auth *apiv1.RegistryAuth, recheck bool) (*name, <-chan struct{}) {
-	key := sandbox.ImageKeyOf(image, auth)
+// recheck gives the collector's own answer, and what the scheduler had only if the collector can give none.
+func (c *Cache) recheck(ctx context.Context, image string, auth *apiv1.RegistryAuth) answer {
+	full, _ := canonical(image)
 	c.mu.Lock()
-	defer c.mu.Unlock()
+	n, req := c.find(full, auth)
+	c.mu.Unlock()
+	req.Recheck = true
+	renewed := make(chan answer, 1)
+	go func() { renewed <- c.renew(n, req) }()
+	select {
+	case next := <-renewed:
+		if next.err == nil && !next.status.Ready {
+			return next
+		}
+		return c.await(ctx, n, nil)
+	case <-ctx.Done():
+		return unanswered()
+	}
+}
+
+// find returns what is kept for a canonical name, and the request that asks about it. It is called with mu held.
+func (c *Cache) find(full string, auth *apiv1.RegistryAuth) (*name, *nodev1.PrepareImageRequest) {
+	key := sandbox.ImageKeyOf(full, auth)
 	n := c.names[key]
 	if n == nil {
 		for other := range c.names { // in no order
@@ -127,22 +172,40 @@ func (c *Cache) look(image string, auth *apiv1.RegistryAuth, recheck bool) (*nam
 			}
 			delete(c.names, other)
 		}
-		n = &name{answer: answer{status: &apiv1.Image{Name: image, Step: "asking its registry"}, waitingSince: time.Now()}}
+		n = &name{answer: unanswered()}
 		c.names[key] = n
 	}
+	return n, &nodev1.PrepareImageRequest{Image: full, RegistryAuth: auth, Known: n.image}
+}
+
+// look begins to renew a name's answer if that is due. The channel is nil unless the caller should wait for it.
+func (c *Cache) look(image string, auth *apiv1.RegistryAuth) (*name, <-chan struct{}) {
+	full, _ := canonical(image)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n, req := c.find(full, auth)
 	age, life := time.Since(n.answeredAt), renewUnreadyAfter
-	if n.pinned != nil {
-		life = renewAfter
+	if n.isGood() {
+		life = min(renewAfter, max(n.goodUntil.Sub(n.answeredAt)/2, renewUnreadyAfter))
 	}
-	if n.asking == nil && (recheck || age >= life) {
-		n.asking = make(chan struct{})
-		go c.renew(n, &nodev1.PrepareImageRequest{Image: image, RegistryAuth: auth, Recheck: recheck})
+	if n.asking == nil && age >= life {
+		asking := make(chan struct{})
+		n.asking = asking
+		go func() {
+			c.renew(n, req)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			n.asking = nil
+			close(asking)
+		}()
 	}
-	if recheck || age >= 2*life {
+	if age >= 2*life {
 		return n, n.asking
 	}
 	return n, nil
 }
+
+func (a answer) isGood() bool { return a.image != nil && time.Now().Before(a.goodUntil) }
 
 func (c *Cache) await(ctx context.Context, n *name, asking <-chan struct{}) answer {
 	if asking != nil {
@@ -153,34 +216,49 @@ func (c *Cache) await(ctx context.Context, n *name, asking <-chan struct{}) answ
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if n.image != nil && !n.isGood() {
+		return unanswered()
+	}
 	return n.answer
 }
 
-// renew keeps an image that was ready unless it hears that the name stands for another, or for none.
-// So creates go on while collectors, the store or the registry are down.
-func (c *Cache) renew(n *name, req *nodev1.PrepareImageRequest) {
+// renew asks a collector, and returns its answer. An image that was ready is kept unless the name stands for a later one,
+// or for none. So creates go on while collectors, the store or the registry are down.
+func (c *Cache) renew(n *name, req *nodev1.PrepareImageRequest) answer {
 	next := c.ask(req)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	next.waitingSince = time.Now()
-	if n.status != nil && !n.status.Ready {
+	n.answeredAt, next.waitingSince = time.Now(), time.Now()
+	if n.err == nil && !n.status.Ready {
 		next.waitingSince = n.waitingSince
 	}
-	moved := next.status.GetDigest() != "" && next.status.Digest != n.status.GetDigest()
-	gone := next.err != nil && !next.err.Retryable
-	if n.pinned == nil || next.pinned != nil || moved || gone {
+	moved := next.status.GetDigest() != "" && next.status.Digest != n.image.GetDigest()
+	switch {
+	case n.image == nil:
 		n.answer = next
+	case next.image != nil && next.image.ConfirmedMs < n.image.ConfirmedMs:
+		// It has come late, or from a cell that has not seen the latest. The registry has been asked all the same.
+		n.goodUntil = next.goodUntil
+	case next.image != nil || moved || next.err != nil && !next.err.Retryable:
+		n.answer = next
+	case next.err != nil && time.Until(n.goodUntil) < goodInOutage:
+		n.goodUntil = time.Now().Add(goodInOutage)
 	}
-	n.answeredAt = time.Now()
-	close(n.asking)
-	n.asking = nil
+	return next
 }
 
 func (c *Cache) ask(req *nodev1.PrepareImageRequest) answer {
 	cell, collectors := c.home(req.Image)
+	timeout := askTimeout
+	if req.Known == nil {
+		timeout = askUnreadyTimeout
+	} else if req.Known.Cell != cell {
+		req.Known = nil
+	}
 	why := "no collector is known"
 	for i, address := range collectors[:min(collectorsAsked, len(collectors))] {
-		ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
+		asked := time.Now()
 		resp, err := c.fleet.Dial(cell, address).PrepareImage(ctx, req)
 		cancel()
 		switch {
@@ -188,23 +266,28 @@ func (c *Cache) ask(req *nodev1.PrepareImageRequest) answer {
 			why = apiv1.ErrorOf(err).Message
 			continue
 		case resp.Error != nil:
-			return answer{err: resp.Error}
+			return answer{err: resp.Error, status: resp.Status}
 		case resp.Image == nil:
 			status := cmp.Or(resp.Status, &apiv1.Image{})
-			status.Name, status.Ready = req.Image, false
+			status.Ready = false
 			return answer{status: status}
 		}
 		resp.Image.Cell, resp.Image.Collectors = cell, slices.Concat(collectors[i:], collectors[:i])
 		pinned, _ := resp.Image.MarshalVT() // it has just been decoded
-		return answer{status: &apiv1.Image{Name: req.Image, Ready: true, Digest: resp.Image.Digest, Config: resp.Image.Config}, pinned: pinned}
+		return answer{
+			status: &apiv1.Image{Ready: true, Digest: resp.Image.Digest, Config: resp.Image.Config},
+			image:  resp.Image, pinned: pinned, goodUntil: asked.Add(time.Duration(resp.GoodForMs) * time.Millisecond),
+		}
 	}
 	return answer{err: sandbox.Unavailable("image %s cannot be prepared now: %s", req.Image, why)}
 }
 
 // home returns the cell that keeps an image, and its collectors in the order in which every scheduler asks them.
+// A repository has one cell, so that a tag and its digest have their records in the same folder.
 func (c *Cache) home(image string) (cell uint32, collectors []string) {
+	_, repository := canonical(image)
 	for i := range uint64(c.fleet.Cells) {
-		cell = uint32((hash(image)%uint64(c.fleet.Cells) + i) % uint64(c.fleet.Cells))
+		cell = uint32((hash(repository)%uint64(c.fleet.Cells) + i) % uint64(c.fleet.Cells))
 		collectors = c.fleet.Collectors(cell)
 		if len(collectors) > 0 {
 			break

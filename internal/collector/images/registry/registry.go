@@ -21,6 +21,7 @@ import (
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/remote"
 	"github.com/google/go-containerregistry/pkg/v1/remote/transport"
+	"github.com/google/go-containerregistry/pkg/v1/types"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -67,11 +68,17 @@ func (c *Client) Source(image string, auth *apiv1.RegistryAuth) (*Source, error)
 // Repository returns the name without its tag or digest, and with its registry.
 func (s *Source) Repository() string { return s.ref.Context().Name() }
 
-// Fixed reports whether the registry could never give another answer: no tag can move, and no password expire.
-func (s *Source) Fixed() bool {
+// Auth returns the credentials, which may be nil.
+func (s *Source) Auth() *apiv1.RegistryAuth { return s.auth }
+
+// IsDigest reports whether the name has a digest, and so cannot come to stand for another image.
+func (s *Source) IsDigest() bool {
 	_, isDigest := s.ref.(name.Digest)
-	return isDigest && s.auth == nil
+	return isDigest
 }
+
+// Fixed reports whether the registry could never give another answer: no tag can move, and no password expire.
+func (s *Source) Fixed() bool { return s.IsDigest() && s.auth == nil }
 
 func (s *Source) newPuller() *remote.Puller {
 	auth := authn.Anonymous
@@ -86,24 +93,51 @@ func (s *Source) newPuller() *remote.Puller {
 }
 
 // Digest asks the registry what the name stands for now. Registries do not count this as a pull.
-func (s *Source) Digest(ctx context.Context) (string, error) {
+// An error says that the name is withdrawn only if the registry itself refused it. Any other may come from
+// a proxy, from DNS or from an expired certificate, and says nothing about the name.
+func (s *Source) Digest(ctx context.Context) (digest string, withdrawn bool, err error) {
 	if s.puller == nil {
 		s.puller = s.newPuller()
 	}
 	found, err := s.puller.Head(ctx, s.ref)
-	if err != nil && !isOutage(err) && statusOf(err) == 0 { // some registries leave the digest out of the headers
-		var whole *remote.Descriptor
+	if err == nil && isManifestType(found.MediaType) {
+		return found.Digest.String(), false, nil
+	}
+	// A refusal of HEAD has no body to say whose it is, and some registries leave the digest out of the headers.
+	if err == nil || !isOutage(err) {
 		s.puller = s.newPuller() // or else it failed for keeping too many scopes
-		whole, err = s.puller.Get(ctx, s.ref)
-		if err == nil {
-			found = &whole.Descriptor
-		}
+		digest, err = s.digestOfManifest(ctx)
 	}
 	if err != nil {
 		s.puller = nil // it would remember a failed greeting
-		return "", s.Explain(err)
+		return "", isWithdrawal(err), s.Explain(err)
+	}
+	return digest, false, nil
+}
+
+func (s *Source) digestOfManifest(ctx context.Context) (string, error) {
+	found, err := s.puller.Get(ctx, s.ref)
+	if err != nil {
+		return "", err
+	}
+	if !isManifestType(found.MediaType) {
+		manifest, err := v1.ParseManifest(bytes.NewReader(found.Manifest))
+		if err != nil || manifest.SchemaVersion == 0 {
+			return "", errors.New("the registry's answer is not a manifest")
+		}
 	}
 	return found.Digest.String(), nil
+}
+
+func isManifestType(kind types.MediaType) bool {
+	return kind.IsImage() || kind.IsIndex() || kind.IsSchema1()
+}
+
+// isWithdrawal reports whether an error is a refusal with the body that the OCI specification gives it.
+func isWithdrawal(err error) bool {
+	refusal, ok := errors.AsType[*transport.Error](err)
+	return ok && slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound}, refusal.StatusCode) &&
+		slices.ContainsFunc(refusal.Errors, func(d transport.Diagnostic) bool { return d.Code != "" && d.Code != transport.UnavailableErrorCode })
 }
 
 // An Image is what a manifest describes.

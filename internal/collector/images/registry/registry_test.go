@@ -91,7 +91,7 @@ func TestRedirectsAreNotFollowedWithoutEnd(t *testing.T) {
 
 func TestHeadersAreBounded(t *testing.T) {
 	source := withManifests(t, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Filler", strings.Repeat("f", 1<<20)) })
-	_, err := source.Digest(t.Context())
+	_, _, err := source.Digest(t.Context())
 	require.ErrorContains(t, err, "headers exceeded")
 }
 
@@ -114,7 +114,7 @@ func TestScopesDoNotAddUp(t *testing.T) {
 		}
 	})
 	for range 40 {
-		_, err := source.Digest(t.Context())
+		_, _, err := source.Digest(t.Context())
 		require.NoError(t, err)
 	}
 	require.Greater(t, tokens.Load(), int32(20), "it must forget the scopes, and not only stop sending them")
@@ -130,7 +130,7 @@ func TestARegistryElsewhereCannotReachTheCollectorsLoopback(t *testing.T) {
 			http.Redirect(w, r, "http://"+inside, http.StatusFound)
 		}
 	})
-	_, err := source.Digest(t.Context())
+	_, _, err := source.Digest(t.Context())
 	require.False(t, reached.Load())
 	require.ErrorContains(t, err, "plain HTTP")
 }
@@ -144,7 +144,7 @@ func TestAnErrorDoesNotQuoteWhatARegistryHadTheCollectorFetch(t *testing.T) {
 		w.Header().Set("WWW-Authenticate", `Bearer realm="http://`+remoteHost+`/elsewhere"`)
 		w.WriteHeader(http.StatusUnauthorized)
 	})
-	_, err := source.Digest(t.Context())
+	_, _, err := source.Digest(t.Context())
 	require.ErrorContains(t, err, "no token")
 	require.NotContains(t, err.Error(), "secret")
 }

@@ -1,0 +1,144 @@
+package images
+
+import (
+	"context"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	checkTimeout = 10 * time.Second
+	// storePatience is how long a check waits for the store when it can do without, so that creates go on while that is down.
+	storePatience = 1500 * time.Millisecond
+	// recordAgainAfter paces the writes of a record while they fail.
+	recordAgainAfter = time.Second
+)
+
+// check finds out what a name stands for now, and has that converted.
+func (l *Library) check(n *name) {
+	began := time.Now()
+	movedTo, rest, err := l.resolve(n)
+	// Before anybody hears that it is ready, so that the name outlives this collector and the registry.
+	select {
+	case <-l.record(n):
+	case <-time.After(storePatience):
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	n.pull, n.err, n.movedTo = nil, apiv1.ErrorOf(err), movedTo
+	n.checkBegan, n.checkEnded = began, time.Now()
+	n.restUntil = n.checkEnded.Add(rest)
+	close(n.checked)
+	n.checked = nil
+}
+
+// resolve brings n.latest up to date. If it fails to convert an image, it returns that digest, and how long to leave it alone.
+func (l *Library) resolve(n *name) (movedTo string, rest time.Duration, err error) {
+	last := l.recall(n)
+	usable := last.GetFile() != nil && !l.tracker.isDamaged(last.File)
+	if usable && n.source.Fixed() {
+		return "", 0, nil
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, checkTimeout)
+	defer cancel()
+	// The next word must come after the last, whatever the collectors' clocks say.
+	askedMs := max(time.Now().UnixMilli(), last.GetConfirmedMs()+1)
+	digest, withdrawn, err := n.source.Digest(ctx)
+	image := last
+	switch {
+	case withdrawn && last != nil: // or an outage would bring it back
+		image = &nodev1.Image{}
+	case err != nil && usable: // so runs go on while the registry is down
+		return "", 0, nil
+	case err != nil && last.GetFile() != nil:
+		return "", 0, sandbox.Unavailable("the image must be fetched again, which cannot be done now: %s", apiv1.ErrorOf(err).Message)
+	case err != nil:
+		return "", 0, err
+	case !usable || digest != last.Digest:
+		image, rest, err = l.obtain(n, digest)
+		if err != nil {
+			return digest, rest, err
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	n.learn(&nodev1.Image{Digest: image.Digest, Config: image.Config, File: image.File, ConfirmedMs: askedMs})
+	return "", 0, err
+}
+
+// recall returns the later of what this collector and the store have for a name.
+func (l *Library) recall(n *name) *nodev1.Image {
+	record := n.record() // which can wait behind other passwords
+	patience := checkTimeout
+	l.mu.Lock()
+	if n.latest != nil {
+		patience = storePatience
+	}
+	l.mu.Unlock()
+	ctx, cancel := context.WithTimeout(l.ctx, patience)
+	defer cancel()
+	stored, _ := l.shelf.lookUp(ctx, record) // if the store is needed, its being down is found out later
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	n.learn(stored)
+	return n.latest
+}
+
+// record writes a name's latest image to the store, and goes on trying until that is done. The channel is closed after the first try.
+func (l *Library) record(n *name) <-chan struct{} {
+	tried := make(chan struct{})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if n.recording || n.latest == nil {
+		close(tried)
+		return tried
+	}
+	n.recording = true
+	go func() {
+		done := l.tryToRecord(n)
+		close(tried)
+		for !done && ctxtime.Sleep(l.ctx, recordAgainAfter) {
+			done = l.tryToRecord(n)
+		}
+	}()
+	return tried
+}
+
+func (l *Library) tryToRecord(n *name) (done bool) {
+	l.mu.Lock()
+	image, recorded := n.latest, n.recorded
+	l.mu.Unlock()
+	records := []string{n.record()}
+	if image.File != nil {
+		records = append(records, recordOfDigest(n.source, image.Digest))
+	}
+	// So the digest that a pull prints needs no registry either. Its record keeps the credentials that fetched it.
+	if image.File != nil && !n.source.IsDigest() {
+		records = append(records, n.recordOfPinned(l, image.Digest))
+	}
+	err := l.shelf.keep(l.ctx, image, records...)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err == nil {
+		recorded = image
+	}
+	// A record that only needs its time of use brought forward can wait for the next check.
+	n.recorded, n.recording = recorded, !isSameImage(recorded, n.latest)
+	return !n.recording
+}
+
+// recordOfPinned returns the record of REPOSITORY@DIGEST with the name's credentials. Only tryToRecord calls it.
+func (n *name) recordOfPinned(l *Library, digest string) string {
+	if n.pinnedDigest != digest {
+		n.pinnedDigest, n.pinnedRecord = digest, l.recordOfName(n.source.Repository()+"@"+digest, n.source.Auth())
+	}
+	return n.pinnedRecord
+}
+
+func isSameImage(a, b *nodev1.Image) bool {
+	return (a == nil) == (b == nil) && chunksOf(a.GetFile()) == chunksOf(b.GetFile())
+}

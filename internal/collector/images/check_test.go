@@ -1,0 +1,190 @@
+package images
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/lab/imagetest"
+	"github.com/swarmbox/swarmbox/internal/store"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// A site is a registry, and a store that can be made read-only.
+type site struct {
+	store.Store
+	t        *testing.T
+	registry *imagetest.Registry
+	tag      string
+	readOnly atomic.Bool
+}
+
+func newSite(t *testing.T) *site {
+	t.Parallel()
+	registry, err := imagetest.Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(registry.Close)
+	objects, err := store.Open(t.TempDir())
+	require.NoError(t, err)
+	return &site{Store: objects, t: t, registry: registry, tag: registry.Host + "/task:latest"}
+}
+
+func (s *site) Put(ctx context.Context, folder, name string, data []byte) error {
+	if s.readOnly.Load() {
+		return errors.New("read-only")
+	}
+	return s.Store.Put(ctx, folder, name, data)
+}
+
+func (s *site) newLibrary() *Library {
+	return New(s.t.Context(), Config{}, s, func() (string, error) { return ".", nil }, slog.New(slog.DiscardHandler))
+}
+
+// push moves the tag, and returns the digest.
+func (s *site) push(note string) string {
+	image := imagetest.Image(v1.Config{}, imagetest.Layer(imagetest.File("note", 0o644, note)))
+	_, err := s.registry.Push(s.t.Context(), "task:latest", image)
+	require.NoError(s.t, err)
+	digest, err := image.Digest()
+	require.NoError(s.t, err)
+	return digest.String()
+}
+
+// settle asks until the answer is an image or an error.
+func (s *site) settle(l *Library, req *nodev1.PrepareImageRequest) (answer *nodev1.PrepareImageResponse) {
+	s.t.Helper()
+	require.Eventually(s.t, func() bool {
+		answer = l.Prepare(req)
+		return answer.Image != nil || answer.Error != nil
+	}, time.Minute, 10*time.Millisecond)
+	return answer
+}
+
+// pull waits until the last check is too old to answer a pull.
+func (s *site) pull(l *Library) *nodev1.PrepareImageResponse {
+	s.t.Helper()
+	time.Sleep(recheckEvery)
+	return s.settle(l, &nodev1.PrepareImageRequest{Image: s.tag, Recheck: true})
+}
+
+func TestASlowRegistryDoesNotGiveTheOldImage(t *testing.T) {
+	s := newSite(t)
+	l := s.newLibrary()
+	require.Equal(t, s.push("old"), s.pull(l).Image.GetDigest())
+	s.registry.Tamper(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodHead {
+			time.Sleep(2 * answerWithin)
+		}
+		return false
+	})
+	require.Equal(t, s.push("new"), s.pull(l).Image.GetDigest())
+
+	newest := s.push("newest")
+	l.mu.Lock()
+	for _, n := range l.names {
+		n.checkBegan, n.recheckSince = n.checkBegan.Add(-followPushWithin), time.Time{}
+	}
+	l.mu.Unlock()
+	require.Equal(t, newest, s.settle(l, &nodev1.PrepareImageRequest{Image: s.tag}).Image.GetDigest(), "after a while unused")
+}
+
+func TestASecondCollectorDoesNotMoveATagBackwards(t *testing.T) {
+	s := newSite(t)
+	first, second, third := s.newLibrary(), s.newLibrary(), s.newLibrary()
+	old := s.push("old")
+	for _, l := range []*Library{first, second, third} {
+		require.Equal(t, old, s.pull(l).Image.GetDigest())
+	}
+	s.push("new")
+	latest := s.pull(first).Image
+	s.registry.Close()
+	require.Equal(t, latest.Digest, third.Prepare(&nodev1.PrepareImageRequest{Image: s.tag, Known: latest}).Image.GetDigest(), "the scheduler has told it")
+	require.Equal(t, latest.Digest, s.pull(second).Image.GetDigest(), "the store has told it")
+	require.Equal(t, latest.Digest, s.pull(s.newLibrary()).Image.GetDigest())
+}
+
+func TestATagMayBePushedBack(t *testing.T) {
+	s := newSite(t)
+	l := s.newLibrary()
+	for _, note := range []string{"old", "new", "old"} {
+		require.Equal(t, s.push(note), s.pull(l).Image.GetDigest())
+	}
+	old := s.push("old")
+	s.registry.Close()
+	require.Equal(t, old, s.pull(s.newLibrary()).Image.GetDigest())
+}
+
+func TestOnlyItsRegistryWithdrawsAnImage(t *testing.T) {
+	for name, c := range map[string]struct {
+		status    int
+		body      string
+		withdraws bool
+	}{
+		"404 from a proxy":   {http.StatusNotFound, "404 page not found", false},
+		"403 from a proxy":   {http.StatusForbidden, `{"message": "Forbidden"}`, false},
+		"maintenance":        {http.StatusOK, "<h1>Back soon</h1>", false},
+		"a teapot":           {http.StatusTeapot, "", false},
+		"the tag is deleted": {http.StatusNotFound, `{"errors": [{"code": "MANIFEST_UNKNOWN"}]}`, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			l, other, digest := s.newLibrary(), s.newLibrary(), s.push("any")
+			s.pull(l)
+			s.pull(other)
+			s.registry.Tamper(func(w http.ResponseWriter, r *http.Request) bool {
+				if c.withdraws && !strings.Contains(r.URL.Path, "/manifests/") {
+					return false
+				}
+				w.WriteHeader(c.status)
+				_, _ = io.WriteString(w, c.body)
+				return true
+			})
+			if c.withdraws {
+				digest = ""
+			}
+			require.Equal(t, digest, s.pull(l).Image.GetDigest())
+			s.registry.Close()
+			require.Equal(t, digest, s.pull(other).Image.GetDigest())
+			require.Equal(t, digest, s.pull(s.newLibrary()).Image.GetDigest())
+		})
+	}
+}
+
+func TestAPulledDigestNeedsNoRegistry(t *testing.T) {
+	s := newSite(t)
+	digest := s.push("any")
+	s.pull(s.newLibrary())
+	s.registry.Close()
+	answer := s.settle(s.newLibrary(), &nodev1.PrepareImageRequest{Image: s.registry.Host + "/task@" + digest})
+	require.Equal(t, digest, answer.Image.GetDigest(), answer.Error)
+}
+
+func TestAPullWaitsForItsRecordAndCreatesDoNot(t *testing.T) {
+	s := newSite(t)
+	l := s.newLibrary()
+	s.push("first")
+	s.pull(l)
+	s.push("second")
+	s.pull(l)
+	s.readOnly.Store(true)
+	first := s.push("first")
+	require.Eventually(t, func() bool {
+		answer := l.Prepare(&nodev1.PrepareImageRequest{Image: s.tag, Recheck: true})
+		return answer.Status.GetStep() == "waiting for the store"
+	}, time.Minute, 10*time.Millisecond)
+	require.Equal(t, first, s.settle(l, &nodev1.PrepareImageRequest{Image: s.tag}).Image.GetDigest())
+
+	s.registry.Close()
+	s.readOnly.Store(false)
+	require.Equal(t, first, s.pull(l).Image.GetDigest())
+	require.Equal(t, first, s.pull(s.newLibrary()).Image.GetDigest())
+}

@@ -1,0 +1,127 @@
+package images
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// A script stands for every collector. With no answer they are down.
+type script struct {
+	nodev1.CollectorClient
+	mu     sync.Mutex
+	answer *nodev1.PrepareImageResponse
+	delay  time.Duration
+	calls  int
+}
+
+func (s *script) PrepareImage(ctx context.Context, _ *nodev1.PrepareImageRequest, _ ...grpc.CallOption) (*nodev1.PrepareImageResponse, error) {
+	s.mu.Lock()
+	answer, delay := s.answer.CloneVT(), s.delay
+	s.calls++
+	s.mu.Unlock()
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-time.After(delay):
+	}
+	if answer == nil {
+		return nil, errors.New("down")
+	}
+	return answer, nil
+}
+
+func (s *script) say(answer *nodev1.PrepareImageResponse) {
+	synctest.Wait()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.answer = answer
+}
+
+func (s *script) cache() *Cache {
+	return New(Fleet{
+		Cells:      7,
+		Collectors: func(uint32) []string { return []string{"a", "b"} },
+		Dial:       func(uint32, string) nodev1.CollectorClient { return s },
+	})
+}
+
+func ready(digest string, confirmedMs int64) *nodev1.PrepareImageResponse {
+	return &nodev1.PrepareImageResponse{Image: &nodev1.Image{Digest: digest, File: &nodev1.ImageFile{}, ConfirmedMs: confirmedMs}, GoodForMs: 29_000}
+}
+
+// pinned returns the digest that a create gets, or nothing if it is refused.
+func pinned(c *Cache, image string) string {
+	spec := &sandbox.Spec{Image: image, Command: []string{"true"}}
+	c.Pin(context.Background(), []*sandbox.Spec{spec})
+	return sandbox.PinnedImage(spec).GetDigest()
+}
+
+func TestAnImageIsNotUsedLongAfterItsRegistryWasAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &script{answer: ready("old", 1)}
+		c := s.cache()
+		require.Equal(t, "old", pinned(c, "task"))
+		s.say(&nodev1.PrepareImageResponse{Status: &apiv1.Image{Step: "asking its registry"}})
+		status, err := c.Prepare(t.Context(), "task", nil, 0)
+		require.NoError(t, err)
+		require.False(t, status.Ready, "a pull waits for the check")
+		time.Sleep(20 * time.Second)
+		require.Equal(t, "old", pinned(c, "task"))
+		time.Sleep(10 * time.Second)
+		require.Empty(t, pinned(c, "task"))
+		synctest.Wait()
+	})
+}
+
+func TestATagDoesNotGoBackwardsAndOutlivesItsCollectors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &script{answer: ready("new", 2)}
+		c := s.cache()
+		require.Equal(t, "new", pinned(c, "task"))
+		for _, answer := range []*nodev1.PrepareImageResponse{ready("old", 1), nil} {
+			s.say(answer)
+			for range 100 {
+				time.Sleep(time.Second)
+				require.Equal(t, "new", pinned(c, "task"))
+			}
+		}
+		synctest.Wait()
+	})
+}
+
+func TestSpellingsOfANameAreOneName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &script{answer: ready("any", 1)}
+		c := s.cache()
+		for _, spelling := range []string{"task", "task:latest", "library/task", "docker.io/library/task:latest"} {
+			require.Equal(t, "any", pinned(c, spelling))
+		}
+		require.Equal(t, 1, s.calls)
+		for i := range 10 {
+			ofTag, _ := c.home(fmt.Sprint("task", i))
+			ofDigest, _ := c.home(fmt.Sprintf("task%d@sha256:%064d", i, 0))
+			require.Equal(t, ofTag, ofDigest)
+		}
+	})
+}
+
+func TestAStalledCollectorKeepsTheImageThatItMayBeConverting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &script{answer: ready("any", 1), delay: 2 * askTimeout}
+		_, err := s.cache().Prepare(t.Context(), "task", nil, 0)
+		require.NoError(t, err)
+		require.Equal(t, 1, s.calls)
+	})
+}
