@@ -63,7 +63,7 @@ static void mount_overlay(int image, int scratch, const char *directory) {
     must(chdir(directory), directory);
     must(chown("upper", sandbox.uid, sandbox.uid), "give the root to the sandbox");
     must(mount_on(ROOT, "overlay", "overlay", MS_NODEV,
-                  "lowerdir=" IMAGE ",upperdir=upper,workdir=work,volatile,redirect_dir=on"),
+                  "lowerdir=" IMAGE ",upperdir=upper,workdir=work,volatile,redirect_dir=on,xino=on"),
          "mount an overlay");
 }
 

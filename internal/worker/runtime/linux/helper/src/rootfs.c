@@ -107,7 +107,7 @@ static void overlay(const char *source, const char *path) {
     }
     must(syscall(SYS_move_mount, tree, "", AT_FDCWD, lower, MOVE_MOUNT_F_EMPTY_PATH), source);
     close(tree);
-    snprintf(options, sizeof options, "lowerdir=%s,upperdir=%s,workdir=%s%s", lower, upper, work,
+    snprintf(options, sizeof options, "lowerdir=%s,upperdir=%s,workdir=%s,xino=on%s", lower, upper, work,
              rootless ? ",userxattr" : "");
     must(mount_on(path, "overlay", "overlay", MS_NOSUID | MS_NODEV, options), "mount an overlay");
 }
