@@ -4245,8 +4245,12 @@ type Image struct {
 	Config *v1.ImageConfig `protobuf:"bytes,2,opt,name=config,proto3" json:"config,omitempty"`
 	File   *ImageFile      `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
 	// The cell that has it, and that cell's collectors. The first is the one that knows which workers have it.
-	Cell          uint32   `protobuf:"varint,4,opt,name=cell,proto3" json:"cell,omitempty"`
-	Collectors    []string `protobuf:"bytes,5,rep,name=collectors,proto3" json:"collectors,omitempty"`
+	Cell       uint32   `protobuf:"varint,4,opt,name=cell,proto3" json:"cell,omitempty"`
+	Collectors []string `protobuf:"bytes,5,rep,name=collectors,proto3" json:"collectors,omitempty"`
+	// When the registry last said that the name stands for this, in milliseconds since 1970. Of two, the later is kept.
+	ConfirmedMs int64 `protobuf:"varint,6,opt,name=confirmed_ms,json=confirmedMs,proto3" json:"confirmed_ms,omitempty"`
+	// The store has had the name's record of this.
+	Recorded      bool `protobuf:"varint,7,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4314,6 +4318,20 @@ func (x *Image) GetCollectors() []string {
 		return x.Collectors
 	}
 	return nil
+}
+
+func (x *Image) GetConfirmedMs() int64 {
+	if x != nil {
+		return x.ConfirmedMs
+	}
+	return 0
+}
+
+func (x *Image) GetRecorded() bool {
+	if x != nil {
+		return x.Recorded
+	}
+	return false
 }
 
 // ImageFile is an image's whole filesystem, as one EROFS file.
@@ -4391,7 +4409,9 @@ type PrepareImageRequest struct {
 	Image        string                 `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
 	RegistryAuth *v1.RegistryAuth       `protobuf:"bytes,2,opt,name=registry_auth,json=registryAuth,proto3" json:"registry_auth,omitempty"`
 	// A client has asked by name, and may just have pushed: ask the registry again, unless that was a moment ago.
-	Recheck       bool `protobuf:"varint,3,opt,name=recheck,proto3" json:"recheck,omitempty"`
+	Recheck bool `protobuf:"varint,3,opt,name=recheck,proto3" json:"recheck,omitempty"`
+	// What the scheduler has for the name, if this cell keeps it. Another collector may have given it that.
+	Known         *Image `protobuf:"bytes,4,opt,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4447,14 +4467,23 @@ func (x *PrepareImageRequest) GetRecheck() bool {
 	return false
 }
 
-// PrepareImageResponse has one of its fields.
+func (x *PrepareImageRequest) GetKnown() *Image {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
+// PrepareImageResponse has a status, an image or an error. An error comes with a status if the name's digest is known.
 type PrepareImageResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How far it has got.
 	Status *v1.Image `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	Image  *Image    `protobuf:"bytes,2,opt,name=image,proto3" json:"image,omitempty"`
 	// Why the image cannot be had. Unlike a failed call, this is the registry's answer or the image's fault.
-	Error         *v1.Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Error *v1.Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// How long the image may be used before it could be further behind a push than is promised.
+	GoodForMs     uint32 `protobuf:"varint,4,opt,name=good_for_ms,json=goodForMs,proto3" json:"good_for_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4508,6 +4537,13 @@ func (x *PrepareImageResponse) GetError() *v1.Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *PrepareImageResponse) GetGoodForMs() uint32 {
+	if x != nil {
+		return x.GoodForMs
+	}
+	return 0
 }
 
 type FindImageRequest struct {
@@ -4715,7 +4751,8 @@ func (x *ReadImageRequest) GetOffset() uint64 {
 // ImageRecord is what the store keeps beside an image's chunks.
 type ImageRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Image *Image                 `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
+	// It has no file if the registry has withdrawn the name.
+	Image *Image `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
 	// About when it was last asked for, in seconds since 1970.
 	UsedS         int64 `protobuf:"varint,2,opt,name=used_s,json=usedS,proto3" json:"used_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5367,7 +5404,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04runs\x18\x04 \x03(\aR\x04runs\x12\x1b\n" +
 	"\tlast_runs\x18\x05 \x03(\aR\blastRuns\x12%\n" +
 	"\x0elast_positions\x18\x06 \x03(\x04R\rlastPositions\x12\x12\n" +
-	"\x04ends\x18\a \x03(\rR\x04ends\"\xb6\x01\n" +
+	"\x04ends\x18\a \x03(\rR\x04ends\"\xf5\x01\n" +
 	"\x05Image\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x120\n" +
 	"\x06config\x18\x02 \x01(\v2\x18.swarmbox.v1.ImageConfigR\x06config\x12/\n" +
@@ -5375,20 +5412,24 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04cell\x18\x04 \x01(\rR\x04cell\x12\x1e\n" +
 	"\n" +
 	"collectors\x18\x05 \x03(\tR\n" +
-	"collectors\"f\n" +
+	"collectors\x12!\n" +
+	"\fconfirmed_ms\x18\x06 \x01(\x03R\vconfirmedMs\x12\x1a\n" +
+	"\brecorded\x18\a \x01(\bR\brecorded\"f\n" +
 	"\tImageFile\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x15\n" +
 	"\x06made_s\x18\x03 \x01(\x03R\x05madeS\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"\x85\x01\n" +
+	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"\xb4\x01\n" +
 	"\x13PrepareImageRequest\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12>\n" +
 	"\rregistry_auth\x18\x02 \x01(\v2\x19.swarmbox.v1.RegistryAuthR\fregistryAuth\x12\x18\n" +
-	"\arecheck\x18\x03 \x01(\bR\arecheck\"\x9b\x01\n" +
+	"\arecheck\x18\x03 \x01(\bR\arecheck\x12-\n" +
+	"\x05known\x18\x04 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05known\"\xbb\x01\n" +
 	"\x14PrepareImageResponse\x12*\n" +
 	"\x06status\x18\x01 \x01(\v2\x12.swarmbox.v1.ImageR\x06status\x12-\n" +
 	"\x05image\x18\x02 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05image\x12(\n" +
-	"\x05error\x18\x03 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\"Z\n" +
+	"\x05error\x18\x03 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\x12\x1e\n" +
+	"\vgood_for_ms\x18\x04 \x01(\rR\tgoodForMs\"Z\n" +
 	"\x10FindImageRequest\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12.\n" +
 	"\x06holder\x18\x02 \x01(\v2\x16.swarmbox.node.v1.PeerR\x06holder\"E\n" +
@@ -5643,109 +5684,110 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	80,  // 67: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
 	60,  // 68: swarmbox.node.v1.Image.file:type_name -> swarmbox.node.v1.ImageFile
 	81,  // 69: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	82,  // 70: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
-	59,  // 71: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
-	74,  // 72: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
-	65,  // 73: swarmbox.node.v1.FindImageRequest.holder:type_name -> swarmbox.node.v1.Peer
-	65,  // 74: swarmbox.node.v1.FindImageResponse.holders:type_name -> swarmbox.node.v1.Peer
-	60,  // 75: swarmbox.node.v1.ReadImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
-	59,  // 76: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
-	75,  // 77: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	22,  // 78: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	45,  // 79: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	4,   // 80: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
-	83,  // 81: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	84,  // 82: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	85,  // 83: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	86,  // 84: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	87,  // 85: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	88,  // 86: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	83,  // 87: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	89,  // 88: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	90,  // 89: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	91,  // 90: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	7,   // 91: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
-	92,  // 92: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	66,  // 93: swarmbox.node.v1.Worker.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	12,  // 94: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
-	15,  // 95: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
-	17,  // 96: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
-	20,  // 97: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	23,  // 98: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	93,  // 99: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	25,  // 100: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	27,  // 101: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	30,  // 102: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	94,  // 103: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	93,  // 104: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	33,  // 105: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	34,  // 106: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	36,  // 107: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	37,  // 108: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	39,  // 109: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	93,  // 110: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	50,  // 111: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	52,  // 112: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	54,  // 113: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	55,  // 114: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	58,  // 115: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	49,  // 116: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	44,  // 117: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	41,  // 118: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	45,  // 119: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	47,  // 120: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
-	61,  // 121: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
-	63,  // 122: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
-	66,  // 123: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	6,   // 124: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	93,  // 125: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	95,  // 126: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	95,  // 127: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	96,  // 128: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	93,  // 129: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
-	93,  // 130: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	97,  // 131: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
-	97,  // 132: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
-	8,   // 133: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
-	93,  // 134: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	7,   // 135: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
-	93,  // 136: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	46,  // 137: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	14,  // 138: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
-	16,  // 139: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	18,  // 140: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	21,  // 141: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	24,  // 142: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	32,  // 143: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	26,  // 144: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	29,  // 145: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	31,  // 146: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	98,  // 147: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	32,  // 148: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	93,  // 149: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	35,  // 150: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	18,  // 151: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	38,  // 152: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	93,  // 153: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	93,  // 154: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	51,  // 155: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	53,  // 156: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	57,  // 157: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	57,  // 158: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	93,  // 159: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	93,  // 160: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	44,  // 161: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	42,  // 162: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
-	46,  // 163: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	48,  // 164: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
-	62,  // 165: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
-	64,  // 166: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
-	46,  // 167: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	124, // [124:168] is the sub-list for method output_type
-	80,  // [80:124] is the sub-list for method input_type
-	80,  // [80:80] is the sub-list for extension type_name
-	80,  // [80:80] is the sub-list for extension extendee
-	0,   // [0:80] is the sub-list for field type_name
+	59,  // 70: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
+	82,  // 71: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
+	59,  // 72: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
+	74,  // 73: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
+	65,  // 74: swarmbox.node.v1.FindImageRequest.holder:type_name -> swarmbox.node.v1.Peer
+	65,  // 75: swarmbox.node.v1.FindImageResponse.holders:type_name -> swarmbox.node.v1.Peer
+	60,  // 76: swarmbox.node.v1.ReadImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
+	59,  // 77: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
+	75,  // 78: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	22,  // 79: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	45,  // 80: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	4,   // 81: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
+	83,  // 82: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
+	84,  // 83: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	85,  // 84: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	86,  // 85: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	87,  // 86: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	88,  // 87: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	83,  // 88: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	89,  // 89: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	90,  // 90: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	91,  // 91: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	7,   // 92: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
+	92,  // 93: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	66,  // 94: swarmbox.node.v1.Worker.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	12,  // 95: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
+	15,  // 96: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
+	17,  // 97: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
+	20,  // 98: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	23,  // 99: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	93,  // 100: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	25,  // 101: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	27,  // 102: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	30,  // 103: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	94,  // 104: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	93,  // 105: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	33,  // 106: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	34,  // 107: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	36,  // 108: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	37,  // 109: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	39,  // 110: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	93,  // 111: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	50,  // 112: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	52,  // 113: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	54,  // 114: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	55,  // 115: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	58,  // 116: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	49,  // 117: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	44,  // 118: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	41,  // 119: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	45,  // 120: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	47,  // 121: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
+	61,  // 122: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
+	63,  // 123: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
+	66,  // 124: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	6,   // 125: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	93,  // 126: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	95,  // 127: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	95,  // 128: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	96,  // 129: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	93,  // 130: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
+	93,  // 131: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	97,  // 132: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
+	97,  // 133: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
+	8,   // 134: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
+	93,  // 135: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	7,   // 136: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
+	93,  // 137: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	46,  // 138: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	14,  // 139: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
+	16,  // 140: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	18,  // 141: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	21,  // 142: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	24,  // 143: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	32,  // 144: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	26,  // 145: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	29,  // 146: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	31,  // 147: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	98,  // 148: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	32,  // 149: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	93,  // 150: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	35,  // 151: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	18,  // 152: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	38,  // 153: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	93,  // 154: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	93,  // 155: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	51,  // 156: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	53,  // 157: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	57,  // 158: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	57,  // 159: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	93,  // 160: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	93,  // 161: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	44,  // 162: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	42,  // 163: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	46,  // 164: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	48,  // 165: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	62,  // 166: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
+	64,  // 167: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
+	46,  // 168: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	125, // [125:169] is the sub-list for method output_type
+	81,  // [81:125] is the sub-list for method input_type
+	81,  // [81:81] is the sub-list for extension type_name
+	81,  // [81:81] is the sub-list for extension extendee
+	0,   // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_node_proto_init() }
