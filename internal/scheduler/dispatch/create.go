@@ -1,6 +1,6 @@
 // Package dispatch takes a scheduler's creates to workers. It does no I/O and reads no clock but its World's.
 //
-// create.go has a create's states, lane.go and load.go are the overload control, and offer.go talks to workers.
+// create.go has a create's states, lane.go, load.go and delay.go are the overload control, and offer.go talks to workers.
 // When things slow down, the work for each create must not grow: whatever is done beyond one offer,
 // because of slowness, takes a token from one throttle. Look-ups need none, since those that wait in a lane share a call.
 package dispatch

@@ -22,7 +22,8 @@ type lane struct {
 	out       int
 	placed    rate
 	decisions retry.Latency // the time to a worker's last response to an offer
-	newest    *offer        // the latest offer, or nil once it has ended
+	delay     delay
+	newest    *offer // the latest offer, or nil once it has ended
 	waking    bool
 	waiting   []*Create // the creates that are backing off
 	toLookUp  []*Create
@@ -49,6 +50,7 @@ func (l *lane) advance() {
 
 func (l *lane) window(now time.Time) int {
 	switch free := l.out + leastWindow - l.load.out; {
+	case l.delay.slowAnyway(now):
 	case l.load.surging(now):
 		return max(2, free, int(l.placed.over(now, l.load.target())))
 	case l.load.rising() && now.Sub(l.load.placedAt) < patience/4: // half a second of arrivals; no limit in a stall

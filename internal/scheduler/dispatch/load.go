@@ -7,7 +7,7 @@ import (
 
 // Too many creates in flight make every one of them slow. But a stall, a slow disk or a slow link makes
 // them slow too, and then fewer would be no quicker. So creates are held back only in a surge: while more
-// are coming than the fleet has lately been seen to take.
+// are coming than the fleet has lately been seen to take. Even then, a lane that is slow anyway (delay.go) is left alone.
 //
 // In a surge, each lane has a window: the most creates that it may have out, which means offered and not yet answered. The
 // window is the number that the lane placed in the last target latency, so by Little's law each create then takes about
@@ -63,6 +63,11 @@ func (l *load) surging(now time.Time) bool {
 // once the sandboxes begin to exit.
 func (l *load) rising() bool {
 	return l.arrived.count > l.history.count/7+l.chance()
+}
+
+// light reports whether an offer that is sent now can be slow only for some other cause than the load.
+func (l *load) light(now time.Time) bool {
+	return l.out <= lightLoad || !l.surging(now) && !l.rising()
 }
 
 func (l *load) chance() float64 { return float64(fullOffer + 4*l.callSize) }

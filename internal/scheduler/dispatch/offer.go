@@ -17,12 +17,13 @@ const maxTries = 8
 // An offer is one call to a worker.
 type offer struct {
 	*placement.Offer
-	search *placement.Search
-	open   []*Create // its creates, with nil for each that is decided or no longer wanted
-	sentAt time.Time
-	heard  bool // the worker has responded, so it is alive
-	hedged bool
-	over   bool // it has had its last response, or a bad one
+	search  *placement.Search
+	open    []*Create // its creates, with nil for each that is decided or no longer wanted
+	sentAt  time.Time
+	heard   bool // the worker has responded, so it is alive
+	hedged  bool
+	decided bool // one of its keys has a winner
+	over    bool // it has had its last response, or a bad one
 
 	cancel, stopTimer func()
 }
@@ -51,6 +52,7 @@ func (l *lane) offer(search *placement.Search, creates []*Create) {
 }
 
 func (l *lane) send(o *offer) {
+	light := l.load.light(l.world.Now())
 	for _, c := range o.open {
 		c.enter(offered)
 		c.Attempts, c.offers = c.Attempts+1, append(c.offers, o)
@@ -58,6 +60,7 @@ func (l *lane) send(o *offer) {
 	l.newest, o.sentAt, o.Linger = o, l.world.Now(), l.workers.Patience()/2
 	l.workers.Sent(o.sentAt)
 	l.decisions.Sent(o.sentAt)
+	l.delay.sent(o, light)
 	o.cancel = l.world.Offer(l.home, o.Offer, func(resp *nodev1.PlaceResponse, sent bool) { l.takeReply(o, resp, sent) })
 	o.stopTimer = l.world.After(l.workers.Patience(), func() { l.hedge(o) })
 }
@@ -80,6 +83,7 @@ func (l *lane) hedge(o *offer) {
 	}
 	if !slow || !l.throttle.Allow(now) {
 		o.stopTimer = l.world.After(max(retry.MinPatience, now.Sub(o.sentAt)/2), func() { l.hedge(o) })
+		l.advance() // the offer's age may have opened the window
 		return
 	}
 	o.hedged = true
@@ -120,6 +124,7 @@ func (l *lane) takeReply(o *offer, resp *nodev1.PlaceResponse, sent bool) {
 		o.open[i], c.offers = nil, slices.DeleteFunc(c.offers, func(other *offer) bool { return other == o })
 		switch {
 		case placed.GetWinner() != nil:
+			o.decided = true
 			l.notePlaced(o.sentAt, now)
 			c.Fresh = placed.Fresh
 			c.found(placed.Winner)
@@ -136,7 +141,9 @@ func (l *lane) takeReply(o *offer, resp *nodev1.PlaceResponse, sent bool) {
 			again = append(again, c)
 		}
 	}
-	if !o.over {
+	if o.over {
+		l.delay.ended(o, now)
+	} else {
 		o.cancelIfUnwanted()
 	}
 	l.tryAgain(o, resp, again)

@@ -34,6 +34,8 @@ type machine struct {
 	*world
 	cpu, card   *queue
 	pausedUntil time.Duration // its processes are, and not its kernel
+	// What it sends before lateUntil is late by lateBy.
+	lateBy, lateUntil time.Duration
 }
 
 func (w *world) newMachines(n int) (machines []*machine) {
@@ -124,6 +126,9 @@ func (p *process) transmit(to *machine, resendAfter time.Duration, arrived func(
 	if !sent {
 		resend()
 		return
+	}
+	if p.now < p.machine.lateUntil {
+		wait += p.machine.lateBy
 	}
 	p.after(wait+oneWay, func() {
 		if wait, received := to.carry(); !received {

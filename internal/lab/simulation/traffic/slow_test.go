@@ -32,6 +32,37 @@ func TestSlowIsNotBusy(t *testing.T) {
 	}
 }
 
+// See journal/bug-window-on-slow-links.md. A create takes five of these hops.
+func TestARiseOnSlowLinksIsNotAFlood(t *testing.T) {
+	for _, lateMs := range []int{50, 200, 500, 950} {
+		for _, perS := range []float64{40, 400} {
+			for _, lateAt := range []time.Duration{0, 3 * second, 9 * second, 10 * second, 11 * second, 14 * second} {
+				t.Run(fmt.Sprint(lateMs, "ms-from-", lateAt, "-at-", perS), func(t *testing.T) {
+					s := Scenario{Schedulers: 1, Cells: 1, Workers: []Group{{6, 4000}}, Hosts: 6, Lifetime: second}
+					s.Phases = []Phase{steady(10*second, perS, 1), steady(20*second, 3*perS, 1)}
+					check(t, s.with(Fault{WorkersLate, lateAt, 20 * second, lateMs}), func(t *testing.T, o *Outcome) {
+						require.Equal(t, 1.0, accepted(o.Jobs))
+						require.Less(t, o.ToAnswer(99), time.Duration(5*lateMs)*ms+second)
+					})
+				})
+			}
+		}
+	}
+}
+
+// The window may open while the links are slow, but the flood that it lets in must not cause a lasting collapse.
+func TestAFloodOnSlowLinksDoesNotOutlastThem(t *testing.T) {
+	for _, lateMs := range []int{50, 200, 950} {
+		t.Run(fmt.Sprint(lateMs, "ms"), func(t *testing.T) {
+			s := oneMachine(steady(4*second, 1000, 100), steady(26*second, 2*bestRate, 100))
+			check(t, s.with(Fault{WorkersLate, 2 * second, 8 * second, lateMs}), func(t *testing.T, o *Outcome) {
+				require.Greater(t, o.StartedPerS(22*second, 30*second), 0.85*bestRate)
+				require.Less(t, o.Sent(22*second, 30*second).ToAnswer(99), 4*second)
+			})
+		})
+	}
+}
+
 // Bug 7.
 func TestAHedgeDoesNotMakeACreateNeedAFrozenLedger(t *testing.T) {
 	s := fleet(steady(3*second, 100, 1)).with(Fault{LedgerPaused, second, 5 * second, 0}, Fault{WitnessesPaused, 2 * second, 250 * ms, 0})

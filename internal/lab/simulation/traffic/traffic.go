@@ -9,6 +9,7 @@ package traffic
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/lab/simulation/timeline"
@@ -83,6 +84,7 @@ const (
 	LedgerPaused
 	WitnessMachinesPaused
 	SchedulersPaused
+	WorkersLate // all that the workers and witnesses send is Count milliseconds late
 )
 
 // warmUp is for the fleet to join and be seen. Times are counted from its end.
@@ -156,10 +158,22 @@ func (w *world) inject(f Fault) {
 			}
 		case WitnessesSlow:
 			w.cells[0].slowUntil = until
+		case WorkersLate:
+			for _, m := range w.workersMachines() {
+				m.lateBy, m.lateUntil = time.Duration(f.Count)*time.Millisecond, until
+			}
 		case LedgerPaused:
 			w.cells[0].ledger.pausedUntil = until
 		}
 	})
+}
+
+func (w *world) workersMachines() []*machine {
+	machines := slices.Clone(w.witnessMachines)
+	for _, h := range w.hosts {
+		machines = append(machines, h.machine)
+	}
+	return machines
 }
 
 func (w *world) Now() time.Time { return epoch.Add(w.now) }
