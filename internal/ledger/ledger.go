@@ -5,7 +5,6 @@ package ledger
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -70,6 +69,9 @@ type Log interface {
 	Barrier(ctx context.Context) error
 	Leader() (replica int, ok bool)
 	Generation() uint64
+	Founding() uint64
+	AskConsent(loss raftlog.Loss) (given bool)
+	Ready() error
 }
 
 type ledger struct {
@@ -229,10 +231,7 @@ func (l *ledger) append(ctx context.Context, commands []*ledgerv1.Command) error
 
 // ready returns nil if this replica counts towards its group's majority, so that another may be stopped.
 func (l *ledger) ready() error {
-	if _, ok := l.log.Leader(); !ok {
-		return errors.New("it has not caught up, or knows no leader")
-	}
-	return nil
+	return l.log.Ready()
 }
 
 func (l *ledger) leads() bool {
@@ -251,6 +250,7 @@ func (l *ledger) doChores(ctx context.Context) {
 			l.state.CaughtUp(l.env.Now())
 			l.mu.Unlock()
 		}
+		l.log.AskConsent(raftlog.Loss{})
 		leads := l.leads()
 		commands := peek(l, func(s *state.State) []*ledgerv1.Command { return s.Chores(l.env.Now(), leads, l.env.Uint64()) })
 		if len(commands) == 0 {

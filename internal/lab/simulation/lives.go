@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -16,6 +15,9 @@ import (
 
 // deafVotesFor is how long a witness that cannot reach its ledger may go on deciding keys in the last life.
 const deafVotesFor = 65 * time.Second
+
+// consentEvery is how often the operator looks for a loss to accept.
+const consentEvery = 100 * time.Millisecond
 
 // swapCollectors restarts two cells' collectors, each at the other's address.
 func (w *world) swapCollectors() {
@@ -59,8 +61,17 @@ func (w *world) acceptLoss() {
 	old := c.backups[len(c.backups)-1].PowerLoss()
 	c.loseDisks("loss accepted")
 	c.machines[0].disk = old
-	_, err := old.Create(ledgerDir + "/accept-loss")
-	must(errors.Join(err, old.SyncDir(ledgerDir)))
+}
+
+// consent renames any loss-found on the cell's ledger disks, as an operator would, until a new life begins.
+func (c *cell) consent() {
+	if c.life != 0 {
+		return
+	}
+	for _, m := range c.machines {
+		m.disk.Rename(ledgerDir+"/loss-found", ledgerDir+"/accept-loss")
+	}
+	c.schedule(consentEvery, c.consent)
 }
 
 // loseDisks restarts a cell's whole ledger on empty disks.
@@ -78,6 +89,7 @@ func (c *cell) loseDisks(how string) {
 	c.endReplay()
 	c.life, c.oldDiskAtBase, c.replaying, c.kept = 0, 0, true, 0
 	c.losses++
+	c.schedule(consentEvery, c.consent)
 }
 
 func (c *cell) noteReplayed(entries int) {

@@ -66,6 +66,20 @@ func (r *replica) edit(path string, change func(content []byte)) {
 	require.NoError(r.t, os.WriteFile(path, content, 0o600))
 }
 
+// files returns the content of each file that has any, by its path.
+func (r *replica) files() map[string]string {
+	files := map[string]string{}
+	logs, _ := filepath.Glob(filepath.Join(r.cfg.Dir, "log", "*"))
+	for _, path := range append(logs, r.checkpoints()...) {
+		content, err := os.ReadFile(path)
+		require.NoError(r.t, err)
+		if len(bytes.Trim(content, "\x00")) > 0 {
+			files[path] = string(content)
+		}
+	}
+	return files
+}
+
 func garbleFiller(content []byte) {
 	copy(content, bytes.ReplaceAll(content, []byte(filler[:6]), []byte("fiLler")))
 }
@@ -159,11 +173,17 @@ func TestTwoEmptyDisksNeedAnOperator(t *testing.T) {
 	g.load.requireStalled()
 	consent := filepath.Join(survivor.cfg.Dir, "accept-loss")
 	require.NoError(t, os.WriteFile(consent, nil, 0o600))
+	survivor.awaitLog("accept-loss is ignored")
+	g.load.requireStalled()
+	require.NoError(t, os.Rename(filepath.Join(survivor.cfg.Dir, "loss-found"), consent))
 	g.verify() // the survivor led, so it has everything
-	require.NoFileExists(t, consent)
+	await(t, "the files to be removed", func() bool {
+		left, _ := filepath.Glob(filepath.Join(survivor.cfg.Dir, "..", "*", "*loss*"))
+		return len(left) == 0
+	})
 }
 
-// A disk from an earlier group of the same name has a longer log, which must not count.
+// A disk from an earlier group of the same name has a longer log, which must neither count nor be overwritten.
 func TestDiskOfAnEarlierGroup(t *testing.T) {
 	t.Parallel()
 	g := startGroup(t, 3)
@@ -175,7 +195,15 @@ func TestDiskOfAnEarlierGroup(t *testing.T) {
 	g.run(typicalEntryBytes)
 	each(g.replicas, (*replica).kill)
 	putBack()
+	foreign := g.replicas[0]
+	before := foreign.files()
 	each(g.replicas, (*replica).start)
+	foreign.awaitLog("wrong ledger directory")
+	g.load.awaitMore(20)
+	foreign.kill()
+	require.Equal(t, before, foreign.files())
+	foreign.wipe()
+	foreign.start()
 	g.verify()
 }
 

@@ -35,6 +35,9 @@ var ErrNoLeader = core.ErrNoLeader
 // Machine is the state that the log builds.
 type Machine = core.Machine
 
+// A Loss is what an operator is asked to accept.
+type Loss = core.Loss
+
 // Config describes one replica of a group.
 type Config struct {
 	Dir     string
@@ -194,11 +197,31 @@ func (l *Log) Leader() (leader int, ok bool) {
 	return leader, ok
 }
 
-// Generation grows when the group is founded anew, or goes on after an accepted loss. It is zero
-// until the replica has caught up.
+// Generation is one more than the number of losses that the group has accepted since its founding.
+// It is zero until the replica has caught up.
 func (l *Log) Generation() (generation uint64) {
 	l.with(func(r *core.Replica) { generation = r.Generation() })
 	return generation
+}
+
+// Founding returns the ID of the group's founding. It is zero until the replica has caught up.
+func (l *Log) Founding() (id uint64) {
+	l.with(func(r *core.Replica) { id = r.Founding() })
+	return id
+}
+
+// AskConsent says which loss the Machine has found, if any, and reports whether this replica's operator
+// has accepted it. It does not wait. The zero Loss removes the files of the last one.
+func (l *Log) AskConsent(loss Loss) (given bool) {
+	l.with(func(r *core.Replica) { given = r.AskConsent(loss) })
+	return given
+}
+
+// Ready returns nil if the replica counts towards its group's majority, and otherwise says why it does not.
+func (l *Log) Ready() error {
+	err := core.ErrCatchingUp
+	l.with(func(r *core.Replica) { err = r.Ready() })
+	return err
 }
 
 // Describe returns what it takes to explain a stall.

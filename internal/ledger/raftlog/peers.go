@@ -91,7 +91,7 @@ func (l *Log) sendTo(ctx context.Context, peer int, on core.Connection) (bool, e
 	ended, connected := make(chan error, 1), time.Now()
 	go func() { ended <- stream.RecvMsg(new(apiv1.Empty)) }()
 	compress := newCompressor()
-	err = stream.Send(&ledgerv1.Delivery{From: uint32(l.cfg.Self), To: l.replicaCfg.Identity(peer)})
+	err = stream.Send(&ledgerv1.Delivery{From: uint32(l.cfg.Self), To: l.replicaCfg.Identity(peer) + core.FormatSuffix})
 	for outbox := l.outboxes[peer][on]; err == nil; {
 		var next queued
 		select {
@@ -122,7 +122,7 @@ type receiver struct {
 
 func (r receiver) Deliver(stream grpc.ClientStreamingServer[ledgerv1.Delivery, apiv1.Empty]) error {
 	first, err := stream.Recv()
-	if own := r.log.replicaCfg.Identity(r.log.cfg.Self); err == nil && first.To != own {
+	if own := r.log.replicaCfg.Identity(r.log.cfg.Self) + core.FormatSuffix; err == nil && first.To != own {
 		return apiv1.Errorf(apiv1.Error_conflict, "wrong ledger group: it is %s, not %.200s", own, first.To)
 	}
 	if err != nil {

@@ -64,6 +64,18 @@ func (d *Disk) Edit(path string, edit func(content []byte) []byte) {
 	*d.names[path] = *storedInode(edit(d.names[path].cached))
 }
 
+// Rename moves a file as an operator would, and reports whether it was there.
+func (d *Disk) Rename(from, to string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	node := d.names[from]
+	if node != nil {
+		d.names[to] = node
+		delete(d.names, from)
+	}
+	return node != nil
+}
+
 func storedInode(content []byte) *inode {
 	return &inode{cached: bytes.Clone(content), stored: bytes.Clone(content), dirtyFrom: len(content)}
 }

@@ -198,9 +198,13 @@ type Pulse struct {
 	// It has not started Raft yet.
 	Joining bool `protobuf:"varint,11,opt,name=joining,proto3" json:"joining,omitempty"`
 	// Its disk is empty or damaged.
-	Blank       bool `protobuf:"varint,12,opt,name=blank,proto3" json:"blank,omitempty"`
-	Damaged     bool `protobuf:"varint,13,opt,name=damaged,proto3" json:"damaged,omitempty"`
-	AcceptsLoss bool `protobuf:"varint,14,opt,name=accepts_loss,json=acceptsLoss,proto3" json:"accepts_loss,omitempty"`
+	Blank   bool `protobuf:"varint,12,opt,name=blank,proto3" json:"blank,omitempty"`
+	Damaged bool `protobuf:"varint,13,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// The name of the loss that its operator has accepted.
+	AcceptedLoss string `protobuf:"bytes,20,opt,name=accepted_loss,json=acceptedLoss,proto3" json:"accepted_loss,omitempty"`
+	// The ID of its log's founding, and whether it knows that to be committed.
+	Founding uint64 `protobuf:"fixed64,21,opt,name=founding,proto3" json:"founding,omitempty"`
+	Bound    bool   `protobuf:"varint,22,opt,name=bound,proto3" json:"bound,omitempty"`
 	// An entry that it, as the leader, has committed since it heard that the receiver's echo_boot is joining.
 	Proof *Position `protobuf:"bytes,15,opt,name=proof,proto3" json:"proof,omitempty"`
 	// Its wall clock when this run began, in seconds since 1970.
@@ -351,9 +355,23 @@ func (x *Pulse) GetDamaged() bool {
 	return false
 }
 
-func (x *Pulse) GetAcceptsLoss() bool {
+func (x *Pulse) GetAcceptedLoss() string {
 	if x != nil {
-		return x.AcceptsLoss
+		return x.AcceptedLoss
+	}
+	return ""
+}
+
+func (x *Pulse) GetFounding() uint64 {
+	if x != nil {
+		return x.Founding
+	}
+	return 0
+}
+
+func (x *Pulse) GetBound() bool {
+	if x != nil {
+		return x.Bound
 	}
 	return false
 }
@@ -613,6 +631,7 @@ type CheckpointFile struct {
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Position      *Position              `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Founding      uint64                 `protobuf:"fixed64,4,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +683,13 @@ func (x *CheckpointFile) GetPosition() *Position {
 func (x *CheckpointFile) GetBytes() int64 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *CheckpointFile) GetFounding() uint64 {
+	if x != nil {
+		return x.Founding
 	}
 	return 0
 }
@@ -794,7 +820,9 @@ type Record struct {
 	Owner      string          `protobuf:"bytes,6,opt,name=owner,proto3" json:"owner,omitempty"`
 	Checkpoint *CheckpointFile `protobuf:"bytes,7,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// The entries of all earlier records are dropped.
-	Restart       bool `protobuf:"varint,8,opt,name=restart,proto3" json:"restart,omitempty"`
+	Restart bool `protobuf:"varint,8,opt,name=restart,proto3" json:"restart,omitempty"`
+	// Set once the founding binds the replica. Every record has it, so that a damaged log still says whose it is.
+	Founding      uint64 `protobuf:"fixed64,9,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -885,6 +913,13 @@ func (x *Record) GetRestart() bool {
 	return false
 }
 
+func (x *Record) GetFounding() uint64 {
+	if x != nil {
+		return x.Founding
+	}
+	return 0
+}
+
 var File_ledger_v1_replica_proto protoreflect.FileDescriptor
 
 const file_ledger_v1_replica_proto_rawDesc = "" +
@@ -902,7 +937,7 @@ const file_ledger_v1_replica_proto_rawDesc = "" +
 	"\rchunk_request\x18\x06 \x01(\v2 .swarmbox.ledger.v1.ChunkRequestR\fchunkRequest\x12<\n" +
 	"\n" +
 	"log_answer\x18\a \x01(\v2\x1d.swarmbox.ledger.v1.LogAnswerR\tlogAnswer\x12/\n" +
-	"\x05chunk\x18\b \x01(\v2\x19.swarmbox.ledger.v1.ChunkR\x05chunk\"\xe1\x04\n" +
+	"\x05chunk\x18\b \x01(\v2\x19.swarmbox.ledger.v1.ChunkR\x05chunk\"\x9b\x05\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\asent_us\x18\x02 \x01(\x03R\x06sentUs\x12\x1b\n" +
@@ -922,10 +957,12 @@ const file_ledger_v1_replica_proto_rawDesc = "" +
 	" \x01(\bR\rcheckpointing\x12\x18\n" +
 	"\ajoining\x18\v \x01(\bR\ajoining\x12\x14\n" +
 	"\x05blank\x18\f \x01(\bR\x05blank\x12\x18\n" +
-	"\adamaged\x18\r \x01(\bR\adamaged\x12!\n" +
-	"\faccepts_loss\x18\x0e \x01(\bR\vacceptsLoss\x122\n" +
+	"\adamaged\x18\r \x01(\bR\adamaged\x12#\n" +
+	"\raccepted_loss\x18\x14 \x01(\tR\facceptedLoss\x12\x1a\n" +
+	"\bfounding\x18\x15 \x01(\x06R\bfounding\x12\x14\n" +
+	"\x05bound\x18\x16 \x01(\bR\x05bound\x122\n" +
 	"\x05proof\x18\x0f \x01(\v2\x1c.swarmbox.ledger.v1.PositionR\x05proof\x12\x19\n" +
-	"\bopened_s\x18\x13 \x01(\x03R\aopenedS\"4\n" +
+	"\bopened_s\x18\x13 \x01(\x03R\aopenedSJ\x04\b\x0e\x10\x0f\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"2\n" +
@@ -943,18 +980,19 @@ const file_ledger_v1_replica_proto_rawDesc = "" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12B\n" +
 	"\n" +
 	"checkpoint\x18\x05 \x01(\v2\".swarmbox.ledger.v1.CheckpointFileR\n" +
-	"checkpoint\"p\n" +
+	"checkpoint\"\x8c\x01\n" +
 	"\x0eCheckpointFile\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x128\n" +
 	"\bposition\x18\x02 \x01(\v2\x1c.swarmbox.ledger.v1.PositionR\bposition\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\":\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x1a\n" +
+	"\bfounding\x18\x04 \x01(\x06R\bfounding\":\n" +
 	"\fChunkRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x06R\x04file\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\"G\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x06R\x04file\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x95\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xb1\x02\n" +
 	"\x06Record\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -966,7 +1004,8 @@ const file_ledger_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\a \x01(\v2\".swarmbox.ledger.v1.CheckpointFileR\n" +
 	"checkpoint\x12\x18\n" +
-	"\arestart\x18\b \x01(\bR\arestart2H\n" +
+	"\arestart\x18\b \x01(\bR\arestart\x12\x1a\n" +
+	"\bfounding\x18\t \x01(\x06R\bfounding2H\n" +
 	"\aReplica\x12=\n" +
 	"\aDeliver\x12\x1c.swarmbox.ledger.v1.Delivery\x1a\x12.swarmbox.v1.Empty(\x01B7Z5github.com/swarmbox/swarmbox/proto/ledger/v1;ledgerv1b\x06proto3"
 

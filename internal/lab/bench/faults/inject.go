@@ -111,7 +111,9 @@ func (r *Rig) arm(ctx context.Context, f workload.Fault, victims []*target) (do 
 	case workload.TakeOver:
 		return func() (undo, error) { return atOnce(victims, r.takeOver) }, nil
 	case workload.AcceptLoss:
-		return armAcceptLoss(victims)
+		return armAcceptLoss(ctx, victims)
+	case workload.Rebuild:
+		return func() (undo, error) { return loseDisks(ctx, victims, (*target).wipe) }, nil
 	case workload.AcceptKeyLoss:
 		return func() (undo, error) { return r.acceptKeyLoss(ctx, *f.Cell, victims) }, nil
 	}
@@ -139,7 +141,7 @@ func onTarget(f workload.Fault, t *target, restore func() error) (undo, error) {
 		return t.losePower()
 	case workload.LoseIndex:
 		return t.loseIndex()
-	case workload.WipeDisk, workload.Rebuild:
+	case workload.WipeDisk:
 		return t.kill(t.wipe)
 	case workload.OldDisk:
 		return t.kill(restore)

@@ -17,26 +17,47 @@ import (
 
 const (
 	repairTimeout    = 30 * time.Second
+	lookForLossEvery = 50 * time.Millisecond
 	retryRepairAfter = 250 * time.Millisecond
 )
 
 // armAcceptLoss copies the disk that is to survive, as it is now.
-func armAcceptLoss(replicas []*target) (do func() (undo, error), err error) {
+func armAcceptLoss(ctx context.Context, replicas []*target) (do func() (undo, error), err error) {
 	survivor := replicas[0]
 	restore, err := survivor.snapshot()
 	if err != nil {
 		return nil, err
 	}
 	return func() (undo, error) {
-		return atOnce(replicas, func(t *target) (undo, error) {
-			if t != survivor {
-				return t.kill(t.wipe)
+		return loseDisks(ctx, replicas, func(t *target) error {
+			if t == survivor {
+				return restore()
 			}
-			return t.kill(func() error {
-				return errors.Join(restore(), os.WriteFile(filepath.Join(t.dir, "accept-loss"), nil, 0o600))
-			})
+			return t.wipe()
 		})
 	}, nil
+}
+
+// loseDisks stops a cell's replicas and spoils their disks. Its undo starts them, and consents to one loss.
+func loseDisks(ctx context.Context, replicas []*target, spoil func(*target) error) (undo, error) {
+	restart, err := atOnce(replicas, func(t *target) (undo, error) { return t.kill(func() error { return spoil(t) }) })
+	return func() error {
+		go consent(ctx, replicas) // beside the run, so that the wait for it counts against the cell
+		return restart()
+	}, err
+}
+
+// consent renames the first loss-found that a replica writes.
+func consent(ctx context.Context, replicas []*target) {
+	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
+	defer cancel()
+	for range ctxtime.Ticks(ctx, lookForLossEvery) {
+		for _, t := range replicas {
+			if os.Rename(filepath.Join(t.dir, "loss-found"), filepath.Join(t.dir, "accept-loss")) == nil {
+				return
+			}
+		}
+	}
 }
 
 func (r *Rig) acceptKeyLoss(ctx context.Context, cell int, witnesses []*target) (undo, error) {

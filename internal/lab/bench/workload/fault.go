@@ -70,7 +70,7 @@ const (
 	TakeOver = "take_over"
 
 	// These are losses, each with its repair from docs/operations.md. Rebuild wipes all of a cell's ledger
-	// nodes. AcceptLoss wipes all but one, which gets its disk of Amount s earlier and the file accept-loss.
+	// nodes. AcceptLoss wipes all but one, which gets its disk of Amount s earlier. Both then consent to the loss.
 	// AcceptKeyLoss wipes a cell's witnesses, and runs that command once they are back.
 	Rebuild       = "rebuild"
 	AcceptLoss    = "accept_loss"

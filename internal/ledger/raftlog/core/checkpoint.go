@@ -81,7 +81,7 @@ func (r *Replica) checkpointDue() bool {
 		return false
 	}
 	for _, p := range r.peers {
-		if r.heardWithin(outOfTouchAfter)(p) && (p.pulse.Checkpointing || r.canUse(p.pulse.Checkpoint)) {
+		if r.heardWithin(outOfTouchAfter)(p) && !p.foreign && (p.pulse.Checkpointing || r.canUse(p.pulse.Checkpoint)) {
 			return false
 		}
 	}
@@ -91,7 +91,7 @@ func (r *Replica) checkpointDue() bool {
 // canUse reports whether a peer's checkpoint would shorten this replica's log.
 func (r *Replica) canUse(file *ledgerv1.CheckpointFile) bool {
 	at := positionOf(file.GetPosition())
-	return at.index > r.checkpoint.GetPosition().GetIndex() && at.index <= r.requests.applied && r.log.holds(at)
+	return file.GetFounding() == r.founding.id && at.index > r.checkpoint.GetPosition().GetIndex() && at.index <= r.requests.applied && r.log.holds(at)
 }
 
 func (r *Replica) takeCheckpoint() {
@@ -104,7 +104,7 @@ func (r *Replica) takeCheckpoint() {
 			return
 		}
 		stalled := r.now() - began
-		file := &ledgerv1.CheckpointFile{Id: r.cfg.Random.Uint64() | 1, Position: at.proto(), Bytes: int64(len(snapshot))}
+		file := &ledgerv1.CheckpointFile{Id: r.cfg.Random.Uint64() | 1, Position: at.proto(), Bytes: int64(len(snapshot)), Founding: r.founding.id}
 		r.fetch(&transfer{file: file, snapshot: snapshot, then: func() {
 			r.cfg.Logger.Debug("wrote a checkpoint", "index", at.index, "bytes", file.Bytes, "stalled", stalled, "took", r.now()-began)
 			r.adopt(file)

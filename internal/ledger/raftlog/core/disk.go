@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -63,11 +64,12 @@ func (r *Replica) readDisk() (err error) {
 	if err != nil {
 		return err
 	}
-	if slices.Contains(names, etcdDir) {
+	owner, sameFormat := strings.CutSuffix(found.owner, FormatSuffix)
+	if slices.Contains(names, etcdDir) || owner != "" && !sameFormat {
 		return fmt.Errorf("%s was written by an earlier version, whose log this one cannot read: see CHANGELOG.md", r.cfg.Dir)
 	}
-	if own := r.cfg.Identity(r.cfg.Self); found.owner != "" && found.owner != own {
-		return fmt.Errorf("wrong ledger group: %s belongs to %s, but this is %s", r.cfg.Dir, found.owner, own)
+	if own := r.cfg.Identity(r.cfg.Self); owner != "" && owner != own {
+		return fmt.Errorf("wrong ledger group: %s belongs to %s, but this is %s", r.cfg.Dir, owner, own)
 	}
 	log, damage := found.tail()
 	if r.disk.wal.Damaged() {
@@ -90,6 +92,10 @@ func (r *Replica) readDisk() (err error) {
 	case !r.disk.blank:
 		r.log, r.checkpoint, r.term = log, found.checkpoint, found.term
 		r.commit = min(max(found.commit, log.start.index), log.last().index)
+		r.founding = findFounding(r.checkpoint, r.log, r.commit)
+	}
+	if found.founding != 0 {
+		r.founding = founding{found.founding, true}
 	}
 	return nil
 }
@@ -100,6 +106,7 @@ type recovery struct {
 	unreadable   error
 	owner        string
 	term, commit uint64
+	founding     uint64
 	checkpoint   *ledgerv1.CheckpointFile
 	// The term of its start is unknown, since the oldest records have been trimmed.
 	log tail
@@ -112,7 +119,7 @@ func (c *recovery) replay(encoded []byte) {
 		c.unreadable = err
 		return
 	}
-	c.term, c.commit = record.Term, record.Commit
+	c.term, c.commit, c.founding = record.Term, record.Commit, record.Founding
 	if record.Owner != "" {
 		c.owner, c.checkpoint = record.Owner, record.Checkpoint
 	}
@@ -159,7 +166,11 @@ func (r *Replica) store(m *raftpb.Message) {
 		record.FirstIndex, record.Entries = m.Entries[0].GetIndex(), encodeEntries(m.Entries)
 		r.log.replaceAfter(record.FirstIndex-1, m.Entries)
 	}
-	if voted || record.Restart || record.FirstIndex > 0 { // a new commit index alone goes with the next record
+	wasBound := r.founding.bound
+	if !wasBound {
+		r.founding = findFounding(r.checkpoint, r.log, r.commit)
+	}
+	if voted || wasBound != r.founding.bound || record.Restart || record.FirstIndex > 0 { // a new commit index alone goes with the next record
 		record.Term, record.Vote, record.Commit = r.term, r.vote, r.commit
 		r.write(record)
 	}
@@ -177,7 +188,7 @@ func (r *Replica) store(m *raftpb.Message) {
 func (r *Replica) checkpointRecord(file *ledgerv1.CheckpointFile, restart bool) *ledgerv1.Record {
 	return &ledgerv1.Record{
 		Term: r.term, Vote: r.vote, Commit: r.commit,
-		Owner: r.cfg.Identity(r.cfg.Self), Checkpoint: file, Restart: restart,
+		Owner: r.cfg.Identity(r.cfg.Self) + FormatSuffix, Checkpoint: file, Restart: restart,
 	}
 }
 
@@ -185,6 +196,9 @@ func (r *Replica) write(record *ledgerv1.Record) {
 	d := &r.disk
 	if record.Restart {
 		d.marks = []mark{{0, d.wal.Rotate()}}
+	}
+	if r.founding.bound {
+		record.Founding = r.founding.id
 	}
 	encoded, _ := record.MarshalVT() // it cannot fail
 	at := d.wal.Append(encoded)

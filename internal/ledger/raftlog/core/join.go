@@ -1,9 +1,9 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"math"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -20,25 +20,17 @@ import (
 //
 // The copy replaces the replica's own log in one write.
 const (
-	// acceptLossFile is made by an operator, to go on from this disk after most of the others are gone.
-	acceptLossFile = "accept-loss"
-	consentEvery   = 250 * time.Millisecond
-
-	// The bits of a term above these are the group's generation.
-	generationShift = 24
+	// A term has three parts. The highest is the clock at the founding or at the last accepted loss, in
+	// seconds. The next counts the accepted losses. The lowest counts elections.
+	clockShift, lossesShift = 32, 22
 )
+
+func lossesOf(term uint64) uint64 { return term % (1 << clockShift) >> lossesShift }
 
 type join struct {
 	waitingFor error
 	copy       *logCopy // nil until there is a source
 	installing bool
-	consent    consent
-}
-
-// consent is whether the operator's file is there.
-type consent struct {
-	given, looking bool
-	lookedAt       time.Duration
 }
 
 // source says where a starting replica takes its log from.
@@ -46,6 +38,8 @@ type source struct {
 	replica int
 	atLeast position // the copy is whole once it reaches this
 	term    uint64   // the latest in which this replica can have voted
+	// founding is the ID in that log, if it has one.
+	founding uint64
 }
 
 // A logCopy begins as the replica's own log, and becomes the source's.
@@ -61,13 +55,13 @@ type logCopy struct {
 	askedAt time.Duration // zero if it is to ask now
 }
 
-// Generation is the same on all replicas that have one leader. It is greater for a group that was
-// founded later, or that has gone on from a loss of entries. It is zero until the replica has caught up.
+// Generation is one more than the number of losses that the group has accepted since its founding.
+// It is zero until the replica has caught up.
 func (r *Replica) Generation() uint64 {
 	if !r.requests.caughtUp {
 		return 0
 	}
-	return r.term >> generationShift
+	return 1 + lossesOf(r.term)
 }
 
 func (r *Replica) advanceJoin() {
@@ -77,7 +71,7 @@ func (r *Replica) advanceJoin() {
 	}
 	from, err := r.findSource()
 	j.waitingFor = err
-	if j.copy != nil && (err != nil || j.copy.from.replica != from.replica) {
+	if j.copy != nil && (err != nil || j.copy.from.replica != from.replica || j.copy.from.founding != from.founding) {
 		j.copy = nil
 		r.endTransfer()
 	}
@@ -88,6 +82,9 @@ func (r *Replica) advanceJoin() {
 		j.copy = &logCopy{
 			log: tail{r.log.start, slices.Clip(r.log.entries)}, checkpoint: r.checkpoint, commit: r.commit,
 			restart: r.disk.blank, keptUpTo: r.log.last().index, request: r.cfg.Random.Uint64(),
+		}
+		if r.founding.id != from.founding { // its own log has no request, and equal positions would prove nothing
+			j.copy = &logCopy{restart: true, request: j.copy.request}
 		}
 	}
 	c := j.copy
@@ -110,8 +107,10 @@ func (r *Replica) findSource() (source, error) {
 		switch proof := positionOf(p.pulse.GetProof()); {
 		case p.pulse.GetEchoBoot() != r.boot || !r.heardWithin(outOfTouchAfter)(p):
 			missing = p.replica
-		case proof.compare(proven.atLeast) > 0:
-			proven = source{p.replica, proof, max(p.pulse.Term, r.term)}
+		case p.foreign && p.pulse.Leads:
+			return source{}, errForeign(r.founding, p.replica, p.pulse)
+		case proof.compare(proven.atLeast) > 0 && r.founding.follows(foundingOf(p.pulse)):
+			proven = source{p.replica, proof, max(p.pulse.Term, r.term), p.pulse.Founding}
 		}
 		all[p.replica] = p.pulse
 	}
@@ -125,47 +124,107 @@ func (r *Replica) findSource() (source, error) {
 	return choose(all, r.cfg.Self)
 }
 
-// choose picks the most advanced log of a group that has no leader.
-func choose(all []*ledgerv1.Pulse, self int) (source, error) {
-	best, blanks, damaged, acceptsLoss := source{replica: self, atLeast: positionOf(all[self].Last)}, 0, false, false
+func errForeign(own founding, replica int, p *ledgerv1.Pulse) error {
+	return fmt.Errorf("wrong ledger directory: this one is of founding %016x, and that of replica %d is of founding %016x. "+
+		"Neither will be changed. Put the right directory back, or empty the wrong one", own.id, replica, p.Founding)
+}
+
+// choose picks the most advanced log of a group that has no leader. A replica that no founding
+// binds follows the first of its peers' foundings that can go on.
+func choose(all []*ledgerv1.Pulse, self int) (best source, err error) {
+	if own := foundingOf(all[self]); own.bound || !slices.ContainsFunc(all, (*ledgerv1.Pulse).GetBound) {
+		return chooseWithin(own, all, self)
+	}
+	for _, p := range all {
+		if p.Bound {
+			best, err = chooseWithin(foundingOf(p), all, self)
+			if err == nil {
+				return best, nil
+			}
+		}
+	}
+	if foundings := boundFoundings(all); len(foundings) > 1 {
+		// Each of those replicas asks for its own consent. This one cannot say which is right.
+		err = fmt.Errorf("its peers' directories are of different foundings: %016x", foundings)
+	}
+	return source{}, err
+}
+
+func boundFoundings(all []*ledgerv1.Pulse) (ids []uint64) {
+	for _, p := range all {
+		if p.Bound && !slices.Contains(ids, p.Founding) {
+			ids = append(ids, p.Founding)
+		}
+	}
+	return ids
+}
+
+// chooseWithin counts a disk whose log lacks the founding as empty.
+func chooseWithin(f founding, all []*ledgerv1.Pulse, self int) (source, error) {
+	best, blanks, damaged := source{replica: self}, 0, false
+	var foreign []int
 	var openedS int64
 	for replica, p := range all {
+		if f.foreignTo(foundingOf(p)) {
+			foreign = append(foreign, replica)
+			continue
+		}
 		if p.Leads {
 			// It may be about to commit an entry that only it has, counting an acknowledgement that this disk has
 			// forgotten.
 			return source{}, fmt.Errorf("replica %d has yet to show that it still leads", replica)
 		}
-		if last := positionOf(p.Last); last.compare(best.atLeast) > 0 {
-			best.replica, best.atLeast = replica, last
-		}
-		if p.Blank {
+		last, usable := positionOf(p.Last), !p.Blank && f.follows(foundingOf(p))
+		if !usable {
 			blanks++
+		} else if order := last.compare(best.atLeast); order > 0 || order == 0 && replica == self {
+			best.replica, best.atLeast, best.founding = replica, last, p.Founding
 		}
-		openedS = max(openedS, p.OpenedS)
-		best.term, damaged, acceptsLoss = max(best.term, p.Term), damaged || p.Damaged, acceptsLoss || p.AcceptsLoss
+		openedS, best.term, damaged = max(openedS, p.OpenedS), max(best.term, p.Term), damaged || p.Damaged
 	}
+	if len(foreign) > len(all)/2 {
+		return source{}, errForeign(f, foreign[0], all[foreign[0]])
+	}
+	blanks += len(foreign)
 	isNew := best.atLeast.index == 0 && !damaged
 	lost := blanks > len(all)/2 && !isNew
-	if lost && !acceptsLoss {
-		return source{}, fmt.Errorf("%d of %d disks are empty or damaged, so committed entries may be gone: "+
-			"bring one back, or accept that by creating the file %q in the directory of replica %d",
-			blanks, len(all), acceptLossFile, best.replica)
+	if lost {
+		loss := lossOfDisks(cmp.Or(best.founding, f.id), best, blanks, len(all))
+		if !slices.ContainsFunc(all, func(p *ledgerv1.Pulse) bool { return p.AcceptedLoss == loss.Name }) {
+			return source{}, loss
+		}
 	}
-	if best.term == 0 || lost {
-		// The clock puts a new group's terms above those of any earlier group of this name, so that a
-		// disk left over from that one is merely old. Every replica must choose the same generation, or
-		// the cell would begin two lives. So it depends on nothing that changes as the others join.
-		generation := max(uint64(openedS), best.atLeast.term>>generationShift+1)
-		best.term = max(best.term, generation<<generationShift)
+	if best.term == 0 || lost || lossesOf(best.term) < lossesOf(best.atLeast.term) {
+		// The clock puts the new terms above those on the disks that were given up, so that one which
+		// comes back is merely old. Replicas may read different clocks. They all count the same losses,
+		// from the log that is kept, so the cell begins one life.
+		clock, losses := max(uint64(openedS), best.term>>clockShift+1), lossesOf(best.atLeast.term)
+		if lost {
+			losses++
+		}
+		best.term = clock<<clockShift + losses<<lossesShift
 	}
 	return best, nil
+}
+
+// lossOfDisks is named for the log that would be kept.
+func lossOfDisks(founding uint64, kept source, blanks, disks int) Loss {
+	cost := fmt.Sprintf("all that followed entry %d, the last of replica %d,", kept.atLeast.index, kept.replica)
+	if kept.atLeast.index == 0 {
+		cost = "the whole log"
+	}
+	return Loss{
+		Name: fmt.Sprintf("disks-%016x-%x-%d", founding, kept.atLeast.term, kept.atLeast.index),
+		Cost: fmt.Sprintf("%d of %d disks are empty or damaged, or of another founding than %016x, so committed entries may be gone. "+
+			"Bring a disk back if you can. Otherwise %s is given up, and the cell's running sandboxes are lost", blanks, disks, founding, cost),
+	}
 }
 
 // proveLead commits an empty entry for each peer that is joining. That takes a majority of the others,
 // and comes after all that the peer ever acknowledged.
 func (r *Replica) proveLead() {
 	for _, p := range r.peers {
-		if r.leads() && p.pulse.GetJoining() && p.proof.term != r.term && r.node.Propose(nil) == nil {
+		if r.leads() && p.pulse.GetJoining() && !p.foreign && p.proof.term != r.term && r.node.Propose(nil) == nil {
 			r.handleReady()
 			p.proof = r.log.last()
 		}
@@ -177,6 +236,9 @@ func (r *Replica) proven(p *peer) bool {
 }
 
 func (r *Replica) serveLog(p *peer, request *ledgerv1.LogRequest) {
+	if !foundingOf(p.pulse).follows(r.founding) {
+		return
+	}
 	answer := &ledgerv1.LogAnswer{Number: request.Number, Commit: r.commit}
 	if i := slices.IndexFunc(request.After, func(p *ledgerv1.Position) bool { return r.log.holds(positionOf(p)) }); i >= 0 {
 		answer.After = request.After[i]
@@ -218,6 +280,10 @@ func (r *Replica) takeLog(answer *ledgerv1.LogAnswer) {
 // install starts Raft on the copy, once that is durable. It records a vote for itself, so that the
 // replica cannot repeat a vote in that term which its disk has forgotten.
 func (r *Replica) install(c *logCopy) {
+	// The source may not know that the founding is committed. A replica that does stays bound.
+	f := findFounding(c.checkpoint, c.log, c.commit)
+	f.bound = f.bound || r.founding == founding{f.id, true}
+	r.founding = f
 	record := r.checkpointRecord(c.checkpoint, c.restart)
 	record.Term, record.Vote, record.Commit = max(c.from.term, c.log.last().term), raftID(r.cfg.Self), c.commit
 	record.FirstIndex, record.Entries = c.keptUpTo+1, encodeEntries(c.log.between(c.keptUpTo, c.log.last().index, math.MaxUint64))
@@ -228,30 +294,8 @@ func (r *Replica) install(c *logCopy) {
 		// Damaged records go first, or the next start would distrust the whole disk.
 		r.host.Disk(func() { _ = r.disk.wal.Trim(obsolete) }, r.thenAdvance(func() {
 			r.log, r.checkpoint, r.term, r.vote, r.commit = c.log, c.checkpoint, record.Term, record.Vote, c.commit
-			r.join, r.disk.blank, r.disk.damage = join{consent: r.join.consent}, false, nil
+			r.join, r.disk.blank, r.disk.damage = join{}, false, nil
 			r.startRaft()
 		}))
 	})
-}
-
-// lookForConsent looks for the operator's file while there is no leader. It is meant for one loss, so
-// it is removed once there is one, before the replica serves.
-func (r *Replica) lookForConsent() {
-	c, spent := &r.join.consent, r.Lead != 0
-	if c.looking || spent && c.lookedAt == 0 || !spent && r.now()-c.lookedAt < consentEvery {
-		return
-	}
-	c.looking = true
-	var names []string
-	r.host.Disk(func() {
-		if spent {
-			_ = r.cfg.FS.Remove(filepath.Join(r.cfg.Dir, acceptLossFile)) // it is usually not there
-		}
-		names, _ = r.cfg.FS.List(r.cfg.Dir)
-	}, r.thenAdvance(func() {
-		*c = consent{given: slices.Contains(names, acceptLossFile), lookedAt: r.now()}
-		if spent && !c.given {
-			c.lookedAt = 0
-		}
-	}))
 }

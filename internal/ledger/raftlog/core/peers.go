@@ -33,6 +33,7 @@ type peer struct {
 	replica int
 	pulse   *ledgerv1.Pulse   // the latest, or nil
 	boots   []*ledgerv1.Pulse // the latest of each of its last runs, whose connections may outlast them
+	foreign bool              // another founding binds it
 	heardAt time.Duration
 	busyAt  time.Duration // when it last said that it was busy or joining
 
@@ -67,7 +68,7 @@ func (r *Replica) peer(replica int) *peer {
 }
 
 // running reports whether the peer, when last heard, took part in Raft.
-func (p *peer) running() bool { return p.pulse != nil && !p.pulse.Joining }
+func (p *peer) running() bool { return p.pulse != nil && !p.pulse.Joining && !p.foreign }
 
 // isNew is false for a copy of a pulse, and for one that a later one has overtaken.
 func (p *peer) isNew(pulse *ledgerv1.Pulse) bool {
@@ -88,7 +89,11 @@ func (r *Replica) hear(p *peer, pulse *ledgerv1.Pulse) {
 		p.proof, p.echo = position{}, 0
 		p.envelope()
 	}
-	p.pulse, p.heardAt = pulse, r.now()
+	foreign := r.founding.foreignTo(foundingOf(pulse))
+	if foreign && !p.foreign {
+		r.cfg.Logger.Error("a ledger replica takes no part", "reason", errForeign(r.founding, p.replica, pulse))
+	}
+	p.pulse, p.heardAt, p.foreign = pulse, r.now(), foreign
 	if pulse.Busy || pulse.Joining {
 		p.busyAt = p.heardAt
 	}
@@ -202,7 +207,8 @@ func (r *Replica) pulse() *ledgerv1.Pulse {
 		Boot: r.boot, OpenedS: r.opened.Unix(), RoundTripUs: r.roundTrip().Microseconds(), FetchedBytes: fetched,
 		Term: r.term, Last: r.log.last().proto(), Leads: r.leads(), Busy: r.busy(), Silent: silent,
 		Checkpoint: r.checkpoint, Checkpointing: r.takingCheckpoint(),
-		Joining: r.node == nil, Blank: r.disk.blank, Damaged: r.disk.damage != nil, AcceptsLoss: r.join.consent.given,
+		Joining: r.node == nil, Blank: r.disk.blank, Damaged: r.disk.damage != nil, AcceptedLoss: r.consent.accepted,
+		Founding: r.founding.id, Bound: r.founding.bound,
 	}
 }
 

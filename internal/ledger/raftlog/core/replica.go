@@ -75,6 +75,9 @@ func (c Config) Identity(replica int) string {
 	return fmt.Sprintf("replica %d of %q (%d replicas)", replica, c.Name, c.Replicas)
 }
 
+// FormatSuffix ends an identity on a disk or in a greeting. Versions up to 0.3 have none.
+const FormatSuffix = " in format 2"
+
 // A Replica is not safe for concurrent use. Its times are durations since it was opened.
 type Replica struct {
 	cfg    Config
@@ -87,11 +90,13 @@ type Replica struct {
 	log                tail
 	checkpoint         *ledgerv1.CheckpointFile // nil until there is one
 	term, vote, commit uint64
+	founding           founding
 
 	node *raft.RawNode // nil while it is joining
 	raft.SoftState
 
 	join        join
+	consent     consent
 	disk        disk
 	election    election
 	checkpoints checkpoints
@@ -184,7 +189,7 @@ func (r *Replica) Receive(from int, e *ledgerv1.Envelope) {
 	}
 	for _, encoded := range e.Raft {
 		m := new(raftpb.Message)
-		if r.node != nil && proto.Unmarshal(encoded, m) == nil && m.GetFrom() == raftID(from) {
+		if r.node != nil && proto.Unmarshal(encoded, m) == nil && m.GetFrom() == raftID(from) && r.mayHear(p, m) {
 			r.step(p, m)
 			r.handleReady()
 		}
@@ -210,7 +215,7 @@ func (r *Replica) step(from *peer, m *raftpb.Message) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		heed = !r.shunned(from) // or it would put off the election
 	case raftpb.MsgProp, raftpb.MsgReadIndex:
-		heed = r.leads() // a follower would pass it on, long after its sender had given up
+		heed = r.leads() && r.founding.bound // a follower would pass it on, long after its sender had given up
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		heed = r.heedCandidate(from, m)
 	case raftpb.MsgPreVoteResp:
@@ -231,6 +236,7 @@ func (r *Replica) advance() {
 		r.handleReady()
 		r.campaignIfDue()
 		r.handleReady()
+		r.found()
 		r.proveLead()
 		r.advanceRequests()
 		r.handleReady()
@@ -272,7 +278,7 @@ func (r *Replica) route(messages ...*raftpb.Message) {
 		switch {
 		case p == nil:
 			_ = r.node.Step(m) // its own acknowledgement, which a node that has stepped down has no use for
-		case !p.pulse.GetJoining():
+		case !p.pulse.GetJoining() && !p.foreign:
 			r.queue(p, m)
 		}
 	}

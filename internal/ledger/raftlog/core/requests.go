@@ -80,7 +80,7 @@ func (r *Replica) serve(q *request) {
 
 // current reports whether the replica can follow the log as it grows.
 func (r *Replica) current() bool {
-	return r.requests.caughtUp && !r.join.consent.given && r.requests.applied >= r.log.start.index && !r.awaitsCheckpoint() && r.diskWait() < outOfTouchAfter
+	return r.requests.caughtUp && r.requests.applied >= r.log.start.index && !r.awaitsCheckpoint() && r.diskWait() < outOfTouchAfter
 }
 
 func (r *Replica) hasLeader() bool {
@@ -95,9 +95,23 @@ func (r *Replica) Leader() (replica int, ok bool) {
 	return int(r.Lead) - 1, true
 }
 
+// Ready returns nil if the replica counts towards its group's majority, and otherwise says why it does not.
+func (r *Replica) Ready() error {
+	_, ok := r.Leader()
+	switch loss := r.pendingLoss(); {
+	case loss.Name != "":
+		return loss
+	case r.node == nil && r.join.waitingFor != nil:
+		return r.join.waitingFor
+	case !ok:
+		return errors.New("it has not caught up, or knows no leader")
+	}
+	return nil
+}
+
 func (r *Replica) advanceRequests() {
 	s := &r.requests
-	if !s.caughtUp && !s.catching && r.Lead != raft.None {
+	if !s.caughtUp && !s.catching && r.Lead != raft.None && r.founding.bound {
 		s.catching = true
 		s.waiting = append(s.waiting, r.newRequest(func(err error) {
 			s.caughtUp, s.catching = err == nil, false
@@ -176,7 +190,7 @@ func (r *Replica) applyNext() {
 		}
 		r.useMachine(func() {
 			for _, entry := range entries {
-				if len(entry.Data) >= idBytes { // the others are a leader's own
+				if isRequest(entry) {
 					r.cfg.Machine.Apply(entry.Data[idBytes:])
 				}
 			}
