@@ -92,19 +92,37 @@ func (l *ledger) List(ctx context.Context, req *nodev1.ListRequest) (*nodev1.Lis
 	if err := l.barrier(ctx); err != nil {
 		return nil, err
 	}
-	step := func(s *state.State, w *state.Walk) []*apiv1.Sandbox { return s.List(req, w, l.env.Now()) }
+	var stale, overdue bool
+	waits, err := inTurn(ctx, l, func(s *state.State) bool {
+		stale = s.AnyStale(l.env.Now())
+		return stale && s.JustBack(l.env.Now())
+	})
+	if err != nil {
+		return nil, err
+	}
+	if waits {
+		return nil, sandbox.Unavailable("this ledger replica has been away, and has yet to hear from all its workers")
+	}
+	step := func(s *state.State, w *state.Walk) []*apiv1.Sandbox {
+		found := s.List(req, w, l.env.Now())
+		overdue = w.Overdue
+		return found
+	}
 	return within(ctx, l.env, l.longReads, func() (*nodev1.ListResponse, error) {
 		var all []*apiv1.Sandbox
 		for found, err := range scan(ctx, l, sandbox.IDOf(req.After), step) {
 			if err != nil {
 				return nil, err
 			}
+			if overdue {
+				return nil, sandbox.Unavailable("the ledger has yet to hear from a worker of run %s or give it up", req.Run)
+			}
 			all = append(all, found...)
 			if len(all) >= int(req.Limit) {
 				break
 			}
 		}
-		return &nodev1.ListResponse{Sandboxes: all[:min(len(all), int(req.Limit))]}, nil
+		return &nodev1.ListResponse{Sandboxes: all[:min(len(all), int(req.Limit))], Stale: stale}, nil
 	})
 }
 

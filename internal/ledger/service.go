@@ -58,7 +58,11 @@ func (l *ledger) Clock(context.Context, *apiv1.Empty) (*nodev1.Moment, error) {
 }
 
 func (l *ledger) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*apiv1.ListRunsResponse, error) {
-	return read(ctx, l, func(s *state.State) *apiv1.ListRunsResponse { return s.ListRuns(req) })
+	return read(ctx, l, func(s *state.State) *apiv1.ListRunsResponse {
+		resp := s.ListRuns(req)
+		resp.Stale = s.AnyStale(l.env.Now())
+		return resp
+	})
 }
 
 func (l *ledger) Now(ctx context.Context, _ *apiv1.Empty) (*nodev1.Moment, error) {

@@ -55,6 +55,7 @@ func (s *Scheduler) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*
 		}
 	}
 	resp := &apiv1.ListRunsResponse{}
+	resp.Stale = slices.ContainsFunc(cells, (*apiv1.ListRunsResponse).GetStale)
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		if len(resp.Runs) == int(limit) {
 			resp.Cursor = &resp.Runs[limit-1].Name
@@ -92,6 +93,7 @@ func (s *Scheduler) List(ctx context.Context, req *apiv1.ListRequest) (*apiv1.Li
 			return nil, err
 		}
 		resp.Sandboxes = append(resp.Sandboxes, found.Sandboxes...)
+		resp.Stale = resp.Stale || found.Stale
 		if len(resp.Sandboxes) >= int(limit) {
 			resp.Cursor = resp.Sandboxes[len(resp.Sandboxes)-1].Id
 			break

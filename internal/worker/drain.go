@@ -39,7 +39,7 @@ func (w *worker) beginDrain() {
 // drained reports whether nothing would be lost with this worker and its disk.
 func (w *worker) drained(inc *incarnation) bool {
 	w.mu.Lock()
-	empty := w.desk.Used().Slots == 0 && !inc.lease.Waiting()
+	empty := w.desk.Used().Slots == 0 && inc.lease.AllTaken()
 	w.mu.Unlock()
 	return empty && w.spool.Bytes() == 0 && !w.keeper.Needed()
 }

@@ -237,7 +237,7 @@ func (w *worker) hear(inc *incarnation, a answer) error {
 			w.cfg.Logger.Warn("the lease was renewed late", "left", left.Round(time.Millisecond))
 		}
 	}
-	if a.req.Draining && !inc.lease.Unanswered() && w.drained(inc) {
+	if a.req.Draining && w.drained(inc) {
 		return errDrained
 	}
 	return nil

@@ -29,7 +29,9 @@ const (
 
 // Config says what to run.
 type Config struct {
-	Seed uint64
+	// FullPublishes makes publishes so small that they often leave news out.
+	FullPublishes bool
+	Seed          uint64
 	// Long makes the faults go on for 20 minutes, through many retentions of keys and of results.
 	Long bool
 	// Losses adds the faults of lives.go.

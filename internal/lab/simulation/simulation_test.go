@@ -70,6 +70,10 @@ func TestPromisesHold(t *testing.T) {
 	holds(t, Config{}, *seeds, "fast path", "slow path", "refused", "fenced", "adopted", "copied a disk", "old disk", "handed over", "key used again", "restored")
 }
 
+func TestPromisesHoldWhenPublishesAreFull(t *testing.T) {
+	holds(t, Config{FullPublishes: true}, max(1, *seeds/6), "fenced", "adopted")
+}
+
 func TestPromisesOutliveManyRetentions(t *testing.T) {
 	holds(t, Config{Long: true}, max(1, *seeds/20), "swept", "read an index file", "reader resumed", "cursor expired", "run killed", "key used again", "restored")
 }

@@ -168,7 +168,13 @@ func (w *worker) join() *incarnation {
 		if err == nil {
 			w.host.previous, w.life = joined.Incarnation, joined.Panel.Life
 			w.keeper.Hear(joined.Panel)
-			return &incarnation{worker: w, number: joined.Incarnation, life: w.life, lease: lease.New(w.name, joined), heardAt: w.now}
+			inc := &incarnation{worker: w, number: joined.Incarnation, life: w.life, lease: lease.New(w.name, joined), heardAt: w.now}
+			if w.FullPublishes {
+				// One change nearly fills a publish. An exit is a little larger than a start, and may fill it.
+				start := nodev1.Change{Seq: joined.FirstSeq, Key: make([]byte, len(sandbox.Key{})), Run: runs[0], State: apiv1.State_running}
+				inc.lease.FullBytes = start.SizeVT() + 1
+			}
+			return inc
 		}
 	}
 }
@@ -186,7 +192,7 @@ func (w *worker) keepLease(inc *incarnation) (leaving bool) {
 				if !w.hear(inc, inc.answers[0].resp) {
 					return false
 				}
-				if inc.answers[0].req.Draining && !inc.lease.Unanswered() && w.drained(inc) {
+				if inc.answers[0].req.Draining && w.drained(inc) {
 					return true
 				}
 			}
@@ -264,7 +270,7 @@ func (w *worker) listen(inc *incarnation) {
 }
 
 func (w *worker) drained(inc *incarnation) bool {
-	return w.desk.Used().Slots == 0 && !inc.lease.Waiting() && w.spool.Bytes() == 0 && !w.keeper.Needed()
+	return w.desk.Used().Slots == 0 && inc.lease.AllTaken() && w.spool.Bytes() == 0 && !w.keeper.Needed()
 }
 
 func (w *worker) leave(inc *incarnation) {

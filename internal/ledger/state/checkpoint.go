@@ -38,7 +38,7 @@ func (s *State) Checkpoint() []byte {
 	return b
 }
 
-// Restore is the inverse of Checkpoint. Every lease is counted afresh from now.
+// Restore is the inverse of Checkpoint. Each worker's silence is counted on from what was logged of it.
 func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
 	var c ledgerv1.Checkpoint
 	if err := c.UnmarshalVT(checkpoint); err != nil {
@@ -71,7 +71,8 @@ func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
 			s.incarnations[saved.Incarnation.Worker.Incarnation] != nil {
 			return nil, errors.New("reading a checkpoint: an incarnation is incomplete or repeated")
 		}
-		inc := &incarnation{Incarnation: saved.Incarnation, labels: saved.Labels, renewedAt: now}
+		inc := &incarnation{Incarnation: saved.Incarnation, labels: saved.Labels}
+		inc.renewedAt = now.Add(-inc.loggedSilence())
 		inc.appliedAt = slices.Repeat([]time.Time{now}, len(inc.Arrivals))
 		inc.records = make([]record, 0, len(saved.Records)/recordBytes)
 		for b := range slices.Chunk(saved.Records, recordBytes) {

@@ -18,6 +18,10 @@ const (
 	maxLinger       = timing.PublishEvery
 	// maxArrivals is more publishes than a worker has on their way at once.
 	maxArrivals = 16
+	// A silence is logged once it has outlasted logSilenceAfter, and again each time that it has grown by logSilenceEvery.
+	logSilenceAfter, logSilenceEvery = 2 * timing.PublishEvery, timing.PublishEvery
+	// warmAfter is long enough for every reachable worker to publish, and then to echo the answer.
+	warmAfter = 2 * timing.LogPause
 )
 
 type incarnation struct {
@@ -63,6 +67,7 @@ func (inc *incarnation) arrive(p *ledgerv1.Publish, now time.Time) {
 func (inc *incarnation) renew(p *ledgerv1.Publish, now time.Time) {
 	i := inc.echoed(p.Request.Echo)
 	inc.Renewed, inc.LateMs, inc.Echoed = p.Request.Number, p.LateMs, inc.Arrivals[i].Number
+	inc.SilentMs = 0
 	late := min(time.Duration(p.LateMs)*time.Millisecond, max(0, now.Sub(inc.appliedAt[i])-timing.EchoAge))
 	if from := now.Add(-late); from.After(inc.renewedAt) {
 		inc.renewedAt = from
@@ -247,6 +252,45 @@ func (s *State) verdict(v *ledgerv1.Verdict) {
 	}
 }
 
+// silences returns the commands that log how long workers have been silent. A replica counts silence by its own
+// clock, so without them each restart would begin the count again, and put the verdict off.
+func (s *State) silences(now time.Time, leader bool) (commands []*ledgerv1.Command) {
+	delay := time.Duration(0)
+	if !leader {
+		delay = timing.FollowerDelay
+	}
+	for _, inc := range s.live {
+		silence := now.Sub(inc.renewedAt)
+		due := max(logSilenceAfter, inc.loggedSilence()+logSilenceEvery) + delay
+		if silence >= due && silence < timing.HurriedLostAfter { // any later, and it could hold up the verdict
+			logged := &ledgerv1.Silence{Incarnation: inc.number(), Renewed: inc.Renewed, Ms: silence.Milliseconds()}
+			commands = append(commands, &ledgerv1.Command{Silence: logged})
+		}
+	}
+	return commands
+}
+
+func (inc *incarnation) loggedSilence() time.Duration {
+	return time.Duration(inc.SilentMs) * time.Millisecond
+}
+
+// noteSilence counts from now a silence that was measured earlier, so no verdict comes sooner than its proposer's would.
+func (s *State) noteSilence(silence *ledgerv1.Silence, now time.Time) {
+	inc := s.liveIncarnation(silence.Incarnation)
+	if inc == nil || inc.Renewed != silence.Renewed {
+		return
+	}
+	inc.SilentMs = max(inc.SilentMs, silence.Ms)
+	if from := now.Add(-inc.loggedSilence()); from.Before(inc.renewedAt) {
+		inc.renewedAt = from
+	}
+}
+
+// onlySilences reports whether an entry says nothing but that workers are silent.
+func onlySilences(batch *ledgerv1.Batch) bool {
+	return len(batch.Commands) > 0 && !slices.ContainsFunc(batch.Commands, func(c *ledgerv1.Command) bool { return c.Silence == nil })
+}
+
 // end closes all of an incarnation's sandboxes, and tells their feeds.
 func (s *State) end(inc *incarnation) {
 	inc.Ended, inc.EndedMs = true, s.steadyMs()
@@ -266,30 +310,38 @@ func (s *State) quiet(inc *incarnation) bool {
 	return s.appliedAt.Sub(inc.renewedAt) > timing.QuietAfter && s.appliedAt.Sub(s.resumedAt) > timing.QuietAfter
 }
 
-// publishedAge bounds how old a live incarnation's published state is. The cell's clock stops while
-// the whole ledger is down, so a replica knows no bound until it has heard from the worker itself.
+// publishedAge bounds how old a live incarnation's published state is. The cell's clock stops while the whole ledger
+// is down, and a publish can be held up for any time. So a replica knows no bound until the worker has echoed a publish
+// that this replica applied after it had caught up.
 func (s *State) publishedAge(inc *incarnation, now time.Time) time.Duration {
-	if !s.heardSinceCatchUp(inc) {
+	if s.caughtUpAt.IsZero() || inc.appliedAt[0].Before(s.caughtUpAt) {
 		return math.MaxInt64
 	}
-	age := s.ageByCellClock(inc, now)
-	if inc.appliedAt[0].Before(s.caughtUpAt) {
-		// The publish that it has heard may be an old one, which the worker retried all through the outage.
-		return max(age, now.Sub(inc.renewedAt)+timing.FenceWithin)
-	}
-	return age
+	return time.Duration(s.ClockMs(now)-inc.Arrivals[0].AtMs) * time.Millisecond
 }
 
-func (s *State) ageByCellClock(inc *incarnation, now time.Time) time.Duration {
-	return time.Duration(s.ClockMs(now)-inc.Arrivals[0].AtMs) * time.Millisecond
+// stale reports whether what a live incarnation has published may be further behind than is promised.
+func (s *State) stale(inc *incarnation, now time.Time) bool {
+	backlog := time.Duration(inc.Last.BacklogMs) * time.Millisecond
+	return inc.Last.Stalled || s.publishedAge(inc, now) > timing.StaleAfter-backlog
+}
+
+// AnyStale reports whether lists and counts may be further behind than is promised. Any worker may have sandboxes of any run.
+func (s *State) AnyStale(now time.Time) bool {
+	return slices.ContainsFunc(s.live, func(inc *incarnation) bool { return s.stale(inc, now) })
+}
+
+// JustBack reports whether the replica has restarted, or its log has paused, so lately that its workers may have yet to be heard.
+func (s *State) JustBack(now time.Time) bool {
+	return !s.warm(now) || now.Sub(s.resumedAt) <= warmAfter
 }
 
 func (s *State) heardSinceCatchUp(inc *incarnation) bool {
 	return !s.caughtUpAt.IsZero() && !inc.renewedAt.Before(s.caughtUpAt)
 }
 
-// warm reports whether the replica caught up long enough ago for every reachable worker to have published since. Until
+// warm reports whether the replica caught up long enough ago for every reachable worker to have been heard since. Until
 // then, another replica may be able to answer more reads.
 func (s *State) warm(now time.Time) bool {
-	return !s.caughtUpAt.IsZero() && now.Sub(s.caughtUpAt) > timing.LogPause
+	return !s.caughtUpAt.IsZero() && now.Sub(s.caughtUpAt) > warmAfter
 }

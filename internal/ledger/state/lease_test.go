@@ -10,6 +10,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/worker/lease"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -78,4 +79,73 @@ func TestDeferredChangesStayWithTheirWorkerWhoseLeaseIsRenewed(t *testing.T) {
 	require.Equal(t, apiv1.State_running, w.status(1).Sandbox.State)
 	require.False(t, w.status(1).Sandbox.Stale)
 	require.Empty(t, l.Next(c.now).Changes)
+}
+
+func TestAPublishThatIsHeldUpAcrossARestartDoesNotSayRunning(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	w.publish(change(1, apiv1.State_running))
+	c.now = c.now.Add(timing.LostWithin)
+	c.restore(t)
+	w.publish() // sent before its worker was fenced
+	w.silent = true
+	for range timing.LostAfter / time.Second {
+		require.NotEqual(t, apiv1.State_running, w.status(1).Sandbox.GetState())
+		c.pass(time.Second)
+	}
+	require.Equal(t, apiv1.State_lost, w.status(1).Sandbox.GetState())
+}
+
+func TestRestartsDoNotPutOffAVerdictNorBringItForward(t *testing.T) {
+	const tick = 100 * time.Millisecond
+	for _, replayed := range []bool{false, true} {
+		c := newCell()
+		w := c.join("a")
+		w.publish(change(1, apiv1.State_running))
+		diedAt, checkpoint := c.now, c.Checkpoint()
+		var log []*ledgerv1.Batch
+		for ticks := 1; w.status(1).Sandbox.GetState() != apiv1.State_lost; ticks++ {
+			c.now = c.now.Add(tick)
+			if commands := c.Chores(c.now, true, 0); len(commands) > 0 {
+				log = append(log, c.Batch(commands, c.now))
+				c.Apply(log[len(log)-1], c.now)
+			}
+			if ticks != 45 && ticks != 85 {
+				continue
+			}
+			if !replayed {
+				c.restore(t)
+				continue
+			}
+			c.State, _ = Restore(testConfig, checkpoint, c.now)
+			for _, batch := range log {
+				c.Apply(batch, c.now)
+			}
+			c.CaughtUp(c.now.Add(time.Millisecond))
+		}
+		require.Greater(t, c.now.Sub(diedAt), timing.FenceWithin)
+		require.Less(t, c.now.Sub(diedAt), timing.LostWithin)
+	}
+}
+
+func TestASilenceThatARenewalHasEndedCountsForNothing(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	c.now = c.now.Add(timing.QuietAfter)
+	overtaken := c.silences(c.now, true)
+	c.apply(overtaken...)
+	w.publish()
+	c.apply(overtaken...)
+	c.restore(t)
+	require.Empty(t, c.verdicts(c.now.Add(timing.FenceWithin), true))
+}
+
+func TestAStatusIsStaleIfItsWorkersNewsIsWaiting(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	require.False(t, c.AnyStale(c.now))
+	w.next.BacklogMs = uint32(timing.StatusLag.Milliseconds())
+	c.pass(time.Second)
+	require.True(t, w.status(1).Sandbox.Stale)
+	require.True(t, c.AnyStale(c.now), "and so is a list, which cannot flag a sandbox that it lacks")
 }

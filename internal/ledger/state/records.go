@@ -197,7 +197,7 @@ func (s *State) Status(id sandbox.ID, now time.Time) *nodev1.Status {
 	case nodev1.AuditResponse_ORPHANED:
 		r = &record{seq: id.Seq, stateByte: uint8(apiv1.State_lost)}
 	}
-	if r.state() < apiv1.State_exited && s.publishedAge(inc, now) > timing.OverdueAfter {
+	if s.overdue(inc, r, now) {
 		return &nodev1.Status{Error: sandbox.Unavailable("the ledger has yet to hear from the worker of %s or give it up", id)}
 	}
 	status := &nodev1.Status{Sandbox: s.describe(inc, r, now), Result: s.extent([]item{r.item(id.Incarnation, itemResult)})}
@@ -205,6 +205,11 @@ func (s *State) Status(id sandbox.ID, now time.Time) *nodev1.Status {
 		status.Address = inc.Worker.Address
 	}
 	return status
+}
+
+// overdue reports whether a sandbox's state is too old to give out. It may have been fenced, and its verdict be late.
+func (s *State) overdue(inc *incarnation, r *record, now time.Time) bool {
+	return r.state() < apiv1.State_exited && s.publishedAge(inc, now) > timing.OverdueAfter
 }
 
 // Statuses answers a batch. It returns nil if a replica that caught up earlier could answer more of it.
@@ -232,7 +237,7 @@ func (s *State) describe(inc *incarnation, r *record, now time.Time) *apiv1.Sand
 		Id:           s.id(inc, r).String(),
 		Worker:       inc.Worker.Name,
 		State:        r.state(),
-		Stale:        r.state() < apiv1.State_exited && (inc.Last.Stalled || s.publishedAge(inc, now) > timing.StaleAfter),
+		Stale:        r.state() < apiv1.State_exited && s.stale(inc, now),
 		Run:          s.runName(r.run),
 		ExitCode:     exitCode,
 		Reason:       apiv1.Reason(r.reason),

@@ -86,10 +86,13 @@ func (s *State) Batch(commands []*ledgerv1.Command, now time.Time) *ledgerv1.Bat
 
 // Apply applies the next entry of the log.
 func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
-	if now.Sub(s.appliedAt) > timing.LogPause {
-		s.resumedAt = now
+	// If all the workers are cut off, the log counts as paused, and none of them as quiet.
+	if !onlySilences(batch) {
+		if now.Sub(s.appliedAt) > timing.LogPause {
+			s.resumedAt = now
+		}
+		s.appliedAt = now
 	}
-	s.appliedAt = now
 	s.advanceClock(batch, now)
 
 	for _, c := range batch.Commands {
@@ -103,6 +106,8 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 			s.publish(c.Publish, now)
 		case c.Verdict != nil:
 			s.verdict(c.Verdict)
+		case c.Silence != nil:
+			s.noteSilence(c.Silence, now)
 		case c.Reseat != nil:
 			s.reseat(c.Reseat)
 		case c.Decide != nil:
@@ -145,7 +150,7 @@ func (s *State) Chores(now time.Time, leader bool, random uint64) []*ledgerv1.Co
 	if s.Life() == 0 {
 		return []*ledgerv1.Command{{Found: random | 1}}
 	}
-	commands := s.verdicts(now, leader)
+	commands := append(s.verdicts(now, leader), s.silences(now, leader)...)
 	if !leader {
 		return commands
 	}

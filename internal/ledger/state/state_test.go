@@ -237,6 +237,8 @@ func TestALedgerThatWasAwayDoesNotSayRunning(t *testing.T) {
 	c.CaughtUp(c.now.Add(time.Millisecond))
 	require.True(t, w.status(1).Error.Retryable, "after a restart")
 	c.pass(time.Second)
+	require.True(t, w.status(1).Error.Retryable, "its first publish may have been held up for any time")
+	c.pass(time.Second)
 	require.Equal(t, apiv1.State_running, w.status(1).Sandbox.State)
 }
 

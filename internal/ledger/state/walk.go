@@ -22,10 +22,12 @@ const (
 type Walk struct {
 	After sandbox.ID
 	Done  bool
+	// Overdue is set by List if it has met a sandbox that may be dead by now. Its pages must not be given out then.
+	Overdue bool
 }
 
 // walk takes one step, and yields the records that it picks.
-func (s *State) walk(w *Walk, pick func(*record) bool) iter.Seq2[*incarnation, *record] {
+func (s *State) walk(w *Walk, pick func(*incarnation, *record) bool) iter.Seq2[*incarnation, *record] {
 	return func(yield func(*incarnation, *record) bool) {
 		if w.After.Incarnation < s.head.FirstIncarnation {
 			w.After = sandbox.ID{Incarnation: s.head.FirstIncarnation}
@@ -51,7 +53,7 @@ func (s *State) walk(w *Walk, pick func(*record) bool) iter.Seq2[*incarnation, *
 				}
 				r := &inc.records[i]
 				w.After.Seq = r.seq
-				if !r.expired && pick(r) {
+				if !r.expired && pick(inc, r) {
 					picked++
 					if !yield(inc, r) {
 						return
@@ -81,8 +83,15 @@ func (s *State) List(req *nodev1.ListRequest, w *Walk, now time.Time) (found []*
 		w.Done = true
 		return nil
 	}
-	wanted := func(r *record) bool {
-		return r.run == run.Number && (req.State == apiv1.State_unknown || req.State == r.state())
+	wanted := func(inc *incarnation, r *record) bool {
+		if r.run != run.Number {
+			return false
+		}
+		if s.overdue(inc, r, now) { // whatever state is asked for, since it may belong in any
+			w.Overdue = true
+			return false
+		}
+		return req.State == apiv1.State_unknown || req.State == r.state()
 	}
 	for inc, r := range s.walk(w, wanted) {
 		found = append(found, s.describe(inc, r, now))
@@ -92,7 +101,7 @@ func (s *State) List(req *nodev1.ListRequest, w *Walk, now time.Time) (found []*
 
 // PublishedBindings returns the bindings of one home cell's keys that the walk's next step finds.
 func (s *State) PublishedBindings(home uint32, w *Walk) (bindings []*nodev1.Binding) {
-	for inc, r := range s.walk(w, func(r *record) bool { return r.key.Home(s.cfg.Cells) == home }) {
+	for inc, r := range s.walk(w, func(_ *incarnation, r *record) bool { return r.key.Home(s.cfg.Cells) == home }) {
 		bindings = append(bindings, &nodev1.Binding{
 			Key: slices.Clone(r.key[:]), Id: s.id(inc, r).Proto(), SpecHash: r.specHash,
 			Run: s.runName(r.run), Worker: inc.Worker.Name,

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/timing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -38,5 +39,22 @@ func TestAListTakesShortStepsAndFindsEachSandboxOnce(t *testing.T) {
 		}
 		require.Equal(t, ids, got)
 		require.GreaterOrEqual(t, steps, 4)
+	}
+}
+
+func TestAListDoesNotSayRunningOfASandboxThatMayHaveBeenFenced(t *testing.T) {
+	for name, away := range map[string]func(*testCell){
+		"paused":    func(c *testCell) { c.now = c.now.Add(timing.LostWithin) },
+		"restarted": func(c *testCell) { c.restore(t) },
+	} {
+		c := newCell()
+		c.join("a").publish(change(1, apiv1.State_running))
+		away(c)
+		for _, state := range []apiv1.State{apiv1.State_unknown, apiv1.State_running, apiv1.State_lost} {
+			walk := new(Walk)
+			require.Empty(t, c.List(&nodev1.ListRequest{Run: "run", State: state}, walk, c.now), name)
+			require.True(t, walk.Overdue, name)
+		}
+		require.True(t, c.AnyStale(c.now), name)
 	}
 }

@@ -144,6 +144,8 @@ func (d *Desk) ClosedBecause(c Conditions) string {
 	switch {
 	case c.Lease == nil || !c.Lease.Accepting(c.Now):
 		return "it has no lease"
+	case c.Lease.Backlogged():
+		return "its ledger is far behind with its news"
 	case c.Draining:
 		return "it is draining"
 	case c.RuntimeUnready:

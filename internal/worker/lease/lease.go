@@ -15,6 +15,8 @@ const (
 	maxChanges, fullChangeBytes = 2048, 256 << 10
 	// After this long with no answer, the publishes on their way echo too old a one to renew for long.
 	longSilence = timing.PublishEvery * 3 / 2
+	// maxBacklog is longer than any outage of the ledger that a lease survives, since creates go on through those.
+	maxBacklog = timing.FenceWithin
 )
 
 // A Lease is not safe for concurrent use.
@@ -23,6 +25,9 @@ const (
 // link takes one round trip off the lease, not two. Each publish therefore has all the changes that
 // are yet to be acknowledged, and can stand in for any before it.
 type Lease struct {
+	// FullBytes of changes close a publish. The simulation lowers it, since its workers have few sandboxes.
+	FullBytes int
+
 	incarnation uint32
 	name        string
 	deadline    time.Time
@@ -36,6 +41,7 @@ type Lease struct {
 	order   []uint64 // sandboxes with news that is yet to be acknowledged, oldest first
 	news    map[uint64]news
 	unsent  int
+	backlog time.Duration // as of the latest publish
 	settled uint64
 	voided  uint64 // how many numbers below settled were voided
 	fates   []fate // for each minted seq from settled on
@@ -61,11 +67,16 @@ type news struct {
 	// pinned is set once a publish has had any step of the sandbox. The settled mark may have passed it then, and that
 	// publish may never arrive, so every later one must have the sandbox too.
 	pinned bool
+	// leftOutAt is when a publish first had no room for it.
+	leftOutAt time.Time
 }
 
 // New returns the lease of an incarnation that has just joined. It has yet to be renewed.
 func New(name string, joined *nodev1.JoinResponse) *Lease {
-	return &Lease{incarnation: joined.Incarnation, name: name, cancels: joined.Cancels, news: map[uint64]news{}, settled: max(joined.FirstSeq, 1)}
+	return &Lease{
+		FullBytes: fullChangeBytes, incarnation: joined.Incarnation, name: name, cancels: joined.Cancels,
+		news: map[uint64]news{}, settled: max(joined.FirstSeq, 1),
+	}
 }
 
 // Deadline is when the sandboxes must be killed. It is zero before the first renewal.
@@ -104,11 +115,14 @@ func (l *Lease) Note(change *nodev1.Change) {
 	if !queued || old.firstIn != 0 {
 		l.unsent++
 	}
-	l.news[change.Seq] = news{change: change, pinned: old.pinned}
+	l.news[change.Seq] = news{change: change, pinned: old.pinned, leftOutAt: old.leftOutAt}
 }
 
 // Waiting reports whether there are changes that no publish has had.
 func (l *Lease) Waiting() bool { return l.unsent > 0 }
+
+// AllTaken reports whether the ledger has acknowledged every change.
+func (l *Lease) AllTaken() bool { return len(l.order) == 0 }
 
 // Unanswered reports whether the latest publish is still on its way. News should wait for it.
 func (l *Lease) Unanswered() bool { return l.echo < l.number }
@@ -126,8 +140,8 @@ func (l *Lease) Next(now time.Time) *nodev1.PublishRequest {
 	bytes := 0
 	for _, seq := range l.order[:min(len(l.order), maxChanges)] {
 		n := l.news[seq]
-		if bytes >= fullChangeBytes && !n.pinned {
-			continue
+		if bytes >= l.FullBytes && !n.pinned {
+			break // the pinned come first
 		}
 		bytes += n.change.SizeVT()
 		req.Changes = append(req.Changes, n.change)
@@ -137,9 +151,29 @@ func (l *Lease) Next(now time.Time) *nodev1.PublishRequest {
 			l.close(seq, published)
 		}
 	}
-	req.Settled, req.Voided = l.settled, l.voided
+	l.backlog = l.leaveOut(l.order[len(req.Changes):], now)
+	req.Settled, req.Voided, req.BacklogMs = l.settled, l.voided, uint32(l.backlog.Milliseconds())
 	return req
 }
+
+// leaveOut dates the news that a publish has no room for, and returns how long the oldest has waited.
+func (l *Lease) leaveOut(seqs []uint64, now time.Time) time.Duration {
+	if len(seqs) == 0 {
+		return 0
+	}
+	for _, seq := range slices.Backward(seqs) {
+		n := l.news[seq]
+		if !n.leftOutAt.IsZero() {
+			break
+		}
+		n.leftOutAt = now
+		l.news[seq] = n
+	}
+	return now.Sub(l.news[seqs[0]].leftOutAt) + timing.PublishEvery // it came at some time since the publish before
+}
+
+// Backlogged reports whether news has long been coming faster than publishes carry it, so that no sandbox should be added.
+func (l *Lease) Backlogged() bool { return l.backlog > maxBacklog }
 
 // Acknowledged takes the answers to publishes, in any order, and reports whether the incarnation goes
 // on. The caller must cancel the runs that this leaves in the answer before the next publish.

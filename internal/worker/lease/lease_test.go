@@ -147,3 +147,24 @@ func TestAPublishCountsTheVoidedNumbersBelowItsMark(t *testing.T) {
 	l.Note(&nodev1.Change{Seq: undecided, State: apiv1.State_running})
 	require.EqualValues(t, 2, l.Next(start).Voided)
 }
+
+func TestAPublishSaysHowLongTheNewsThatItLeavesOutHasWaited(t *testing.T) {
+	l := New("w", &nodev1.JoinResponse{})
+	const publishes = 12
+	for range publishes * maxChanges {
+		l.Note(&nodev1.Change{Seq: l.Mint(), State: apiv1.State_running})
+	}
+	for i := range publishes {
+		now := start.Add(time.Duration(i) * time.Second)
+		req := l.Next(now)
+		want := now.Sub(start) + timing.PublishEvery
+		if i == publishes-1 {
+			want = 0
+		}
+		require.EqualValues(t, want.Milliseconds(), req.BacklogMs)
+		require.Equal(t, want > maxBacklog, l.Backlogged())
+		require.False(t, l.AllTaken())
+		l.Acknowledged(renewed(req.Number), now)
+	}
+	require.True(t, l.AllTaken())
+}

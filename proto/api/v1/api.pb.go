@@ -2768,6 +2768,8 @@ func (x *Run) GetCounts() *Counts {
 type ListRunsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Runs  []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	// Some worker's news is over 5 s late, so the counts may be too.
+	Stale bool `protobuf:"varint,10,opt,name=stale,proto3" json:"stale,omitempty"`
 	// Left out of the last page.
 	Cursor        *string `protobuf:"bytes,2,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2809,6 +2811,13 @@ func (x *ListRunsResponse) GetRuns() []*Run {
 		return x.Runs
 	}
 	return nil
+}
+
+func (x *ListRunsResponse) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
 }
 
 func (x *ListRunsResponse) GetCursor() string {
@@ -2892,7 +2901,9 @@ type ListResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Sandboxes []*Sandbox             `protobuf:"bytes,1,rep,name=sandboxes,proto3" json:"sandboxes,omitempty"`
 	// Empty after the last page.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Some worker's news is over 5 s late, so the page may be missing sandboxes that started before that.
+	Stale         bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2939,6 +2950,13 @@ func (x *ListResponse) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *ListResponse) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
 }
 
 type KillRunRequest struct {
@@ -4168,19 +4186,22 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"F\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
-	"\x06counts\x18\x02 \x01(\v2\x13.swarmbox.v1.CountsR\x06counts\"`\n" +
+	"\x06counts\x18\x02 \x01(\v2\x13.swarmbox.v1.CountsR\x06counts\"v\n" +
 	"\x10ListRunsResponse\x12$\n" +
-	"\x04runs\x18\x01 \x03(\v2\x10.swarmbox.v1.RunR\x04runs\x12\x1b\n" +
+	"\x04runs\x18\x01 \x03(\v2\x10.swarmbox.v1.RunR\x04runs\x12\x14\n" +
+	"\x05stale\x18\n" +
+	" \x01(\bR\x05stale\x12\x1b\n" +
 	"\x06cursor\x18\x02 \x01(\tH\x00R\x06cursor\x88\x01\x01B\t\n" +
 	"\a_cursor\"w\n" +
 	"\vListRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.swarmbox.v1.StateR\x05state\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"Z\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"p\n" +
 	"\fListResponse\x122\n" +
 	"\tsandboxes\x18\x01 \x03(\v2\x14.swarmbox.v1.SandboxR\tsandboxes\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"4\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"4\n" +
 	"\x0eKillRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"\xab\x01\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/swarmbox/swarmbox/client"
@@ -24,10 +25,11 @@ const (
 
 // A job is one key. All of it follows from the seed and its number, so none needs to be kept.
 type job struct {
-	seq   int
-	run   string
-	shape workload.Shape
-	spec  payload.Spec
+	labels map[string]string
+	seq    int
+	run    string
+	shape  workload.Shape
+	spec   payload.Spec
 	// image is empty if the workload has none, and imageDir is where that has the payload.
 	image, imageDir string
 	// What the client does besides offering it.
@@ -62,6 +64,9 @@ func (g *Generator) job(d *dice, seq int) job {
 		},
 		retryAfter: never, killAfter: never,
 	}
+	if w.LabelBytes > 0 {
+		j.labels = map[string]string{"task": strings.Repeat("x", w.LabelBytes)}
+	}
 	if d.Float64() < w.NonzeroExitFraction {
 		j.spec.ExitCode = 1 + d.IntN(100)
 	}
@@ -92,7 +97,7 @@ func newCreate(j job, purpose history.Purpose) *create {
 	command := j.spec.Command()
 	command[0] = j.imageDir + command[0]
 	return &create{job: j, purpose: purpose, request: apiv1.CreateRequest{
-		Run: j.run, Key: j.spec.Key, Command: command, Root: payload.Root, Image: j.image,
+		Run: j.run, Key: j.spec.Key, Command: command, Root: payload.Root, Image: j.image, Labels: j.labels,
 		CpuMillis: j.shape.CPUMillis, MemoryMib: j.shape.MemoryMiB,
 		MaxResultBytes: uint32(j.spec.ResultBytes + resultSlackBytes),
 		TimeoutS:       (j.spec.Lifetime + timeoutSlack).Seconds(),

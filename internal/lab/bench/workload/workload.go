@@ -29,6 +29,8 @@ type Workload struct {
 	ResultBytes         Distribution `json:"result_bytes"`
 	ResultCompressible  float64      `json:"result_compressible"`
 	NonzeroExitFraction float64      `json:"nonzero_exit_fraction"`
+	// LabelBytes, if set, gives each sandbox a label of this length.
+	LabelBytes int `json:"label_bytes,omitempty"`
 	// BurnFraction of the sandboxes spin on a CPU for their lifetime. The rest sleep.
 	BurnFraction float64     `json:"burn_fraction,omitempty"`
 	Images       *Images     `json:"images,omitempty"`

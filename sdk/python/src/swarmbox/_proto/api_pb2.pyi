@@ -571,12 +571,14 @@ class Run(_message.Message):
     def __init__(self, name: _Optional[str] = ..., counts: _Optional[_Union[Counts, _Mapping]] = ...) -> None: ...
 
 class ListRunsResponse(_message.Message):
-    __slots__ = ("runs", "cursor")
+    __slots__ = ("runs", "stale", "cursor")
     RUNS_FIELD_NUMBER: _ClassVar[int]
+    STALE_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     runs: _containers.RepeatedCompositeFieldContainer[Run]
+    stale: bool
     cursor: str
-    def __init__(self, runs: _Optional[_Iterable[_Union[Run, _Mapping]]] = ..., cursor: _Optional[str] = ...) -> None: ...
+    def __init__(self, runs: _Optional[_Iterable[_Union[Run, _Mapping]]] = ..., stale: bool = ..., cursor: _Optional[str] = ...) -> None: ...
 
 class ListRequest(_message.Message):
     __slots__ = ("run", "state", "limit", "cursor")
@@ -591,12 +593,14 @@ class ListRequest(_message.Message):
     def __init__(self, run: _Optional[str] = ..., state: _Optional[_Union[State, str]] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ...) -> None: ...
 
 class ListResponse(_message.Message):
-    __slots__ = ("sandboxes", "cursor")
+    __slots__ = ("sandboxes", "cursor", "stale")
     SANDBOXES_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    STALE_FIELD_NUMBER: _ClassVar[int]
     sandboxes: _containers.RepeatedCompositeFieldContainer[Sandbox]
     cursor: str
-    def __init__(self, sandboxes: _Optional[_Iterable[_Union[Sandbox, _Mapping]]] = ..., cursor: _Optional[str] = ...) -> None: ...
+    stale: bool
+    def __init__(self, sandboxes: _Optional[_Iterable[_Union[Sandbox, _Mapping]]] = ..., cursor: _Optional[str] = ..., stale: bool = ...) -> None: ...
 
 class KillRunRequest(_message.Message):
     __slots__ = ("run", "key")
