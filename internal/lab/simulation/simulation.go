@@ -29,13 +29,13 @@ const (
 
 // Config says what to run.
 type Config struct {
-	// FullPublishes makes publishes so small that they often leave news out.
-	FullPublishes bool
-	Seed          uint64
+	Seed uint64
 	// Long makes the faults go on for 20 minutes, through many retentions of keys and of results.
 	Long bool
 	// Losses adds the faults of lives.go.
 	Losses bool
+	// FullPublishes makes publishes so small that they often leave news out.
+	FullPublishes bool
 	// Plant, if set, breaks one rule.
 	Plant Bug
 	// Trace, if set, gets the story of the run.

@@ -25,11 +25,11 @@ const (
 
 // A job is one key. All of it follows from the seed and its number, so none needs to be kept.
 type job struct {
-	labels map[string]string
 	seq    int
 	run    string
 	shape  workload.Shape
 	spec   payload.Spec
+	labels map[string]string
 	// image is empty if the workload has none, and imageDir is where that has the payload.
 	image, imageDir string
 	// What the client does besides offering it.
