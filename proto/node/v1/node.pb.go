@@ -1734,8 +1734,10 @@ type PublishRequest struct {
 	// Every sequence number below this has been published, or lost its claim and was never told.
 	Settled uint64 `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
 	// How many of those lost their claims. The ledger takes the mark only if it has had a record of each of the others.
-	Voided uint64        `protobuf:"varint,70,opt,name=voided,proto3" json:"voided,omitempty"`
-	Free   *v1.Resources `protobuf:"bytes,7,opt,name=free,proto3" json:"free,omitempty"`
+	Voided uint64 `protobuf:"varint,70,opt,name=voided,proto3" json:"voided,omitempty"`
+	// How long the oldest change that did not fit in this publish has waited.
+	BacklogMs uint32        `protobuf:"varint,71,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
+	Free      *v1.Resources `protobuf:"bytes,7,opt,name=free,proto3" json:"free,omitempty"`
 	// Its disk has stalled or it has just woken from a pause, so its exits are late.
 	Stalled  bool `protobuf:"varint,8,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	Draining bool `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
@@ -1836,6 +1838,13 @@ func (x *PublishRequest) GetSettled() uint64 {
 func (x *PublishRequest) GetVoided() uint64 {
 	if x != nil {
 		return x.Voided
+	}
+	return 0
+}
+
+func (x *PublishRequest) GetBacklogMs() uint32 {
+	if x != nil {
+		return x.BacklogMs
 	}
 	return 0
 }
@@ -2462,8 +2471,10 @@ func (x *ListRequest) GetLimit() uint32 {
 }
 
 type ListResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sandboxes     []*v1.Sandbox          `protobuf:"bytes,1,rep,name=sandboxes,proto3" json:"sandboxes,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Sandboxes []*v1.Sandbox          `protobuf:"bytes,1,rep,name=sandboxes,proto3" json:"sandboxes,omitempty"`
+	// As in the API's ListResponse.
+	Stale         bool `protobuf:"varint,70,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2503,6 +2514,13 @@ func (x *ListResponse) GetSandboxes() []*v1.Sandbox {
 		return x.Sandboxes
 	}
 	return nil
+}
+
+func (x *ListResponse) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
 }
 
 // Moment is a point in a cell's history.
@@ -5191,7 +5209,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"resultLost\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xca\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe9\x04\n" +
 	"\x0ePublishRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -5200,7 +5218,9 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x0eheard_clock_ms\x18\x15 \x01(\x03R\fheardClockMs\x122\n" +
 	"\achanges\x18\x05 \x03(\v2\x18.swarmbox.node.v1.ChangeR\achanges\x12\x18\n" +
 	"\asettled\x18\x06 \x01(\x04R\asettled\x12\x16\n" +
-	"\x06voided\x18F \x01(\x04R\x06voided\x12*\n" +
+	"\x06voided\x18F \x01(\x04R\x06voided\x12\x1d\n" +
+	"\n" +
+	"backlog_ms\x18G \x01(\rR\tbacklogMs\x12*\n" +
 	"\x04free\x18\a \x01(\v2\x16.swarmbox.v1.ResourcesR\x04free\x12\x18\n" +
 	"\astalled\x18\b \x01(\bR\astalled\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x18\n" +
@@ -5267,9 +5287,10 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.swarmbox.v1.StateR\x05state\x12*\n" +
 	"\x05after\x18\x03 \x01(\v2\x14.swarmbox.node.v1.IDR\x05after\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"B\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"X\n" +
 	"\fListResponse\x122\n" +
-	"\tsandboxes\x18\x01 \x03(\v2\x14.swarmbox.v1.SandboxR\tsandboxes\"=\n" +
+	"\tsandboxes\x18\x01 \x03(\v2\x14.swarmbox.v1.SandboxR\tsandboxes\x12\x14\n" +
+	"\x05stale\x18F \x01(\bR\x05stale\"=\n" +
 	"\x06Moment\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x18\n" +
 	"\acancels\x18\x02 \x01(\x04R\acancels\"j\n" +

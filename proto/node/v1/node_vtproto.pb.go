@@ -551,6 +551,7 @@ func (m *PublishRequest) CloneVT() *PublishRequest {
 	r.HeardClockMs = m.HeardClockMs
 	r.Settled = m.Settled
 	r.Voided = m.Voided
+	r.BacklogMs = m.BacklogMs
 	r.Stalled = m.Stalled
 	r.Draining = m.Draining
 	r.Leaving = m.Leaving
@@ -861,6 +862,7 @@ func (m *ListResponse) CloneVT() *ListResponse {
 		return (*ListResponse)(nil)
 	}
 	r := new(ListResponse)
+	r.Stale = m.Stale
 	if rhs := m.Sandboxes; rhs != nil {
 		tmpContainer := make([]*v1.Sandbox, len(rhs))
 		for k, v := range rhs {
@@ -3276,6 +3278,13 @@ func (m *PublishRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BacklogMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Voided != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Voided))
 		i--
@@ -4172,6 +4181,18 @@ func (m *ListResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stale {
+		i--
+		if m.Stale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.Sandboxes) > 0 {
 		for iNdEx := len(m.Sandboxes) - 1; iNdEx >= 0; iNdEx-- {
@@ -7218,6 +7239,9 @@ func (m *PublishRequest) SizeVT() (n int) {
 	if m.Voided != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Voided))
 	}
+	if m.BacklogMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BacklogMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7520,6 +7544,9 @@ func (m *ListResponse) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Stale {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12332,6 +12359,25 @@ func (m *PublishRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogMs", wireType)
+			}
+			m.BacklogMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BacklogMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14147,6 +14193,26 @@ func (m *ListResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23703,6 +23769,25 @@ func (m *PublishRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogMs", wireType)
+			}
+			m.BacklogMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BacklogMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25546,6 +25631,26 @@ func (m *ListResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
