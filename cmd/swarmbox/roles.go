@@ -155,7 +155,7 @@ func workerCommand() *cobra.Command {
 		cfg.Name, cfg.Listener, cfg.Ledgers, cfg.Cell, cfg.Network, cfg.Logger = n.name, n.listener, n.ledgers, n.cell, n.network, n.logger
 		cfg.Advertise, cfg.SpoolBytes, cfg.ImageCacheBytes = n.advertised(cfg.Advertise), spoolMiB<<20, imageCacheMiB<<20
 		cfg.OpenRuntime = func(dir string) (runtime.Runtime, error) {
-			sandboxes.Dir, sandboxes.Slots = dir, int(c.Slots)
+			sandboxes.Dir, sandboxes.Slots, sandboxes.Logger = dir, int(c.Slots), n.logger
 			return openRuntime(runtimeName, sandboxes, killTime)
 		}
 		cfg.Terminated = ctx.Done()
@@ -174,7 +174,7 @@ results are stored. Another SIGTERM changes nothing. SIGINT stops it at once, an
 	flags.Int64Var(&cfg.Capacity.MemoryMiB, "memory-mib", 0, "memory that it declares (default: likewise)")
 	flags.Int64Var(&spoolMiB, "spool-mib", 0, "disk for results, reserved at admission (default: 1 for each slot, and 4096 more)")
 	flags.Int64Var(&imageCacheMiB, "image-cache-mib", 0, "disk for images (default: 65536, or what is free)")
-	flags.Int64Var(&cfg.ScratchMiB, "scratch-mib", 0, "disk that the quotas of sandboxes with images may add up to (default: 4096 for each slot, and 65536 more)")
+	flags.Int64Var(&cfg.ScratchMiB, "scratch-mib", 0, "disk that the quotas of sandboxes with images may add up to (default: 4096 for each slot, and 65536 more, but no more than the size of --dir's disk)")
 	flags.DurationVar(&cfg.DrainTimeout, "drain-timeout", worker.DefaultDrainTimeout, "how long it drains after SIGTERM, before it stops and loses the sandboxes that are left")
 	flags.BoolVar(&cfg.PreferredWitness, "preferred-witness", false, "mark this worker as a stable one, to be preferred as a witness")
 	flags.StringVar(&runtimeName, "runtime", "linux", "linux, or simulated to run timers in place of processes")

@@ -22,6 +22,9 @@ func (w *worker) find(text string) (*box, error) {
 	if b := w.current.boxes[id.Seq]; b != nil {
 		return b, nil
 	}
+	if w.current.lost[id.Seq] {
+		return nil, sandbox.Lost("sandbox %s was lost", id)
+	}
 	return nil, sandbox.Conflict("sandbox %s has ended", id)
 }
 

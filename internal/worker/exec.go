@@ -8,7 +8,6 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/execs"
-	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -61,7 +60,7 @@ func (w *worker) table(ctx context.Context, text string) (*execs.Table, error) {
 		if table := w.liveTable(b); table != nil {
 			return table, nil
 		}
-		err = runtime.ErrEnded
+		_, err = w.started(ctx, text) // it has just gone, and this says how
 	}
 	if apiv1.ErrorOf(err).Code == apiv1.Error_conflict {
 		id, _ := sandbox.ParseID(text) // it named a sandbox

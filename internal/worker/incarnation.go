@@ -41,6 +41,7 @@ type incarnation struct {
 	lease      *lease.Lease
 	enclosure  runtime.Enclosure // nil until the first renewal
 	boxes      map[uint64]*box
+	lost       map[uint64]bool // the sandboxes that its host has lost
 	kills      kills
 	published  atomic.Uint64 // the number of its latest publish
 	heardClock atomic.Int64  // the latest answer to listen
@@ -60,7 +61,7 @@ func (w *worker) live(ctx context.Context) error {
 		w.cfg.Logger.Info("joined", "incarnation", previous)
 
 		incCtx, end := context.WithCancel(ctx)
-		inc := &incarnation{number: previous, ctx: incCtx, lease: lease.New(w.cfg.Name, joined), boxes: map[uint64]*box{}, kills: newKills()}
+		inc := &incarnation{number: previous, ctx: incCtx, lease: lease.New(w.cfg.Name, joined), boxes: map[uint64]*box{}, lost: map[uint64]bool{}, kills: newKills()}
 		err = w.keepLease(inc)
 		end()
 		if closeErr := w.fence(inc); closeErr != nil {

@@ -16,6 +16,10 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
+// restAfterFailedStart is how long a worker refuses creates once its host has failed a start. It would
+// otherwise stay empty, and so draw and lose more than its share.
+const restAfterFailedStart = time.Second
+
 // A box is one sandbox, from its reservation until its result is recorded and its processes are gone.
 type box struct {
 	id           sandbox.ID
@@ -88,6 +92,9 @@ func (w *worker) release(inc *incarnation, b *box, last *nodev1.Change) {
 	}
 	if !b.occupying {
 		w.freeRoom(b)
+	}
+	if last.GetState() == apiv1.State_lost {
+		inc.lost[b.id.Seq] = true
 	}
 	if last != nil {
 		inc.lease.Note(last)
@@ -165,15 +172,21 @@ func (w *worker) start(inc *incarnation, b *box) {
 		w.release(inc, b, nil)
 	case process == nil && killed:
 		w.finish(inc, b, &apiv1.Result{Reason: apiv1.Reason_killed, ExitCode: runtime.KilledExitCode, EndedUs: time.Now().UnixMicro()})
-	case err != nil:
+	case errors.Is(err, runtime.ErrProgramsFault):
 		w.finish(inc, b, runtime.FailedToStart(err))
+	case err != nil:
+		w.cfg.Logger.Warn("a sandbox is lost, since this worker could not start it", "id", b.id, "error", err)
+		w.mu.Lock()
+		w.startFailedAt = time.Now()
+		w.mu.Unlock()
+		w.finish(inc, b, nil)
 	case killed:
 		process.Kill()
 	}
 }
 
 // finish records a result, and only then publishes the exit and frees the room. A sandbox that the
-// fence or its host killed has no result, and reads as lost.
+// fence killed or its host failed has no result, and reads as lost.
 func (w *worker) finish(inc *incarnation, b *box, result *apiv1.Result) {
 	w.noteEnd(inc, b)
 	if result == nil {

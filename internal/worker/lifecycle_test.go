@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -110,6 +111,77 @@ func TestASandboxThatIsKilledAsItStartsNeverReadsCompleted(t *testing.T) {
 	exit := <-ledger.exits
 	require.Equal(t, apiv1.Reason_killed, exit.Reason)
 	require.EqualValues(t, runtime.KilledExitCode, exit.ExitCode)
+}
+
+// failingHost is a runtime that cannot start the command "doomed", finds none called "absent", and loses any other that is killed.
+type failingHost struct {
+	runtime.Runtime
+	runtime.Enclosure
+}
+
+func (r failingHost) Close() error { return nil }
+
+func (r failingHost) Enclose(deadline time.Time) (_ runtime.Enclosure, err error) {
+	r.Enclosure, err = r.Runtime.Enclose(deadline)
+	return r, err
+}
+
+func (r failingHost) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec, done func(*apiv1.Result), gone func()) (runtime.Process, error) {
+	if spec.Command[0] == "doomed" {
+		return nil, errors.New("fork: resource temporarily unavailable")
+	}
+	if spec.Command[0] == "absent" {
+		return nil, runtime.ErrProgramsFault
+	}
+	return r.Enclosure.Start(ctx, id, spec, func(*apiv1.Result) { done(nil) }, gone)
+}
+
+// placeOnFailingHost returns a worker, and the ID of a sandbox that it has accepted.
+func placeOnFailingHost(t *testing.T, command ...string) (nodev1.WorkerClient, string) {
+	worker := startWorker(t, yesLedger{}, sandbox.Resources{Slots: 2, CPUMillis: 2000, MemoryMiB: 1024}, func(cfg *Config) {
+		open := cfg.OpenRuntime
+		cfg.OpenRuntime = func(dir string) (runtime.Runtime, error) {
+			r, err := open(dir)
+			return failingHost{Runtime: r}, err
+		}
+	})
+	spec := &sandbox.Spec{Command: command}
+	require.NoError(t, sandbox.Normalize(spec))
+	return worker, sandbox.IDOf(place(t, worker, spec).Placements[0].Winner.Id).String()
+}
+
+func TestOnlyAStartThatTheProgramFailsHasAResult(t *testing.T) {
+	for command, want := range map[string]apiv1.Error_Code{"doomed": apiv1.Error_lost, "absent": apiv1.Error_conflict} {
+		began := time.Now()
+		worker, id := placeOnFailingHost(t, command)
+		_, err := worker.Inspect(t.Context(), &apiv1.SandboxRequest{Id: id})
+		require.Equal(t, want, apiv1.ErrorOf(err).GetCode(), "%v", err)
+		if free := place(t, worker).Free.Slots; time.Since(began) < restAfterFailedStart {
+			require.Equal(t, command == "doomed", free == 0, "only a failure of the host closes the worker")
+		}
+		require.Eventually(t, func() bool { return place(t, worker).Free.Slots == 2 }, time.Minute, 10*time.Millisecond)
+	}
+}
+
+func TestEveryCallSaysThatASandboxWasLost(t *testing.T) {
+	worker, id := placeOnFailingHost(t, "sleep", "1000")
+	box := &apiv1.SandboxRequest{Id: id}
+	_, err := worker.Inspect(t.Context(), box) // which makes its table of commands
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		_, err = worker.Kill(t.Context(), box)
+		return err != nil
+	}, time.Minute, time.Millisecond)
+	require.Equal(t, apiv1.Error_lost, apiv1.ErrorOf(err).GetCode(), "%v", err)
+	events, err := worker.Exec(t.Context(), &apiv1.ExecRequest{Id: id, Key: "k", Command: []string{"true"}})
+	require.NoError(t, err)
+	_, err = events.Recv()
+	require.Equal(t, apiv1.Error_lost, apiv1.ErrorOf(err).GetCode(), "%v", err)
+}
+
+func TestSandboxesArePromisedNoMoreThanTheDiskHolds(t *testing.T) {
+	require.EqualValues(t, 100<<10, defaultScratchMiB(128, 100<<10))
+	require.EqualValues(t, 2*sandbox.DefaultDiskMiB+sandbox.MaxDiskMiB, defaultScratchMiB(2, 1<<20))
 }
 
 func place(t *testing.T, worker nodev1.WorkerClient, specs ...*sandbox.Spec) *nodev1.PlaceResponse {

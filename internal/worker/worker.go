@@ -85,19 +85,19 @@ type worker struct {
 
 	// mu guards what follows, and the incarnation with its lease and sandboxes. It is never held
 	// over I/O.
-	mu        sync.Mutex
-	current   *incarnation // nil between incarnations
-	desk      *admission.Desk
-	draining  bool
-	newsFrom  time.Time   // until when news of sandboxes lingers
-	newsTimer *time.Timer // set while some does
+	mu            sync.Mutex
+	current       *incarnation // nil between incarnations
+	desk          *admission.Desk
+	draining      bool
+	startFailedAt time.Time   // when the host last failed a start
+	newsFrom      time.Time   // until when news of sandboxes lingers
+	newsTimer     *time.Timer // set while some does
 }
 
 // Run serves until ctx ends, which loses the live sandboxes, or until the worker has drained.
 // A drain that is given up is an error.
 func Run(ctx context.Context, cfg Config) error {
 	cfg.SpoolBytes = cmp.Or(cfg.SpoolBytes, cfg.Capacity.Slots*sandbox.DefaultResultBytes+backlogBytes)
-	cfg.ScratchMiB = cmp.Or(cfg.ScratchMiB, cfg.Capacity.Slots*sandbox.DefaultDiskMiB+sandbox.MaxDiskMiB)
 	w := &worker{cfg: cfg, execs: execs.NewStore(), news: make(chan struct{}, 1)}
 	w.collectors.Store(new([]string))
 	var err error
@@ -117,6 +117,9 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer w.spool.Close()
 
+	if cfg.ScratchMiB == 0 {
+		cfg.ScratchMiB = defaultScratchMiB(cfg.Capacity.Slots, diskMiB(cfg.Dir))
+	}
 	w.desk = admission.New(admission.Config{
 		Cell: uint32(cfg.Cell), Capacity: cfg.Capacity, SpoolBytes: cfg.SpoolBytes, ScratchMiB: cfg.ScratchMiB,
 		Roots: w.runtime.Roots(), Host: w.runtime.Host(),

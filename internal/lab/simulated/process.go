@@ -74,6 +74,11 @@ func (p *process) alive() bool {
 	return ok
 }
 
+// endedBeforeFence needs the enclosure's mu.
+func (p *process) endedBeforeFence() bool {
+	return p.ends.Before(p.enclosure.deadline) && !p.ends.After(time.Now())
+}
+
 // end runs on the timer, which may fire twice, or for an end that has since moved, if it was reset.
 func (p *process) end() {
 	e := p.enclosure
@@ -86,7 +91,7 @@ func (p *process) end() {
 	if p.over != nil {
 		close(p.over)
 	}
-	beforeFence := p.ends.Before(e.deadline) && !p.ends.After(time.Now())
+	beforeFence := p.endedBeforeFence()
 	e.mu.Unlock()
 
 	defer e.undone.Done()
@@ -178,6 +183,9 @@ func (p *process) Dial(context.Context, uint16) (tunnel.End, error) {
 func (p *process) whileAlive(f func() error) error {
 	p.enclosure.mu.Lock()
 	defer p.enclosure.mu.Unlock()
+	if p.enclosure.fenced() && !p.endedBeforeFence() {
+		return sandbox.Lost("sandbox %s was lost", p.id)
+	}
 	if !p.alive() || p.enclosure.fenced() {
 		return runtime.ErrEnded
 	}

@@ -5,6 +5,7 @@ package simulated
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -94,7 +95,7 @@ func (e *enclosure) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec
 	p := newProcess(e, id, spec, done, gone)
 	plan, err := p.plan(spec.Command, spec.Stdin)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", runtime.ErrProgramsFault, err)
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()

@@ -40,6 +40,7 @@ type Conditions struct {
 	Draining       bool
 	RuntimeUnready bool
 	DiskFailing    bool
+	StartsFailing  bool
 	SpoolBytes     int64
 	// UseImage is the last check of the spec at an index, if that has an image. It succeeds if the image is ready.
 	UseImage func(index int) error
@@ -150,6 +151,8 @@ func (d *Desk) ClosedBecause(c Conditions) string {
 		return "it is draining"
 	case c.RuntimeUnready:
 		return "its host is still clearing up after a restart"
+	case c.StartsFailing:
+		return "its host has just failed a start"
 	case c.DiskFailing:
 		return "its disk is full or failing"
 	case c.SpoolBytes+d.resultBytes >= d.cfg.SpoolBytes:

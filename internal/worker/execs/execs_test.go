@@ -29,6 +29,7 @@ type fake struct {
 	stdin     []byte
 	stdinRoom int
 	closed    bool
+	failure   error // in place of the exit
 }
 
 func (f *fake) Pid() uint32 { return 7 }
@@ -37,6 +38,9 @@ func (f *fake) Signal(int)  {}
 func (f *fake) Follow(emit func(*apiv1.ExecEvent) error) error {
 	for event := range f.prints {
 		_ = emit(event)
+	}
+	if f.failure != nil {
+		return f.failure
 	}
 	return emit(&apiv1.ExecEvent{Exit: &apiv1.ExecEvent_Exit{ExitCode: 3, Reason: apiv1.Reason_completed}})
 }
@@ -278,5 +282,20 @@ func TestStdinWithOffsetsIsWrittenOnce(t *testing.T) {
 		require.True(t, f.closed)
 		_, err = write(6, "g", false)
 		b.requireCode(apiv1.Error_conflict, err)
+	})
+}
+
+func TestAKeyIsFreeAgainOnlyIfItsCommandNeverRan(t *testing.T) {
+	run(t, func(t *testing.T, b *bench) {
+		for key, failure := range map[string]error{"never ran": sandbox.Refused("no room"), "may have run": sandbox.Unavailable("cut short")} {
+			first := b.launch(key)
+			first.failure = failure
+			close(first.prints)
+			synctest.Wait()
+			first.failure = nil
+			_, err := b.readAll(key, 0)
+			require.Equal(t, key == "never ran", err == nil, "%s: %v", key, err)
+		}
+		require.EqualValues(t, 3, b.starts.Load())
 	})
 }

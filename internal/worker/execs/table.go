@@ -166,7 +166,7 @@ func (t *Table) run(key digest, e *exec, req *apiv1.ExecRequest) {
 	t.log.open(e)
 	go func() {
 		defer release()
-		t.record(e, command)
+		t.record(key, e, command)
 	}()
 }
 

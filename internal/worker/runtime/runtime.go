@@ -21,6 +21,10 @@ var ErrFenced = errors.New("the enclosure is fenced")
 // ErrEnded is the conflict that a Process answers with once its sandbox has ended.
 var ErrEnded = sandbox.Conflict("the sandbox has ended")
 
+// ErrProgramsFault matches the errors of starts that the request has made impossible, by its user, files,
+// directory or command.
+var ErrProgramsFault = errors.New("the program cannot be started")
+
 // A Runtime belongs to one worker. By the time it is open, whatever an earlier run of that worker
 // left behind is dead.
 type Runtime interface {
@@ -49,15 +53,15 @@ type Enclosure interface {
 	// Extend moves the deadline. It returns ErrFenced if that came too late. It never waits
 	// behind starts or exits.
 	Extend(deadline time.Time) error
-	// Start returns once the program is running; any error but ErrFenced means that it failed to
-	// start. It is called from many goroutines at once, and limits starts in flight by itself. If ctx
+	// Start returns once the program is running. Any error that does not match ErrProgramsFault is the
+	// platform's. It is called from many goroutines at once, and limits starts in flight by itself. If ctx
 	// ends before its turn comes, it starts nothing and returns ctx's error.
 	//
 	// If Start succeeds, done and then gone are each called exactly once, from another goroutine, and
 	// must not block. done is called when no more of the sandbox's code can run: when its processes have
 	// died, or sooner if that is costly or takes very long. Its result has the
-	// exit code, reason, output and the times of start and end, and is nil if the fence or the host killed
-	// the sandbox. gone is called when the kernel has cleared every process away, which a sandbox can make
+	// exit code, reason, output and the times of start and end, and is nil if the sandbox is lost: the fence
+	// killed it, or a failure of the host may have changed what it did. gone is called when the kernel has cleared every process away, which a sandbox can make
 	// take minutes. Only then is its slot free.
 	//
 	// The runtime enforces the spec's timeout and max_result_bytes.
@@ -67,7 +71,7 @@ type Enclosure interface {
 }
 
 // A Process is a started sandbox. Its methods return errors of package sandbox: a conflict once it
-// has ended, and not found, forbidden or bad request for a path that cannot be used.
+// has ended, lost once it is lost, and not found, forbidden or bad request for a path that cannot be used.
 type Process interface {
 	// Kill ends the sandbox with the reason killed, unless it has ended. It does not wait.
 	Kill()
@@ -92,6 +96,7 @@ type Command interface {
 	Pid() uint32
 	// Follow passes its output to emit, one call at a time, with the exit last. An event has one stream's
 	// output or the exit. While emit waits, so does a command that prints. If emit fails, it is killed.
+	// A refusal means that the command never ran.
 	Follow(emit func(*apiv1.ExecEvent) error) error
 	// WriteStdin is for a command whose stdin was left open, one call at a time. If last is set,
 	// the input ends once all of the data has been written.

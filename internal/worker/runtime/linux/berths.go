@@ -17,6 +17,7 @@ type berth struct {
 	firstID int64 // of its range of IDs for containers, or 0 until it has had one
 	cgroups *cgroups
 	used    bool
+	alarms  memoryAlarms
 	// Its last sandbox may have run out of memory, or left a debt. A fence has no time to look.
 	unchecked bool
 
@@ -41,9 +42,13 @@ func (b *berth) prepare(l limits) error {
 	}
 	if b.limits == (limits{}) {
 		b.throttles = 0
+		b.alarms.stop()
 		if err := b.cgroups.renew(); err != nil {
 			return err
 		}
+	}
+	if err := b.alarms.watch(b.cgroups); err != nil {
+		return err
 	}
 	unchecked := b.unchecked || b.limits != l
 	b.unchecked = false
@@ -58,8 +63,10 @@ func (b *berth) prepare(l limits) error {
 
 // fitFor reports whether the cgroups can be used again.
 func (b *berth) fitFor(l limits) bool {
-	if b.unchecked && b.outOfMemoryKills() > 0 {
-		return false
+	if b.unchecked {
+		if kills, err := b.cgroups.outOfMemoryKills(); kills > 0 || err != nil {
+			return false
+		}
 	}
 	used, err := b.cgroups.memoryUsedBytes()
 	return err == nil && used <= l.memoryBytes/maxLeftoverFraction
@@ -103,13 +110,4 @@ func (b *berth) unthrottle() {
 		b.spoil()
 		_ = b.cgroups.setQuota(noQuota) // they die in the end either way
 	}
-}
-
-// outOfMemoryKills counts from the sandbox's start, because a cgroup that has had one is replaced.
-func (b *berth) outOfMemoryKills() int64 {
-	if b.cgroups == nil {
-		return 0
-	}
-	kills, _ := b.cgroups.outOfMemoryKills()
-	return kills
 }

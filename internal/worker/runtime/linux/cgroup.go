@@ -76,12 +76,17 @@ func inheritedCgroup(controller string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	return cgroupDir(string(own), controller)
+}
+
+// cgroupDir is inheritedCgroup for any process, given the text of its /proc/PID/cgroup.
+func cgroupDir(own, controller string) (string, error) {
 	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter("cgroup", "cgroup2"))
 	if err != nil {
 		return "", err
 	}
 	has := func(list string) bool { return slices.Contains(strings.Split(list, ","), controller) }
-	for line := range strings.Lines(string(own)) { // v2's line comes last
+	for line := range strings.Lines(own) { // v2's line comes last
 		fields := strings.SplitN(strings.TrimSpace(line), ":", 3)
 		for _, mount := range mounts {
 			matches := has(fields[1]) && has(mount.VFSOptions) || fields[1] == "" && mount.FSType == "cgroup2"

@@ -32,7 +32,11 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 	if err := p.container.checkUser(req.User); err != nil {
 		return nil, err
 	}
-	c, q := &command{killsBefore: p.berth.outOfMemoryKills(), fed: make(chan struct{})}, newRequest()
+	kills, err := p.vouch()
+	if err != nil {
+		return nil, err
+	}
+	c, q := &command{killsBefore: kills, fed: make(chan struct{})}, newRequest()
 	defer q.close()
 	q.number(visitExec)
 	stdinStaysOpen := req.OpenStdin || req.Terminal != nil
@@ -53,11 +57,20 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 
 	c.ask(q)
 	started, err := c.next()
+	if failed, ok := errors.AsType[*failure](err); ok && !failed.own {
+		c.end()
+		c.stdin.Close()
+		return nil, refuseCommand(failed)
+	}
 	c.pid, c.startErr = uint32(started.number()), err
 	if c.stdin.File != nil {
 		go c.feed(req.Stdin, stdinStaysOpen)
 	}
 	return c, nil
+}
+
+func refuseCommand(failed *failure) error {
+	return sandbox.Refused("the worker's host could not start the command: %v", failed)
 }
 
 // terminalSize is 0 for no terminal.
@@ -86,16 +99,30 @@ func (c *command) Follow(emit func(*apiv1.ExecEvent) error) error {
 		exit, err = &apiv1.ExecEvent_Exit{ExitCode: runtime.KilledExitCode, Reason: apiv1.Reason_killed}, nil
 	}
 	if failed, ok := errors.AsType[*failure](err); ok {
-		exit = &apiv1.ExecEvent_Exit{ExitCode: 127, Reason: apiv1.Reason_failed_to_start}
-		if failed.errno == unix.EACCES { // the shell's two codes
-			exit.ExitCode = 126
-		}
-		err = emit(&apiv1.ExecEvent{Stderr: fmt.Appendln(nil, failed)})
+		exit, err = c.reportFailure(failed, emit)
 	}
 	if err != nil {
 		return err
 	}
 	return emit(&apiv1.ExecEvent{Exit: exit})
+}
+
+func (c *command) reportFailure(failed *failure, emit func(*apiv1.ExecEvent) error) (*apiv1.ExecEvent_Exit, error) {
+	if _, err := c.process.vouch(); err != nil {
+		return nil, err
+	}
+	if !failed.own {
+		// If the visitor lives to send an ending, it was the command that failed, before its exec.
+		if f, err := c.next(); err == nil && f.kind == frameEnded {
+			return nil, refuseCommand(failed)
+		}
+		return nil, sandbox.Unavailable("the worker's host failed while the command ran: %v", failed)
+	}
+	exit := &apiv1.ExecEvent_Exit{ExitCode: 127, Reason: apiv1.Reason_failed_to_start}
+	if failed.errno == unix.EACCES { // the shell's two codes
+		exit.ExitCode = 126
+	}
+	return exit, emit(&apiv1.ExecEvent{Stderr: fmt.Appendln(nil, failed)})
 }
 
 func (c *command) forwardOutput(emit func(*apiv1.ExecEvent) error) (*apiv1.ExecEvent_Exit, error) {
@@ -120,7 +147,11 @@ func (c *command) parseExit(body []byte) (*apiv1.ExecEvent_Exit, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.process.berth.outOfMemoryKills() > c.killsBefore {
+	kills, err := c.process.vouch()
+	if err != nil {
+		return nil, err
+	}
+	if kills > c.killsBefore {
 		result.Reason = blameMemory(result.Reason, result.ExitCode)
 	}
 	return &apiv1.ExecEvent_Exit{ExitCode: result.ExitCode, Reason: result.Reason}, nil

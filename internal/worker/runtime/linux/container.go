@@ -116,6 +116,7 @@ type container struct {
 	disk       *scratchDisk
 	user       string
 	workingDir string
+	overlay    *os.File // its root, from when that is mounted until its result is known
 }
 
 // newContainer returns nil for a spec with no image. The container must be closed.
@@ -132,13 +133,37 @@ func (c *containers) newContainer(spec *sandbox.Spec) (*container, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &container{&c.scratch, mounted.(*volume), disk, spec.User, image.Config.GetWorkingDir()}, nil
+	return &container{pool: &c.scratch, image: mounted.(*volume), disk: disk, user: spec.User, workingDir: image.Config.GetWorkingDir()}, nil
 }
 
-// close is called once no process of the sandbox is left.
-func (c *container) close() {
+// errDiskRefused is for a container whose root could not be made. The kernel mounts no overlay on a scratch
+// disk to which a write has failed.
+var errDiskRefused = errors.New("make the sandbox's root")
+
+// checkDisk fails if a write to the scratch disk has. The program was told that it had succeeded, since it
+// reached the page cache, and would read zeros later. On a volatile overlay, fsync only reports such errors.
+func (c *container) checkDisk() error {
+	if c == nil || c.overlay == nil {
+		return nil
+	}
+	if err := cmp.Or(c.overlay.Sync(), c.disk.checkMetadata()); err != nil {
+		return fmt.Errorf("a write to its scratch disk failed, perhaps because the worker's disk was full: %w", err)
+	}
+	return nil
+}
+
+// releaseOverlay lets the kernel take the overlay apart when the init ends.
+func (c *container) releaseOverlay() {
 	if c != nil {
-		c.pool.give(c.disk)
+		c.overlay.Close()
+	}
+}
+
+// close is called once no process of the sandbox is left. Only a disk that is known to be sound is used again.
+func (c *container) close(sound bool) {
+	if c != nil {
+		c.releaseOverlay()
+		c.pool.give(c.disk, sound)
 	}
 }
 

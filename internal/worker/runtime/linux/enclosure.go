@@ -34,6 +34,7 @@ type enclosure struct {
 	broken  context.Context // ends once the spawner has begun to die
 	empty   chan struct{}   // closed once it, and so every sandbox, is gone
 
+	forks forkRefusals
 	drawn chan struct{}  // a start has taken from the pools
 	users sync.WaitGroup // starts in flight, and calls of done that are still owed
 
@@ -48,6 +49,8 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 	if err != nil {
 		return nil, err
 	}
+	e.forks.locate()
+	e.users.Go(func() { e.forks.watch(e.broken) })
 	e.users.Go(e.keepSpares)
 	e.users.Go(func() { r.berths.shared.watch(e.broken, r.berths.cgroups) })
 	return e, nil
@@ -136,6 +139,7 @@ func (e *enclosure) setUp() error {
 	} else if holderErr != nil {
 		return runtime.ErrFenced
 	}
+	e.forks.spawner = pid
 	fd, err := unix.PidfdOpen(pid, unix.PIDFD_NONBLOCK)
 	if err != nil {
 		return os.NewSyscallError("pidfd_open", err)
@@ -240,6 +244,7 @@ func (e *enclosure) Close() error {
 	e.users.Wait()
 	e.endHolder()
 	e.pidfd.Close()
+	e.forks.close()
 	if c := e.berths.cgroups; c != nil && !e.holder.ProcessState.Success() {
 		_ = c.weigh() // it may have been killed with them raised; the next fence would also do this
 	}

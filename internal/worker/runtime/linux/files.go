@@ -1,6 +1,7 @@
 package linux
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -67,6 +68,10 @@ func (p *process) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) er
 func (p *process) visitFile(ctx context.Context, q *request, handle func(frame) error) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, fileTime, errHeldUp)
 	defer cancel()
+	killsBefore, err := p.vouch()
+	if err != nil {
+		return err
+	}
 	v, err := p.visit(ctx)
 	if err != nil {
 		return err
@@ -76,7 +81,7 @@ func (p *process) visitFile(ctx context.Context, q *request, handle func(frame) 
 	for {
 		f, err := v.next()
 		if err != nil || f.kind == frameOK {
-			return fileError(err)
+			return p.fileError(err, killsBefore)
 		}
 		if err := handle(f); err != nil {
 			return err
@@ -84,10 +89,16 @@ func (p *process) visitFile(ctx context.Context, q *request, handle func(frame) 
 	}
 }
 
-func fileError(err error) error {
-	failed, ok := errors.AsType[*failure](err)
-	if !ok {
-		return err
+// fileError returns what a call answers with. Neither a success nor a failure stands if the sandbox is lost.
+func (p *process) fileError(err error, killsBefore int64) error {
+	kills, lost := p.vouch()
+	failed, _ := errors.AsType[*failure](err)
+	if lost != nil || failed == nil {
+		return cmp.Or(lost, err)
+	}
+	writerRanOutOfMemory := failed.errno == unix.ENOMEM && kills > killsBefore
+	if !failed.own && !writerRanOutOfMemory {
+		return sandbox.Unavailable("the worker's host failed: %v", failed)
 	}
 	switch failed.errno {
 	case unix.ENOENT:

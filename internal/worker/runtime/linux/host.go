@@ -17,6 +17,8 @@ import (
 const (
 	// wantedPidMax is the kernel's largest, and what systemd sets. A sandbox takes two pids.
 	wantedPidMax = 1 << 22
+	// wantedTerminals is the kernel's largest, which gives 32,000 sandboxes all that each may have.
+	wantedTerminals = 1 << 20
 	// dyingTime is how long processes that have been killed may take to go.
 	dyingTime = 10 * time.Second
 )
@@ -34,9 +36,10 @@ func openHost() (string, error) {
 	if !info.IsDir() || info.Mode().Perm() != 0o700 || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
 		return "", fmt.Errorf("%s must be a directory that only this user can use", dir)
 	}
-	const pidMax = "/proc/sys/kernel/pid_max"
-	if now, err := readNumber(pidMax, ""); err == nil && now < wantedPidMax && os.Geteuid() == 0 {
-		_ = writeValue(pidMax, wantedPidMax) // if this is refused, fewer sandboxes fit
+	for limit, wanted := range map[string]int64{"/proc/sys/kernel/pid_max": wantedPidMax, "/proc/sys/kernel/pty/max": wantedTerminals} {
+		if now, err := readNumber(limit, ""); err == nil && now < wanted && os.Geteuid() == 0 {
+			_ = writeValue(limit, wanted) // if this is refused, fewer fit
+		}
 	}
 	// Each connection that a sandbox closes would keep one of the host's ports for a minute, and one sandbox could take them all.
 	if os.Geteuid() == 0 {

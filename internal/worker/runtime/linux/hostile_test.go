@@ -178,7 +178,7 @@ func TestASandboxWhoseInitTheHostKillsHasNoResult(t *testing.T) {
 	s := h.Begin(runtimetest.Command("sleep", mark))
 	init := parent(awaitSleepers(t, mark, 1)[0])
 	err := s.Exec(t.Context(), shell("echo; sleep 1000"), func(*apiv1.ExecEvent) error { return syscall.Kill(init, syscall.SIGKILL) })
-	runtimetest.RequireCode(t, apiv1.Error_unavailable, err)
+	runtimetest.RequireCode(t, apiv1.Error_lost, err)
 	require.Nil(t, s.Wait())
 	require.Empty(t, sleepers(mark))
 	require.NoError(t, h.Extend(time.Now().Add(time.Hour)))

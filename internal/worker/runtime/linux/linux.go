@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -28,7 +29,7 @@ import (
 type Config struct {
 	// Dir is for this worker alone. Sandboxes' scratch disks take up its filesystem's space.
 	Dir string
-	// Slots is the most sandboxes that will be live at once. Each takes one file descriptor.
+	// Slots is the most sandboxes that will be live at once.
 	Slots int
 	// Roots maps names to the directories that are root filesystems. They are never modified.
 	Roots map[string]string
@@ -43,6 +44,8 @@ type Config struct {
 	// until they need more between them. It is for hosts with tens of thousands that are mostly asleep.
 	// Until it ends, a busy sandbox starves its neighbours, so it is not for work that is timed or rewarded.
 	SharedCPUMillis int64
+	// Logger is told why sandboxes were lost. The default is slog's.
+	Logger *slog.Logger
 }
 
 // MaxProcesses is how many processes and threads one sandbox may have.
@@ -54,6 +57,7 @@ const reservedFiles = 512
 type linuxRuntime struct {
 	rootless bool
 	lean     bool
+	logger   *slog.Logger
 	hostDir  string
 	dirLock  *os.File
 	dock     *dock
@@ -77,7 +81,7 @@ type linuxRuntime struct {
 // Open prepares to run sandboxes. As root it enforces every limit or fails. As any other user it
 // works through user namespaces, and Unenforced says what that costs.
 func Open(config Config) (runtime.Runtime, error) {
-	r := &linuxRuntime{rootless: os.Geteuid() != 0, lean: config.Lean}
+	r := &linuxRuntime{rootless: os.Geteuid() != 0, lean: config.Lean, logger: cmp.Or(config.Logger, slog.Default())}
 	r.spareBerths, r.spareNetworks = cmp.Or(config.Spares, defaultSpareBerths), cmp.Or(config.Spares, defaultSpareNetworks)
 	if err := r.open(config); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the linux runtime: %w", err), r.Close())
@@ -121,6 +125,10 @@ func (r *linuxRuntime) open(config Config) (err error) {
 	r.berths, r.networks = newBerthPool(config.Slots, cgroups, r.dock), make(chan *os.File, config.Slots)
 	r.undo = append(r.undo, r.berths.close, r.closeNetworks)
 	if cgroups != nil {
+		r.berths.alarm, err = newMemoryAlarm(cgroups)
+		if err != nil {
+			return err
+		}
 		if err := r.berths.shared.begin(cgroups, config.SharedCPUMillis); err != nil {
 			return err
 		}
@@ -194,7 +202,7 @@ func prepareForSlots(slots int) error {
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		return err
 	}
-	needed := slots + reservedFiles
+	needed := slots + berthsFor(slots) + reservedFiles // a channel for each sandbox, and an alarm for each berth
 	if limit.Cur < uint64(needed) {
 		return fmt.Errorf("%d slots need %d open files, and the limit is %d: raise ulimit -n", slots, needed, limit.Cur)
 	}

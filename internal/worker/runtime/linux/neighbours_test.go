@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
@@ -129,17 +131,40 @@ func TestAVerdictWaitsForADeathThatTheHostHoldsUp(t *testing.T) {
 	require.Empty(t, sleepers(mark), "it has a result and is alive")
 }
 
+// The death goes on until the test takes its cause away, so it does not matter how late the test looks.
 func TestAVerdictDoesNotWaitForACostlyDeath(t *testing.T) {
 	t.Parallel()
 	mark := marker()
 	s := enclose(t, linux.Config{}).Begin(python("costly_death", mark))
-	init := parent(awaitSleepers(t, mark, 1)[0])
+	program := awaitSleepers(t, mark, 1)[0]
+	locked := borrowFile(t, program, lockedFD)
+	unlock := func() { _ = unix.FcntlFlock(uintptr(locked), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}) }
+	defer unlock()
+	killedAt := time.Now()
 	s.Kill()
 	runtimetest.RequireEnding(t, s.Verdict(), apiv1.Reason_killed, runtime.KilledExitCode)
-	require.NotEmpty(t, processesWhere("stat", func(stat string) bool {
-		return strings.Contains(stat, fmt.Sprintf(") R %d ", init))
-	}), "some are still dying")
+	require.Less(t, time.Since(killedAt), timing.DeathWait, "it was waited for as if the host held it up")
+	select {
+	case <-s.Gone():
+		require.Fail(t, "none is still dying")
+	case <-time.After(100 * time.Millisecond):
+	}
+	unlock()
 	<-s.Gone()
+}
+
+// lockedFD is where costly_death.py has its file.
+const lockedFD = 3
+
+// borrowFile returns a descriptor that shares the locks of another process's.
+func borrowFile(t *testing.T, pid, fd int) int {
+	pidfd, err := unix.PidfdOpen(pid, 0)
+	require.NoError(t, err)
+	defer unix.Close(pidfd)
+	borrowed, err := unix.PidfdGetfd(pidfd, fd, 0)
+	require.NoError(t, err)
+	t.Cleanup(func() { unix.Close(borrowed) })
+	return borrowed
 }
 
 // cpuTime is that of one thread.

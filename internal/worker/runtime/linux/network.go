@@ -63,10 +63,19 @@ func (p *process) connect(ctx context.Context, port uint16) (*net.TCPConn, error
 	q.number(int64(port))
 	v.ask(q)
 	answer, err := v.next()
-	if failed, ok := errors.AsType[*failure](err); ok {
+	failed, _ := errors.AsType[*failure](err)
+	switch {
+	case failed != nil && failed.own:
+		if _, err := p.vouch(); err != nil { // the host may have killed the server
+			return nil, err
+		}
 		return nil, sandbox.NotFound("nothing in the sandbox accepts connections on port %d: %v", port, failed.errno)
-	} else if err != nil {
+	case failed != nil:
+		return nil, sandbox.Unavailable("the worker's host could not make the connection: %v", failed)
+	case err != nil:
 		return nil, err
+	case answer.file == nil:
+		return nil, sandbox.Unavailable("%v", errNoDescriptor)
 	}
 	defer answer.file.Close()
 	conn, err := net.FileConn(answer.file)

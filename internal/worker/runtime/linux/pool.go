@@ -21,7 +21,8 @@ type berthPool struct {
 	cgroups *cgroups
 	slots   int
 	shared  sharedQuota
-	adding  sync.Mutex // held while a spare is neither in use nor free; taken before mu
+	alarm   *memoryAlarm // the dock's
+	adding  sync.Mutex   // held while a spare is neither in use nor free; taken before mu
 
 	mu   sync.Mutex
 	free map[int64][]*berth // by limits.quotaMillis, oldest first; none is empty
@@ -96,7 +97,7 @@ func (p *berthPool) pop(quotaMillis int64) *berth {
 }
 
 func (p *berthPool) next() *berth {
-	b := &berth{uid: p.dock.uid(p.made)}
+	b := &berth{uid: p.dock.uid(p.made), alarms: memoryAlarms{dock: p.alarm}}
 	if p.cgroups != nil {
 		b.cgroups = p.cgroups.child(p.made)
 		if b.cgroups.reusable() {
@@ -122,8 +123,10 @@ func (p *berthPool) close() error {
 	for _, berths := range p.free {
 		for _, b := range berths {
 			b.spoil()
+			b.alarms.stop()
 		}
 	}
+	p.alarm.close()
 	return nil
 }
 

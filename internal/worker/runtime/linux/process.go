@@ -1,6 +1,7 @@
 package linux
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -48,6 +49,7 @@ type process struct {
 	startedUs   int64
 	visits      atomic.Int32
 	dialled     atomic.Int32
+	standing    standing
 
 	timing     sync.Mutex // guards deadlineUs, and is held while the init is asked to move it
 	deadlineUs int64
@@ -61,10 +63,12 @@ func (e *enclosure) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec
 	if err := e.use(); err != nil {
 		return nil, err
 	}
-	p := &process{enclosure: e, id: id, env: spec.Env, outputFiles: spec.OutputFiles}
-	p.live, p.end = context.WithCancelCause(context.Background())
-	if err := p.start(ctx, spec); err != nil {
-		p.container.close()
+	p, err := e.startProcess(ctx, id, spec)
+	if errors.Is(err, errDiskRefused) {
+		e.containers.scratch.discardFree() // what spoiled one has probably spoiled them all
+		p, err = e.startProcess(ctx, id, spec)
+	}
+	if err != nil {
 		e.users.Done()
 		return nil, err
 	}
@@ -75,6 +79,18 @@ func (e *enclosure) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec
 		gone()
 	}()
 	return p, nil
+}
+
+func (e *enclosure) startProcess(ctx context.Context, id sandbox.ID, spec *sandbox.Spec) (*process, error) {
+	p := &process{enclosure: e, id: id, env: spec.Env, outputFiles: spec.OutputFiles}
+	p.live, p.end = context.WithCancelCause(context.Background())
+	p.standing.refusedForks = e.forks.refused()
+	err := p.start(ctx, spec)
+	if err == nil {
+		return p, nil
+	}
+	p.container.close(err == ctx.Err() || errors.Is(err, runtime.ErrProgramsFault))
+	return nil, err
 }
 
 func (p *process) start(ctx context.Context, spec *sandbox.Spec) (err error) {
@@ -99,6 +115,7 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec) (err error) {
 		err = p.launch(spec, root)
 	}
 	e.gate.leave(pass)
+	e.forks.excuse(err)
 	switch {
 	case err == nil || p.berth == nil:
 		return err
@@ -106,13 +123,20 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec) (err error) {
 		e.berths.give(p.berth)
 	default:
 		p.init.hangUp()
-		_ = p.collect(func(*apiv1.Result) {}) // the error that matters is the first
+		_ = p.collect(func(*apiv1.Result) {})         // the error that matters is the first
+		if errors.Is(err, runtime.ErrProgramsFault) { // unless the host has failed too
+			err = cmp.Or(p.standing.loss(), err)
+		}
 		p.berth.spoil()
 		e.berths.give(p.berth)
 	}
-	if _, failed := errors.AsType[*failure](err); failed || err == ctx.Err() {
+	failed, _ := errors.AsType[*failure](err)
+	switch {
+	case failed != nil && p.container != nil && p.container.overlay == nil && failed.errno != unix.EAGAIN:
+		return fmt.Errorf("%w: %w", errDiskRefused, err)
+	case failed != nil || err == ctx.Err() || errors.Is(err, unix.EMFILE):
 		return err
-	} else if e.fenceExplains() {
+	case e.fenceExplains():
 		return runtime.ErrFenced
 	}
 	return fmt.Errorf("reach the sandbox's init: %w", err)
@@ -171,16 +195,31 @@ func (p *process) launch(spec *sandbox.Spec, root *root) (err error) {
 	if err != nil {
 		return err
 	}
-	var sockets []*os.File
-	started, err := p.init.call(q)
-	for ; err == nil && started.kind == frameListener && len(sockets) < len(network.Sockets); started, err = p.init.receive() {
-		sockets = append(sockets, started.file)
-	}
+	started, sockets, err := p.awaitStart(q, len(network.Sockets))
 	if len(sockets) > 0 {
 		e.users.Go(func() { network.Serve(p.live, sockets) })
 	}
 	p.startedUs, p.deadlineUs = started.value, started.value+sandbox.Seconds(spec.TimeoutS).Microseconds()
 	return err
+}
+
+// awaitStart sends the init its request, and takes the files that come before the answer.
+func (p *process) awaitStart(q *request, socketCount int) (started frame, sockets []*os.File, err error) {
+	f, err := p.init.call(q)
+	for ; err == nil && f.kind != frameOK; f, err = p.init.receive() {
+		switch {
+		case f.file == nil:
+			return frame{}, sockets, errNoDescriptor
+		case f.kind == frameListener && len(sockets) < socketCount:
+			sockets = append(sockets, f.file)
+		case f.kind == frameOverlay && p.container != nil:
+			p.container.overlay = f.file
+		default:
+			f.file.Close()
+			return frame{}, sockets, errBadFrame
+		}
+	}
+	return f, sockets, err
 }
 
 // stdin passes the input of a sandbox's own program as a file, so that no helper need feed it.
@@ -251,16 +290,13 @@ func (p *process) Kill() { p.init.hangUp() }
 
 // finish calls done when the result is known, and returns once the sandbox is gone and its berth is free.
 // There is no result if the init did not live to report: the fence has killed it, or the host has, for
-// want of memory. No sandbox can.
+// want of memory. No sandbox can. Nor is there one if the host has failed the sandbox: see standing.go.
 func (p *process) finish(done func(*apiv1.Result)) {
 	began, reported := time.Now(), false
 	err := p.collect(func(result *apiv1.Result) {
-		if p.berth.outOfMemoryKills() > 0 {
-			p.berth.spoil()
-			result.Reason = blameMemory(result.Reason, result.ExitCode)
-		}
 		reported = true
 		done(result)
+		p.container.releaseOverlay()
 		p.berth.settleDebt(time.Since(began))
 	})
 	switch {
@@ -272,26 +308,26 @@ func (p *process) finish(done func(*apiv1.Result)) {
 	default:
 		p.berth.awaitVacant()
 		p.berth.spoil()
+		p.enclosure.logger.Warn("a sandbox's init has failed", "id", p.id, "error", err)
 	}
 	if !reported {
 		done(nil)
 	}
-	p.container.close()
+	p.container.close(p.standing.loss() == nil)
 	p.enclosure.berths.give(p.berth)
 }
 
-// collect passes on the init's result, and then waits for it to say that every process is gone.
+// collect passes on the init's result, or nil if that cannot be believed, and then waits for it to say that every process is gone.
 func (p *process) collect(report func(*apiv1.Result)) error {
 	defer p.init.Close()
 	// Hearing of a fence's deaths one by one would take half as much CPU again as the killing does.
 	defer context.AfterFunc(p.enclosure.broken, p.init.stopListening)()
 	result, err := p.readResult()
 	if err != nil {
-		p.end(sandbox.Unavailable("sandbox %s was lost", p.id))
+		p.lose(errors.New("its init was killed, or has failed"))
 		return err
 	}
-	p.end(runtime.ErrEnded)
-	report(result)
+	report(p.settle(result))
 	gone, err := p.init.receive()
 	p.enclosure.giveNetwork(gone.file)
 	return err
@@ -328,15 +364,22 @@ func (p *process) readResult() (*apiv1.Result, error) {
 		switch failed, _ := errors.AsType[*failure](err); {
 		case failed != nil && lateFailure == nil:
 			lateFailure = failed
+		case err != nil && lateFailure != nil:
+			return nil, lateFailure
 		case err != nil:
 			return nil, err
 		case f.kind == frameEnded && lateFailure != nil:
+			if !lateFailure.own {
+				p.logLoss(lateFailure)
+				p.lose(lateFailure)
+			}
 			return runtime.FailedToStart(lateFailure), nil
 		case f.kind == frameFile && isIndex(f.value>>1):
 			files = append(files, &apiv1.File{Path: p.outputFiles[f.value>>1], Executable: f.value&1 == 1, Content: f.body})
 		case f.kind == frameUnreadFile && isIndex(f.value):
 			unread = append(unread, &apiv1.UnreadFile{Path: p.outputFiles[f.value], Error: describeFileError(unix.Errno(f.number()))})
 		case f.kind == frameSlowToDie:
+			_, _ = p.vouch() // so that calls hear of a loss, and not of an end
 			p.end(runtime.ErrEnded)
 			p.berth.forgiveDebt() // a process that is throttled cannot begin to die
 		case f.kind == frameEnded:

@@ -38,6 +38,7 @@ var mkfsOptions = []string{
 type scratchDisk struct {
 	*volume
 	file    *os.File // it has no name
+	loop    *os.File // the device, kept open for its errors
 	sizeMiB uint32
 	uses    int
 }
@@ -45,6 +46,12 @@ type scratchDisk struct {
 // directory names the present sandbox's files on the disk. It is new each time, since the kernel may still be
 // taking the last sandbox's overlay apart.
 func (d *scratchDisk) directory() string { return strconv.Itoa(d.uses) }
+
+// checkMetadata reports, once, that a write of the filesystem's own blocks has failed. It asks about a range
+// beyond the device's end, so that it writes nothing and waits for nothing.
+func (d *scratchDisk) checkMetadata() error {
+	return unix.SyncFileRange(int(d.loop.Fd()), int64(d.sizeMiB)<<20, 1, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
+}
 
 // empty reports whether the disk can be used again.
 func (d *scratchDisk) empty() bool {
@@ -75,6 +82,7 @@ func (d *scratchDisk) prepare() error {
 
 func (d *scratchDisk) close() {
 	d.root.Close()
+	d.loop.Close()
 	d.file.Close()
 }
 
@@ -93,22 +101,40 @@ type scratchPool struct {
 
 func (p *scratchPool) take(sizeMiB uint32) (*scratchDisk, error) {
 	defer p.restock()
+	for d := p.takeFree(sizeMiB); d != nil; d = p.takeFree(sizeMiB) {
+		if d.checkMetadata() == nil {
+			return d, nil
+		}
+		p.give(d, false)
+	}
+	return p.make(sizeMiB)
+}
+
+func (p *scratchPool) takeFree(sizeMiB uint32) *scratchDisk {
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	i := slices.IndexFunc(p.free, func(d *scratchDisk) bool { return d.sizeMiB == sizeMiB })
 	if i < 0 {
-		p.mu.Unlock()
-		return p.make(sizeMiB)
+		return nil
 	}
-	defer p.mu.Unlock()
 	d := p.free[i]
 	p.free = slices.Delete(p.free, i, i+1)
-	return d, nil
+	return d
+}
+
+func (p *scratchPool) discardFree() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, d := range p.free {
+		p.give(d, false)
+	}
+	p.free = nil
 }
 
 // give takes back a disk once no process of its sandbox is left. It does not wait.
-func (p *scratchPool) give(d *scratchDisk) {
+func (p *scratchPool) give(d *scratchDisk, sound bool) {
 	p.busy.Go(func() {
-		if !d.empty() {
+		if !sound || !d.empty() {
 			d.close()
 			return
 		}
@@ -178,7 +204,11 @@ func (p *scratchPool) make(sizeMiB uint32) (*scratchDisk, error) {
 		file.Close()
 		return nil, fmt.Errorf("make a scratch disk: %w", err)
 	}
-	if err := d.prepare(); err != nil {
+	d.loop, err = os.Open(d.device)
+	if err == nil {
+		err = d.prepare()
+	}
+	if err != nil {
 		d.close()
 		return nil, fmt.Errorf("prepare a scratch disk: %w", err)
 	}

@@ -113,6 +113,7 @@ func (e *enclosure) makeNetwork() *os.File {
 	q := newRequest()
 	q.file(nil)
 	q.flag(false)
-	answer, _ := init.call(q)
+	answer, err := init.call(q)
+	e.forks.excuse(err)
 	return answer.file
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 )
@@ -32,7 +34,7 @@ type visit struct {
 // visit makes a visitor, which ends with ctx or the sandbox. The caller must call end.
 func (p *process) visit(ctx context.Context) (*visit, error) {
 	if p.enclosure.fenced() {
-		return nil, runtime.ErrEnded
+		return nil, p.explain(runtime.ErrFenced)
 	}
 	if p.visits.Add(1) > maxVisits {
 		p.visits.Add(-1)
@@ -77,6 +79,7 @@ func (v *visit) ask(q *request) {
 // next returns the visitor's next frame, its *failure, or why there is neither.
 func (v *visit) next() (frame, error) {
 	f, err := v.receive()
+	v.process.enclosure.forks.excuse(err)
 	if _, failed := errors.AsType[*failure](err); failed || err == nil {
 		return f, err
 	} else if v.ctx.Err() != nil {
@@ -90,6 +93,9 @@ func (p *process) explain(err error) error {
 	const hearingTime = 2 * time.Second
 	if err == nil {
 		return nil
+	}
+	if errors.Is(err, unix.EMFILE) && p.live.Err() == nil {
+		return sandbox.Refused("the worker has no descriptor to spare")
 	}
 	select {
 	case <-p.live.Done():

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 )
 
 // This is the worker's side of helper/src/wire.c.
@@ -79,7 +80,7 @@ type frameKind uint32
 
 const (
 	frameOK     frameKind = iota
-	frameFailed           // the value is an errno, and the body what was being done
+	frameFailed           // the platform has failed; the value is an errno, and the body what was being done
 	frameStdout
 	frameStderr
 	frameFile       // the value is twice its index in output_files, or for a read its size, plus 1 if it is executable
@@ -88,6 +89,8 @@ const (
 	frameUnreadFile // the value is its index in output_files, and the body an errno
 	frameListener
 	frameSlowToDie // every process has been killed, and some have yet to die
+	frameRejected  // as frameFailed, at a step that the request or the sandbox decides
+	frameOverlay   // a container's root
 )
 
 type orderKind int64
@@ -106,8 +109,11 @@ type frame struct {
 	kind  frameKind
 	value int64
 	body  []byte
-	file  *os.File // a network namespace or a socket, if one came with it
+	file  *os.File // nil if none was sent, or the worker had no descriptor to spare for it
 }
+
+// errNoDescriptor is for a frame that must have a file, and has none.
+var errNoDescriptor = fmt.Errorf("receive a descriptor from a helper: %w", unix.EMFILE)
 
 // number reads a body that is one number, and is 0 for any other.
 func (f frame) number() int32 {
@@ -209,8 +215,8 @@ func (c channel) receive() (f frame, err error) {
 		f.body = make([]byte, size)
 		_, err = io.ReadFull(c, f.body)
 	}
-	if err == nil && f.kind == frameFailed {
-		err = &failure{string(f.body), unix.Errno(f.value)}
+	if err == nil && (f.kind == frameFailed || f.kind == frameRejected) {
+		err = &failure{what: string(f.body), errno: unix.Errno(f.value), own: f.kind == frameRejected}
 	}
 	if err != nil {
 		f.file.Close()
@@ -247,6 +253,7 @@ func (c channel) call(q *request) (frame, error) {
 type failure struct {
 	what  string
 	errno unix.Errno
+	own   bool // the sandbox or its request has caused it, and not the platform
 }
 
 func (f *failure) Error() string {
@@ -257,3 +264,5 @@ func (f *failure) Error() string {
 }
 
 func (f *failure) Unwrap() error { return f.errno }
+
+func (f *failure) Is(target error) bool { return f.own && target == runtime.ErrProgramsFault }

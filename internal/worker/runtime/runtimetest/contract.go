@@ -156,6 +156,7 @@ func testClose(t *testing.T, h *Harness) {
 
 func requireFenced(t *testing.T, h *Harness, s *Sandbox) {
 	require.Nil(t, s.Wait())
+	RequireCode(t, apiv1.Error_lost, s.WriteFile(t.Context(), &apiv1.File{Path: "f"}))
 	require.ErrorIs(t, h.Extend(time.Now().Add(time.Hour)), runtime.ErrFenced)
 	_, err := h.Try(Command("true"))
 	require.ErrorIs(t, err, runtime.ErrFenced)

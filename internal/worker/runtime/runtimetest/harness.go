@@ -52,10 +52,15 @@ func Command(command ...string) *sandbox.Spec { return &sandbox.Spec{Command: co
 func Shell(script string) *sandbox.Spec { return Command("sh", "-c", script) }
 
 // Try starts a sandbox, or returns why not.
-func (h *Harness) Try(spec *sandbox.Spec) (_ *Sandbox, err error) {
+func (h *Harness) Try(spec *sandbox.Spec) (*Sandbox, error) {
 	if err := sandbox.Normalize(spec); err != nil {
 		return nil, err
 	}
+	return h.TryNormalized(spec)
+}
+
+// TryNormalized is Try for a spec that a scheduler has completed.
+func (h *Harness) TryNormalized(spec *sandbox.Spec) (_ *Sandbox, err error) {
 	s := &Sandbox{ID: sandbox.ID{Incarnation: 1, Seq: lastSeq.Add(1)}, t: h.t, done: make(chan *apiv1.Result, 1), gone: make(chan struct{})}
 	s.Process, err = h.Start(context.Background(), s.ID, spec, func(result *apiv1.Result) {
 		s.done <- result

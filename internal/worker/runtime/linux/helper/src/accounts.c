@@ -6,11 +6,12 @@ enum { MAX_TABLE_BYTES = 1 << 20, NOBODY = 65534 };
 // The fields of a line of either file.
 enum { NAME = 0, ID = 2, PRIMARY_GROUP = 3, MEMBERS = 3, HOME = 5, FIELDS = 7 };
 
-// Returns a file's text, which lasts until the next call. One that cannot be read is empty.
+// Returns a file's text, which lasts until the next call. One that the sandbox has made unreadable is empty.
 static char *read_table(const char *path) {
     static char text[MAX_TABLE_BYTES];
     int fd = open_regular_file(path, O_RDONLY, 0, &(struct stat){0});
-    ssize_t size = read(fd, text, sizeof text - 1);
+    ssize_t size = fd < 0 ? -1 : read_file(fd, text, sizeof text - 1);
+    if (size < 0 && only_host_causes(errno)) fail(path);
     close(fd);
     text[MAX(size, 0)] = '\0';
     return text;

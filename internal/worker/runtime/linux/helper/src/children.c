@@ -37,11 +37,11 @@ static void *run_reaper(void *argument) {
     return NULL;
 }
 
+// If the host has no room for the thread, the dead stay until the next call.
 void reap_in_background(struct children *children) {
     if (!children->has_reaper) {
         sem_init(&children->news, 0, 0);
-        start_thread(run_reaper, children);
-        children->has_reaper = true;
+        children->has_reaper = try_thread(&(pthread_t){0}, run_reaper, children);
     }
     sem_post(&children->news);
 }

@@ -58,6 +58,7 @@ pid_t spawn(enum birth birth, const int stdio[3], void (*task)(struct request *)
         task(request);
         _exit(0);
     }
+    sandbox_decides = false; // a child that borrowed our memory has set it
     must(pid, "fork");
     for (int i = 0; i < cgroups.count; i++) close(cgroups.fds[i]);
     return pid;
@@ -108,6 +109,7 @@ static const char *become_containers_user(char *user) {
     for (int capability = 0; capability < 64; capability++)
         if (!((uint64_t)OVER_CONTAINER >> capability & 1)) prctl(PR_CAPBSET_DROP, capability);
     keep_only(OVER_CONTAINER);
+    sandbox_decides = true;
     find_account(user, FAIL, &account);
     // It must own its pipes or its terminal, to open /dev/stdout. This fails for what is the host's.
     for (int fd = 0; account.uid != 0 && fd <= STDERR_FILENO; fd++) syscall(SYS_fchown, fd, account.uid, -1);
@@ -127,6 +129,7 @@ const char *become_program(char *user) {
     must(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "set no_new_privs");
     set_ids(sandbox.uid);
     keep_only(0);
+    sandbox_decides = true;
     return NULL;
 }
 
@@ -134,6 +137,7 @@ const char *become_program(char *user) {
 static uint32_t become_containers_clerk(char *user, enum if_unknown what) {
     struct account account;
     enter_users(sandbox.clerk_users);
+    sandbox_decides = true;
     find_account(user, what, &account);
     must(syscall(SYS_setgroups, account.group_count, account.groups), "setgroups");
     syscall(SYS_setfsgid, account.gid);
@@ -152,4 +156,5 @@ void become_clerk(char *user, enum if_unknown what) {
     }
     keep_only(in_container() ? become_containers_clerk(user, what) : 0);
     must(prctl(PR_SET_DUMPABLE, 0), "hide a clerk's memory");
+    sandbox_decides = true;
 }

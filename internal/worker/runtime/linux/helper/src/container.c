@@ -116,5 +116,9 @@ void enter_container(struct request *request) {
     must(mount_on("/", ".", NULL, MS_MOVE, NULL), "move the root");
     must(chroot("."), "enter the root");
     sandbox.proc = must(open("/proc", O_PATH | O_CLOEXEC), "/proc");
+    // The worker asks the overlay whether any write to the scratch disk has failed.
+    int overlay = must(open("/", O_RDONLY | O_CLOEXEC), "open the root");
+    send_parts(FRAME_OVERLAY, 0, NULL, 0, overlay);
+    close(overlay);
     for (int i = 0; i < NAMESPACES; i++) waitpid(makers[i], NULL, 0);
 }

@@ -1,9 +1,11 @@
 // Opening and writing a sandbox's files. The caller has already given up its privileges.
 #include "helper.h"
+#include <linux/magic.h>
 #include <linux/mman.h>
 #include <linux/openat2.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/vfs.h>
 
 // Refuses what could block, such as a FIFO, and the links of /proc that lead to our own files.
 int open_regular_file(const char *path, int flags, uint64_t resolve, struct stat *status) {
@@ -15,6 +17,15 @@ int open_regular_file(const char *path, int flags, uint64_t resolve, struct stat
     close(fd);
     errno = S_ISDIR(status->st_mode) ? EISDIR : ENXIO;
     return -1;
+}
+
+// EIO from here means a disk. A link to a process's memory in /proc would give it too.
+ssize_t read_file(int fd, void *into, size_t size) {
+    ssize_t got = read(fd, into, size);
+    struct statfs filesystem;
+    if (got < 0 && errno == EIO && fstatfs(fd, &filesystem) == 0 && filesystem.f_type == PROC_SUPER_MAGIC)
+        errno = EFAULT;
+    return got;
 }
 
 static void make_parents(char *path) {

@@ -74,19 +74,27 @@ enum frame_kind {
     FRAME_GONE,
     FRAME_UNREAD_FILE,
     FRAME_LISTENER,
-    FRAME_SLOW_TO_DIE
+    FRAME_SLOW_TO_DIE,
+    FRAME_REJECTED,
+    FRAME_OVERLAY
 };
 // Sends a frame whose body is the parts joined, with fd unless that is -1.
 void send_parts(enum frame_kind, int64_t value, const struct iovec *parts, int count, int fd);
 void send_frame(enum frame_kind, int64_t value, const void *body, size_t size);
 
-// Tells the worker errno and what was being done, and exits.
+// Tells the worker errno and what was being done, and exits. A failure is the platform's unless
+// sandbox_decides is set, as it is once each step depends on the request and on the sandbox's files.
 _Noreturn void fail(const char *what);
+extern bool sandbox_decides;
+_Noreturn void reject(const char *what); // fails at a step that the sandbox decides
+bool only_host_causes(int error);
+void refuse_branch(int fd); // says why there is no helper for this channel
 static inline long must(long result, const char *what) {
     if (result < 0) fail(what);
     return result;
 }
 void *grow(void *memory, size_t size);
+bool try_thread(pthread_t *, void *(*run)(void *), void *argument);
 pthread_t start_thread(void *(*run)(void *), void *argument);
 int64_t now_us(clockid_t);
 
@@ -124,6 +132,7 @@ void install_seal(void);
 void write_file(struct request *);
 void copy_to_file(struct request *, int source);
 int open_regular_file(const char *path, int flags, uint64_t resolve, struct stat *);
+ssize_t read_file(int fd, void *into, size_t size);
 
 // ---- accounts.c ----
 
@@ -203,6 +212,7 @@ struct input {
     int from, to;    // the worker's socket, and our end of the command's pipe or terminal
     int program_end; // the other end, which the feeder closes
     int stop;        // readable once the command has ended
+    sem_t forked;    // the feeder waits until the command has its own copy of program_end
 };
 int open_input_pipe(struct input *); // returns the command's end
 void start_feeder(struct input *);

@@ -109,7 +109,7 @@ static int send_output_file(int64_t index, const char *path) {
     char *content = grow(NULL, size + 1);
     ssize_t got = 1;
     while (done < size && got > 0) {
-        got = read(fd, content + done, size - done);
+        got = read_file(fd, content + done, size - done);
         done += MAX(got, 0);
     }
     int error = got < 0 ? errno : 0;
@@ -127,6 +127,8 @@ static void send_output_files(struct request *request) {
     if (count > 0) become_clerk(user, BE_NOBODY);
     for (int64_t i = 0; i < count; i++) {
         int32_t error = send_output_file(i, take_string(request));
+        errno = error;
+        if (only_host_causes(error)) fail("read an output file");
         bool is_absent = error == ENOENT || error == ENOTDIR;
         if (error && !is_absent) send_frame(FRAME_UNREAD_FILE, i, &error, sizeof error);
     }

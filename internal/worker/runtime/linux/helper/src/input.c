@@ -21,6 +21,7 @@ static bool pass_on(struct input *input, const char *data, ssize_t size) {
 static void *run_feeder(void *argument) {
     struct input *input = argument;
     char chunk[PIPE_BYTES];
+    sem_wait(&input->forked);
     close(input->program_end);
     while (await_ready(input, input->from, POLLIN)) {
         ssize_t size = read(input->from, chunk, sizeof chunk);
@@ -39,4 +40,7 @@ int open_input_pipe(struct input *input) {
     return ends[0];
 }
 
-void start_feeder(struct input *input) { start_thread(run_feeder, input); }
+void start_feeder(struct input *input) {
+    sem_init(&input->forked, 0, 0);
+    start_thread(run_feeder, input);
+}

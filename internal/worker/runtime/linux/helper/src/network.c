@@ -72,7 +72,8 @@ int send_listeners(struct request *request) {
 
 static int try_to_connect(const struct sockaddr *address, socklen_t size) {
     int fd = make_socket(address->sa_family, SOCK_STREAM);
-    if (fd < 0) return -1;
+    if (fd < 0 && errno == EAFNOSUPPORT) return -1;
+    must(fd, "socket");
     setsockopt(fd, SOL_SOCKET, SO_SNDTIMEO, &(struct timeval){CONNECT_SECONDS, 0}, sizeof(struct timeval));
     return connect(fd, address, size) == 0 ? fd : -1;
 }
@@ -84,7 +85,8 @@ int connect_to_port(int port) {
     int fd = try_to_connect((struct sockaddr *)&v4, sizeof v4), why_not = errno;
     if (fd < 0 && why_not == ECONNREFUSED) fd = try_to_connect((struct sockaddr *)&v6, sizeof v6);
     errno = why_not;
-    return must(fd, "connect");
+    if (fd < 0) reject("connect");
+    return fd;
 }
 
 static bool counter_is_zero(const char *path, const char *label) {

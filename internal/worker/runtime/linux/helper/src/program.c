@@ -2,12 +2,30 @@
 // own program, and a visitor for each further command.
 #include "helper.h"
 #include <sys/ioctl.h>
+#include <sys/resource.h>
+
+static long blocks_read(void) {
+    struct rusage usage;
+    getrusage(RUSAGE_SELF, &usage);
+    return usage.ru_inblock;
+}
+
+// The kernel gives EIO for a disk that fails, and also for a program whose file is cut short. A second
+// try tells them apart: only what could not be read is asked of the disk again.
+static void exec_or_set_errno(char **command) {
+    execvp(command[0], command);
+    if (errno != EIO) return;
+    long before = blocks_read();
+    execvp(command[0], command);
+    if (errno == EIO && blocks_read() == before) errno = ENOEXEC;
+}
 
 // Runs in the child, which may share its parent's memory.
 static void execute(struct request *request) {
     bool has_terminal = take_number(request);
     must(has_terminal ? setsid() : setpgid(0, 0), "make a process group");
-    if (has_terminal) must(ioctl(STDIN_FILENO, TIOCSCTTY, 0), "take the terminal");
+    // Another process of the sandbox can take it first.
+    if (has_terminal && ioctl(STDIN_FILENO, TIOCSCTTY, 0) < 0) reject("take the terminal");
     const char *home = become_program(take_string(request));
     for (int64_t files = take_number(request); files > 0; files--) write_file(request);
     const char *directory = take_string(request);
@@ -19,7 +37,7 @@ static void execute(struct request *request) {
     sigset_t none;
     sigemptyset(&none);
     sigprocmask(SIG_SETMASK, &none, NULL);
-    execvp(command[0], command);
+    exec_or_set_errno(command);
     fail(command[0]);
 }
 

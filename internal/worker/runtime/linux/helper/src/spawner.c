@@ -71,13 +71,12 @@ void run_spawner(void) {
 
     for (struct order order; receive_order(&order); close(order.fd)) {
         pid_t pid = syscall(SYS_clone, CLONE_NEWPID | SIGCHLD, 0, 0, 0, 0);
-        channel = order.fd;
         if (pid == 0) {
+            channel = order.fd;
             close(SPAWN_FD);
             run_init();
         }
-        if (pid < 0) send_frame(FRAME_FAILED, errno, "fork", strlen("fork"));
-        channel = SPAWN_FD;
+        if (pid < 0) refuse_branch(order.fd);
     }
     _exit(0);
 }

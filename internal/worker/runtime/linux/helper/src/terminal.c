@@ -17,13 +17,14 @@ void mount_terminals(void) {
 // needed. With a writable root the sandbox can put another directory there, and then has no terminals.
 static int open_terminals_dir(bool may_mount) {
     struct open_how how = {.flags = O_PATH | O_DIRECTORY | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
-    int dir = must(syscall(SYS_openat2, AT_FDCWD, TERMINALS_DIR, &how, sizeof how), TERMINALS_DIR);
+    int dir = syscall(SYS_openat2, AT_FDCWD, TERMINALS_DIR, &how, sizeof how);
+    if (dir < 0) reject(TERMINALS_DIR);
     struct statfs filesystem;
     must(fstatfs(dir, &filesystem), TERMINALS_DIR);
     if (filesystem.f_type == DEVPTS_SUPER_MAGIC) return dir;
     close(dir);
     errno = ENOENT;
-    if (!may_mount) fail(TERMINALS_DIR);
+    if (!may_mount) reject(TERMINALS_DIR);
     mount_terminals();
     return open_terminals_dir(false);
 }
@@ -32,9 +33,23 @@ void resize_terminal(struct output *output, int64_t size) {
     ioctl(output->pipes[0], TIOCSWINSZ, &(struct winsize){.ws_row = size >> 16, .ws_col = size});
 }
 
+// The kernel gives ENOSPC both for the sandbox's limit and for the host's. Only the host's applies to a
+// new devpts. Without root none can be made, and the failure counts as the host's.
+static bool host_has_a_terminal(void) {
+    int context = syscall(SYS_fsopen, "devpts", FSOPEN_CLOEXEC);
+    syscall(SYS_fsconfig, context, FSCONFIG_CMD_CREATE, NULL, NULL, 0);
+    int dir = syscall(SYS_fsmount, context, FSMOUNT_CLOEXEC, 0);
+    return openat(dir, "ptmx", O_RDWR | O_NOCTTY | O_CLOEXEC) >= 0; // our exit closes them
+}
+
 int open_terminal(struct input *input, struct output *output, int64_t size) {
     int dir = open_terminals_dir(sandbox.shares_root);
-    int ours = must(openat(dir, "ptmx", O_RDWR | O_NOCTTY | O_NONBLOCK | O_CLOEXEC), "open a terminal");
+    int ours = openat(dir, "ptmx", O_RDWR | O_NOCTTY | O_NONBLOCK | O_CLOEXEC);
+    if (ours < 0 && errno == ENOSPC) {
+        sandbox_decides = host_has_a_terminal();
+        errno = ENOSPC;
+    }
+    must(ours, "open a terminal");
     close(dir);
     must(ioctl(ours, TIOCSPTLCK, &(int){0}), "unlock a terminal");
     int theirs = must(ioctl(ours, TIOCGPTPEER, O_RDWR | O_NOCTTY | O_CLOEXEC), "open a terminal");

@@ -11,7 +11,7 @@ static pthread_mutex_t sending = PTHREAD_MUTEX_INITIALIZER; // held while output
 
 static ssize_t forward_output(int stream, int fd) {
     char chunk[PIPE_BYTES];
-    ssize_t size = read(fd, chunk, sizeof chunk);
+    ssize_t size = read_file(fd, chunk, sizeof chunk);
     if (size <= 0) return size;
     pthread_mutex_lock(&sending);
     send_frame(FRAME_STDOUT + stream, 0, chunk, size);
@@ -31,8 +31,10 @@ static void serve_write(struct request *request) {
     writer.children.first = spawn(FORKED, (int[]){content, -1, -1}, write_as_clerk, request);
     close(content);
     if (watch_program(&writer) != COMPLETED) return signal_program(&writer, SIGKILL);
-    errno = ENOMEM; // only the kernel can kill a clerk
-    if (writer.children.exit_code != 0) fail("write a file"); // unheard, if the writer has said why
+    // This is unheard if the writer has said why it failed. Otherwise it was killed, and the worker
+    // finds out whether that was for the sandbox's own want of memory.
+    errno = ENOMEM;
+    if (writer.children.exit_code != 0) fail("write a file");
     send_frame(FRAME_OK, 0, NULL, 0);
 }
 
@@ -111,12 +113,15 @@ static void start_command(struct program *command, struct request *request) {
         open_output(command->output);
         if (input.from >= 0) stdin_fd = open_input_pipe(&input);
     }
-    start_program(command, FORKED, stdin_fd, request); // the sandbox could stop it before its exec
+    // The threads come first, so that if the host has no room for one, nothing has run.
     start_reader(command->output);
-    if (stdin_fd < 0) return;
     input.program_end = stdin_fd;
     input.stop = command->output->stop;
-    start_feeder(&input);
+    if (stdin_fd >= 0) start_feeder(&input);
+    pthread_mutex_lock(&sending); // no output may come before the pid
+    start_program(command, FORKED, stdin_fd, request); // the sandbox could stop it before its exec
+    pthread_mutex_unlock(&sending);
+    if (stdin_fd >= 0) sem_post(&input.forked);
 }
 
 static void serve_exec(struct request *request) {
@@ -146,7 +151,9 @@ static void serve_exec(struct request *request) {
 void start_visitor(int fd) {
     prepare_for_leftovers();
     prepare_for_drain();
-    if (fork() != 0) { // if that failed, the worker sees the channel close
+    pid_t pid = fork();
+    if (pid < 0) refuse_branch(fd);
+    if (pid != 0) {
         close(fd);
         return;
     }

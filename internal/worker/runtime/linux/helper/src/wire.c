@@ -107,10 +107,30 @@ void send_frame(enum frame_kind kind, int64_t value, const void *body, size_t si
     send_parts(kind, value, &(struct iovec){(void *)body, size}, 1, -1);
 }
 
+bool sandbox_decides;
+
+// A damaged disk, or no more open files on the whole host.
+bool only_host_causes(int error) {
+    return error == EIO || error == EBADMSG || error == EUCLEAN || error == ENFILE;
+}
+
 // The frame is short enough to be sent whole or not at all, even by a process that is being killed.
 void fail(const char *what) {
-    send_frame(FRAME_FAILED, errno, what, strnlen(what, MAX_FAILURE_BYTES));
+    enum frame_kind kind = sandbox_decides && !only_host_causes(errno) ? FRAME_REJECTED : FRAME_FAILED;
+    send_frame(kind, errno, what, strnlen(what, MAX_FAILURE_BYTES));
     _exit(127);
+}
+
+void reject(const char *what) {
+    sandbox_decides = true;
+    fail(what);
+}
+
+void refuse_branch(int fd) {
+    int own = channel;
+    channel = fd;
+    send_frame(FRAME_FAILED, errno, "fork", strlen("fork"));
+    channel = own;
 }
 
 void *grow(void *memory, size_t size) {
@@ -118,13 +138,17 @@ void *grow(void *memory, size_t size) {
     return memory;
 }
 
-pthread_t start_thread(void *(*run)(void *), void *argument) {
+bool try_thread(pthread_t *thread, void *(*run)(void *), void *argument) {
     pthread_attr_t attributes;
     pthread_attr_init(&attributes);
     pthread_attr_setstacksize(&attributes, THREAD_STACK_BYTES);
+    errno = pthread_create(thread, &attributes, run, argument);
+    return errno == 0;
+}
+
+pthread_t start_thread(void *(*run)(void *), void *argument) {
     pthread_t thread;
-    errno = pthread_create(&thread, &attributes, run, argument);
-    if (errno) fail("start a thread");
+    if (!try_thread(&thread, run, argument)) fail("start a thread");
     return thread;
 }
 

@@ -1,0 +1,112 @@
+package linux_test
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/collector/images/convert"
+	"github.com/swarmbox/swarmbox/internal/lab/imagetest"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// smallDisk returns a directory with a filesystem of its own.
+func smallDisk(t *testing.T) string {
+	dir := t.TempDir()
+	script := "truncate -s 200M file && /sbin/mkfs.ext4 -q -m 0 file && mkdir disk && mount -o loop file disk"
+	output, err := exec.Command("sh", "-c", "cd "+dir+" && "+script).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(dir+"/disk", unix.MNT_DETACH)) })
+	return dir + "/disk"
+}
+
+// fill takes all the room on a disk, until free is called.
+func fill(t *testing.T, dir string) (free func()) {
+	ballast, err := os.Create(dir + "/ballast")
+	require.NoError(t, err)
+	var size int64
+	for _, step := range []int64{1 << 20, 1024} {
+		for unix.Fallocate(int(ballast.Fd()), 0, size, step) == nil {
+			size += step
+		}
+	}
+	return func() {
+		require.NoError(t, ballast.Truncate(0))
+		require.NoError(t, ballast.Sync())
+		ballast.Close()
+	}
+}
+
+// mountBusybox returns what a spec needs in order to run in an image.
+func mountBusybox(t *testing.T, r runtime.Runtime) (pinned []byte) {
+	layer, err := imagetest.Busybox()
+	require.NoError(t, err)
+	var files [2]*os.File
+	for i := range files {
+		files[i], err = os.CreateTemp(t.TempDir(), "")
+		require.NoError(t, err)
+		defer files[i].Close()
+	}
+	tree := convert.New(files[0], 1<<30)
+	require.NoError(t, tree.Apply(t.Context(), bytes.NewReader(layer)))
+	require.NoError(t, tree.Finish("/"))
+	filesystem, err := tree.Lay()
+	require.NoError(t, err)
+	_, err = filesystem.WriteTo(files[1])
+	require.NoError(t, err)
+
+	image := &nodev1.Image{File: &nodev1.ImageFile{Sha256: []byte("busybox")}, Config: &apiv1.ImageConfig{WorkingDir: "/"}}
+	unmount, err := r.MountImage(image.File, files[1])
+	require.NoError(t, err)
+	t.Cleanup(unmount)
+	pinned, err = image.MarshalVT()
+	require.NoError(t, err)
+	return pinned
+}
+
+func TestAFullDiskLosesTheSandboxesThatWriteAndNoLaterOne(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	disk := smallDisk(t)
+	r := open(t, linux.Config{Dir: disk + "/worker", Slots: 2})
+	pinned, h := mountBusybox(t, r), runtimetest.Enclose(t, r, runtimetest.Patience*10)
+	begin := func(script string, diskMiB uint32) *runtimetest.Sandbox {
+		spec := runtimetest.Shell(script)
+		spec.Image, spec.MemoryMib, spec.DiskMib, spec.OutputFiles = "busybox", 32, diskMiB, []string{"answer"}
+		require.NoError(t, sandbox.Normalize(spec))
+		spec.PinnedImage = pinned
+		s, err := h.TryNormalized(spec)
+		require.NoError(t, err)
+		return s
+	}
+	// The log is larger than the sandbox's memory, so it must be written out.
+	const write = "echo 42 > answer; dd if=/dev/zero of=log bs=1M count=64; true"
+	own := begin(write, 48).Wait()
+	runtimetest.RequireEnding(t, own, apiv1.Reason_completed, 0)
+	require.Contains(t, string(own.Stderr), "No space left", "filling its own quota does not get it lost")
+
+	program, live := begin("until [ -e /dev/shm/go ]; do sleep 0.05; done; "+write, 0), begin("sleep 1000", 0)
+	free := fill(t, disk)
+	_ = program.WriteFile(t.Context(), &apiv1.File{Path: "/dev/shm/go"}) // it may be lost already
+	require.Nil(t, program.Wait())
+	runtimetest.RequireCode(t, apiv1.Error_lost, live.Exec(t.Context(), shell(write), func(*apiv1.ExecEvent) error { return nil }))
+	_, err := live.ReadFile(t.Context(), "answer")
+	runtimetest.RequireCode(t, apiv1.Error_lost, err)
+	require.Nil(t, live.Wait())
+
+	free()
+	for range 6 {
+		result := begin("echo 42 > answer", 0).Wait()
+		runtimetest.RequireEnding(t, result, apiv1.Reason_completed, 0)
+		require.Equal(t, "42\n", string(result.Files[0].Content))
+	}
+}

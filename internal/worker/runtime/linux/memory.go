@@ -1,0 +1,119 @@
+package linux
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// A cgroup counts its processes that were killed for want of memory, whether it was the cgroup's own limit
+// that was met, or the host's, or that of a cgroup above, such as a pod's. Only the first is the sandbox's doing.
+// So the kills are compared with the times that the cgroup itself ran out.
+
+var errHostOutOfMemory = errors.New("its host ran out of memory, and killed one of its processes")
+
+// ownMemoryKills fails if any kill was the host's, or if that cannot be known. It counts from the sandbox's
+// start, because a cgroup that has had a kill is replaced.
+func (b *berth) ownMemoryKills() (kills int64, err error) {
+	if b.cgroups == nil {
+		return 0, nil
+	}
+	var byHost bool
+	err = retryWhile(unix.EMFILE, func() (err error) {
+		kills, err = b.cgroups.outOfMemoryKills()
+		if kills > 0 {
+			byHost, err = b.hostMadeAny(kills)
+		}
+		return err
+	})
+	if byHost && err == nil {
+		err = errHostOutOfMemory
+	}
+	return kills, err
+}
+
+func (b *berth) hostMadeAny(kills int64) (bool, error) {
+	if b.cgroups.v2 {
+		own, err := readNumber(b.cgroups.memoryDir()+"/memory.events", "\noom ")
+		return kills > own, err
+	}
+	// Processes that run out at the same moment raise one alarm, so more kills than alarms prove nothing alone.
+	own, above := b.alarms.counts()
+	return own <= 0 || above > 0 && kills > own, nil
+}
+
+// A memoryAlarm counts the times that a cgroup of v1, or any above it, has run out of memory. It does not
+// count the whole host's running out. Under v2, which has a file for this, it is nil.
+type memoryAlarm struct {
+	eventfd int
+	mu      sync.Mutex
+	times   int64
+}
+
+func newMemoryAlarm(c *cgroups) (*memoryAlarm, error) {
+	if c.v2 {
+		return nil, nil
+	}
+	path := c.memoryDir() + "/memory.oom_control"
+	control, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	defer unix.Close(control)
+	eventfd, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err != nil {
+		return nil, os.NewSyscallError("eventfd", err)
+	}
+	if err := writeValue(c.memoryDir()+"/cgroup.event_control", fmt.Sprint(eventfd, control)); err != nil {
+		unix.Close(eventfd)
+		return nil, err
+	}
+	return &memoryAlarm{eventfd: eventfd}, nil
+}
+
+func (a *memoryAlarm) count() int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var more [8]byte
+	if _, err := unix.Read(a.eventfd, more[:]); err == nil { // it fails if there have been no more
+		a.times += int64(binary.NativeEndian.Uint64(more[:]))
+	}
+	return a.times
+}
+
+func (a *memoryAlarm) close() {
+	if a != nil {
+		unix.Close(a.eventfd)
+	}
+}
+
+// memoryAlarms are a berth's and its dock's. The dock has no limit, so it hears only of the cgroups above.
+type memoryAlarms struct {
+	berth, dock *memoryAlarm
+	dockBefore  int64 // the dock's count when the berth's alarm was made
+}
+
+func (a *memoryAlarms) watch(berth *cgroups) (err error) {
+	if a.berth != nil || a.dock == nil {
+		return nil
+	}
+	a.berth, err = newMemoryAlarm(berth)
+	a.dockBefore = a.dock.count()
+	return err
+}
+
+func (a *memoryAlarms) stop() {
+	a.berth.close()
+	a.berth = nil
+}
+
+// counts returns how often the berth has met its own limit, and how often a cgroup above has.
+func (a *memoryAlarms) counts() (own, above int64) {
+	all := a.berth.count()
+	above = a.dock.count() - a.dockBefore
+	return all - above, above
+}

@@ -1,0 +1,98 @@
+package linux
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// A host can fail a sandbox without ending it: it kills one of its processes, refuses it a new one, or
+// drops what it wrote. The program then goes on to a wrong answer, with any exit code. So before a result,
+// a command's exit or a file is passed on, the worker looks for such failures, and if there was one the sandbox is lost.
+
+// A standing is what the worker has found out about one sandbox's host.
+type standing struct {
+	refusedForks int64 // the enclosure's count at the start
+
+	mu          sync.Mutex // held while looking, so that the berth cannot pass to another sandbox meanwhile
+	settled     bool       // there is nothing more to find out
+	memoryKills int64      // at the sandbox's own limit
+	lost        error
+}
+
+func (s *standing) loss() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lost
+}
+
+// vouch fails if the sandbox is lost. Otherwise it counts the processes that were killed at its own limit of memory.
+func (p *process) vouch() (memoryKills int64, lost error) {
+	s := &p.standing
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p.examineLocked()
+	return s.memoryKills, s.lost
+}
+
+// settle returns the sandbox's last result, or nil if it is lost.
+func (p *process) settle(result *apiv1.Result) *apiv1.Result {
+	s := &p.standing
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p.examineLocked()
+	s.settled = true
+	p.end(runtime.ErrEnded)
+	if s.lost != nil {
+		p.berth.spoil()
+		return nil
+	}
+	if s.memoryKills > 0 {
+		p.berth.spoil()
+		result.Reason = blameMemory(result.Reason, result.ExitCode)
+	}
+	return result
+}
+
+func (p *process) examineLocked() {
+	s := &p.standing
+	if s.settled {
+		return
+	}
+	kills, err := p.berth.ownMemoryKills()
+	s.memoryKills = kills
+	if err == nil {
+		err = p.container.checkDisk()
+	}
+	if err == nil && p.enclosure.forks.anySince(s.refusedForks) {
+		err = errors.New("its host had no room for another process")
+	}
+	if err != nil {
+		p.logLoss(err)
+		p.loseLocked(err)
+	}
+}
+
+func (p *process) logLoss(why error) {
+	p.enclosure.logger.Warn("a sandbox is lost", "id", p.id, "because", why)
+}
+
+// lose kills the sandbox, which will have no result. Calls on it are told why.
+func (p *process) lose(why error) {
+	p.standing.mu.Lock()
+	defer p.standing.mu.Unlock()
+	p.loseLocked(why)
+}
+
+func (p *process) loseLocked(why error) {
+	s := &p.standing
+	if s.settled {
+		return
+	}
+	s.settled, s.lost = true, sandbox.Lost("sandbox %s was lost: %v", p.id, why)
+	p.Kill()
+	p.end(s.lost)
+}
