@@ -90,9 +90,6 @@ func TestAFullDiskLosesTheSandboxesThatWriteAndNoLaterOne(t *testing.T) {
 	}
 	// The log is larger than the sandbox's memory, so it must be written out.
 	const write = "echo 42 > answer; dd if=/dev/zero of=log bs=1M count=64; true"
-	own := begin(write, 48).Wait()
-	runtimetest.RequireEnding(t, own, apiv1.Reason_completed, 0)
-	require.Contains(t, string(own.Stderr), "No space left", "filling its own quota does not get it lost")
 
 	program, live := begin("until [ -e /dev/shm/go ]; do sleep 0.05; done; "+write, 0), begin("sleep 1000", 0)
 	free := fill(t, disk)
@@ -109,4 +106,8 @@ func TestAFullDiskLosesTheSandboxesThatWriteAndNoLaterOne(t *testing.T) {
 		runtimetest.RequireEnding(t, result, apiv1.Reason_completed, 0)
 		require.Equal(t, "42\n", string(result.Files[0].Content))
 	}
+
+	own := begin(write, 48).Wait()
+	runtimetest.RequireEnding(t, own, apiv1.Reason_completed, 0)
+	require.Contains(t, string(own.Stderr), "No space left", "filling its own quota does not get it lost")
 }

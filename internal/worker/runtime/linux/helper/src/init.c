@@ -62,7 +62,13 @@ static void enter_root(struct request *request) {
 }
 
 static void obey_for_sandbox(struct program *program, struct order order) {
-    if (order.kind == ORDER_BRANCH) return start_visitor(order.fd);
+    if (order.kind == ORDER_BRANCH) {
+        reap_in_background(&program->children); // or the visitor would keep its pid after its end
+        if (program->children.has_reaper) return start_visitor(order.fd);
+        refuse_branch(order.fd);
+        close(order.fd);
+        return;
+    }
     program->deadline_us = now_us(CLOCK_MONOTONIC) + order.value;
     int own = channel;
     channel = order.fd;
