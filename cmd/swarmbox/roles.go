@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/lab/simulated"
 	"github.com/swarmbox/swarmbox/internal/ledger"
 	"github.com/swarmbox/swarmbox/internal/process/goruntime"
+	"github.com/swarmbox/swarmbox/internal/process/logqueue"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
 	"github.com/swarmbox/swarmbox/internal/rpc/port"
@@ -34,6 +36,9 @@ import (
 func init() {
 	root.AddCommand(schedulerCommand(), workerCommand(), ledgerCommand(), collectorCommand())
 }
+
+// flushLogWithin is how long a node that is exiting waits for its log to be written.
+const flushLogWithin = 2 * time.Second
 
 // A node is what every role is given.
 type node struct {
@@ -51,7 +56,9 @@ type node struct {
 func (n *node) command(role, short string, run func(context.Context) error) *cobra.Command {
 	cmd := &cobra.Command{Use: role, Short: short, Args: cobra.NoArgs}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := n.open(role); err != nil {
+		log := logqueue.New(os.Stderr)
+		defer log.Flush(flushLogWithin)
+		if err := n.open(role, log); err != nil {
 			return err
 		}
 		defer n.listener.Close()
@@ -71,7 +78,7 @@ func (n *node) command(role, short string, run func(context.Context) error) *cob
 	return cmd
 }
 
-func (n *node) open(role string) (err error) {
+func (n *node) open(role string, log io.Writer) (err error) {
 	var level slog.Level
 	if err := cmp.Or(level.UnmarshalText([]byte(n.logLevel)), n.ledgers.CheckCell(n.cell)); err != nil {
 		return err
@@ -81,7 +88,8 @@ func (n *node) open(role string) (err error) {
 		return errors.New("--listen must be HOST:PORT")
 	}
 	n.name = cmp.Or(n.name, hostname()+"-"+portNumber)
-	n.logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("role", role, "node", n.name)
+	n.logger = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: level})).With("role", role, "node", n.name)
+	slog.SetDefault(n.logger)
 	n.logger.Info("starting", "version", root.Version)
 	n.network, err = n.access.open(credentials.Role(role), n.name, n.listen, n.logger)
 	if err != nil {

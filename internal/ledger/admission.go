@@ -17,12 +17,13 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// Renewals come first. A renewal needs the CPU, the state's lock and the log, and all other work is
+// Renewals come first. A renewal needs the CPU, the state's lock, memory and the log, and all other work is
 // held to what leaves it those:
 //
 //   - The CPU and the lock. Other work runs in turns, one at a time, and a turn begins by yielding to
 //     every goroutine that can run. Every call but a renewal needs a turn before it starts, and
 //     another whenever it looks at the state. So a replica that is short of CPU serves renewals first.
+//   - Memory. Other calls are refused once half of the node's budget is in use, however long they then wait.
 //   - The log. Only so many bytes of other work are on their way through it. Further writes wait, and
 //     further publishes renew without their changes, which stay with the worker.
 const (

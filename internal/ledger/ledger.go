@@ -104,7 +104,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return log
 	})
 	server := cfg.Network.NewServer(cfg.Cell)
-	server.Intercept = l.admit(server.Intercept)
+	server.Intercept, server.Urgent = l.admit(server.Intercept), renewals
 	nodev1.RegisterLedgerServer(server, l)
 	metrics.SetReadiness(l.ready)
 

@@ -144,11 +144,16 @@ func (w *worker) keepLease(inc *incarnation) error {
 		if inc.lease.Unanswered() {
 			w.listen(inc)
 		}
-		go w.publish(inc, w.nextPublish(inc), patience, answers)
+		if req := w.nextPublish(inc, inc.lease.NextOrBare); req.Bulk {
+			go w.publishBulk(inc, req, answers)
+		} else {
+			go w.publish(inc, req, patience, answers)
+		}
 	}
 }
 
-func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
+// nextPublish completes what next, which is a method of the lease, begins.
+func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.PublishRequest) *nodev1.PublishRequest {
 	stalled := w.spool.Stalled() // first, or it could end after the news was taken without the late exits
 	w.mu.Lock()
 	if w.newsTimer != nil {
@@ -159,8 +164,11 @@ func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
 	case <-w.news: // this publish carries it
 	default:
 	}
-	req := inc.lease.Next(time.Now())
-	req.Draining, req.KillingRuns = w.draining, inc.kills.runs()
+	req := next(time.Now())
+	req.Draining = w.draining
+	if !req.Bare {
+		req.KillingRuns = inc.kills.runs()
+	}
 	stalled = stalled || inc.kills.stuck()
 	w.desk.Report(w.conditions(), req)
 	if inc.lease.Waiting() {
@@ -197,6 +205,18 @@ func (w *worker) publish(inc *incarnation, req *nodev1.PublishRequest, patience 
 	}
 }
 
+// publishBulk uses connections of its own, so that no renewal waits behind it. A worker that can only renew its lease
+// must not keep it for ever, since nobody would hear of its sandboxes, nor could their runs be killed.
+func (w *worker) publishBulk(inc *incarnation, req *nodev1.PublishRequest, answers chan<- answer) {
+	ctx, cancel := context.WithTimeout(inc.ctx, lease.BulkTimeout)
+	defer cancel()
+	resp, err := ledgerclient.Insist(ctx, w.bulkLedger, ledgerclient.Patience, nodev1.LedgerClient.Publish, req)
+	select {
+	case answers <- answer{req, resp, err}:
+	case <-inc.ctx.Done():
+	}
+}
+
 // listen gets proof that the worker can hear its ledger. On a slow network that comes seconds before
 // the acknowledgement, which has to wait for a commit.
 func (w *worker) listen(inc *incarnation) {
@@ -225,6 +245,10 @@ func (w *worker) hear(inc *incarnation, a answer) error {
 	}
 	w.cancelRuns(inc, a.resp.CancelledRuns)
 	w.ledger.Follow(a.resp.Leader)
+	w.bulkLedger.Follow(a.resp.Leader)
+	if a.resp.MoreCancels && !inc.lease.BulkOnItsWay() {
+		w.tell()
+	}
 	w.keeper.Hear(a.resp.Panel)
 	w.lingerMs.Store(a.resp.LingerMs)
 	if len(a.resp.Collectors) > 0 {
@@ -278,7 +302,7 @@ func (w *worker) leave(inc *incarnation) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
 	defer cancel()
-	req := w.nextPublish(inc)
+	req := w.nextPublish(inc, inc.lease.Next)
 	req.Leaving = true
 	_, _ = ledgerclient.Call(ctx, w.ledger, nodev1.LedgerClient.Publish, req) // the answer is that the incarnation has ended
 }

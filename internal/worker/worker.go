@@ -66,18 +66,19 @@ type Config struct {
 
 type worker struct {
 	nodev1.UnimplementedWorkerServer
-	cfg      Config
-	info     *nodev1.WorkerInfo
-	server   *wire.Server
-	disk     *disk
-	runtime  runtime.Runtime
-	images   *images.Cache
-	spool    *spool.Spool
-	ledger   *ledgerclient.Cell
-	claimant *claim.Claimant
-	keeper   *claim.Keeper
-	execs    *execs.Store
-	pauses   pauses
+	cfg        Config
+	info       *nodev1.WorkerInfo
+	server     *wire.Server
+	disk       *disk
+	runtime    runtime.Runtime
+	images     *images.Cache
+	spool      *spool.Spool
+	ledger     *ledgerclient.Cell
+	bulkLedger *ledgerclient.Cell // the same, through other connections
+	claimant   *claim.Claimant
+	keeper     *claim.Keeper
+	execs      *execs.Store
+	pauses     pauses
 
 	collectors atomic.Pointer[[]string]
 	news       chan struct{} // asks for a publish
@@ -143,6 +144,9 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("opening the cache of images: %w", err)
 	}
 	defer w.images.Close()
+	bulkLedgers := ledgerclient.New(cfg.Network, cfg.Ledgers)
+	defer bulkLedgers.Close()
+	w.bulkLedger = bulkLedgers[cfg.Cell]
 	w.ledger, w.claimant = ledgers[cfg.Cell], claim.NewClaimant(ledgers, peers)
 	w.keeper = claim.NewKeeper(keys, w.claimant, uint32(cfg.Cell), cfg.Logger, w.tell)
 	return w.serve(ctx)

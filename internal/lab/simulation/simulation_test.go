@@ -71,7 +71,7 @@ func TestPromisesHold(t *testing.T) {
 }
 
 func TestPromisesHoldWhenPublishesAreFull(t *testing.T) {
-	holds(t, Config{FullPublishes: true}, max(1, *seeds/6), "fenced", "adopted")
+	holds(t, Config{FullPublishes: true}, max(1, *seeds/6), "fenced", "adopted", "slow bulk publish")
 }
 
 func TestPromisesOutliveManyRetentions(t *testing.T) {

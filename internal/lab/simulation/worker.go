@@ -172,7 +172,7 @@ func (w *worker) join() *incarnation {
 			if w.FullPublishes {
 				// One change nearly fills a publish. An exit is a little larger than a start, and may fill it.
 				start := nodev1.Change{Seq: joined.FirstSeq, Key: make([]byte, len(sandbox.Key{})), Run: runs[0], State: apiv1.State_running}
-				inc.lease.FullBytes = start.SizeVT() + 1
+				inc.lease.FullBytes, inc.lease.SmallBytes = start.SizeVT()+1, start.SizeVT()+1
 			}
 			return inc
 		}
@@ -224,8 +224,8 @@ func (w *worker) hear(inc *incarnation, resp *nodev1.PublishResponse) bool {
 	return true
 }
 
-func (w *worker) nextPublish(inc *incarnation) *nodev1.PublishRequest {
-	req := inc.lease.Next(w.clock())
+func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.PublishRequest) *nodev1.PublishRequest {
+	req := next(w.clock())
 	w.desk.Report(w.conditions(), req)
 	req.Draining, req.Stalled = w.draining, w.spool.Stalled()
 	w.keeper.Report(req)
@@ -240,7 +240,11 @@ func (w *worker) publish(inc *incarnation) {
 		patience = overlapPatience
 		w.listen(inc)
 	}
-	req := w.nextPublish(inc)
+	req := w.nextPublish(inc, inc.lease.NextOrBare)
+	if req.Bulk {
+		w.Go(func() { w.publishBulk(inc, req) })
+		return
+	}
 	sendIfLatest := func(replica nodev1.LedgerClient, ctx context.Context, req *nodev1.PublishRequest, _ ...grpc.CallOption) (*nodev1.PublishResponse, error) {
 		if req.Number < inc.published {
 			w.env.Sleep(ctx, timing.Lease)
@@ -255,6 +259,21 @@ func (w *worker) publish(inc *incarnation) {
 			inc.answers = append(inc.answers, answer{req, resp})
 		}
 	})
+}
+
+// publishBulk is often slow enough to be overtaken, though the simulated network takes no longer over a large message.
+func (w *worker) publishBulk(inc *incarnation, req *nodev1.PublishRequest) {
+	ctx, cancel := w.env.WithTimeout(inc.ctx, lease.BulkTimeout)
+	defer cancel()
+	if w.now < w.faultsFor && w.chance(0.1) {
+		w.note("slow bulk publish", "%s", w.name)
+		w.sleep(w.upTo(3 * time.Second))
+	}
+	resp, err := ledgerclient.Insist(ctx, w.ledger, ledgerclient.Patience, nodev1.LedgerClient.Publish, req)
+	if err != nil {
+		resp = &nodev1.PublishResponse{Ended: true}
+	}
+	inc.answers = append(inc.answers, answer{req, resp})
 }
 
 // listen gets proof that the worker can hear its ledger.
@@ -275,7 +294,7 @@ func (w *worker) drained(inc *incarnation) bool {
 
 func (w *worker) leave(inc *incarnation) {
 	w.note("left", "%s", w.name)
-	req := w.nextPublish(inc)
+	req := w.nextPublish(inc, inc.lease.Next)
 	req.Leaving = true
 	ctx, cancel := w.env.WithTimeout(forever, time.Second)
 	defer cancel()

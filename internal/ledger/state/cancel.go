@@ -1,7 +1,6 @@
 package state
 
 import (
-	"slices"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/results/feedindex"
@@ -21,6 +20,9 @@ const (
 	cancelWindow = timing.HarmlessCut
 	// cancelMemory is the least that a cancellation is remembered, in case its call is retried.
 	cancelMemory = time.Minute
+	// The names in one answer. Those of a renewal fit its first packets, and the memory that every call has.
+	renewalNoticeBytes, bulkNoticeBytes = 2 << 10, 256 << 10
+	noticeOverheadBytes                 = 3
 )
 
 type cancelKey struct {
@@ -63,15 +65,25 @@ func (s *State) indexCancel(c *ledgerv1.Cancel, number uint64) {
 	}
 }
 
-func (s *State) cancelledSince(count uint64) (runs []string) {
-	cancels := s.cancelsAfter(count)
-	runs = slices.Grow(runs, len(cancels))
-	for _, c := range cancels {
-		if !c.Overtaken {
-			runs = append(runs, c.Request.Run)
-		}
+// tellCancels puts in an answer the cancellations that its worker has yet to hear of. If they would hold up a renewal, it
+// gets none. A part would be no use, since the worker takes only an answer that begins where it has got to.
+func (s *State) tellCancels(req *nodev1.PublishRequest, resp *nodev1.PublishResponse) {
+	room := renewalNoticeBytes
+	if req.Bulk {
+		room = bulkNoticeBytes
 	}
-	return runs
+	cancels := s.cancelsAfter(req.Cancels)
+	for len(cancels) > 0 && room > 0 {
+		if c := cancels[0]; !c.Overtaken {
+			resp.CancelledRuns = append(resp.CancelledRuns, c.Request.Run)
+			room -= len(c.Request.Run) + noticeOverheadBytes
+		}
+		cancels = cancels[1:]
+	}
+	resp.Cancels, resp.MoreCancels = s.Cancels()-uint64(len(cancels)), len(cancels) > 0
+	if resp.MoreCancels && !req.Bulk {
+		resp.CancelledRuns, resp.Cancels = nil, req.Cancels
+	}
 }
 
 // CancelNumber answers a cancellation that has been applied. They count from 1, and 0 means too late.

@@ -159,7 +159,14 @@ func (s *State) sinceHeard(req *nodev1.PublishRequest, now time.Time) time.Durat
 func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
 	req := p.Request
 	inc := s.publisher(req)
-	if inc == nil || req.Number < inc.Last.Number {
+	if inc == nil {
+		return
+	}
+	// A bulk publish may have been overtaken by bare ones, and its changes still count.
+	if !p.ChangesDeferred && !req.Bare && req.Number > inc.ChangesTaken {
+		s.takeChanges(inc, req)
+	}
+	if req.Number < inc.Last.Number {
 		return
 	}
 	if int64(p.LateMs) < timing.Lease.Milliseconds() && req.Number > inc.Renewed {
@@ -169,32 +176,34 @@ func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
 	if req.Number == inc.Last.Number {
 		return
 	}
+	inc.arrive(p, now)
+	changes, taken := req.Changes, inc.Last
+	req.Changes = nil
+	inc.Last = req.CloneVT()
+	req.Changes = changes
+	// These fields describe the sandboxes, so they are taken only with the changes.
+	inc.Last.Settled, inc.Last.Voided, inc.Last.Cancels, inc.Last.KillingRuns = taken.Settled, taken.Voided, taken.Cancels, taken.KillingRuns
+	inc.Last.Stalled = req.Stalled || p.ChangesDeferred
+
+	s.hearWitness(inc)
+	if req.Leaving {
+		s.end(inc)
+	}
+}
+
+// takeChanges applies what a publish says of its worker's sandboxes.
+func (s *State) takeChanges(inc *incarnation, req *nodev1.PublishRequest) {
 	for _, change := range req.Changes {
 		r := s.step(inc, change)
 		if r != nil && change.ResultLost {
 			s.loseResult(inc, r)
 		}
 	}
-	inc.arrive(p, now)
-	changes, previous := req.Changes, inc.Last
-	req.Changes = nil
-	inc.Last = req.CloneVT()
-	req.Changes = changes
-	if !s.accountedFor(inc, previous, req) {
-		inc.Last.Settled, inc.Last.Voided = previous.Settled, previous.Voided
+	if s.accountedFor(inc, inc.Last, req) {
+		inc.Last.Settled, inc.Last.Voided = req.Settled, req.Voided
 	}
-	if p.ChangesDeferred {
-		// These fields describe the sandboxes, so they are deferred with the changes. Meanwhile reads say stale.
-		inc.Last.Cancels, inc.Last.KillingRuns = previous.Cancels, previous.KillingRuns
-		inc.Last.Stalled = true
-	} else {
-		inc.ChangesTaken = req.Number
-	}
-
-	s.hearWitness(inc)
-	if req.Leaving {
-		s.end(inc)
-	}
+	inc.Last.Cancels, inc.Last.KillingRuns = req.Cancels, slices.Clone(req.KillingRuns)
+	inc.ChangesTaken = req.Number
 }
 
 // accountedFor reports whether each number between two publishes' settled marks has a record or was voided. Below the mark, a
@@ -224,7 +233,7 @@ func (s *State) Published(req *nodev1.PublishRequest) *nodev1.PublishResponse {
 			resp.PartMs, resp.PartAfter = uint32(timing.Lease.Milliseconds())-inc.LateMs, inc.Echoed
 		}
 	}
-	resp.CancelledRuns = s.cancelledSince(req.Cancels)
+	s.tellCancels(req, resp)
 	return resp
 }
 
@@ -323,7 +332,7 @@ func (s *State) publishedAge(inc *incarnation, now time.Time) time.Duration {
 // stale reports whether what a live incarnation has published may be further behind than is promised.
 func (s *State) stale(inc *incarnation, now time.Time) bool {
 	backlog := time.Duration(inc.Last.BacklogMs) * time.Millisecond
-	return inc.Last.Stalled || s.publishedAge(inc, now) > timing.StaleAfter-backlog
+	return inc.Last.Stalled || inc.Last.Bare || s.publishedAge(inc, now) > timing.StaleAfter-backlog
 }
 
 // AnyStale reports whether lists and counts may be further behind than is promised. Any worker may have sandboxes of any run.

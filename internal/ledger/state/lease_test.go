@@ -1,7 +1,9 @@
 package state
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,8 +58,7 @@ func TestNoAnswerGivesALeaseThatOutlastsTheVerdict(t *testing.T) {
 func TestDeferredChangesStayWithTheirWorkerWhoseLeaseIsRenewed(t *testing.T) {
 	c := newCell()
 	w := c.join("a")
-	l := lease.New(w.info.Name, &nodev1.JoinResponse{Incarnation: w.next.Incarnation})
-	l.Acknowledged(c.Published(l.Next(c.now)), c.now) // the one that join made
+	l := w.leased()
 	publish := func(deferred bool) {
 		c.now = c.now.Add(time.Second)
 		req := l.Next(c.now)
@@ -148,4 +149,73 @@ func TestAStatusIsStaleIfItsWorkersNewsIsWaiting(t *testing.T) {
 	c.pass(time.Second)
 	require.True(t, w.status(1).Sandbox.Stale)
 	require.True(t, c.AnyStale(c.now), "and so is a list, which cannot flag a sandbox that it lacks")
+}
+
+// leased returns a worker's real lease, which has been renewed once.
+func (w *testWorker) leased() *lease.Lease {
+	l := lease.New(w.info.Name, &nodev1.JoinResponse{Incarnation: w.next.Incarnation, Cancels: w.cell.Cancels()})
+	l.Acknowledged(w.cell.Published(l.Next(w.cell.now)), w.cell.now) // the one that join made
+	return l
+}
+
+// exchange delivers a publish and its answer at once.
+func (c *testCell) exchange(t *testing.T, l *lease.Lease, req *nodev1.PublishRequest) *nodev1.PublishResponse {
+	t.Helper()
+	c.apply(c.Publish(req, c.now))
+	resp := c.Published(req)
+	require.True(t, l.Acknowledged(resp, c.now))
+	return resp
+}
+
+// renewFor renews a lease each second, with publishes and answers that fit a packet or two.
+func (c *testCell) renewFor(t *testing.T, l *lease.Lease, d time.Duration) {
+	t.Helper()
+	for range d / time.Second {
+		c.now = c.now.Add(time.Second)
+		req := l.NextOrBare(c.now)
+		require.Less(t, req.SizeVT()+c.exchange(t, l, req).SizeVT(), 3<<10)
+	}
+}
+
+func TestRenewalsOvertakeALargePublishWhoseChangesStillCount(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	l := w.leased()
+	for range 100 {
+		started := change(l.Mint(), apiv1.State_running)
+		started.Labels = map[string]string{"task": strings.Repeat("x", 700)}
+		l.Note(started)
+	}
+	bulk := l.NextOrBare(c.now)
+	require.True(t, bulk.Bulk)
+	c.renewFor(t, l, 2*timing.Lease)
+	require.Equal(t, apiv1.State_accepted, w.status(100).Sandbox.GetState())
+	require.True(t, w.status(100).Sandbox.Stale)
+
+	c.exchange(t, l, bulk)
+	require.True(t, l.AllTaken())
+	c.renewFor(t, l, time.Second)
+	require.Equal(t, apiv1.State_running, w.status(100).Sandbox.GetState())
+	require.False(t, w.status(100).Sandbox.Stale)
+}
+
+func TestManyCancellationsComeInBulkAndEachOnce(t *testing.T) {
+	c := newCell()
+	l := c.join("a").leased()
+	var want, heard []string
+	for i := range 4000 {
+		want = append(want, fmt.Sprintf("%080d", i))
+		c.apply(&ledgerv1.Command{CancelRun: &nodev1.CancelRunRequest{Run: want[i], Began: c.Now(c.now)}})
+	}
+	c.renewFor(t, l, time.Second)
+	for l.Waiting() {
+		bulk := l.NextOrBare(c.now)
+		c.renewFor(t, l, 2*timing.Lease)
+		require.False(t, l.Accepting(c.now), "a KillRun that has failed by now could kill what it accepted")
+		heard = append(heard, c.exchange(t, l, bulk).CancelledRuns...)
+	}
+	require.Equal(t, want, heard)
+	c.renewFor(t, l, time.Second)
+	require.True(t, l.Accepting(c.now))
+	require.EqualValues(t, len(want), c.cancelsHeardByAll())
 }

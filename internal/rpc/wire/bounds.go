@@ -52,6 +52,14 @@ func (l *link) openHold(bytes int64) *budget.Hold {
 	return l.Memory.OpenFor(l.peer, bytes, budget.All, l.evict)
 }
 
+// shareOf returns how full a new call may leave the budget.
+func (s *Server) shareOf(m *method) budget.Share {
+	if s.Urgent == nil || s.Urgent[m.name] {
+		return budget.All
+	}
+	return budget.Half
+}
+
 func beyondIncluded(bytes int64) int64 { return max(0, bytes-includedBytes) }
 
 // draw charges bytes to the call. It does not wait for room, since the link's reader calls it.

@@ -78,7 +78,7 @@ func (s *session) open(id uint32, timeout time.Duration, name []byte) {
 	err := cmp.Or(s.link.allow(m.name), s.link.checkLife(s.server.Life.Load()))
 	var hold *budget.Hold
 	if err == nil && s.handlers.Load() < maxHandlers {
-		hold = s.link.openHold(callBytes)
+		hold = s.link.Memory.OpenFor(s.link.peer, callBytes, s.server.shareOf(m), s.link.evict)
 	}
 	if err == nil && hold == nil {
 		err = errBusy

@@ -23,6 +23,8 @@ type Server struct {
 	DeadAfter time.Duration
 	// Intercept, if set, surrounds each unary handler.
 	Intercept grpc.UnaryServerInterceptor
+	// Urgent, if set, names the methods for which memory is set aside. Other calls are refused once half of it is in use.
+	Urgent map[string]bool
 	// Observe, if set, is told of each unary call that has been served.
 	Observe func(method string, took time.Duration, err error)
 

@@ -13,6 +13,10 @@ import (
 const (
 	// A publish is closed at either of these, so that it always fits an entry of the log.
 	maxChanges, fullChangeBytes = 2048, 256 << 10
+	// A publish of up to this size crosses the slowest link in one trip. A larger one is bulk.
+	smallChangeBytes = 8 << 10
+	// BulkTimeout is how long a worker that can renew its lease goes on without an answer to a bulk publish.
+	BulkTimeout = 6 * timing.FenceWithin
 	// After this long with no answer, the publishes on their way echo too old a one to renew for long.
 	longSilence = timing.PublishEvery * 3 / 2
 	// maxBacklog is longer than any outage of the ledger that a lease survives, since creates go on through those.
@@ -24,9 +28,13 @@ const (
 // A worker does not wait more than PublishEvery for an answer before it publishes again, so a slow
 // link takes one round trip off the lease, not two. Each publish therefore has all the changes that
 // are yet to be acknowledged, and can stand in for any before it.
+//
+// A large publish, or one whose answer will be large, could take longer than the lease. It is marked as
+// bulk, and goes on another connection. Until it is answered the others are bare, and only renew.
 type Lease struct {
-	// FullBytes of changes close a publish. The simulation lowers it, since its workers have few sandboxes.
-	FullBytes int
+	// FullBytes of changes close a publish, and over SmallBytes make it bulk. The simulation lowers both, since its
+	// workers have few sandboxes.
+	FullBytes, SmallBytes int
 
 	incarnation uint32
 	name        string
@@ -36,7 +44,11 @@ type Lease struct {
 	sent         []sent // the publishes up to number that a lease could still be counted from
 	answeredAt   time.Time
 	due          time.Time
-	cancels      uint64
+	bulk         sent // the bulk publish that is on its way, if one is
+
+	cancels     uint64
+	moreCancels bool      // the ledger has cancellations that only the answer to a bulk publish has room for
+	heardAllAt  time.Time // it has heard of every cancellation that was logged before this
 
 	order   []uint64 // sandboxes with news that is yet to be acknowledged, oldest first
 	news    map[uint64]news
@@ -57,6 +69,7 @@ const (
 )
 
 type sent struct {
+	number  uint64
 	at      time.Time
 	cancels uint64
 }
@@ -74,7 +87,7 @@ type news struct {
 // New returns the lease of an incarnation that has just joined. It has yet to be renewed.
 func New(name string, joined *nodev1.JoinResponse) *Lease {
 	return &Lease{
-		FullBytes: fullChangeBytes, incarnation: joined.Incarnation, name: name, cancels: joined.Cancels,
+		FullBytes: fullChangeBytes, SmallBytes: smallChangeBytes, incarnation: joined.Incarnation, name: name, cancels: joined.Cancels,
 		news: map[uint64]news{}, settled: max(joined.FirstSeq, 1),
 	}
 }
@@ -82,8 +95,11 @@ func New(name string, joined *nodev1.JoinResponse) *Lease {
 // Deadline is when the sandboxes must be killed. It is zero before the first renewal.
 func (l *Lease) Deadline() time.Time { return l.deadline }
 
-// Accepting reports whether a new sandbox may be accepted.
-func (l *Lease) Accepting(now time.Time) bool { return l.deadline.Sub(now) > timing.AcceptMargin }
+// Accepting reports whether a new sandbox may be accepted. A KillRun that fails counts on every worker having heard of it
+// within a lease, or else accepting nothing that it could kill.
+func (l *Lease) Accepting(now time.Time) bool {
+	return l.deadline.Sub(now) > timing.AcceptMargin && now.Sub(l.heardAllAt) < timing.Lease
+}
 
 // Mint returns the next sequence number. It must later be noted or voided.
 func (l *Lease) Mint() uint64 {
@@ -118,11 +134,14 @@ func (l *Lease) Note(change *nodev1.Change) {
 	l.news[change.Seq] = news{change: change, pinned: old.pinned, leftOutAt: old.leftOutAt}
 }
 
-// Waiting reports whether there are changes that no publish has had.
-func (l *Lease) Waiting() bool { return l.unsent > 0 }
+// Waiting reports whether a publish could now carry changes that none has had, or fetch cancellations.
+func (l *Lease) Waiting() bool { return !l.BulkOnItsWay() && (l.unsent > 0 || l.moreCancels) }
 
 // AllTaken reports whether the ledger has acknowledged every change.
 func (l *Lease) AllTaken() bool { return len(l.order) == 0 }
+
+// BulkOnItsWay reports whether a bulk publish has yet to be answered.
+func (l *Lease) BulkOnItsWay() bool { return l.bulk.number != 0 }
 
 // Unanswered reports whether the latest publish is still on its way. News should wait for it.
 func (l *Lease) Unanswered() bool { return l.echo < l.number }
@@ -130,13 +149,9 @@ func (l *Lease) Unanswered() bool { return l.echo < l.number }
 // Due is when to publish again, news or not, and answered or not.
 func (l *Lease) Due() time.Time { return l.due }
 
-// Next returns the next publish. It may be repeated, but not changed.
+// Next returns the next publish that has changes. It may be repeated, but not changed.
 func (l *Lease) Next(now time.Time) *nodev1.PublishRequest {
-	l.number, l.sent, l.due = l.number+1, append(l.sent, sent{now, l.cancels}), now.Add(timing.PublishEvery)
-	for now.Sub(l.sent[0].at) > timing.EchoAge+timing.Lease {
-		l.sent = l.sent[1:]
-	}
-	req := &nodev1.PublishRequest{Incarnation: l.incarnation, Name: l.name, Number: l.number, Echo: l.echo, Cancels: l.cancels}
+	req := l.begin(now)
 	bytes := 0
 	for _, seq := range l.order[:min(len(l.order), maxChanges)] {
 		n := l.news[seq]
@@ -153,7 +168,35 @@ func (l *Lease) Next(now time.Time) *nodev1.PublishRequest {
 	}
 	l.backlog = l.leaveOut(l.order[len(req.Changes):], now)
 	req.Settled, req.Voided, req.BacklogMs = l.settled, l.voided, uint32(l.backlog.Milliseconds())
+	req.Bulk = bytes > l.SmallBytes || l.moreCancels
+	if req.Bulk {
+		l.bulk = l.sent[len(l.sent)-1]
+	}
 	return req
+}
+
+// NextOrBare is Next, unless a bulk publish is on its way. It then returns one that only renews the lease.
+func (l *Lease) NextOrBare(now time.Time) *nodev1.PublishRequest {
+	if l.BulkOnItsWay() {
+		req := l.begin(now)
+		req.Bare = true
+		return req
+	}
+	slow := l.Unanswered()
+	req := l.Next(now)
+	if req.Bulk && slow {
+		l.due = now // the lease has no time to spare for a publish that may take long
+	}
+	return req
+}
+
+func (l *Lease) begin(now time.Time) *nodev1.PublishRequest {
+	l.number, l.due = l.number+1, now.Add(timing.PublishEvery)
+	l.sent = append(l.sent, sent{l.number, now, l.cancels})
+	for now.Sub(l.sent[0].at) > timing.EchoAge+timing.Lease {
+		l.sent = l.sent[1:]
+	}
+	return &nodev1.PublishRequest{Incarnation: l.incarnation, Name: l.name, Number: l.number, Echo: l.echo, Cancels: l.cancels}
 }
 
 // leaveOut dates the news that a publish has no room for, and returns how long the oldest has waited.
@@ -187,10 +230,15 @@ func (l *Lease) Acknowledged(resp *nodev1.PublishResponse, now time.Time) bool {
 		return true
 	}
 	l.renew(resp, asked.at)
-	if asked.cancels == l.cancels {
-		l.cancels = resp.Cancels
-	} else {
-		resp.CancelledRuns = nil // it has heard some of them, and the next answer will have the rest
+	l.hearCancels(resp, asked)
+	if !resp.ChangesDeferred {
+		l.dropNews(resp.Number)
+	}
+	if resp.Number == l.bulk.number {
+		l.bulk = sent{}
+		if resp.Number < l.number && !resp.ChangesDeferred {
+			l.due = now // news has waited for it, and statuses read stale after a bare publish
+		}
 	}
 	if resp.Number <= l.echo {
 		return true
@@ -200,21 +248,36 @@ func (l *Lease) Acknowledged(resp *nodev1.PublishResponse, now time.Time) bool {
 		l.due = now // there is a fresh acknowledgement to echo
 	}
 	l.echo, l.answeredAt = resp.Number, now
-	if resp.ChangesDeferred {
-		return true
+	return true
+}
+
+func (l *Lease) hearCancels(resp *nodev1.PublishResponse, asked sent) {
+	if asked.cancels != l.cancels {
+		resp.CancelledRuns = nil // it has heard some of them, and the next answer will have the rest
+		return
 	}
+	l.cancels, l.moreCancels = resp.Cancels, resp.MoreCancels
+	if !resp.MoreCancels && asked.at.After(l.heardAllAt) {
+		l.heardAllAt = asked.at
+	}
+}
+
+// dropNews forgets the steps that a publish had, which the ledger has taken.
+func (l *Lease) dropNews(taken uint64) {
 	l.order = slices.DeleteFunc(l.order, func(seq uint64) bool {
 		firstIn := l.news[seq].firstIn
-		if firstIn == 0 || firstIn > l.echo {
+		if firstIn == 0 || firstIn > taken {
 			return false
 		}
 		delete(l.news, seq)
 		return true
 	})
-	return true
 }
 
 func (l *Lease) find(number uint64) (sent, bool) {
+	if l.BulkOnItsWay() && number == l.bulk.number {
+		return l.bulk, true
+	}
 	if later := l.number - number; later < uint64(len(l.sent)) {
 		return l.sent[len(l.sent)-1-int(later)], true
 	}

@@ -1736,8 +1736,12 @@ type PublishRequest struct {
 	// How many of those lost their claims. The ledger takes the mark only if it has had a record of each of the others.
 	Voided uint64 `protobuf:"varint,70,opt,name=voided,proto3" json:"voided,omitempty"`
 	// How long the oldest change that did not fit in this publish has waited.
-	BacklogMs uint32        `protobuf:"varint,71,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
-	Free      *v1.Resources `protobuf:"bytes,7,opt,name=free,proto3" json:"free,omitempty"`
+	BacklogMs uint32 `protobuf:"varint,71,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
+	// It is large, or its answer may be. It comes on a connection of its own, and later publishes may overtake it.
+	Bulk bool `protobuf:"varint,72,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	// It only renews the lease, while a bulk one is on its way. It says nothing of sandboxes or of killing.
+	Bare bool          `protobuf:"varint,73,opt,name=bare,proto3" json:"bare,omitempty"`
+	Free *v1.Resources `protobuf:"bytes,7,opt,name=free,proto3" json:"free,omitempty"`
 	// Its disk has stalled or it has just woken from a pause, so its exits are late.
 	Stalled  bool `protobuf:"varint,8,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	Draining bool `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
@@ -1849,6 +1853,20 @@ func (x *PublishRequest) GetBacklogMs() uint32 {
 	return 0
 }
 
+func (x *PublishRequest) GetBulk() bool {
+	if x != nil {
+		return x.Bulk
+	}
+	return false
+}
+
+func (x *PublishRequest) GetBare() bool {
+	if x != nil {
+		return x.Bare
+	}
+	return false
+}
+
 func (x *PublishRequest) GetFree() *v1.Resources {
 	if x != nil {
 		return x.Free
@@ -1925,17 +1943,20 @@ type PublishResponse struct {
 	// Or, if that is longer, it runs as if it had been sent EchoAge after this earlier publish.
 	PartAfter uint64 `protobuf:"varint,15,opt,name=part_after,json=partAfter,proto3" json:"part_after,omitempty"`
 	// The address of the replica that leads, if that is known.
-	Leader        string   `protobuf:"bytes,14,opt,name=leader,proto3" json:"leader,omitempty"`
-	Panel         *Panel   `protobuf:"bytes,3,opt,name=panel,proto3" json:"panel,omitempty"`
-	Collectors    []string `protobuf:"bytes,4,rep,name=collectors,proto3" json:"collectors,omitempty"`
+	Leader     string   `protobuf:"bytes,14,opt,name=leader,proto3" json:"leader,omitempty"`
+	Panel      *Panel   `protobuf:"bytes,3,opt,name=panel,proto3" json:"panel,omitempty"`
+	Collectors []string `protobuf:"bytes,4,rep,name=collectors,proto3" json:"collectors,omitempty"`
+	// The next cancellations that the worker has yet to hear of, and how many it will then have heard of.
 	CancelledRuns []string `protobuf:"bytes,5,rep,name=cancelled_runs,json=cancelledRuns,proto3" json:"cancelled_runs,omitempty"`
 	Cancels       uint64   `protobuf:"varint,6,opt,name=cancels,proto3" json:"cancels,omitempty"`
 	// How long news of sandboxes, and their results, should wait for company. It grows with the cell.
 	LingerMs uint32 `protobuf:"varint,7,opt,name=linger_ms,json=lingerMs,proto3" json:"linger_ms,omitempty"`
 	// The ledger was too busy to take the publish's changes. The worker keeps them for its next.
 	ChangesDeferred bool `protobuf:"varint,16,opt,name=changes_deferred,json=changesDeferred,proto3" json:"changes_deferred,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Cancellations follow those in this answer. The worker asks for them with a bulk publish.
+	MoreCancels   bool `protobuf:"varint,70,opt,name=more_cancels,json=moreCancels,proto3" json:"more_cancels,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PublishResponse) Reset() {
@@ -2048,6 +2069,13 @@ func (x *PublishResponse) GetLingerMs() uint32 {
 func (x *PublishResponse) GetChangesDeferred() bool {
 	if x != nil {
 		return x.ChangesDeferred
+	}
+	return false
+}
+
+func (x *PublishResponse) GetMoreCancels() bool {
+	if x != nil {
+		return x.MoreCancels
 	}
 	return false
 }
@@ -5209,7 +5237,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"resultLost\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe9\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x91\x05\n" +
 	"\x0ePublishRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -5220,7 +5248,9 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\asettled\x18\x06 \x01(\x04R\asettled\x12\x16\n" +
 	"\x06voided\x18F \x01(\x04R\x06voided\x12\x1d\n" +
 	"\n" +
-	"backlog_ms\x18G \x01(\rR\tbacklogMs\x12*\n" +
+	"backlog_ms\x18G \x01(\rR\tbacklogMs\x12\x12\n" +
+	"\x04bulk\x18H \x01(\bR\x04bulk\x12\x12\n" +
+	"\x04bare\x18I \x01(\bR\x04bare\x12*\n" +
 	"\x04free\x18\a \x01(\v2\x16.swarmbox.v1.ResourcesR\x04free\x12\x18\n" +
 	"\astalled\x18\b \x01(\bR\astalled\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x18\n" +
@@ -5230,7 +5260,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x11handed_over_epoch\x18\f \x01(\rR\x0fhandedOverEpoch\x12\x18\n" +
 	"\acancels\x18\x0e \x01(\x04R\acancels\x12!\n" +
 	"\fkilling_runs\x18\x16 \x03(\aR\vkillingRuns\x12.\n" +
-	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wantedJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\x81\x03\n" +
+	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wantedJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\xa4\x03\n" +
 	"\x0fPublishResponse\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x16\n" +
 	"\x06number\x18\f \x01(\x04R\x06number\x12\x18\n" +
@@ -5246,7 +5276,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x0ecancelled_runs\x18\x05 \x03(\tR\rcancelledRuns\x12\x18\n" +
 	"\acancels\x18\x06 \x01(\x04R\acancels\x12\x1b\n" +
 	"\tlinger_ms\x18\a \x01(\rR\blingerMs\x12)\n" +
-	"\x10changes_deferred\x18\x10 \x01(\bR\x0fchangesDeferred\"\x1a\n" +
+	"\x10changes_deferred\x18\x10 \x01(\bR\x0fchangesDeferred\x12!\n" +
+	"\fmore_cancels\x18F \x01(\bR\vmoreCancels\"\x1a\n" +
 	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xc9\x05\n" +
 	"\x06Digest\x124\n" +
 	"\x06joined\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06joined\x12\x12\n" +
