@@ -291,3 +291,22 @@ func FuzzFrames(f *testing.F) {
 		require.NoError(t, err)
 	})
 }
+
+func TestCallsThatWaitLeaveRoomForUrgentOnes(t *testing.T) {
+	const room = 16
+	f := new(fake)
+	f.Memory, f.Urgent = budget.New(room*callBytes), map[string]bool{"/fake/Unary": true}
+	f.stream = func(stream grpc.ServerStream) error {
+		_ = stream.RecvMsg(new(blob)) // it is then busy, and cannot be evicted
+		<-t.Context().Done()
+		return nil
+	}
+	address := f.serve(t)
+	conn := rawConn(t, address, hello)
+	for id := range uint32(room + 1) {
+		require.NoError(t, writeFrames(conn, opening(id, "Stream"), frame{kind: kindMessage, call: id}))
+	}
+	require.EqualError(t, firstEnd(t, conn), errBusy.Error())
+	_, err := ask(t.Context(), dial(t, address), nil)
+	require.NoError(t, err)
+}
