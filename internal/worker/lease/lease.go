@@ -50,13 +50,15 @@ type Lease struct {
 	moreCancels bool      // the ledger has cancellations that only the answer to a bulk publish has room for
 	heardAllAt  time.Time // it has heard of every cancellation that was logged before this
 
-	order   []uint64 // sandboxes with news that is yet to be acknowledged, oldest first
-	news    map[uint64]news
-	unsent  int
-	backlog time.Duration // as of the latest publish
-	settled uint64
-	voided  uint64 // how many numbers below settled were voided
-	fates   []fate // for each minted seq from settled on
+	order  []uint64 // sandboxes with news that is yet to be acknowledged, oldest first
+	news   map[uint64]news
+	unsent int
+	// The latest publish that was not bare, and how long the news that it left out had waited.
+	lastNextAt time.Time
+	backlog    time.Duration
+	settled    uint64
+	voided     uint64 // how many numbers below settled were voided
+	fates      []fate // for each minted seq from settled on
 }
 
 // A fate is what has become of a sequence number.
@@ -80,8 +82,8 @@ type news struct {
 	// pinned is set once a publish has had any step of the sandbox. The settled mark may have passed it then, and that
 	// publish may never arrive, so every later one must have the sandbox too.
 	pinned bool
-	// leftOutAt is when a publish first had no room for it.
-	leftOutAt time.Time
+	// The sandbox has had news waiting since no earlier than this.
+	since time.Time
 }
 
 // New returns the lease of an incarnation that has just joined. It has yet to be renewed.
@@ -126,12 +128,12 @@ func (l *Lease) close(seq uint64, as fate) {
 func (l *Lease) Note(change *nodev1.Change) {
 	old, queued := l.news[change.Seq]
 	if !queued {
-		l.order = append(l.order, change.Seq)
+		l.order, old.since = append(l.order, change.Seq), l.lastNextAt
 	}
 	if !queued || old.firstIn != 0 {
 		l.unsent++
 	}
-	l.news[change.Seq] = news{change: change, pinned: old.pinned, leftOutAt: old.leftOutAt}
+	l.news[change.Seq] = news{change: change, pinned: old.pinned, since: old.since}
 }
 
 // Waiting reports whether a publish could now carry changes that none has had, or fetch cancellations.
@@ -166,7 +168,10 @@ func (l *Lease) Next(now time.Time) *nodev1.PublishRequest {
 			l.close(seq, published)
 		}
 	}
-	l.backlog = l.leaveOut(l.order[len(req.Changes):], now)
+	l.lastNextAt, l.backlog = now, 0
+	if leftOut := l.order[len(req.Changes):]; len(leftOut) > 0 {
+		l.backlog = min(now.Sub(l.news[leftOut[0]].since), time.Hour)
+	}
 	req.Settled, req.Voided, req.BacklogMs = l.settled, l.voided, uint32(l.backlog.Milliseconds())
 	req.Bulk = bytes > l.SmallBytes || l.moreCancels
 	if req.Bulk {
@@ -197,22 +202,6 @@ func (l *Lease) begin(now time.Time) *nodev1.PublishRequest {
 		l.sent = l.sent[1:]
 	}
 	return &nodev1.PublishRequest{Incarnation: l.incarnation, Name: l.name, Number: l.number, Echo: l.echo, Cancels: l.cancels}
-}
-
-// leaveOut dates the news that a publish has no room for, and returns how long the oldest has waited.
-func (l *Lease) leaveOut(seqs []uint64, now time.Time) time.Duration {
-	if len(seqs) == 0 {
-		return 0
-	}
-	for _, seq := range slices.Backward(seqs) {
-		n := l.news[seq]
-		if !n.leftOutAt.IsZero() {
-			break
-		}
-		n.leftOutAt = now
-		l.news[seq] = n
-	}
-	return now.Sub(l.news[seqs[0]].leftOutAt) + timing.PublishEvery // it came at some time since the publish before
 }
 
 // Backlogged reports whether news has long been coming faster than publishes carry it, so that no sandbox should be added.

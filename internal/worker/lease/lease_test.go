@@ -151,6 +151,7 @@ func TestAPublishCountsTheVoidedNumbersBelowItsMark(t *testing.T) {
 func TestAPublishSaysHowLongTheNewsThatItLeavesOutHasWaited(t *testing.T) {
 	l := New("w", &nodev1.JoinResponse{})
 	const publishes = 12
+	l.Next(start.Add(-timing.PublishEvery))
 	for range publishes * maxChanges {
 		l.Note(&nodev1.Change{Seq: l.Mint(), State: apiv1.State_running})
 	}
