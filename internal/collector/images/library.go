@@ -60,8 +60,8 @@ type Library struct {
 	registry *registry.Client
 	shelf    *shelf
 	logger   *slog.Logger
-	pulling  chan struct{} // holds a token for each conversion
-	hashing  chan struct{} // and for each slow hash of a password
+	places   *places
+	hashing  chan struct{} // holds a token for each slow hash of a password
 	tracker  tracker
 	sender   imagesend.Sender
 
@@ -100,7 +100,7 @@ func New(ctx context.Context, config Config, objects store.Store, folder func() 
 		ctx: ctx, maxBytes: cmp.Or(config.MaxBytes, DefaultMaxBytes), registry: registry.NewClient(config.InsecureRegistries),
 		shelf: newShelf(objects, folder), logger: logger,
 		// Results come first, so conversions get half of the cores, and passwords a quarter.
-		pulling: make(chan struct{}, min(max(runtime.NumCPU()/2, 2), maxPulls)),
+		places:  &places{count: min(max(runtime.NumCPU()/2, 2), maxPulls)},
 		hashing: make(chan struct{}, min(max(runtime.NumCPU()/4, 1), maxPulls)),
 		names:   map[sandbox.ImageKey]*name{}, pulls: map[string]*pull{},
 	}

@@ -27,12 +27,15 @@ const (
 	spareDiskBytes, checkDiskEveryBytes = 1 << 30, 64 << 20
 )
 
+var errUnwanted = sandbox.Unavailable("the pull was given up for another, since nobody was asking for its image")
+
 // A pull is the conversion of one digest of one repository, which all names for that share.
 type pull struct {
 	digest      string
 	record      string       // its name in the store
 	step        atomic.Value // a string
 	done, total atomic.Int64 // bytes, in this step
+	askedAt     atomic.Pointer[time.Time]
 
 	ended chan struct{}
 	image *nodev1.Image
@@ -50,7 +53,12 @@ func (p *pull) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
+func (p *pull) unwantedFor() time.Duration { return time.Since(*p.askedAt.Load()) }
+
+func (p *pull) noteAsked() { p.askedAt.Store(new(time.Now())) }
+
 func (p *pull) status() *apiv1.Image {
+	p.noteAsked()
 	return &apiv1.Image{Digest: p.digest, Step: p.step.Load().(string), DoneBytes: uint64(p.done.Load()), TotalBytes: uint64(p.total.Load())}
 }
 
@@ -64,6 +72,7 @@ func (l *Library) obtain(n *name, digest string) (image *nodev1.Image, rest time
 		if !shared {
 			p = &pull{digest: digest, record: record, ended: make(chan struct{})}
 			p.begin("waiting behind other images", 0)
+			p.noteAsked()
 			l.pulls[record] = p
 		}
 		n.pull = p
@@ -92,10 +101,18 @@ func (l *Library) load(source *registry.Source, p *pull) (image *nodev1.Image, r
 	if image.GetFile() != nil && !l.tracker.isDamaged(image.File) {
 		return image, 0, nil
 	}
-	l.pulling <- struct{}{}
-	defer func() { <-l.pulling }()
+	ctx, cancel := context.WithCancelCause(l.ctx)
+	defer cancel(nil)
+	place := &place{registry: source.Registry(), unwantedFor: p.unwantedFor, giveUp: func() { cancel(errUnwanted) }}
+	if err := l.places.take(ctx, place); err != nil {
+		return nil, 0, sandbox.Unavailable("the image cannot be prepared now: %v", err)
+	}
+	defer l.places.leave(place)
 	began := time.Now()
-	image, err = l.convert(source, p)
+	image, err = l.convert(ctx, source, p, place)
+	if err != nil && context.Cause(ctx) == errUnwanted {
+		return nil, 0, errUnwanted
+	}
 	if err != nil {
 		explained := source.Explain(err)
 		l.logger.Warn("cannot convert an image", "digest", p.digest, "error", explained)
@@ -105,8 +122,8 @@ func (l *Library) load(source *registry.Source, p *pull) (image *nodev1.Image, r
 	return image, 0, nil
 }
 
-func (l *Library) convert(source *registry.Source, p *pull) (*nodev1.Image, error) {
-	ctx, cancel := context.WithTimeout(l.ctx, pullTimeout)
+func (l *Library) convert(ctx context.Context, source *registry.Source, p *pull, place *place) (*nodev1.Image, error) {
+	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
 	defer cancel()
 	remote, err := source.Open(ctx, p.digest)
 	if err != nil {
@@ -123,6 +140,7 @@ func (l *Library) convert(source *registry.Source, p *pull) (*nodev1.Image, erro
 
 	p.begin("downloading", remote.Bytes)
 	tree := convert.New(spool, l.maxBytes)
+	tree.BeforeGrowingLarge = func() error { return l.places.growLarge(ctx, place) }
 	for i, open := range remote.Layers {
 		layer, err := open()
 		if err == nil {

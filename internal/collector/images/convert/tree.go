@@ -25,6 +25,8 @@ const (
 	// maxTreeBytes bounds the memory that one image's tree takes. It has room for about two million files,
 	// or a third as many directories.
 	maxTreeBytes, bytesPerEntry, bytesPerDirectory = 512 << 20, 256, 512
+	// largeTreeBytes is where a tree calls its BeforeGrowingLarge.
+	largeTreeBytes = maxTreeBytes / 8
 	// maxID is the last user or group that a sandbox has. Files of higher ones go to root.
 	maxID = 65535
 )
@@ -37,6 +39,9 @@ type Spool interface {
 
 // A Tree is the filesystem that some layers make.
 type Tree struct {
+	// BeforeGrowingLarge, if it is set, is called once, before the tree takes much memory. It may wait, or stop the conversion.
+	BeforeGrowingLarge func() error
+
 	root      *inode
 	layer     int // the number of the one being applied
 	treeBytes int
@@ -79,6 +84,12 @@ func New(spool Spool, maxBytes int64) *Tree {
 // link gives an inode a name, in place of whatever had that name.
 func (t *Tree) link(dir *inode, name string, n *inode) error {
 	t.treeBytes += bytesPerEntry + len(name) + len(n.target)
+	if wait := t.BeforeGrowingLarge; wait != nil && t.treeBytes > largeTreeBytes {
+		t.BeforeGrowingLarge = nil
+		if err := wait(); err != nil {
+			return err
+		}
+	}
 	switch {
 	case t.treeBytes > maxTreeBytes:
 		return errors.New("the image has too many files")

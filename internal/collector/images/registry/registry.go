@@ -68,6 +68,9 @@ func (c *Client) Source(image string, auth *apiv1.RegistryAuth) (*Source, error)
 // Repository returns the name without its tag or digest, and with its registry.
 func (s *Source) Repository() string { return s.ref.Context().Name() }
 
+// Registry returns the name's HOST[:PORT].
+func (s *Source) Registry() string { return s.ref.Context().RegistryStr() }
+
 // Auth returns the credentials, which may be nil.
 func (s *Source) Auth() *apiv1.RegistryAuth { return s.auth }
 
