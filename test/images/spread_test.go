@@ -204,3 +204,19 @@ func TestWorkersThatCannotRunImagesSaySo(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrBadRequest)
 	require.ErrorContains(t, err, "can run images")
 }
+
+func TestACachedImageThatHasChangedIsFetchedAgain(t *testing.T) {
+	l := start(t, workers(1, 1))
+	const note = "the note as it was pushed"
+	image := l.busybox(t, "changed:v1", note)
+	l.output(t, shell(image, "true"))
+	path := files(t, l.cluster.Dir, "*.erofs")[0]
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.WriteAt([]byte("X"), int64(strings.Index(string(content), note)))
+	require.NoError(t, err)
+	require.Equal(t, note, l.output(t, shell(image, "cat /note")))
+}

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/imagesend"
@@ -72,6 +73,8 @@ const (
 	// absent has no file, because loading it failed. unchecked has a file from the worker's last run.
 	absent state = iota
 	unchecked
+	// changed is still mounted, but its file has been written to.
+	changed
 	loading
 	ready
 )
@@ -83,6 +86,7 @@ type entry struct {
 	bytes   int64 // on the disk, or set aside there
 	users   int   // sandboxes
 	unmount func()
+	checked os.FileInfo // the file, as it was when its checksum was right
 
 	askedAt  time.Time
 	fetched  atomic.Uint64 // bytes
@@ -119,7 +123,7 @@ func (c *Cache) Close() {
 	c.mu.Unlock()
 	c.loads.Wait()
 	for _, e := range c.entries {
-		if e.state == ready {
+		if e.state == ready || e.state == changed {
 			e.unmount()
 		}
 	}
@@ -152,6 +156,13 @@ func (c *Cache) Use(asked string, image *nodev1.Image) (release func(), err erro
 	status := &apiv1.Image{Name: asked, Digest: image.Digest, Step: "waiting for a worker that is fetching others"}
 	name := hex.EncodeToString(image.File.Sha256)
 	e := c.entries[name]
+	if e != nil && e.state == ready && c.hasChanged(e) {
+		if e.users > 0 {
+			return nil, errors.New("its copy is damaged, and is fetched again once no sandbox uses it")
+		}
+		c.Logger.Error("a cached image has changed on the disk, and will be fetched again", "digest", image.Digest)
+		e.state = changed
+	}
 	switch {
 	case e != nil && e.state == ready:
 		e.users++
@@ -178,6 +189,17 @@ func (c *Cache) Use(asked string, image *nodev1.Image) (release func(), err erro
 	return nil, sandbox.ImageOnItsWay(status, time.Since(e.askedAt))
 }
 
+// hasChanged reports whether the mounted file has been written to. If it has been deleted or replaced, the mount still has the right one.
+func (c *Cache) hasChanged(e *entry) bool {
+	now, err := os.Stat(c.path(e))
+	if err != nil {
+		return !errors.Is(err, os.ErrNotExist)
+	}
+	return os.SameFile(now, e.checked) && (now.Size() != e.checked.Size() || changedAt(now) != changedAt(e.checked))
+}
+
+func changedAt(info os.FileInfo) syscall.Timespec { return info.Sys().(*syscall.Stat_t).Ctim }
+
 func (c *Cache) release(e *entry) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -187,6 +209,9 @@ func (c *Cache) release(e *entry) {
 
 func (c *Cache) load(e *entry, image *nodev1.Image) {
 	defer func() { <-c.fetching }()
+	if e.unmount != nil {
+		e.unmount()
+	}
 	unmount, err := c.fetchAndMount(e, image)
 	if err != nil && c.ctx.Err() == nil {
 		c.Logger.Warn("cannot fetch an image", "digest", image.Digest, "error", err)
@@ -223,6 +248,14 @@ func (c *Cache) fetchAndMount(e *entry, image *nodev1.Image) (unmount func(), er
 		return nil, err
 	}
 	defer file.Close()
+	// A write that has failed is found here, and not when the kernel drops the page.
+	if err := file.Sync(); err != nil {
+		return nil, err
+	}
+	e.checked, err = file.Stat()
+	if err != nil {
+		return nil, err
+	}
 	return c.Mount(image.File, file)
 }
 

@@ -51,7 +51,7 @@ type download struct {
 }
 
 // fetch takes an image from other workers if it can. Should one of them send wrong bytes, it starts again
-// with collectors alone. The file is not synced, since it is checked again after a restart.
+// with collectors alone.
 func (c *Cache) fetch(image *nodev1.Image, e *entry) error {
 	err := c.download(image, e, true)
 	if errors.Is(err, errCorrupt) {
