@@ -230,3 +230,27 @@ func TestWhatOneSandboxWritesNoOtherSees(t *testing.T) {
 		require.GreaterOrEqual(t, outside, uint32(1<<31))
 	}
 }
+
+// tar compares these. They would change whenever the kernel forgot a directory, as it does when memory is short.
+func TestADirectoryKeepsItsInodeNumber(t *testing.T) {
+	l := start(t, workers(1, 2))
+	const script = `mkdir -p /usr/made; before=$(stat -c %i /usr/made); mkdir /usr/many; cd /usr/many
+		seq 60000 | xargs mkdir; test $before = $(stat -c %i /usr/made)`
+	req := shell(l.busybox(t, "any:v1", ""), script)
+	req.MemoryMib, req.CpuMillis = 32, 2000
+	l.output(t, req)
+}
+
+func TestAnImageCannotWatchItsNeighboursReadTheirRoot(t *testing.T) {
+	config := workers(1, 2)
+	config.Roots = []string{"data=" + t.TempDir()}
+	l := start(t, config)
+	layer, err := imagetest.Debian()
+	require.NoError(t, err)
+	req := shell(l.push(t, "debian:v1", v1.Config{}, layer), `python3 -c '
+import ctypes
+libc, IN_OPEN = ctypes.CDLL(None), 0x20
+print(libc.inotify_add_watch(libc.inotify_init(), b"/mnt", IN_OPEN))'`)
+	req.Root = "data"
+	require.Equal(t, "-1\n", l.output(t, req))
+}

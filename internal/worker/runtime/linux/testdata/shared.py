@@ -15,3 +15,24 @@ with socket.socket(type=socket.SOCK_DGRAM) as udp:
     udp.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
     for option in SO_ATTACH_FILTER, SO_ATTACH_REUSEPORT_CBPF:
         refused(udp.setsockopt, socket.SOL_SOCKET, option, struct.pack("HP", 1, ctypes.addressof(accept_all)))
+
+# These options would keep memory on a socket that is charged to no cgroup.
+TCP_MD5SIG, IP_ADD_SOURCE_MEMBERSHIP, SO_ZEROCOPY = 14, 39, 60
+key = struct.pack("HHI120x" + "xxHi80s", socket.AF_INET, 0, 1, 80, 0, b"key")
+refused(socket.socket().setsockopt, socket.IPPROTO_TCP, TCP_MD5SIG, key)
+refused(socket.socket().setsockopt, socket.SOL_SOCKET, SO_ZEROCOPY, 1)
+source = b"".join(map(socket.inet_aton, ["232.0.0.1", "127.0.0.1", "10.0.0.1"]))
+refused(socket.socket(type=socket.SOCK_DGRAM).setsockopt, socket.IPPROTO_IP, IP_ADD_SOURCE_MEMBERSHIP, source)
+with socket.create_server(("127.0.0.1", 0), reuse_port=True) as tcp:
+    tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 10)
+    tcp.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, 0x10)
+
+# A locked page of the root would stay charged to the neighbour that read it first.
+import mmap
+
+MAP_LOCKED, MCL_FUTURE = 0x2000, 2
+checked(libc.mlock(ctypes.create_string_buffer(1 << 16), 1 << 16))
+checked(libc.mlockall(MCL_FUTURE))
+refused(mmap.mmap, os.open(sys.executable, os.O_RDONLY), 4096, mmap.MAP_SHARED | MAP_LOCKED, mmap.PROT_READ)
+assert "VmLck:\t       0 kB" in read("/proc/self/status")

@@ -22,8 +22,8 @@ ALLOWED(inotify_rm_watch),
 
 // Memory.
 ALLOWED(brk), ALLOWED(mmap), ALLOWED(munmap), ALLOWED(mremap), ALLOWED(mprotect), ALLOWED(madvise),
-ALLOWED(msync), ALLOWED(mincore), ALLOWED(mlock), ALLOWED(mlock2), ALLOWED(munlock),
-ALLOWED(mlockall), ALLOWED(munlockall), ALLOWED(membarrier), ALLOWED(pkey_alloc),
+ALLOWED(msync), ALLOWED(mincore), ALLOWED(munlock),
+ALLOWED(munlockall), ALLOWED(membarrier), ALLOWED(pkey_alloc),
 ALLOWED(pkey_free), ALLOWED(pkey_mprotect),
 
 // Processes and threads.

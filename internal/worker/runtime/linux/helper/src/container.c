@@ -90,9 +90,9 @@ static void make_devices(void) {
 void enter_container(struct request *request) {
     int image = take_fd(request), scratch = take_fd(request);
     const char *scratch_directory = take_string(request);
-    bool shows_template = take_number(request);
+    sandbox.shows_template = take_number(request);
     int template = -1;
-    if (shows_template)
+    if (sandbox.shows_template)
         template = must(syscall(SYS_open_tree, AT_FDCWD, "/", OPEN_TREE_CLONE | AT_RECURSIVE), "/");
 
     long proc_flags = MS_NOSUID | MS_NODEV | MS_NOEXEC;
@@ -107,7 +107,7 @@ void enter_container(struct request *request) {
 
     // The converter has made /dev, /proc and /mnt plain directories: see package convert.
     mount_overlay(image, scratch, scratch_directory);
-    if (shows_template) attach(template, ROOT "/mnt");
+    if (sandbox.shows_template) attach(template, ROOT "/mnt");
     make_devices();
     must(mount_on(ROOT "/proc", "/proc", NULL, MS_MOVE, NULL), "move /proc");
     // pivot_root would look at every thread of the host. What is covered here cannot be reached even by

@@ -112,6 +112,7 @@ extern struct sandbox {
     uid_t uid; // on the host; in a container, that of its root
     int64_t max_processes, scratch_bytes;
     int proc;         // its /proc, or -1
+    bool shows_template; // a container has a shared root at /mnt
     bool shares_root; // other sandboxes see the same inodes
     // A container is a sandbox that has an image. It has two user namespaces with the same users, so
     // that its root has no power over a clerk. Other sandboxes have 0 here.

@@ -9,6 +9,8 @@
 #include <linux/personality.h>
 #include <linux/seccomp.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <netinet/udp.h>
 #include <stddef.h>
 #include <sys/inotify.h>
 #include <sys/ioctl.h>
@@ -23,7 +25,7 @@
 
 // Later calls have not been reviewed, so they do not exist. Nor do x32's.
 enum { FCHMODAT2 = 452, LAST_REVIEWED_CALL = FCHMODAT2 };
-enum { IPV6_FLOW_LABEL_MANAGER = 32, SOCKET_TYPE_MASK = 0xf };
+enum { SOCKET_TYPE_MASK = 0xf };
 #define ASK_PERSONALITY 0xffffffff
 
 // clang-format off
@@ -39,6 +41,8 @@ enum { IPV6_FLOW_LABEL_MANAGER = 32, SOCKET_TYPE_MASK = 0xf };
 
 #define ALLOWED(name) IF_EQUAL(SYS_##name, ALLOW)
 #define NEVER(name)   IF_EQUAL(SYS_##name, REFUSE(EPERM))
+#define IS(value)     IF_EQUAL(value, ALLOW)
+#define OPTIONS_OF(level, ...) IF_EQUAL(level, LOAD(args[2]), __VA_ARGS__, REFUSE(ENOPROTOOPT))
 
 #define ONLY_IN_CONTAINERS \
     BPF_STMT(BPF_RET | BPF_K, in_container() ? SECCOMP_RET_ALLOW : SECCOMP_RET_ERRNO | EPERM)
@@ -98,16 +102,38 @@ void install_filter(void) {
             IF_ABOVE(SOCK_DGRAM, REFUSE(EPERM)),
             LOAD(args[2]), IF_ABOVE(IPPROTO_UDP, REFUSE(EPROTONOSUPPORT)),
             ALLOW),
-        // A socket's filter is compiled into memory of which the whole host has one quota. A flow label
-        // would linger in a pooled network namespace without a packet being sent.
+        // Options are listed, since some keep up to 128 KiB on a socket that is charged to no cgroup. A socket's filter
+        // is compiled into memory of which the whole host has one quota. A flow label would linger in a pooled
+        // network namespace without a packet being sent. The refusal is that of a kernel without the option.
         IF_EQUAL(SYS_setsockopt,
             LOAD(args[1]),
-            IF_EQUAL(SOL_SOCKET,
-                LOAD(args[2]), IF_NOT(SO_ATTACH_FILTER, IF_NOT(SO_ATTACH_REUSEPORT_CBPF, ALLOW)),
-                REFUSE(EPERM)),
-            IF_NOT(IPPROTO_IPV6, ALLOW),
-            LOAD(args[2]), IF_NOT(IPV6_FLOW_LABEL_MANAGER, ALLOW),
-            REFUSE(EPERM)),
+            OPTIONS_OF(SOL_SOCKET,
+                IS(SO_REUSEADDR), IS(SO_REUSEPORT), IS(SO_KEEPALIVE), IS(SO_LINGER), IS(SO_BROADCAST), IS(SO_DEBUG),
+                IS(SO_SNDBUF), IS(SO_RCVBUF), IS(SO_SNDBUFFORCE), IS(SO_RCVBUFFORCE), IS(SO_SNDLOWAT), IS(SO_RCVLOWAT),
+                IS(SO_SNDTIMEO), IS(SO_RCVTIMEO), IS(SO_OOBINLINE), IS(SO_DONTROUTE), IS(SO_PRIORITY), IS(SO_PASSCRED),
+                IS(SO_BINDTODEVICE), IS(SO_TIMESTAMP), IS(SO_TIMESTAMPNS), IS(SO_RXQ_OVFL), IS(SO_PEEK_OFF),
+                IS(SO_MARK), IS(SO_MAX_PACING_RATE), IS(SO_INCOMING_CPU)),
+            OPTIONS_OF(IPPROTO_IP, // a socket can join only 20 groups
+                IS(IP_TOS), IS(IP_TTL), IS(IP_PKTINFO), IS(IP_MTU_DISCOVER), IS(IP_RECVERR), IS(IP_RECVTTL),
+                IS(IP_RECVTOS), IS(IP_FREEBIND), IS(IP_RECVORIGDSTADDR), IS(IP_BIND_ADDRESS_NO_PORT),
+                IS(IP_MULTICAST_IF), IS(IP_MULTICAST_TTL), IS(IP_MULTICAST_LOOP), IS(IP_MULTICAST_ALL),
+                IS(IP_ADD_MEMBERSHIP), IS(IP_DROP_MEMBERSHIP)),
+            OPTIONS_OF(IPPROTO_IPV6,
+                IS(IPV6_V6ONLY), IS(IPV6_UNICAST_HOPS), IS(IPV6_MULTICAST_IF), IS(IPV6_MULTICAST_HOPS),
+                IS(IPV6_MULTICAST_LOOP), IS(IPV6_MTU_DISCOVER), IS(IPV6_MTU), IS(IPV6_RECVERR), IS(IPV6_RECVPKTINFO),
+                IS(IPV6_RECVHOPLIMIT), IS(IPV6_DONTFRAG), IS(IPV6_RECVTCLASS), IS(IPV6_TCLASS)),
+            OPTIONS_OF(IPPROTO_TCP,
+                IS(TCP_NODELAY), IS(TCP_MAXSEG), IS(TCP_CORK), IS(TCP_KEEPIDLE), IS(TCP_KEEPINTVL), IS(TCP_KEEPCNT),
+                IS(TCP_SYNCNT), IS(TCP_LINGER2), IS(TCP_DEFER_ACCEPT), IS(TCP_WINDOW_CLAMP), IS(TCP_QUICKACK),
+                IS(TCP_CONGESTION), IS(TCP_USER_TIMEOUT), IS(TCP_FASTOPEN), IS(TCP_FASTOPEN_CONNECT),
+                IS(TCP_NOTSENT_LOWAT), IS(TCP_INQ)),
+            OPTIONS_OF(IPPROTO_UDP, IS(UDP_CORK), IS(UDP_SEGMENT), IS(UDP_GRO)),
+            OPTIONS_OF(SOL_NETLINK,
+                IS(NETLINK_ADD_MEMBERSHIP), IS(NETLINK_DROP_MEMBERSHIP), IS(NETLINK_PKTINFO), IS(NETLINK_NO_ENOBUFS),
+                IS(NETLINK_CAP_ACK), IS(NETLINK_EXT_ACK), IS(NETLINK_GET_STRICT_CHK)),
+            REFUSE(ENOPROTOOPT)),
+        // A sandbox has no swap, so locking could only keep a neighbour's cached pages from being evicted.
+        IF_EQUAL(SYS_mlock, REFUSE(0)), IF_EQUAL(SYS_mlock2, REFUSE(0)), IF_EQUAL(SYS_mlockall, REFUSE(0)),
         IF_EQUAL(SYS_personality,
             LOAD(args[0]), IF_EQUAL(PER_LINUX, ALLOW), IF_EQUAL(PER_LINUX32, ALLOW),
             IF_EQUAL(ASK_PERSONALITY, ALLOW), REFUSE(EPERM)),
@@ -124,7 +150,7 @@ void install_filter(void) {
 
 void install_seal(void) {
     // Reading is all that can happen to a shared root, and each reader would pay for every watch on it.
-    uint32_t shared_events = sandbox.shares_root ? IN_ACCESS | IN_OPEN | IN_CLOSE_NOWRITE : 0;
+    uint32_t shared_events = sandbox.shares_root || sandbox.shows_template ? IN_ACCESS | IN_OPEN | IN_CLOSE_NOWRITE : 0;
     struct sock_filter filter[] = {
         LOAD(nr),
         IF_EQUAL(SYS_clone, LOAD(args[0]), IF_ANY(NEW_NAMESPACES, REFUSE(EPERM)), ALLOW),

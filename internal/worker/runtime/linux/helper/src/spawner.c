@@ -7,7 +7,7 @@
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 
-enum { MAX_OPEN_FILES = 4096, MAX_PENDING_SIGNALS = 4096, MAX_LOCKED_BYTES = 8 << 20 };
+enum { MAX_OPEN_FILES = 4096, MAX_PENDING_SIGNALS = 4096 };
 
 static void lower_limit(int resource, rlim_t to) {
     struct rlimit limit;
@@ -28,7 +28,7 @@ static void set_what_sandboxes_inherit(void) {
     write_text(AT_FDCWD, "/proc/self/oom_score_adj", "1000");
     lower_limit(RLIMIT_NOFILE, MAX_OPEN_FILES);
     lower_limit(RLIMIT_SIGPENDING, MAX_PENDING_SIGNALS);
-    lower_limit(RLIMIT_MEMLOCK, MAX_LOCKED_BYTES);
+    lower_limit(RLIMIT_MEMLOCK, 0); // for MAP_LOCKED; the filter has mlock
     lower_limit(RLIMIT_CORE, 1); // unlike 0, this also keeps dumps from the host's crash handler
     lower_limit(RLIMIT_NICE, 0);
     lower_limit(RLIMIT_RTPRIO, 0);
