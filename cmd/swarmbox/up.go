@@ -108,6 +108,7 @@ func startLocal(ctx context.Context, config cluster.Config, notes io.Writer) (_ 
 		for _, missing := range linux.Unenforced() {
 			fmt.Fprintln(notes, "not enforced without root:", missing)
 		}
+		config.AllowNoLimits = linux.NeedsAllowNoLimits()
 	}
 	config.StillWaiting = func(reason error) { fmt.Fprintln(notes, "still waiting:", reason) }
 	c, err := cluster.New(config)

@@ -69,6 +69,8 @@ type Config struct {
 	Binary string
 	// Dir holds the layout, and every node's disk and log.
 	Dir string
+	// AllowNoLimits lets the workers of a user who cannot make cgroups run sandboxes with no limit on memory or CPU.
+	AllowNoLimits bool
 	// Flags are added to the command of every node of a role.
 	Flags map[Role][]string
 	// Metrics gives every node a MetricsAddress, on loopback.

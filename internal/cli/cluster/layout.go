@@ -123,6 +123,9 @@ func (c *Cluster) planFlags(n *Node) (flags []string) {
 	case Collector:
 		add(true, "--store", cmp.Or(c.Store, c.DefaultStore()))
 	case Worker:
+		if c.AllowNoLimits {
+			flags = append(flags, "--allow-no-limits")
+		}
 		kind := c.KindOf(n.Index)
 		add(true, "--slots", kind.Slots)
 		add(kind.CPUMillis != 0, "--cpu-millis", kind.CPUMillis)

@@ -90,6 +90,7 @@ func Start(t testing.TB, config cluster.Config) *cluster.Cluster {
 		config.Workers = []cluster.Workers{{Count: 3, Slots: 8}}
 	}
 	config.Cells, config.Schedulers = cmp.Or(config.Cells, 1), cmp.Or(config.Schedulers, 2)
+	config.AllowNoLimits = os.Geteuid() != 0
 	c, err := cluster.New(config)
 	require.NoError(t, err)
 	t.Cleanup(c.Close)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"os/exec"
 	"slices"
 
@@ -59,6 +60,7 @@ func NewRig(config cluster.Config, weed string, w *workload.Workload) (_ *Rig, e
 			return r.hosts[n.Name].String()
 		}
 	}
+	config.AllowNoLimits = os.Geteuid() != 0
 	r.Cluster, err = cluster.New(config)
 	if err != nil || hostErr != nil {
 		return nil, errors.Join(hostErr, err)

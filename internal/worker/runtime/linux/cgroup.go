@@ -44,22 +44,39 @@ func limitsOf(cpuMillis, memoryMiB uint32) limits {
 
 // findCgroups returns the cgroups that this process has inherited, if it may make others there.
 func findCgroups() (*cgroups, error) {
-	memory, err := inheritedCgroup("memory")
+	// This is read once, since another worker may move this one at any moment.
+	own, err := os.ReadFile("/proc/self/cgroup")
 	if err != nil {
 		return nil, err
 	}
-	cpu, err := inheritedCgroup("cpu")
+	memory, err := cgroupDir(string(own), "memory")
 	if err != nil {
 		return nil, err
 	}
+	cpu, err := cgroupDir(string(own), "cpu")
+	if err != nil {
+		return nil, err
+	}
+	return cgroupsAt(memory, cpu)
+}
+
+func cgroupsAt(memory, cpu string) (*cgroups, error) {
 	c := &cgroups{dirs: slices.Compact([]string{memory, cpu})}
-	if available, err := os.ReadFile(filepath.Join(memory, "cgroup.controllers")); err == nil {
-		c.v2 = true
-		if names := strings.Fields(string(available)); !slices.Contains(names, "memory") || !slices.Contains(names, "cpu") {
-			return nil, fmt.Errorf("cgroup %s has not been given both the memory and cpu controllers", memory)
+	c.v2 = unix.Access(filepath.Join(memory, "cgroup.controllers"), unix.F_OK) == nil
+	if c.v2 {
+		if len(c.dirs) > 1 {
+			return nil, fmt.Errorf("the memory controller is under cgroup v2, in %s, and the cpu controller is not", memory)
 		}
-		if filepath.Base(memory) == processesCgroup {
-			c.dirs[0] = filepath.Dir(memory)
+		// Whoever moved the processes down may have yet to enable the controllers there.
+		for filepath.Base(c.dirs[0]) == processesCgroup {
+			c.dirs[0] = filepath.Dir(c.dirs[0])
+		}
+		available, err := os.ReadFile(filepath.Join(c.dirs[0], "cgroup.controllers"))
+		if err != nil {
+			return nil, err
+		}
+		if names := strings.Fields(string(available)); !slices.Contains(names, "memory") || !slices.Contains(names, "cpu") {
+			return nil, fmt.Errorf("cgroup %s has not been given both the memory and cpu controllers", c.dirs[0])
 		}
 	}
 	for _, dir := range c.dirs {
@@ -70,16 +87,7 @@ func findCgroups() (*cgroups, error) {
 	return c, nil
 }
 
-// inheritedCgroup returns this process's directory for a v1 controller, or else for v2.
-func inheritedCgroup(controller string) (string, error) {
-	own, err := os.ReadFile("/proc/self/cgroup")
-	if err != nil {
-		return "", err
-	}
-	return cgroupDir(string(own), controller)
-}
-
-// cgroupDir is inheritedCgroup for any process, given the text of its /proc/PID/cgroup.
+// cgroupDir returns a process's directory for a v1 controller, or else for v2, from the text of its /proc/PID/cgroup.
 func cgroupDir(own, controller string) (string, error) {
 	mounts, err := mountinfo.GetMounts(mountinfo.FSTypeFilter("cgroup", "cgroup2"))
 	if err != nil {

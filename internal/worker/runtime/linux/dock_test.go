@@ -156,7 +156,7 @@ func TestAWorkerThatReturnsUnderOtherCgroupsRemovesItsOldOnesLater(t *testing.T)
 
 func TestAReturningWorkerMakesItsSparesAfterItIsOpen(t *testing.T) {
 	t.Parallel()
-	config := Config{Dir: t.TempDir(), Slots: 4}
+	config := Config{Dir: t.TempDir(), Slots: 4, AllowNoLimits: true}
 	for _, ready := range []int{config.Slots, 0} {
 		r, err := Open(config)
 		require.NoError(t, err)

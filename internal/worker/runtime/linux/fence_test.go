@@ -30,7 +30,7 @@ const workerDirEnv = "LINUX_TEST_WORKER_DIR"
 
 // actAsWorker obeys "start SCRIPT", "extend DURATION" and "wait", and answers each with a line.
 func actAsWorker(dir string) {
-	r, err := linux.Open(linux.Config{Dir: dir, Slots: 4})
+	r, err := linux.Open(linux.Config{Dir: dir, Slots: 4, AllowNoLimits: true})
 	if err != nil {
 		log.Fatal(err)
 	}

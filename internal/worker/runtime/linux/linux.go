@@ -46,6 +46,8 @@ type Config struct {
 	SharedCPUMillis int64
 	// Logger is told why sandboxes were lost. The default is slog's.
 	Logger *slog.Logger
+	// AllowNoLimits lets a user who is not root, and cannot make cgroups, run sandboxes with no limit on memory or CPU.
+	AllowNoLimits bool
 }
 
 // MaxProcesses is how many processes and threads one sandbox may have.
@@ -116,8 +118,11 @@ func (r *linuxRuntime) open(config Config) (err error) {
 		return err
 	}
 	cgroups, err := findCgroups()
-	if err != nil && !r.rootless { // others do without, as Unenforced says
+	if err != nil && !r.rootless {
 		return err
+	}
+	if err != nil && !config.AllowNoLimits {
+		return fmt.Errorf("sandboxes' memory and CPU cannot be limited, which needs --allow-no-limits: %w", err)
 	}
 	if err := r.dock.settle(cgroups); err != nil {
 		return err
@@ -190,6 +195,12 @@ func Unenforced() []string {
 			"CPU limits (the same reason)")
 	}
 	return append(list, "a uid for each sandbox (on the host they all run as you, kept apart by namespaces alone)")
+}
+
+// NeedsAllowNoLimits reports whether the present user can run sandboxes only with Config.AllowNoLimits.
+func NeedsAllowNoLimits() bool {
+	_, err := findCgroups()
+	return err != nil && os.Geteuid() != 0
 }
 
 // prepareForSlots checks the limit on descriptors, and grows their table now: a process with

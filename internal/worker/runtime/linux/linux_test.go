@@ -61,6 +61,14 @@ func TestSaysWhatIsNotEnforced(t *testing.T) {
 	require.Equal(t, unlimited, strings.Contains(said, "memory limits"))
 }
 
+func TestRunsWithoutLimitsOnlyIfAllowed(t *testing.T) {
+	if !linux.NeedsAllowNoLimits() {
+		t.Skip("this needs a user who cannot make cgroups")
+	}
+	_, err := linux.Open(linux.Config{Dir: t.TempDir(), Slots: 1})
+	require.ErrorContains(t, err, "--allow-no-limits")
+}
+
 const pollInterval = 20 * time.Millisecond
 
 func needRoot(t *testing.T) {
@@ -72,6 +80,7 @@ func needRoot(t *testing.T) {
 func open(t *testing.T, config linux.Config) runtime.Runtime {
 	t.Helper()
 	config.Dir, config.Slots = cmp.Or(config.Dir, t.TempDir()), cmp.Or(config.Slots, runtimetest.Slots)
+	config.AllowNoLimits = true
 	r, err := linux.Open(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, r.Close()) })

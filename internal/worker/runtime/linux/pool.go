@@ -130,6 +130,15 @@ func (p *berthPool) close() error {
 	return nil
 }
 
+// forget is called when no berth is in use. Their cgroups are then taken over as an earlier worker's would be.
+func (p *berthPool) forget() {
+	_ = p.close() // it cannot fail
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	clear(p.free)
+	p.idle, p.made = 0, 0
+}
+
 func (p *berthPool) freeCount() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()

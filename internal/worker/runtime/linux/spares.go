@@ -1,12 +1,17 @@
 package linux
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"os"
 	"sync"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/async/env"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
 // Making a berth's cgroups and a network namespace takes locks of the whole host, and ten times as
@@ -44,7 +49,7 @@ func (e *enclosure) giveNetwork(network *os.File) {
 func (e *enclosure) noteDrawn() { env.Wake(e.drawn) }
 
 // stockUp makes the first spares, in an enclosure of their own, since that may outlast a lease.
-// A worker that is returning has results to ship, and only checks that it can make an enclosure.
+// A worker that is returning has results to ship, and only checks that it can start a sandbox.
 func (r *linuxRuntime) stockUp() error {
 	r.releaseSuperblocks = func() {}
 	if !r.returning {
@@ -61,10 +66,28 @@ func (r *linuxRuntime) stockUp() error {
 	if err != nil {
 		return err
 	}
-	if !r.returning {
+	err = e.trySandbox()
+	if err == nil && !r.returning {
 		e.restock()
 	}
-	return e.Close()
+	return errors.Join(err, e.Close())
+}
+
+// trySandbox starts one with no program, so that a worker which could start none, or set no limits, does not join.
+func (e *enclosure) trySandbox() error {
+	spec := &sandbox.Spec{Idle: true}
+	if err := sandbox.Normalize(spec); err != nil {
+		return err
+	}
+	gone := make(chan struct{})
+	started, err := e.Start(context.Background(), sandbox.ID{}, spec, func(*apiv1.Result) {}, func() { close(gone) })
+	if err != nil {
+		return fmt.Errorf("start a sandbox: %w", err)
+	}
+	started.Kill()
+	<-gone
+	e.berths.forget()
+	return nil
 }
 
 // keepSpares runs until the spawner dies.
