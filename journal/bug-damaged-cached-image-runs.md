@@ -1,0 +1,11 @@
+# A damaged image ran from a worker's cache
+
+**How it showed.** After one byte of the cached file was changed, sandboxes printed the wrong byte under exit 0 (`damaged_cached_image_runs`).
+
+**Cause.** The checksum was looked at only when the image was loaded, and the file was never synced.
+
+**Mend.** The file is synced before it is mounted. At each use its size and time of change are compared. One that has changed takes no more sandboxes, and is fetched again once it has none.
+
+**Test.** `TestACachedImageThatHasChangedIsFetchedAgain`.
+
+**Cost.** One `stat` for each create with an image. **Not mended:** a sandbox that is already running sees the damage, and a disk that returns wrong bytes with no error is not noticed until the worker restarts.

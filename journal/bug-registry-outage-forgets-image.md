@@ -1,0 +1,12 @@
+# A registry's outage gave a final 400, and deleted an image's record
+
+**How it showed.** A proxy's 404 or 403, a page about maintenance and a name missing from DNS each did so (`registry_outage_forgets_image`).
+
+**Cause.** Every error that was not known to be an outage counted as a withdrawal.
+
+**Mend.** Only a 401, 403 or 404 with an OCI error body withdraws an image, and a failed `HEAD` is confirmed with a `GET`. A page is not taken for a manifest.
+A withdrawal is written as a record, so that no other collector brings the image back in an outage.
+
+**Test.** `TestOnlyItsRegistryWithdrawsAnImage`.
+
+**Cost.** If a token server refuses an old password with a body of its own kind, that password keeps the image that it has already pulled.

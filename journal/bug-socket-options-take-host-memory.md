@@ -1,0 +1,11 @@
+# A sandbox took the host's memory with socket options
+
+**How it showed.** One of 32 MiB held 256 MiB in `TCP_MD5SIG` keys (`socket_options_take_host_memory`).
+
+**Cause.** The kernel charges options to no cgroup, and the filter refused only three.
+
+**Mend.** The filter lists the options that are allowed. Any other gets `ENOPROTOOPT`, as on a kernel without it.
+
+**Test.** `TestCannotUseUpOrChangeWhatTheKernelShares`.
+
+**Cost.** A program cannot join an IPv6 multicast group, or use `SO_ZEROCOPY`. **Not mended:** netlink answers, spliced pages, file locks and overlayfs listings. No filter can refuse those and keep ordinary programs working, so they need a guard that measures.

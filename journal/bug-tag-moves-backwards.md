@@ -1,0 +1,12 @@
+# A second collector moved a tag backwards
+
+**How it showed.** In a registry's outage a tag went back to its old image, and the store was overwritten with that (`second_collector_moves_tag_backwards`).
+
+**Cause.** A collector preferred its memory, of any age, to the store, and wrote that back. A scheduler took any answer.
+
+**Mend.** Each image carries the time at which the registry confirmed it. Collectors, the store and schedulers keep the later one, and a scheduler tells a collector what it has.
+A new time is always after the last one known, so clocks that differ cannot stop a tag from moving.
+
+**Test.** `TestASecondCollectorDoesNotMoveATagBackwards`, `TestATagMayBePushedBack` and `TestATagDoesNotGoBackwardsAndOutlivesItsCollectors`.
+
+**Cost.** One more small read of the store for each check. Left: in an outage, a collector whose clock is ahead by more than the time since its last check can prefer its own older image, and give it to a scheduler that has none.
