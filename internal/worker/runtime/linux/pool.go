@@ -116,8 +116,8 @@ func (p *berthPool) give(b *berth) {
 	p.idle++
 }
 
-// close is called when no berth is in use. Their cgroups may go to another worker next.
-func (p *berthPool) close() error {
+// forget is called when no berth is in use. Their cgroups may go to another worker next, or be taken over again by this one.
+func (p *berthPool) forget() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, berths := range p.free {
@@ -126,17 +126,14 @@ func (p *berthPool) close() error {
 			b.alarms.stop()
 		}
 	}
-	p.alarm.close()
-	return nil
-}
-
-// forget is called when no berth is in use. Their cgroups are then taken over as an earlier worker's would be.
-func (p *berthPool) forget() {
-	_ = p.close() // it cannot fail
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	clear(p.free)
 	p.idle, p.made = 0, 0
+}
+
+func (p *berthPool) close() error {
+	p.forget()
+	p.alarm.close()
+	return nil
 }
 
 func (p *berthPool) freeCount() int {
