@@ -229,8 +229,10 @@ func ledgerCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&cfg.Dir, "dir", "", "where to keep the log")
 	flags.IntVar(&cfg.Replica, "replica", 0, "which of its cell's addresses is this node's, from 0; it also uses the next port")
-	flags.DurationVar(&cfg.Retention, "retention", ledger.DefaultRetention, "how long a finished sandbox's state and key are kept")
-	flags.DurationVar(&cfg.ResultRetention, "result-retention", ledger.DefaultResultRetention, "how long results are kept in feeds and in the store")
+	flags.DurationVar(&cfg.Retention, "retention", ledger.DefaultRetention, "how long a new cell keeps a finished sandbox's state and key")
+	flags.DurationVar(&cfg.ResultRetention, "result-retention", ledger.DefaultResultRetention, "how long a new cell keeps results in feeds and in the store")
+	flags.DurationVar(&cfg.ReplacedRetention, "replace-retention", 0, "to change an existing cell's retention to --retention: the one that it has now")
+	flags.DurationVar(&cfg.ReplacedResultRetention, "replace-result-retention", 0, "the same for --result-retention")
 	_ = cmd.MarkFlagRequired("dir")
 	return cmd
 }

@@ -29,11 +29,11 @@ const (
 	announceEvery = time.Second
 	// warnEvery is how often a replica that does not answer is logged, since its address may be wrong.
 	warnEvery = 15 * time.Second
-	// announceSooner applies until the ledger has first answered.
+	// announceSooner applies until the ledger has answered with a cell ID.
 	announceSooner = 100 * time.Millisecond
 )
 
-var errNoLedger = errors.New("it has not heard from its ledger")
+var errNoLedger = errors.New("it has not heard from its ledger, or that has no cell ID yet")
 
 // Config is what a collector needs.
 type Config struct {
@@ -55,21 +55,21 @@ type collector struct {
 	ctx     context.Context
 	ledger  *ledgerclient.Cell
 	server  *wire.Server
-	store   store.Store
+	store   *guardedStore
 	library *images.Library
 	cache   cache
 	turns   *turns
 	reads   chan struct{} // holds a token for each read of the store
 
-	mu       sync.Mutex
-	folder   uint64 // zero until the ledger has answered
-	clockMs  int64
-	inUse    bool // the folder has been written to, so a missing folder means that the store is down
-	latest   *nodev1.AnnounceResponse
-	packer   packer
-	due      *time.Timer // calls the packer again
-	storeErr error       // why the store is taken to be down
-	probing  bool
+	mu        sync.Mutex
+	clockMs   int64
+	latest    *nodev1.AnnounceResponse // nil until the ledger has answered with a cell ID
+	heardIDAt time.Time
+	search    search
+	packer    packer
+	due       *time.Timer // calls the packer again
+	storeErr  error       // why the store is taken to be down
+	probing   bool
 }
 
 // Run serves until ctx ends. It starts, and announces itself, whether or not the store is up.
@@ -93,7 +93,8 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 
-	c := &collector{Config: config, ctx: ctx, ledger: cells[config.Cell], store: objects, turns: newTurns(), reads: make(chan struct{}, maxReads)}
+	c := &collector{Config: config, ctx: ctx, ledger: cells[config.Cell], turns: newTurns(), reads: make(chan struct{}, maxReads)}
+	c.store = &guardedStore{Store: objects, folder: c.folder(), cellID: c.cellID, foreign: c.storeFailed}
 	c.library = c.newLibrary()
 	c.server = config.Network.ForResults().NewServer(config.Cell)
 	nodev1.RegisterCollectorServer(c.server, c)
@@ -104,21 +105,25 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 	for replica := range c.ledger.Addresses() {
 		go c.announceLoop(replica)
 	}
+	go c.searchLoop()
 	go c.sweepLoop()
 	go c.fileLoop()
 	return rpc.Serve(ctx, c.server, config.Listener)
 }
 
 func (c *collector) announceLoop(replica int) {
-	req, warnedAt := &nodev1.AnnounceRequest{Address: c.Advertise}, time.Now()
+	warnedAt := time.Now()
 	for pause := announceSooner; c.ctx.Err() == nil; {
 		next := time.Now().Add(pause)
 		ctx, cancel := context.WithTimeout(c.ctx, announceEvery)
-		resp, err := c.ledger.Replica(replica).Announce(ctx, req)
+		resp, err := c.ledger.Replica(replica).Announce(ctx, &nodev1.AnnounceRequest{Address: c.Advertise, StoredCellIds: c.storedCellIDs()})
 		cancel()
 		if err == nil {
 			c.heard(resp)
 			pause = announceEvery
+			if resp.CellId == "" {
+				pause = announceSooner
+			}
 		} else if c.ctx.Err() == nil && time.Since(warnedAt) > warnEvery {
 			warnedAt = time.Now()
 			c.Logger.Warn("no answer from a ledger replica", "error", err)
@@ -130,16 +135,20 @@ func (c *collector) announceLoop(replica int) {
 func (c *collector) heard(resp *nodev1.AnnounceResponse) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if resp.Folder != c.folder {
-		c.folder, c.inUse = resp.Folder, false
+	if resp.CellId == "" {
+		c.beginSearch(resp.Founding)
+		return
+	}
+	c.search = search{}
+	if resp.CellId != c.latest.GetCellId() {
 		c.storeDown(errNotTried)
 	}
 	if c.server.Life.Swap(resp.Life) != resp.Life {
 		c.clockMs = 0
 	}
-	c.latest = resp
+	c.latest, c.heardIDAt = resp, time.Now()
 	// A replica that is cut off is behind the others.
-	c.clockMs, c.inUse = max(c.clockMs, resp.ClockMs), c.inUse || resp.HasSegments
+	c.clockMs = max(c.clockMs, resp.ClockMs)
 }
 
 // ready returns nil if the collector can store results.
@@ -147,27 +156,26 @@ func (c *collector) ready() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
-	case c.folder == 0:
-		return errNoLedger
+	case c.latest == nil:
+		return c.whyNoCellID()
 	case c.storeErr != nil:
 		return fmt.Errorf("the store is down: %w", c.storeErr)
 	}
 	return nil
 }
 
-// folderAndClock returns the cell's folder in the store, and the ledger's clock.
+// folderAndClock returns what goes in a new segment's name.
 func (c *collector) folderAndClock() (folder uint64, clockMs int64, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.folder == 0 {
-		return 0, 0, c.unavailable(errNoLedger)
+	if c.latest == nil {
+		return 0, 0, c.unavailable(c.whyNoCellID())
 	}
-	return c.folder, c.clockMs, nil
+	return c.latest.Folder, c.clockMs, nil
 }
 
-func (c *collector) folderName(folder uint64) string {
-	return fmt.Sprintf("cell-%d-%016x", c.Cell, folder)
-}
+// folder names the cell's folder in the store.
+func (c *collector) folder() string { return fmt.Sprint("cell-", c.Cell) }
 
 func (c *collector) unavailable(why any) error {
 	return sandbox.Unavailable("the collector at %s is unavailable: %v", c.Advertise, why)

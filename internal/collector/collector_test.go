@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,6 +26,8 @@ import (
 // patience only turns a hang into a failure.
 const patience, poll = time.Minute, 10 * time.Millisecond
 
+const testFounding = 0xf0
+
 // A cell stands in for a ledger, and can hang its store.
 type cell struct {
 	nodev1.UnimplementedLedgerServer
@@ -37,6 +40,7 @@ type cell struct {
 	hungPuts, timedOutPuts atomic.Int32
 
 	mu      sync.Mutex
+	cellID  string // the first that was offered
 	commits []*nodev1.CommitRequest
 }
 
@@ -48,9 +52,14 @@ func newCell(t *testing.T) *cell {
 	return c
 }
 
-func (c *cell) Announce(context.Context, *nodev1.AnnounceRequest) (*nodev1.AnnounceResponse, error) {
+func (c *cell) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*nodev1.AnnounceResponse, error) {
 	c.announces.Add(1)
-	return &nodev1.AnnounceResponse{ClockMs: 1234, Folder: 0xabc, Life: 0xabc, HasSegments: len(c.committed()) > 0}, nil
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.cellID == "" && len(req.StoredCellIds) > 0 {
+		c.cellID = req.StoredCellIds[0]
+	}
+	return &nodev1.AnnounceResponse{ClockMs: 1234, Folder: 0xabc, Life: 0xabc, CellId: c.cellID, Founding: testFounding}, nil
 }
 
 func (c *cell) Commit(_ context.Context, req *nodev1.CommitRequest) (*nodev1.CommitResponse, error) {
@@ -104,7 +113,7 @@ func (s hangingStore) Put(ctx context.Context, folder, name string, data []byte)
 }
 
 func (c *cell) stored() []string {
-	paths, _ := filepath.Glob(filepath.Join(c.dir, "cell-0-0000000000000abc", "*.segment"))
+	paths, _ := filepath.Glob(filepath.Join(c.dir, "cell-0", "*.segment"))
 	return paths
 }
 
@@ -114,11 +123,13 @@ type client struct {
 	kill func()
 }
 
-func (c *cell) start(t *testing.T) client {
+func (c *cell) start(t *testing.T) client { return c.startOn(t, c.objects) }
+
+func (c *cell) startOn(t *testing.T, objects store.Store) client {
 	config := Config{Listener: rpctest.Listen(t), Ledgers: topology.Ledgers{{c.ledger}}, Logger: slog.New(slog.DiscardHandler)}
 	ctx, cancel := context.WithCancel(t.Context())
 	done := make(chan error)
-	go func() { done <- RunOn(ctx, config, hangingStore{c.objects, c}) }()
+	go func() { done <- RunOn(ctx, config, hangingStore{objects, c}) }()
 	kill := sync.OnceFunc(func() { cancel(); require.NoError(t, <-done) })
 	t.Cleanup(kill)
 	return client{nodev1.NewCollectorClient(rpctest.Peers(t).Conn(rpc.Target{Address: config.Listener.Addr().String()})), t, kill}
@@ -164,12 +175,6 @@ func TestWhatTheLedgerRefusesIsPassedOn(t *testing.T) {
 	resp, err := collector.Ship(t.Context(), &nodev1.ShipRequest{Shipments: []*nodev1.Shipment{{Exit: &nodev1.Change{}}, {Incarnation: 5, Exit: &nodev1.Change{}}}})
 	require.NoError(t, err)
 	require.Equal(t, []uint32{5}, resp.RefusedIncarnations)
-}
-
-func TestASegmentOfAnotherFolderIsNotCalledMissing(t *testing.T) {
-	collector := newCell(t).start(t).await(true)
-	_, err := collector.Read(t.Context(), &nodev1.Extent{Segment: &nodev1.Segment{Folder: 1}, Length: 1})
-	require.True(t, apiv1.ErrorOf(err).GetRetryable())
 }
 
 func TestAMissingOrShortSegmentIsToldApartFromAStoreThatIsDown(t *testing.T) {
@@ -219,7 +224,7 @@ func TestStartsWithTheStoreDownAndFollowsItDownAndUp(t *testing.T) {
 	require.NoError(t, os.WriteFile(c.dir, nil, 0o600))
 	collector := c.start(t)
 	require.Eventually(t, func() bool { return c.announces.Load() >= 2 }, patience, poll)
-	require.ErrorContains(t, collector.ship("a"), "store is down")
+	require.Eventually(t, func() bool { return strings.Contains(collector.ship("a").Error(), "store is down") }, patience, poll)
 	require.NoError(t, os.Remove(c.dir))
 	require.NoError(t, collector.await(true).ship("a"))
 
@@ -248,6 +253,7 @@ func TestHungStoreGivesRefusalsAndThenRecovers(t *testing.T) {
 
 func TestAStoreThatIsBackIsSeenWhileAnEarlierProbeStillHangs(t *testing.T) {
 	c := newCell(t)
+	c.start(t).await(true).kill() // the cell has its ID
 	c.putHangs.Store(true)
 	collector := c.start(t)
 	require.Eventually(t, func() bool { return c.hungPuts.Load() > 0 }, patience, poll)

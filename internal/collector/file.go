@@ -61,7 +61,7 @@ func (c *collector) file(due *nodev1.AnnounceResponse) error {
 			return err
 		}
 		id := &nodev1.Segment{BornMs: clockMs, Nonce: rand.Uint64(), Index: true, Folder: due.Folder}
-		if err := c.put(c.folderName(id.Folder), segment.Name(id), data); err != nil {
+		if err := c.put(segment.Name(id), data); err != nil {
 			return err
 		}
 		v.Copies = append(v.Copies, id)

@@ -11,8 +11,8 @@ import (
 
 func (c *collector) newLibrary() *images.Library {
 	folder := func() (string, error) {
-		folder, _, err := c.folderAndClock()
-		return c.folderName(folder), err
+		_, _, err := c.folderAndClock()
+		return c.folder(), err
 	}
 	return images.New(c.ctx, c.Images, c.store, folder, c.Logger)
 }

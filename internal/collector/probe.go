@@ -1,9 +1,8 @@
 package collector
 
 import (
+	"context"
 	"errors"
-	"fmt"
-	"io/fs"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
@@ -27,12 +26,20 @@ func (c *collector) storeDown(err error) {
 	}
 }
 
+func (c *collector) storeFailed(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.storeDown(err)
+}
+
 func (c *collector) probeLoop(cause error) {
 	outcomes, out := make(chan error, maxProbes), 0
-	for reported := false; cause == errNotTried || ctxtime.Sleep(c.ctx, probeEvery); {
-		if cause != errNotTried && !reported {
+	var reported error
+	for cause == errNotTried || ctxtime.Sleep(c.ctx, probeEvery) {
+		newlyForeign := errors.Is(cause, errForeignStore) && !errors.Is(reported, errForeignStore)
+		if cause != errNotTried && reported == nil || newlyForeign {
 			c.Logger.Error("the store is down; results wait on the workers' disks", "error", cause)
-			reported = true
+			reported = cause
 		}
 		if out < maxProbes {
 			out++
@@ -49,33 +56,22 @@ func (c *collector) probeLoop(cause error) {
 			cause = errNoAnswer
 		}
 		c.mu.Lock()
-		c.storeErr, c.probing, c.inUse = cause, cause != nil, c.inUse || cause == nil
+		c.storeErr, c.probing = cause, cause != nil
 		c.mu.Unlock()
 		if cause == nil {
 			c.Logger.Info("the store is up")
+			c.deleteSpareIDs()
 			return
 		}
 	}
 }
 
-// probe writes to the store. It makes the cell's folder only if that has never been used: results
-// written beneath a missing mount would be acknowledged, and then hidden when it came back.
+// probe writes to the store, if that is the cell's.
 func (c *collector) probe() error {
-	c.mu.Lock()
-	folder, inUse := c.folderName(c.folder), c.inUse
-	c.mu.Unlock()
-	if !inUse {
-		if err := c.store.MakeFolder(c.ctx, folder); err != nil {
-			return err
-		}
+	ctx, cancel := context.WithTimeout(c.ctx, putTimeout)
+	defer cancel()
+	if err := c.store.check(ctx); err != nil {
+		return err
 	}
-	return c.putProbe(folder)
-}
-
-func (c *collector) putProbe(folder string) error {
-	err := c.put(folder, probeName, []byte("Collectors write this to learn whether the store is up.\n"))
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w (bring the store back, or to give up its results make the folder %s in it)", err, folder)
-	}
-	return err
+	return c.put(probeName, []byte("Collectors write this to learn whether the store is up.\n"))
 }

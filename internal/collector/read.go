@@ -28,12 +28,8 @@ func (c *collector) Read(ctx context.Context, extent *nodev1.Extent) (*nodev1.Re
 	if data, ok := c.cache.get(extent); ok {
 		return &nodev1.ReadResponse{Data: data}, nil
 	}
-	folder, _, err := c.folderAndClock()
-	if err != nil {
+	if _, _, err := c.folderAndClock(); err != nil {
 		return nil, err
-	}
-	if folder != extent.Segment.Folder { // the object would seem to be missing, and its results would be reported lost
-		return nil, c.unavailable("the segment is not in its cell's folder")
 	}
 	select {
 	case c.reads <- struct{}{}:
@@ -42,7 +38,7 @@ func (c *collector) Read(ctx context.Context, extent *nodev1.Extent) (*nodev1.Re
 		return nil, c.unavailable(ctx.Err())
 	}
 	name := segment.Name(extent.Segment)
-	data, err := c.get(ctx, c.folderName(folder), name, int64(extent.Offset), make([]byte, extent.Length))
+	data, err := c.get(ctx, name, int64(extent.Offset), make([]byte, extent.Length))
 	if err != nil {
 		return nil, c.unavailable(fmt.Errorf("reading %s: %w", name, err))
 	}
@@ -60,19 +56,9 @@ func (c *collector) Recall(_ context.Context, req *nodev1.RecallRequest) (*nodev
 	return resp, nil
 }
 
-// get returns as much of an object's range as there is. Readers report the missing part as lost. So it first checks that
-// the cell's folder is there, by its probe object, and that a second read is short too.
-func (c *collector) get(ctx context.Context, folder, name string, offset int64, into []byte) ([]byte, error) {
-	err := c.store.Get(ctx, folder, name, offset, into)
-	if _, short := errors.AsType[store.Short](err); !short {
-		return into, err
-	}
-	if c.store.Get(ctx, folder, probeName, 0, make([]byte, 1)) != nil {
-		if err := c.putProbe(folder); err != nil {
-			return nil, err
-		}
-	}
-	err = c.store.Get(ctx, folder, name, offset, into)
+// get returns as much of an object's range as there is. Readers report the missing part as lost.
+func (c *collector) get(ctx context.Context, name string, offset int64, into []byte) ([]byte, error) {
+	err := c.store.Get(ctx, c.folder(), name, offset, into)
 	if n, short := errors.AsType[store.Short](err); short {
 		return into[:n], nil
 	}

@@ -145,10 +145,8 @@ func (c *collector) write(requests []*nodev1.ShipRequest) (refused map[string][]
 	}
 	id := &nodev1.Segment{BornMs: clockMs, Nonce: rand.Uint64(), Folder: folder}
 	data, entries := segment.Pack(requests)
-	if err := c.put(c.folderName(folder), segment.Name(id), data); err != nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.storeDown(err)
+	if err := c.put(segment.Name(id), data); err != nil {
+		c.storeFailed(err)
 		return nil, err
 	}
 	// Readers may ask as soon as the ledger has the commit.
@@ -158,11 +156,11 @@ func (c *collector) write(requests []*nodev1.ShipRequest) (refused map[string][]
 	return req.RefusedBy(resp), err
 }
 
-func (c *collector) put(folder, name string, data []byte) error {
+func (c *collector) put(name string, data []byte) error {
 	ctx, cancel := context.WithTimeout(c.ctx, putTimeout)
 	defer cancel()
 	began := time.Now()
-	err := c.store.Put(ctx, folder, name, data)
+	err := c.store.Put(ctx, c.folder(), name, data)
 	metrics.Store.Wrote(len(data), began, err)
 	return err
 }

@@ -30,17 +30,12 @@ func (c *collector) sweepLoop() {
 
 // sweep deletes the segments that the ledger calls garbage, and counts the others.
 func (c *collector) sweep() (kept int, err error) {
-	folder, _, err := c.folderAndClock()
-	if err != nil {
-		return 0, err
-	}
 	ctx, cancel := context.WithTimeout(c.ctx, sweepTimeout)
 	defer cancel()
-	err = c.store.List(ctx, c.folderName(folder), func(names []string) error {
+	err = c.store.List(ctx, c.folder(), func(names []string) error {
 		found := &nodev1.Segments{}
 		for _, name := range names {
 			if id, ok := segment.ParseName(name); ok {
-				id.Folder = folder
 				found.Segments = append(found.Segments, id)
 			}
 		}
@@ -53,7 +48,7 @@ func (c *collector) sweep() (kept int, err error) {
 		}
 		kept += len(found.Segments) - len(garbage.Segments)
 		for _, id := range garbage.Segments {
-			if err := c.store.Delete(ctx, c.folderName(folder), segment.Name(id)); err != nil {
+			if err := c.store.Delete(ctx, c.folder(), segment.Name(id)); err != nil {
 				return err
 			}
 		}

@@ -41,7 +41,7 @@ func newSlowLedger(workers int) *slowLedger {
 	}
 	config := batch.Config[*ledgerv1.Command]{Send: send, PerSecond: 100, OverlapAfter: overlapAfter, Size: (*ledgerv1.Command).SizeVT, FullSize: fullEntryBytes}
 	l.leases, l.urgent = batch.NewQueue(config), batch.NewQueue(config)
-	l.apply(&ledgerv1.Command{Found: 1, Generation: 1})
+	l.apply(l.state.Founding(nodev1.NewCellID(1, 2), false, 1, 1))
 	for i := range workers {
 		l.apply(&ledgerv1.Command{Join: &nodev1.JoinRequest{Worker: &nodev1.WorkerInfo{Name: fmt.Sprint(i)}}})
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -66,7 +67,7 @@ func (d *digests) send(digest *nodev1.Digest) {
 // digest returns nil if this replica is out of touch, and its view may be frozen.
 func (l *ledger) digest() *nodev1.Digest {
 	leader, ok := l.log.Leader()
-	if !ok {
+	if !ok || l.refusal("") != nil {
 		return nil
 	}
 	digest := peek(l, (*state.State).Digest)
@@ -113,6 +114,9 @@ func (l *ledger) Watch(_ *nodev1.WatchRequest, stream grpc.ServerStreamingServer
 			return nil // the watcher has gone
 		}
 		digest = next
+	}
+	if _, ok := l.log.Leader(); ok {
+		return cmp.Or[error](l.refusal(""), errStarting)
 	}
 	return sandbox.Unavailable("this ledger replica has no leader")
 }

@@ -49,14 +49,15 @@ const (
 
 // Config is what a replica needs.
 type Config struct {
-	Listener        net.Listener
-	Ledgers         topology.Ledgers
-	Cell, Replica   int
-	Dir             string
-	Retention       time.Duration
-	ResultRetention time.Duration
-	Network         rpc.Network
-	Logger          *slog.Logger
+	Listener      net.Listener
+	Ledgers       topology.Ledgers
+	Cell, Replica int
+	Dir           string
+	// A new cell takes these retentions. One that exists keeps its own, unless they are the Replaced ones.
+	Retention, ResultRetention                 time.Duration
+	ReplacedRetention, ReplacedResultRetention time.Duration
+	Network                                    rpc.Network
+	Logger                                     *slog.Logger
 }
 
 // A queue turns many commands into few writes. Do returns nil once the command has been committed, and
@@ -86,6 +87,7 @@ type ledger struct {
 	cancels    cancels
 	collectors collectors
 	digests    digests
+	identity   identity
 
 	mu       sync.RWMutex
 	state    *state.State
@@ -141,12 +143,12 @@ func newLedger(ctx context.Context, cfg Config, openLog func(raftlog.Machine) Lo
 
 // loops is a replica's background work.
 func (l *ledger) loops() []func(context.Context) {
-	return []func(context.Context){l.doChores, l.auditLogged, l.makeDigests, l.watchKills}
+	return []func(context.Context){l.doChores, l.checkRetentions, l.auditLogged, l.makeDigests, l.watchKills}
 }
 
 func (cfg Config) stateConfig() state.Config {
 	return state.Config{
-		Cell: cfg.Cell, Cells: len(cfg.Ledgers),
+		Cell: cfg.Cell, Cells: len(cfg.Ledgers), Replica: cfg.Replica,
 		Retention:       cmp.Or(cfg.Retention, DefaultRetention),
 		ResultRetention: cmp.Or(cfg.ResultRetention, DefaultResultRetention),
 	}
@@ -231,7 +233,7 @@ func (l *ledger) append(ctx context.Context, commands []*ledgerv1.Command) error
 
 // ready returns nil if this replica counts towards its group's majority, so that another may be stopped.
 func (l *ledger) ready() error {
-	return l.log.Ready()
+	return cmp.Or(l.log.Ready(), l.refusal(""))
 }
 
 func (l *ledger) leads() bool {
@@ -250,9 +252,9 @@ func (l *ledger) doChores(ctx context.Context) {
 			l.state.CaughtUp(l.env.Now())
 			l.mu.Unlock()
 		}
-		l.log.AskConsent(raftlog.Loss{})
 		leads := l.leads()
 		commands := peek(l, func(s *state.State) []*ledgerv1.Command { return s.Chores(l.env.Now(), leads, l.env.Uint64()) })
+		commands = append(commands, l.identityChores()...)
 		if len(commands) == 0 {
 			continue
 		}
@@ -267,7 +269,7 @@ func (l *ledger) doChores(ctx context.Context) {
 func (l *ledger) auditLogged(ctx context.Context) {
 	cells := ledgerclient.New(l.cfg.Network, l.cfg.Ledgers)
 	defer cells.Close()
-	for range l.env.Ticks(ctx, min(l.cfg.stateConfig().Retention/4, 10*time.Second)) {
+	for l.env.Sleep(ctx, min(max(peek(l, (*state.State).Retention)/4, choresEvery), 10*time.Second)) {
 		if !l.leads() {
 			continue
 		}

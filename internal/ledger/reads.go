@@ -130,7 +130,7 @@ func (l *ledger) Audit(ctx context.Context, req *nodev1.AuditRequest) (*nodev1.A
 	if err := l.barrier(ctx); err != nil {
 		return nil, err
 	}
-	resp := &nodev1.AuditResponse{RetentionMs: l.cfg.stateConfig().Retention.Milliseconds()}
+	resp := &nodev1.AuditResponse{RetentionMs: peek(l, (*state.State).Retention).Milliseconds()}
 	return resp, l.inTurns(ctx, req.Ids, func(s *state.State, ids []*nodev1.ID) {
 		runs := req.Runs[min(len(resp.Fates), len(req.Runs)):]
 		resp.Fates = append(resp.Fates, s.Audit(&nodev1.AuditRequest{Ids: ids, Runs: runs}).Fates...)
@@ -140,6 +140,9 @@ func (l *ledger) Audit(ctx context.Context, req *nodev1.AuditRequest) (*nodev1.A
 const pointerBytes = 8
 
 func (l *ledger) Bindings(req *nodev1.BindingsRequest, stream grpc.ServerStreamingServer[nodev1.CopyChunk]) error {
+	if err := l.refusal(""); err != nil {
+		return err
+	}
 	ctx := stream.Context()
 	if err := l.barrier(ctx); err != nil {
 		return err

@@ -23,6 +23,9 @@ func (l *ledger) Join(ctx context.Context, req *nodev1.JoinRequest) (*nodev1.Joi
 	if req.Worker.GetName() == "" || req.Worker.Address == "" {
 		return nil, sandbox.BadRequest("a worker needs a name and an address")
 	}
+	if err := l.refuseStranger(req); err != nil {
+		return nil, err
+	}
 	if !l.shares.take(wire.PeerOf(ctx), joinCost) {
 		return nil, errOverShare
 	}
@@ -103,12 +106,14 @@ func (l *ledger) AcceptKeyLoss(ctx context.Context, _ *apiv1.Empty) (*apiv1.Empt
 
 func (l *ledger) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*nodev1.AnnounceResponse, error) {
 	l.collectors.hear(req.Address, l.env.Now())
+	l.identity.hearStore(req, l.env.Now())
 	resp := peek(l, func(s *state.State) *nodev1.AnnounceResponse {
-		resp := &nodev1.AnnounceResponse{ClockMs: s.ClockMs(l.env.Now()), Folder: s.Folder(), Life: s.Life(), HasSegments: s.HasSegments()}
+		resp := &nodev1.AnnounceResponse{ClockMs: s.ClockMs(l.env.Now()), Folder: s.Folder(), Life: s.Life(), CellId: s.CellID()}
 		resp.FileAfter, resp.FileThrough = s.DueForFiling()
 		return resp
 	})
-	if _, caughtUp := l.log.Leader(); !caughtUp || resp.Life == 0 {
+	resp.Founding = l.log.Founding()
+	if _, caughtUp := l.log.Leader(); !caughtUp || resp.Founding == 0 {
 		return nil, errStarting
 	}
 	return resp, nil

@@ -25,6 +25,9 @@ func (s *Scheduler) GetFleet(ctx context.Context, req *apiv1.GetFleetRequest) (*
 			return nil, err
 		}
 		cell.Ledgers, cell.Witnesses, cell.Epoch, cell.FastPath = s.cfg.Ledgers[number], panel.SeatNames(), panel.GetEpoch(), panel.GetFast()
+		if why, ok := s.watchErrors.Load(number); ok && !cell.Reachable {
+			cell.WhyUnreachable = why.(string)
+		}
 		fleet.Cells, fleet.Workers = append(fleet.Cells, cell), append(fleet.Workers, workers...)
 	}
 	return fleet, nil

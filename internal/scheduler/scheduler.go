@@ -61,6 +61,8 @@ type Scheduler struct {
 	images    *images.Cache
 	execPeers *rpc.Peers
 	placer    *placer
+	// watchErrors has, by cell, why its digests last stopped.
+	watchErrors sync.Map
 }
 
 // New returns a scheduler whose view stays empty until Run.
@@ -119,6 +121,7 @@ func (s *Scheduler) watch(ctx context.Context, cell uint32, held chan<- heldDige
 				return fmt.Errorf("watching cell %d: %w", cell, err)
 			}
 			if ctx.Err() == nil {
+				s.watchErrors.Store(cell, err.Message)
 				seldom.Do(func() { s.cfg.Logger.Warn("no digests from a replica", "cell", cell, "error", err) })
 			}
 		}

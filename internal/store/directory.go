@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/swarmbox/swarmbox/internal/wal"
 )
@@ -74,6 +76,17 @@ func (d directory) List(_ context.Context, folder string, visit func(names []str
 			return err
 		}
 	}
+}
+
+func (d directory) Find(ctx context.Context, folder, prefix string) (found []string, err error) {
+	err = d.List(ctx, folder, func(names []string) error {
+		found = append(found, slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })...)
+		return nil
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return found, err
 }
 
 func (d directory) Delete(_ context.Context, folder, name string) error {

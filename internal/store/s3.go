@@ -107,9 +107,21 @@ func (s *s3) Get(ctx context.Context, folder, name string, offset int64, into []
 }
 
 func (s *s3) List(ctx context.Context, folder string, visit func(names []string) error) error {
+	return s.list(ctx, folder, "", visit)
+}
+
+func (s *s3) Find(ctx context.Context, folder, prefix string) (found []string, err error) {
+	err = s.list(ctx, folder, prefix, func(names []string) error {
+		found = append(found, names...)
+		return nil
+	})
+	return found, cmp.Or(err, ctx.Err())
+}
+
+func (s *s3) list(ctx context.Context, folder, namePrefix string, visit func(names []string) error) error {
 	prefix := strings.TrimPrefix(s.key(folder, "")+"/", "/")
 	var names []string
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix, MaxKeys: listPage}) {
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix + namePrefix, MaxKeys: listPage}) {
 		if object.Err != nil {
 			return object.Err
 		}

@@ -24,6 +24,8 @@ type Store interface {
 	Get(ctx context.Context, folder, name string, offset int64, into []byte) error
 	// List passes a folder's names to visit, a page at a time, in any order.
 	List(ctx context.Context, folder string, visit func(names []string) error) error
+	// Find returns the names in a folder that have a prefix. A missing folder has none.
+	Find(ctx context.Context, folder, prefix string) ([]string, error)
 	// Delete removes an object if it exists.
 	Delete(ctx context.Context, folder, name string) error
 }

@@ -66,6 +66,11 @@ func testContract(t *testing.T, s store.Store) {
 	require.NoError(t, puts.Wait())
 	require.ElementsMatch(t, names, list(t, s, "ab"))
 	require.Equal(t, []string{"large"}, list(t, s, "a"))
+	for where, want := range map[[2]string][]string{{"ab", "small-999"}: {"small-999"}, {"a", "la"}: {"large"}, {"a", "b"}: nil, {"missing", ""}: nil} {
+		found, err := s.Find(ctx, where[0], where[1])
+		require.NoError(t, err)
+		require.ElementsMatch(t, want, found, where)
+	}
 
 	require.NoError(t, s.Delete(ctx, "a", "large"))
 	require.NoError(t, s.Delete(ctx, "a", "large"))

@@ -4,21 +4,41 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
-	"strconv"
+	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/wal"
 )
 
-// A disk is a worker's locked directory. Holding the lock proves that the last worker to use it is
-// dead, and so that its sandboxes are.
+// The file "identity" has lines of a fixed length. They are all written when it is made, and later only in place, which works on a
+// full disk too.
+const (
+	formatLine = iota
+	cellIDLine
+	incarnationLine
+	receiptLine
+	ownerLine // the last, which may have any length
+
+	lineBytes  = 128
+	diskFormat = "swarmbox worker directory 2"
+	// maxIdentityBytes is far more than any name needs.
+	maxIdentityBytes = 4096
+)
+
+// A disk is a worker's locked directory. Holding the lock proves that the last worker to use this very
+// directory is dead, and so that its sandboxes are.
 type disk struct {
-	dir           string
-	identity      *os.File // one line for the worker, and one for its last incarnation
-	incarnationAt int64
+	dir      string
+	identity *os.File
+	// place tells the directory from a copy of it. It is empty if that is not possible.
+	place string
+	// cellID is empty until the worker has first joined. Only the goroutine that joins uses it.
+	cellID string
 }
 
 func openDisk(cfg Config) (*disk, error) {
@@ -38,39 +58,78 @@ func openDisk(cfg Config) (*disk, error) {
 }
 
 // lock refuses another worker's directory: no ledger would take its results from this one.
-func (d *disk) lock(identity string) error {
+func (d *disk) lock(owner string) error {
 	// A record lock, unlike flock, is not passed on to the processes that the runtime forks.
 	if err := unix.FcntlFlock(d.identity.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
 		return fmt.Errorf("another worker is using %s: %w", d.dir, err)
 	}
-	d.incarnationAt = int64(len(identity)) + 1
-	saved := make([]byte, 1024)
-	n, _ := d.identity.ReadAt(saved, 0) // a short file is an error to ReadAt
-	if owner, _, whole := bytes.Cut(saved[:n], []byte("\n")); whole {
-		if string(owner) != identity {
-			return fmt.Errorf("%s belongs to %s, and this is %s", d.dir, owner, identity)
-		}
-		return nil
-	}
-	if _, err := d.identity.WriteAt([]byte(identity+"\n"), 0); err != nil {
+	d.place = placeOf(d.identity)
+	saved, err := io.ReadAll(io.NewSectionReader(d.identity, 0, maxIdentityBytes))
+	if err != nil {
 		return err
 	}
-	return errors.Join(d.identity.Sync(), wal.OS.SyncDir(d.dir))
+	blank := slices.Concat(padded(diskFormat), padded(""), padded(""), padded(""), []byte(owner+"\n"))
+	switch {
+	case len(saved) < len(blank) && bytes.HasPrefix(blank, bytes.TrimRight(saved, "\x00")): // new, or its first write was cut short
+		if _, err := d.identity.WriteAt(blank, 0); err != nil {
+			return err
+		}
+		return errors.Join(d.identity.Sync(), wal.OS.SyncDir(d.dir))
+	case len(saved) <= ownerLine*lineBytes || !bytes.HasPrefix(saved, padded(diskFormat)):
+		return fmt.Errorf("%s was made by another version of Swarmbox, such as 0.3.0, or its file \"identity\" is damaged. "+
+			"Nothing in it has been changed: drain it with its own version, and give this one an empty directory", d.dir)
+	}
+	if was := strings.TrimSuffix(string(saved[ownerLine*lineBytes:]), "\n"); was != owner {
+		return fmt.Errorf("%s belongs to %s, and this is %s", d.dir, was, owner)
+	}
+	d.cellID = strings.TrimSpace(string(saved[cellIDLine*lineBytes:][:lineBytes]))
+	return nil
+}
+
+// placeOf names a file by the kernel's boot, its device and its inode.
+func placeOf(f *os.File) string {
+	var stat unix.Stat_t
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil || unix.Fstat(int(f.Fd()), &stat) != nil {
+		return ""
+	}
+	return fmt.Sprintf("%s/%x/%x", bytes.TrimSpace(boot), stat.Dev, stat.Ino)
 }
 
 func (d *disk) close() { _ = d.identity.Close() }
 
-// lastIncarnation returns zero if it is not known. The ledger then ends it for its silence instead,
-// which only takes longer; so no error here matters.
-func (d *disk) lastIncarnation() uint32 {
-	var text [10]byte
-	_, _ = d.identity.ReadAt(text[:], d.incarnationAt)
-	n, _ := strconv.ParseUint(string(text[:]), 10, 32)
-	return uint32(n)
+func padded(text string) []byte { return fmt.Appendf(nil, "%-*.*s\n", lineBytes-1, lineBytes-1, text) }
+
+// read returns nothing if the line cannot be read.
+func (d *disk) read(line int64) string {
+	text := make([]byte, lineBytes)
+	n, _ := d.identity.ReadAt(text, line*lineBytes)
+	return strings.TrimSpace(string(text[:n]))
 }
 
-// saveIncarnation writes in place, which works on a full disk too.
-func (d *disk) saveIncarnation(n uint32) {
-	_, _ = d.identity.WriteAt(fmt.Appendf(nil, "%010d\n", n), d.incarnationAt)
+func (d *disk) write(line int64, text string) error {
+	_, err := d.identity.WriteAt(padded(text), line*lineBytes)
+	return err
+}
+
+// saveCellID binds the directory to its cell, before it holds any of that cell's keys or results.
+func (d *disk) saveCellID(id string) error {
+	if d.cellID == id {
+		return nil
+	}
+	d.cellID = id
+	return errors.Join(d.write(cellIDLine, id), d.identity.Sync())
+}
+
+// lastIncarnation returns zero if it is not known. mayLive is set unless it ran in this very directory since the machine booted.
+// In either case the ledger ends it for its silence instead, which only takes longer; so no error here matters.
+func (d *disk) lastIncarnation() (number uint32, mayLive bool) {
+	var place string
+	_, _ = fmt.Sscan(d.read(incarnationLine), &number, &place)
+	return number, place == "" || place != d.place
+}
+
+func (d *disk) saveIncarnation(number uint32) {
+	_ = d.write(incarnationLine, fmt.Sprint(number, " ", d.place))
 	_ = d.identity.Sync()
 }

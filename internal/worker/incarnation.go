@@ -49,12 +49,15 @@ type incarnation struct {
 
 // live runs one incarnation after another. It returns nil when ctx ends, and errDrained once the worker has drained.
 func (w *worker) live(ctx context.Context) error {
-	for previous := w.disk.lastIncarnation(); ; {
-		joined, err := w.join(ctx, previous)
+	for previous, mayLive := w.disk.lastIncarnation(); ; {
+		joined, err := w.join(ctx, previous, mayLive)
 		if joined == nil {
 			return err
 		}
-		previous = joined.Incarnation
+		if err := w.disk.saveCellID(joined.CellId); err != nil {
+			return fmt.Errorf("saving the cell ID: %w", err)
+		}
+		previous, mayLive = joined.Incarnation, false
 		go w.disk.saveIncarnation(previous) // a slow disk must not cost the lease
 		w.keeper.Hear(joined.Panel)
 		w.server.Life.Store(joined.Panel.GetLife())
@@ -84,8 +87,8 @@ func (w *worker) live(ctx context.Context) error {
 }
 
 // join returns nothing if ctx ends first.
-func (w *worker) join(ctx context.Context, previous uint32) (*nodev1.JoinResponse, error) {
-	req := &nodev1.JoinRequest{Worker: w.info, Nonce: rand.Uint64(), Previous: previous}
+func (w *worker) join(ctx context.Context, previous uint32, mayLive bool) (*nodev1.JoinResponse, error) {
+	req := &nodev1.JoinRequest{Worker: w.info, Nonce: rand.Uint64(), Previous: previous, PreviousMayLive: mayLive, CellId: w.disk.cellID}
 	for {
 		tryCtx, cancel := context.WithTimeout(ctx, joinTimeout)
 		// It asks every replica, so that none has yet to be dialled when the lease depends on it.

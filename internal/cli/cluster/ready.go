@@ -97,7 +97,7 @@ func (c *Cluster) missingFrom(fleet *apiv1.Fleet, workers []*Node) error {
 	for _, cell := range fleet.Cells {
 		switch count := workersIn[cell.Cell]; {
 		case !cell.Reachable:
-			return fmt.Errorf("it cannot reach cell %d", cell.Cell)
+			return fmt.Errorf("it cannot reach cell %d: %s", cell.Cell, cell.WhyUnreachable)
 		case len(cell.Collectors) < max(collectorsIn[cell.Cell], 1):
 			return fmt.Errorf("it sees only %d collectors of cell %d", len(cell.Collectors), cell.Cell)
 		case witnessesIn[cell.Cell] < min(witnessesPerCell, count), count > 0 && !cell.FastPath:

@@ -18,6 +18,11 @@ func (c Console) Cells(cells []*apiv1.Fleet_Cell) {
 			n.GetRunning(), n.GetExited(), n.GetLost(), cell.Backlog,
 		}
 	})
+	for _, cell := range cells {
+		if cell.WhyUnreachable != "" && !c.JSON {
+			fmt.Fprintf(c.Out, "cell %d: %s\n", cell.Cell, cell.WhyUnreachable)
+		}
+	}
 }
 
 func health(cell *apiv1.Fleet_Cell) string {

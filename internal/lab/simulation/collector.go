@@ -12,6 +12,9 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
+// announceSooner is the pause between announcements until the ledger has a cell ID.
+const announceSooner = 100 * time.Millisecond
+
 // A collector stands in for package collector.
 type collector struct {
 	nodev1.UnimplementedCollectorServer
@@ -38,13 +41,21 @@ func (c *cell) runCollector(p *process) {
 }
 
 func (c *collector) announce(to nodev1.LedgerClient) {
-	for ; ; c.sleep(time.Second) {
+	for pause := announceSooner; ; c.sleep(pause) {
 		ctx, cancel := c.env.WithTimeout(forever, time.Second)
-		resp, err := to.Announce(ctx, &nodev1.AnnounceRequest{Address: c.address})
+		resp, err := to.Announce(ctx, &nodev1.AnnounceRequest{Address: c.address, StoredCellIds: c.cell.storedIDs})
 		cancel()
 		if err != nil {
 			continue
 		}
+		if resp.CellId == "" {
+			if len(c.cell.storedIDs) == 0 {
+				c.cell.storedIDs = []string{nodev1.NewCellID(resp.Founding, c.random.Uint64())}
+			}
+			pause = announceSooner
+			continue
+		}
+		pause = time.Second
 		if resp.Life != c.latest.GetLife() {
 			c.clockMs = 0
 		}
@@ -105,7 +116,6 @@ func (c *collector) doChores() {
 		found := &nodev1.Segments{}
 		for _, name := range slices.Sorted(maps.Keys(c.cell.store)) {
 			id, _ := segment.ParseName(name)
-			id.Folder = c.latest.GetFolder()
 			found.Segments = append(found.Segments, id)
 		}
 		garbage := query(c.process, c.cell.number, nodev1.LedgerClient.Garbage, found)

@@ -32,6 +32,7 @@ type cell struct {
 	machines  []*machine
 	collector *machine
 	store     map[string][]byte
+	storedIDs []string // the cell IDs in the store
 
 	// log has each entry from when the first replica applies it, and latest has applied them all. Only faults
 	// and promises may look at these.

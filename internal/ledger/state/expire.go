@@ -18,8 +18,8 @@ const (
 )
 
 // expire drops all that has outlived its retention, which is what makes memory and disk level off.
-func (s *State) expire(e *ledgerv1.Expire) {
-	retention := time.Duration(e.RetentionMs) * time.Millisecond
+func (s *State) expire() {
+	retention := s.Retention()
 	for number, inc := range s.incarnations {
 		abandoned := inc.Ended && s.age(inc.EndedMs) > max(lateResultWindow, retention)
 		for i := range inc.records {
@@ -44,7 +44,7 @@ func (s *State) expire(e *ledgerv1.Expire) {
 			delete(s.incarnations, number)
 		}
 	}
-	s.expireResults(time.Duration(e.ResultRetentionMs) * time.Millisecond)
+	s.expireResults(s.ResultRetention() + maxClockStep) // as clockS allows for records
 	s.expireRuns()
 	s.expireCancels(retention)
 }

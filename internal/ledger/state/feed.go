@@ -158,11 +158,11 @@ func (s *State) Tail(req *nodev1.TailRequest) *nodev1.FeedResponse {
 // DueForFiling returns the stretch of the tail that should become an index file, once that is large or
 // has outlived the key retention. The latest entries stay, for the readers that keep up.
 func (s *State) DueForFiling() (after, through uint64) {
-	after, through = s.filed(), s.markOlderThan(min(s.cfg.Retention/2, maxExpireEvery)).GetFeedHead()
+	after, through = s.filed(), s.markOlderThan(min(s.Retention()/2, maxExpireEvery)).GetFeedHead()
 	switch {
 	case through >= after+indexFileItems:
 		return after, after + indexFileItems - 1 + uint64(len(s.itemsAt(after+indexFileItems)))
-	case s.markOlderThan(s.cfg.Retention).GetFeedHead() > after:
+	case s.markOlderThan(s.Retention()).GetFeedHead() > after:
 		return after, through
 	}
 	return 0, 0

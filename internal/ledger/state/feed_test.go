@@ -28,7 +28,7 @@ type busyFeed struct {
 
 func newBusyFeed(cfg Config, runOf func(seq uint64) string) *busyFeed {
 	c := newCell()
-	c.cfg = cfg
+	c.apply(New(cfg).ReplaceRetentions(c.Retention(), c.ResultRetention()))
 	return &busyFeed{testCell: c, worker: c.join("a"), runOf: runOf}
 }
 
@@ -144,7 +144,7 @@ func TestAPositionIsRefusedIfItIsAnotherCellsOrYetToComeOrExpired(t *testing.T) 
 	require.True(t, f.Feed(&nodev1.FeedRequest{Run: "run", Origin: start.Origin, After: start.Position}).Expired, "though it was the very start")
 	require.Empty(t, f.read(t, &nodev1.FeedRequest{Run: "run", Origin: start.Origin, After: 1}))
 	require.Empty(t, f.read(t, &nodev1.FeedRequest{Run: "run"}))
-	require.False(t, f.HasSegments())
+	require.Empty(t, f.head.Segments)
 }
 
 func TestAListingIsBoundedByWhatItsResultsExpandTo(t *testing.T) {

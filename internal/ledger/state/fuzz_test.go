@@ -20,7 +20,7 @@ func busyCell(now time.Time) *State {
 	s.CaughtUp(now)
 	exit := &nodev1.Change{Seq: 1, Run: "a", State: apiv1.State_exited}
 	s.Apply(&ledgerv1.Batch{Commands: []*ledgerv1.Command{
-		{Found: 1},
+		s.Founding(testCellID, false, 0, 1),
 		{Join: &nodev1.JoinRequest{Worker: &nodev1.WorkerInfo{Name: "a", Boot: 1}}},
 		{Commit: &nodev1.CommitRequest{Segment: &nodev1.Segment{Folder: 1}, Entries: []*nodev1.CommitRequest_Entry{{Incarnation: 1, Worker: "a", Exit: exit}}}},
 		{CancelRun: &nodev1.CancelRunRequest{Run: "a"}},

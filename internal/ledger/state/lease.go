@@ -92,10 +92,10 @@ func (s *State) publisher(req *nodev1.PublishRequest) *incarnation {
 }
 
 func (s *State) join(req *nodev1.JoinRequest, now time.Time) {
-	if req.Worker == nil || s.Joined(req) != nil {
+	if req.Worker == nil || s.IsStranger(req) || s.Joined(req) != nil {
 		return
 	}
-	if old := s.liveIncarnation(req.Previous); old != nil && old.Worker.Name == req.Worker.Name {
+	if old := s.liveIncarnation(req.Previous); old != nil && old.Worker.Name == req.Worker.Name && !req.PreviousMayLive {
 		s.end(old)
 	}
 	s.noticeLastLife(req)
@@ -121,7 +121,7 @@ func (s *State) join(req *nodev1.JoinRequest, now time.Time) {
 func (s *State) Joined(req *nodev1.JoinRequest) *nodev1.JoinResponse {
 	for _, inc := range slices.Backward(s.live) {
 		if inc.JoinNonce == req.Nonce && inc.Worker.Name == req.Worker.GetName() {
-			return &nodev1.JoinResponse{Incarnation: inc.number(), Cancels: inc.Last.Cancels, Panel: s.head.Panel, FirstSeq: s.firstSeq()}
+			return &nodev1.JoinResponse{Incarnation: inc.number(), Cancels: inc.Last.Cancels, Panel: s.head.Panel, FirstSeq: s.firstSeq(), CellId: s.CellID()}
 		}
 	}
 	return nil

@@ -60,7 +60,7 @@ func (s *State) Life() uint64 { return s.head.Panel.Life }
 // Generation is that of the log when the present life began.
 func (s *State) Generation() uint64 { return s.head.Generation }
 
-// Folder names the cell's folder in the store. An accepted loss leaves it as it is.
+// Folder is in the name of each segment that this log can commit. An accepted loss leaves it as it is.
 func (s *State) Folder() uint64 { return s.head.Folder }
 
 func (s *State) firstSeq() uint64 { return s.Life() % (1 << seqBits) }

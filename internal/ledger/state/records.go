@@ -172,7 +172,7 @@ func (s *State) find(id sandbox.ID) (nodev1.AuditResponse_Fate, *incarnation, *r
 
 // Audit says what became of each sandbox.
 func (s *State) Audit(req *nodev1.AuditRequest) *nodev1.AuditResponse {
-	resp := &nodev1.AuditResponse{RetentionMs: s.cfg.Retention.Milliseconds()}
+	resp := &nodev1.AuditResponse{RetentionMs: s.Retention().Milliseconds()}
 	for i, id := range req.Ids {
 		fate, inc, _ := s.find(sandbox.IDOf(id))
 		if inc != nil && i < len(req.Runs) && s.adoptedElsewhere(inc, adoption{id.GetSeq(), req.Runs[i]}) {
@@ -191,7 +191,7 @@ func (s *State) Status(id sandbox.ID, now time.Time) *nodev1.Status {
 	fate, inc, r := s.find(id)
 	switch fate {
 	case nodev1.AuditResponse_EXPIRED:
-		return &nodev1.Status{Error: sandbox.Expired("sandbox %s finished more than %s ago", id, s.cfg.Retention)}
+		return &nodev1.Status{Error: sandbox.Expired("sandbox %s finished more than %s ago", id, s.Retention())}
 	case nodev1.AuditResponse_PENDING:
 		r = &record{seq: id.Seq, stateByte: uint8(apiv1.State_accepted)}
 	case nodev1.AuditResponse_ORPHANED:

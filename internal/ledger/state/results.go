@@ -134,9 +134,6 @@ func (s *State) extent(items []item) *nodev1.Extent {
 	return e
 }
 
-// HasSegments reports whether any committed segment is still kept.
-func (s *State) HasSegments() bool { return len(s.head.Segments) > 0 }
-
 // Garbage returns the segments that nothing refers to, nor ever will. It never returns one from another folder.
 func (s *State) Garbage(req *nodev1.Segments) *nodev1.Segments {
 	garbage := &nodev1.Segments{}

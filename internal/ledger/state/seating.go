@@ -48,7 +48,7 @@ func (s *State) panelChore(now time.Time, random uint64) *ledgerv1.Command {
 		return nil
 	case changed:
 		return &ledgerv1.Command{Reseat: reseat}
-	case s.age(s.head.SlowSinceMs) > s.cfg.Retention+deafWitnessGrace && s.age(s.head.EpochBeganMs) > settleWithin:
+	case s.age(s.head.SlowSinceMs) > s.Retention()+deafWitnessGrace && s.age(s.head.EpochBeganMs) > settleWithin:
 		// Any key of a missing map that must still be kept has been published by now.
 		return s.AbandonBase()
 	}

@@ -24,10 +24,9 @@ const maxClockStep = 2 * time.Second
 // Config describes the cell.
 type Config struct {
 	Cell, Cells int
-	// Retention is how long a finished sandbox, and so its key, is kept.
-	Retention time.Duration
-	// ResultRetention is how long results stay in feeds and in the store.
-	ResultRetention time.Duration
+	Replica     int
+	// These are this replica's flags, and only decide what it proposes. The cell's own are in its log: see retention.go.
+	Retention, ResultRetention time.Duration
 }
 
 // State is not safe for concurrent use, though methods that only read may run side by side.
@@ -97,9 +96,13 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 
 	for _, c := range batch.Commands {
 		switch {
+		case c.Founding != nil:
+			s.found(c.Founding)
+		case s.Life() == 0: // nothing counts until the cell is founded
 		case c.Found != 0:
 			s.beginLife(c.Found, c.Generation)
-		case s.Life() == 0: // nothing counts until the cell is founded
+		case c.Retain != nil:
+			s.retain(c.Retain)
 		case c.Join != nil:
 			s.join(c.Join, now)
 		case c.Publish != nil:
@@ -127,7 +130,7 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 		case c.Forget != nil:
 			s.forget(c.Forget)
 		case c.Expire != nil:
-			s.expire(c.Expire)
+			s.expire()
 			s.nextTerm()
 			s.expiredAt = now
 		}
@@ -148,20 +151,20 @@ func (s *State) HasCaughtUp() bool { return !s.caughtUpAt.IsZero() }
 // gives verdicts, so that one which has just restarted and become leader does not delay them.
 func (s *State) Chores(now time.Time, leader bool, random uint64) []*ledgerv1.Command {
 	if s.Life() == 0 {
-		return []*ledgerv1.Command{{Found: random | 1}}
+		return nil
 	}
 	commands := append(s.verdicts(now, leader), s.silences(now, leader)...)
+	if !s.HasHeardFlags() {
+		commands = append(commands, &ledgerv1.Command{Retain: s.flags()})
+	}
 	if !leader {
 		return commands
 	}
 	if c := s.panelChore(now, random); c != nil {
 		commands = append(commands, c)
 	}
-	if now.Sub(s.expiredAt) >= min(s.cfg.Retention/8, s.cfg.ResultRetention/8, maxExpireEvery) {
-		commands = append(commands, &ledgerv1.Command{Expire: &ledgerv1.Expire{
-			RetentionMs:       s.cfg.Retention.Milliseconds(),
-			ResultRetentionMs: (s.cfg.ResultRetention + maxClockStep).Milliseconds(), // as clockS allows for records
-		}})
+	if now.Sub(s.expiredAt) >= min(s.Retention()/8, s.ResultRetention()/8, maxExpireEvery) {
+		commands = append(commands, &ledgerv1.Command{Expire: &ledgerv1.Expire{}})
 	}
 	if len(s.live) == 0 && now.Sub(s.appliedAt) >= maxClockStep/2 {
 		commands = append(commands, &ledgerv1.Command{}) // no publishes are moving the clock on

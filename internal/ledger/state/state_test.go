@@ -15,6 +15,8 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
+var testCellID = nodev1.NewCellID(1, 2)
+
 var testConfig = Config{Cells: 1, Retention: time.Minute, ResultRetention: time.Hour}
 
 // A testCell is a ledger of one replica, with a clock that the test moves.
@@ -37,7 +39,7 @@ type testWorker struct {
 func newCell() *testCell {
 	c := &testCell{State: New(testConfig), now: time.Unix(1000, 0)}
 	c.CaughtUp(c.now)
-	c.apply(c.Chores(c.now, true, 1<<40)...)
+	c.apply(c.Founding(testCellID, false, 0, 1<<40))
 	return c
 }
 
@@ -407,7 +409,7 @@ func TestAVoteFromBeforeTheFastPathOpenedIsRefused(t *testing.T) {
 func TestALeapOfTheClockExpiresNothing(t *testing.T) {
 	s := busyCell(time.Unix(1000, 0))
 	s.incarnations[1].Last.Settled = 2
-	expire := &ledgerv1.Command{Expire: &ledgerv1.Expire{RetentionMs: testConfig.Retention.Milliseconds()}}
+	expire := &ledgerv1.Command{Expire: &ledgerv1.Expire{}}
 	s.Apply(&ledgerv1.Batch{ClockMs: time.Hour.Milliseconds(), Commands: []*ledgerv1.Command{expire}}, time.Unix(1001, 0))
 	require.NotNil(t, s.Status(sandbox.ID{Incarnation: 1, Seq: 1}, time.Unix(1001, 0)).Result)
 }

@@ -21,7 +21,7 @@ import (
 const (
 	magic       = "swarmbox segment 1\n"
 	headerBytes = 8
-	nameFormat  = "%012x-%016x.%s"
+	nameFormat  = "%012x-%016x-%016x.%s"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -35,13 +35,13 @@ func Name(s *nodev1.Segment) string {
 	if s.GetIndex() {
 		kind = "index"
 	}
-	return fmt.Sprintf(nameFormat, s.GetBornMs(), s.GetNonce(), kind)
+	return fmt.Sprintf(nameFormat, s.GetBornMs(), s.GetNonce(), s.GetFolder(), kind)
 }
 
 // ParseName is the inverse of Name.
 func ParseName(name string) (*nodev1.Segment, bool) {
 	s, kind := &nodev1.Segment{}, ""
-	_, err := fmt.Sscanf(name, nameFormat, &s.BornMs, &s.Nonce, &kind)
+	_, err := fmt.Sscanf(name, nameFormat, &s.BornMs, &s.Nonce, &s.Folder, &kind)
 	s.Index = kind == "index"
 	return s, err == nil && Name(s) == name
 }

@@ -92,7 +92,10 @@ func (x *Batch) GetSteadyLimitMs() int64 {
 // Applying one twice does no more than applying it once.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Begins a life under this random number, if the cell has had none, or none in the log's generation.
+	// Gives the state its cell ID, and begins its first life. No other command counts before it.
+	Founding *Founding `protobuf:"bytes,50,opt,name=founding,proto3" json:"founding,omitempty"`
+	Retain   *Retain   `protobuf:"bytes,51,opt,name=retain,proto3" json:"retain,omitempty"`
+	// Begins a life under this random number, if the cell has had none in the log's generation.
 	Found uint64 `protobuf:"fixed64,1,opt,name=found,proto3" json:"found,omitempty"`
 	// Goes with found. A log's generation grows when it goes on after an accepted loss.
 	Generation uint64               `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -144,6 +147,20 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
 	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Command) GetFounding() *Founding {
+	if x != nil {
+		return x.Founding
+	}
+	return nil
+}
+
+func (x *Command) GetRetain() *Retain {
+	if x != nil {
+		return x.Retain
+	}
+	return nil
 }
 
 func (x *Command) GetFound() uint64 {
@@ -258,6 +275,198 @@ func (x *Command) GetSilence() *Silence {
 	return nil
 }
 
+type Founding struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	CellId     string                 `protobuf:"bytes,1,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	Life       uint64                 `protobuf:"fixed64,2,opt,name=life,proto3" json:"life,omitempty"`
+	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The cell has had a life that this log knows nothing of.
+	Rebuilt       bool    `protobuf:"varint,4,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
+	Retain        *Retain `protobuf:"bytes,5,opt,name=retain,proto3" json:"retain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Founding) Reset() {
+	*x = Founding{}
+	mi := &file_ledger_v1_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Founding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Founding) ProtoMessage() {}
+
+func (x *Founding) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_v1_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Founding.ProtoReflect.Descriptor instead.
+func (*Founding) Descriptor() ([]byte, []int) {
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Founding) GetCellId() string {
+	if x != nil {
+		return x.CellId
+	}
+	return ""
+}
+
+func (x *Founding) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Founding) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Founding) GetRebuilt() bool {
+	if x != nil {
+		return x.Rebuilt
+	}
+	return false
+}
+
+func (x *Founding) GetRetain() *Retain {
+	if x != nil {
+		return x.Retain
+	}
+	return nil
+}
+
+type Retentions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For a finished sandbox and its key.
+	SandboxMs     int64 `protobuf:"varint,1,opt,name=sandbox_ms,json=sandboxMs,proto3" json:"sandbox_ms,omitempty"`
+	ResultMs      int64 `protobuf:"varint,2,opt,name=result_ms,json=resultMs,proto3" json:"result_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retentions) Reset() {
+	*x = Retentions{}
+	mi := &file_ledger_v1_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retentions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retentions) ProtoMessage() {}
+
+func (x *Retentions) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_v1_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retentions.ProtoReflect.Descriptor instead.
+func (*Retentions) Descriptor() ([]byte, []int) {
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Retentions) GetSandboxMs() int64 {
+	if x != nil {
+		return x.SandboxMs
+	}
+	return 0
+}
+
+func (x *Retentions) GetResultMs() int64 {
+	if x != nil {
+		return x.ResultMs
+	}
+	return 0
+}
+
+// Retain has one replica's flags. A cell takes the longest of the first that each replica gives.
+type Retain struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replica uint32                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Wanted  *Retentions            `protobuf:"bytes,2,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	// If set, an operator is changing the retentions. Each is changed only if the cell's is this one.
+	Replaced      *Retentions `protobuf:"bytes,3,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retain) Reset() {
+	*x = Retain{}
+	mi := &file_ledger_v1_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retain) ProtoMessage() {}
+
+func (x *Retain) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_v1_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retain.ProtoReflect.Descriptor instead.
+func (*Retain) Descriptor() ([]byte, []int) {
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Retain) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Retain) GetWanted() *Retentions {
+	if x != nil {
+		return x.Wanted
+	}
+	return nil
+}
+
+func (x *Retain) GetReplaced() *Retentions {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
 type Publish struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Request *v1.PublishRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
@@ -273,7 +482,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[2]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +494,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[2]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +507,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Publish) GetRequest() *v1.PublishRequest {
@@ -340,7 +549,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[3]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +561,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[3]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +574,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Verdict) GetIncarnation() uint32 {
@@ -395,7 +604,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[4]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +616,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[4]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +629,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Silence) GetIncarnation() uint32 {
@@ -456,7 +665,7 @@ type Reseat struct {
 
 func (x *Reseat) Reset() {
 	*x = Reseat{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[5]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +677,7 @@ func (x *Reseat) String() string {
 func (*Reseat) ProtoMessage() {}
 
 func (x *Reseat) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[5]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +690,7 @@ func (x *Reseat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reseat.ProtoReflect.Descriptor instead.
 func (*Reseat) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Reseat) GetEpoch() uint32 {
@@ -506,16 +715,14 @@ func (x *Reseat) GetClosing() bool {
 }
 
 type Expire struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	RetentionMs       int64                  `protobuf:"varint,1,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
-	ResultRetentionMs int64                  `protobuf:"varint,2,opt,name=result_retention_ms,json=resultRetentionMs,proto3" json:"result_retention_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[6]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +734,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[6]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,21 +747,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Expire) GetRetentionMs() int64 {
-	if x != nil {
-		return x.RetentionMs
-	}
-	return 0
-}
-
-func (x *Expire) GetResultRetentionMs() int64 {
-	if x != nil {
-		return x.ResultRetentionMs
-	}
-	return 0
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 type Checkpoint struct {
@@ -571,7 +764,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[7]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +776,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[7]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +789,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Checkpoint) GetHeader() *Header {
@@ -635,8 +828,12 @@ func (x *Checkpoint) GetTail() []byte {
 }
 
 type Header struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The cell's first life, which names its folder in the store.
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	CellId     string                 `protobuf:"bytes,50,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	Retentions *Retentions            `protobuf:"bytes,51,opt,name=retentions,proto3" json:"retentions,omitempty"`
+	// A bit for each replica whose flags no longer count towards the retentions.
+	FlagsHeard uint64 `protobuf:"varint,52,opt,name=flags_heard,json=flagsHeard,proto3" json:"flags_heard,omitempty"`
+	// The cell's first life, which is in its segments' names.
 	Folder uint64 `protobuf:"fixed64,1,opt,name=folder,proto3" json:"folder,omitempty"`
 	// The present life is in the panel. It began in this generation of the log, and with this incarnation.
 	Generation           uint64 `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -677,7 +874,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +886,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +899,28 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Header) GetCellId() string {
+	if x != nil {
+		return x.CellId
+	}
+	return ""
+}
+
+func (x *Header) GetRetentions() *Retentions {
+	if x != nil {
+		return x.Retentions
+	}
+	return nil
+}
+
+func (x *Header) GetFlagsHeard() uint64 {
+	if x != nil {
+		return x.FlagsHeard
+	}
+	return 0
 }
 
 func (x *Header) GetFolder() uint64 {
@@ -885,7 +1103,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +1115,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1128,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Mark) GetAtMs() int64 {
@@ -946,7 +1164,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1176,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1189,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Cancel) GetRequest() *v1.CancelRunRequest {
@@ -1005,7 +1223,7 @@ type StoredSegment struct {
 
 func (x *StoredSegment) Reset() {
 	*x = StoredSegment{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1235,7 @@ func (x *StoredSegment) String() string {
 func (*StoredSegment) ProtoMessage() {}
 
 func (x *StoredSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1248,7 @@ func (x *StoredSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSegment.ProtoReflect.Descriptor instead.
 func (*StoredSegment) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoredSegment) GetName() *v1.Segment {
@@ -1073,7 +1291,7 @@ type Incarnation struct {
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1303,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1316,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Incarnation) GetWorker() *v1.WorkerInfo {
@@ -1188,7 +1406,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1418,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1431,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Arrival) GetNumber() uint64 {
@@ -1239,7 +1457,7 @@ type Labels struct {
 
 func (x *Labels) Reset() {
 	*x = Labels{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1469,7 @@ func (x *Labels) String() string {
 func (*Labels) ProtoMessage() {}
 
 func (x *Labels) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1482,7 @@ func (x *Labels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Labels.ProtoReflect.Descriptor instead.
 func (*Labels) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Labels) GetLabels() map[string]string {
@@ -1287,7 +1505,7 @@ type IncarnationCheckpoint struct {
 
 func (x *IncarnationCheckpoint) Reset() {
 	*x = IncarnationCheckpoint{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1517,7 @@ func (x *IncarnationCheckpoint) String() string {
 func (*IncarnationCheckpoint) ProtoMessage() {}
 
 func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1530,7 @@ func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationCheckpoint.ProtoReflect.Descriptor instead.
 func (*IncarnationCheckpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *IncarnationCheckpoint) GetIncarnation() *Incarnation {
@@ -1354,7 +1572,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1584,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1597,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Adoption) GetSeq() uint64 {
@@ -1411,7 +1629,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1641,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1654,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Run) GetNumber() uint32 {
@@ -1482,8 +1700,10 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05Batch\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\x12&\n" +
-	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\"\xa3\x06\n" +
-	"\aCommand\x12\x14\n" +
+	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\"\x91\a\n" +
+	"\aCommand\x128\n" +
+	"\bfounding\x182 \x01(\v2\x1c.swarmbox.ledger.v1.FoundingR\bfounding\x122\n" +
+	"\x06retain\x183 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\x06R\x05found\x12\x1e\n" +
 	"\n" +
 	"generation\x18( \x01(\x04R\n" +
@@ -1503,7 +1723,24 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06expire\x18\f \x01(\v2\x1a.swarmbox.ledger.v1.ExpireR\x06expire\x12/\n" +
 	"\x04file\x18\x14 \x01(\v2\x1b.swarmbox.node.v1.IndexFileR\x04file\x120\n" +
 	"\x06damage\x18\x15 \x01(\v2\x18.swarmbox.node.v1.DamageR\x06damage\x125\n" +
-	"\asilence\x18F \x01(\v2\x1b.swarmbox.ledger.v1.SilenceR\asilence\"\xae\x01\n" +
+	"\asilence\x18F \x01(\v2\x1b.swarmbox.ledger.v1.SilenceR\asilence\"\xa5\x01\n" +
+	"\bFounding\x12\x17\n" +
+	"\acell_id\x18\x01 \x01(\tR\x06cellId\x12\x12\n" +
+	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12\x18\n" +
+	"\arebuilt\x18\x04 \x01(\bR\arebuilt\x122\n" +
+	"\x06retain\x18\x05 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\"H\n" +
+	"\n" +
+	"Retentions\x12\x1d\n" +
+	"\n" +
+	"sandbox_ms\x18\x01 \x01(\x03R\tsandboxMs\x12\x1b\n" +
+	"\tresult_ms\x18\x02 \x01(\x03R\bresultMs\"\x96\x01\n" +
+	"\x06Retain\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\rR\areplica\x126\n" +
+	"\x06wanted\x18\x02 \x01(\v2\x1e.swarmbox.ledger.v1.RetentionsR\x06wanted\x12:\n" +
+	"\breplaced\x18\x03 \x01(\v2\x1e.swarmbox.ledger.v1.RetentionsR\breplaced\"\xae\x01\n" +
 	"\aPublish\x12:\n" +
 	"\arequest\x18\x01 \x01(\v2 .swarmbox.node.v1.PublishRequestR\arequest\x12\x17\n" +
 	"\alate_ms\x18\x04 \x01(\rR\x06lateMs\x12\x1d\n" +
@@ -1520,18 +1757,22 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06Reseat\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12,\n" +
 	"\x05seats\x18\x02 \x03(\v2\x16.swarmbox.node.v1.SeatR\x05seats\x12\x18\n" +
-	"\aclosing\x18\x03 \x01(\bR\aclosing\"[\n" +
-	"\x06Expire\x12!\n" +
-	"\fretention_ms\x18\x01 \x01(\x03R\vretentionMs\x12.\n" +
-	"\x13result_retention_ms\x18\x02 \x01(\x03R\x11resultRetentionMs\"\x83\x02\n" +
+	"\aclosing\x18\x03 \x01(\bR\aclosing\"\x14\n" +
+	"\x06ExpireJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x83\x02\n" +
 	"\n" +
 	"Checkpoint\x122\n" +
 	"\x06header\x18\x01 \x01(\v2\x1a.swarmbox.ledger.v1.HeaderR\x06header\x12M\n" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
 	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xc2\a\n" +
-	"\x06Header\x12\x16\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xbc\b\n" +
+	"\x06Header\x12\x17\n" +
+	"\acell_id\x182 \x01(\tR\x06cellId\x12>\n" +
+	"\n" +
+	"retentions\x183 \x01(\v2\x1e.swarmbox.ledger.v1.RetentionsR\n" +
+	"retentions\x12\x1f\n" +
+	"\vflags_heard\x184 \x01(\x04R\n" +
+	"flagsHeard\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x06R\x06folder\x12\x1e\n" +
 	"\n" +
 	"generation\x18( \x01(\x04R\n" +
@@ -1623,86 +1864,95 @@ func file_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_v1_ledger_proto_rawDescData
 }
 
-var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*Batch)(nil),                 // 0: swarmbox.ledger.v1.Batch
 	(*Command)(nil),               // 1: swarmbox.ledger.v1.Command
-	(*Publish)(nil),               // 2: swarmbox.ledger.v1.Publish
-	(*Verdict)(nil),               // 3: swarmbox.ledger.v1.Verdict
-	(*Silence)(nil),               // 4: swarmbox.ledger.v1.Silence
-	(*Reseat)(nil),                // 5: swarmbox.ledger.v1.Reseat
-	(*Expire)(nil),                // 6: swarmbox.ledger.v1.Expire
-	(*Checkpoint)(nil),            // 7: swarmbox.ledger.v1.Checkpoint
-	(*Header)(nil),                // 8: swarmbox.ledger.v1.Header
-	(*Mark)(nil),                  // 9: swarmbox.ledger.v1.Mark
-	(*Cancel)(nil),                // 10: swarmbox.ledger.v1.Cancel
-	(*StoredSegment)(nil),         // 11: swarmbox.ledger.v1.StoredSegment
-	(*Incarnation)(nil),           // 12: swarmbox.ledger.v1.Incarnation
-	(*Arrival)(nil),               // 13: swarmbox.ledger.v1.Arrival
-	(*Labels)(nil),                // 14: swarmbox.ledger.v1.Labels
-	(*IncarnationCheckpoint)(nil), // 15: swarmbox.ledger.v1.IncarnationCheckpoint
-	(*Adoption)(nil),              // 16: swarmbox.ledger.v1.Adoption
-	(*Run)(nil),                   // 17: swarmbox.ledger.v1.Run
-	nil,                           // 18: swarmbox.ledger.v1.Labels.LabelsEntry
-	nil,                           // 19: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	(*v1.JoinRequest)(nil),        // 20: swarmbox.node.v1.JoinRequest
-	(*v1.DecideRequest)(nil),      // 21: swarmbox.node.v1.DecideRequest
-	(*v1.AdoptRequest)(nil),       // 22: swarmbox.node.v1.AdoptRequest
-	(*v1.CommitRequest)(nil),      // 23: swarmbox.node.v1.CommitRequest
-	(*v1.CancelRunRequest)(nil),   // 24: swarmbox.node.v1.CancelRunRequest
-	(*v1.Binding)(nil),            // 25: swarmbox.node.v1.Binding
-	(*v1.IndexFile)(nil),          // 26: swarmbox.node.v1.IndexFile
-	(*v1.Damage)(nil),             // 27: swarmbox.node.v1.Damage
-	(*v1.PublishRequest)(nil),     // 28: swarmbox.node.v1.PublishRequest
-	(*v1.Seat)(nil),               // 29: swarmbox.node.v1.Seat
-	(*v11.Counts)(nil),            // 30: swarmbox.v1.Counts
-	(*v1.Panel)(nil),              // 31: swarmbox.node.v1.Panel
-	(*v1.Segment)(nil),            // 32: swarmbox.node.v1.Segment
-	(*v1.WorkerInfo)(nil),         // 33: swarmbox.node.v1.WorkerInfo
+	(*Founding)(nil),              // 2: swarmbox.ledger.v1.Founding
+	(*Retentions)(nil),            // 3: swarmbox.ledger.v1.Retentions
+	(*Retain)(nil),                // 4: swarmbox.ledger.v1.Retain
+	(*Publish)(nil),               // 5: swarmbox.ledger.v1.Publish
+	(*Verdict)(nil),               // 6: swarmbox.ledger.v1.Verdict
+	(*Silence)(nil),               // 7: swarmbox.ledger.v1.Silence
+	(*Reseat)(nil),                // 8: swarmbox.ledger.v1.Reseat
+	(*Expire)(nil),                // 9: swarmbox.ledger.v1.Expire
+	(*Checkpoint)(nil),            // 10: swarmbox.ledger.v1.Checkpoint
+	(*Header)(nil),                // 11: swarmbox.ledger.v1.Header
+	(*Mark)(nil),                  // 12: swarmbox.ledger.v1.Mark
+	(*Cancel)(nil),                // 13: swarmbox.ledger.v1.Cancel
+	(*StoredSegment)(nil),         // 14: swarmbox.ledger.v1.StoredSegment
+	(*Incarnation)(nil),           // 15: swarmbox.ledger.v1.Incarnation
+	(*Arrival)(nil),               // 16: swarmbox.ledger.v1.Arrival
+	(*Labels)(nil),                // 17: swarmbox.ledger.v1.Labels
+	(*IncarnationCheckpoint)(nil), // 18: swarmbox.ledger.v1.IncarnationCheckpoint
+	(*Adoption)(nil),              // 19: swarmbox.ledger.v1.Adoption
+	(*Run)(nil),                   // 20: swarmbox.ledger.v1.Run
+	nil,                           // 21: swarmbox.ledger.v1.Labels.LabelsEntry
+	nil,                           // 22: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	(*v1.JoinRequest)(nil),        // 23: swarmbox.node.v1.JoinRequest
+	(*v1.DecideRequest)(nil),      // 24: swarmbox.node.v1.DecideRequest
+	(*v1.AdoptRequest)(nil),       // 25: swarmbox.node.v1.AdoptRequest
+	(*v1.CommitRequest)(nil),      // 26: swarmbox.node.v1.CommitRequest
+	(*v1.CancelRunRequest)(nil),   // 27: swarmbox.node.v1.CancelRunRequest
+	(*v1.Binding)(nil),            // 28: swarmbox.node.v1.Binding
+	(*v1.IndexFile)(nil),          // 29: swarmbox.node.v1.IndexFile
+	(*v1.Damage)(nil),             // 30: swarmbox.node.v1.Damage
+	(*v1.PublishRequest)(nil),     // 31: swarmbox.node.v1.PublishRequest
+	(*v1.Seat)(nil),               // 32: swarmbox.node.v1.Seat
+	(*v11.Counts)(nil),            // 33: swarmbox.v1.Counts
+	(*v1.Panel)(nil),              // 34: swarmbox.node.v1.Panel
+	(*v1.Segment)(nil),            // 35: swarmbox.node.v1.Segment
+	(*v1.WorkerInfo)(nil),         // 36: swarmbox.node.v1.WorkerInfo
 }
 var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: swarmbox.ledger.v1.Batch.commands:type_name -> swarmbox.ledger.v1.Command
-	20, // 1: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
-	2,  // 2: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
-	3,  // 3: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
-	5,  // 4: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
-	21, // 5: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
-	22, // 6: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
-	23, // 7: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
-	24, // 8: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
-	25, // 9: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
-	6,  // 10: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
-	26, // 11: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
-	27, // 12: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
-	4,  // 13: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
-	28, // 14: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
-	29, // 15: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
-	8,  // 16: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
-	15, // 17: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
-	17, // 18: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
-	25, // 19: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
-	30, // 20: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
-	31, // 21: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
-	10, // 22: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
-	11, // 23: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
-	26, // 24: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
-	9,  // 25: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
-	24, // 26: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
-	32, // 27: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
-	33, // 28: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	28, // 29: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
-	13, // 30: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
-	18, // 31: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	12, // 32: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	19, // 33: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	16, // 34: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
-	30, // 35: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	14, // 36: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry.value:type_name -> swarmbox.ledger.v1.Labels
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	2,  // 1: swarmbox.ledger.v1.Command.founding:type_name -> swarmbox.ledger.v1.Founding
+	4,  // 2: swarmbox.ledger.v1.Command.retain:type_name -> swarmbox.ledger.v1.Retain
+	23, // 3: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
+	5,  // 4: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
+	6,  // 5: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
+	8,  // 6: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
+	24, // 7: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
+	25, // 8: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
+	26, // 9: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
+	27, // 10: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
+	28, // 11: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
+	9,  // 12: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
+	29, // 13: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
+	30, // 14: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
+	7,  // 15: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
+	4,  // 16: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
+	3,  // 17: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
+	3,  // 18: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
+	31, // 19: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
+	32, // 20: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
+	11, // 21: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
+	18, // 22: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
+	20, // 23: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
+	28, // 24: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
+	3,  // 25: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
+	33, // 26: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
+	34, // 27: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
+	13, // 28: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
+	14, // 29: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
+	29, // 30: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
+	12, // 31: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
+	27, // 32: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
+	35, // 33: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
+	36, // 34: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	31, // 35: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
+	16, // 36: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
+	21, // 37: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	15, // 38: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	22, // 39: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	19, // 40: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	33, // 41: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	17, // 42: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry.value:type_name -> swarmbox.ledger.v1.Labels
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }
@@ -1716,7 +1966,7 @@ func file_ledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_v1_ledger_proto_rawDesc), len(file_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

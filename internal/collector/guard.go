@@ -1,0 +1,82 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/swarmbox/swarmbox/internal/store"
+)
+
+// A guardedStore fails every call that may have gone to another store than the cell's: an empty bucket, the directory beneath
+// a missing mount, or another cluster's. The cell's store is the one that has an object named after its cell ID. A store can change
+// under a running collector, so each call looks for that object again.
+type guardedStore struct {
+	store.Store
+	folder string
+	cellID func() string
+	// foreign is told whenever the store is found not to be the cell's.
+	foreign func(error)
+}
+
+var errForeignStore = errors.New("it is not the cell's store")
+
+// check returns nil if the store is the cell's.
+func (g *guardedStore) check(ctx context.Context) error {
+	id := g.cellID()
+	if id == "" {
+		return errNoLedger
+	}
+	err := g.Store.Get(ctx, g.folder, idPrefix+id, 0, make([]byte, 1))
+	if !isShort(err) {
+		return err
+	}
+	found, _ := findCellIDs(ctx, g.Store, g.folder) // only for the message
+	err = fmt.Errorf("%w: the cell's ID is %s, and the store has %v. Bring the cell's store back, "+
+		"or to give up its results make the object %s/%s in this one, with any text in it", errForeignStore, id, found, g.folder, idPrefix+id)
+	g.foreign(err)
+	return err
+}
+
+func isShort(err error) bool {
+	_, short := errors.AsType[store.Short](err)
+	return short
+}
+
+func (g *guardedStore) Put(ctx context.Context, folder, name string, data []byte) error {
+	if err := g.Store.Put(ctx, folder, name, data); err != nil {
+		return err
+	}
+	return g.check(ctx)
+}
+
+// Get says that an object is short only if it was so between two checks. Bytes that are there need no check, since names are random.
+func (g *guardedStore) Get(ctx context.Context, folder, name string, offset int64, into []byte) (err error) {
+	for range 2 {
+		err = g.Store.Get(ctx, folder, name, offset, into)
+		if !isShort(err) {
+			return err
+		}
+		if err := g.check(ctx); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func (g *guardedStore) List(ctx context.Context, folder string, visit func(names []string) error) error {
+	if err := g.check(ctx); err != nil {
+		return err
+	}
+	if err := g.Store.List(ctx, folder, visit); err != nil {
+		return err
+	}
+	return g.check(ctx)
+}
+
+func (g *guardedStore) Delete(ctx context.Context, folder, name string) error {
+	if err := g.check(ctx); err != nil {
+		return err
+	}
+	return g.Store.Delete(ctx, folder, name)
+}

@@ -1,0 +1,122 @@
+package collector
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/store"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// otherStore takes any write, as an empty bucket does. It returns the store and the cell's folder in it.
+func otherStore(t *testing.T) (store.Store, string) {
+	dir := t.TempDir()
+	folder := filepath.Join(dir, "cell-0")
+	require.NoError(t, os.Mkdir(folder, 0o700))
+	objects, err := store.Open(dir)
+	require.NoError(t, err)
+	return objects, folder
+}
+
+func (c *cell) id() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.cellID
+}
+
+func (c *cell) storedIDs() []string {
+	ids, _ := findCellIDs(context.Background(), c.objects, "cell-0")
+	return ids
+}
+
+func TestCollectorsThatStartTogetherLeaveOneCellID(t *testing.T) {
+	c := newCell(t)
+	for _, collector := range []client{c.start(t), c.start(t), c.start(t)} {
+		collector.await(true)
+	}
+	require.True(t, nodev1.DrawnUnder(c.id(), testFounding))
+	require.Eventually(t, func() bool { return len(c.storedIDs()) == 1 }, patience, poll)
+	require.Equal(t, []string{c.id()}, c.storedIDs())
+}
+
+func TestAStoresCellIDIsOfferedAndNoOtherIsDrawn(t *testing.T) {
+	c, earlier := newCell(t), nodev1.NewCellID(testFounding+1, 7)
+	require.NoError(t, c.objects.MakeFolder(t.Context(), "cell-0"))
+	require.NoError(t, c.objects.Put(t.Context(), "cell-0", idPrefix+earlier, []byte("x")))
+	c.start(t).await(true)
+	require.Equal(t, earlier, c.id())
+	require.Equal(t, []string{earlier}, c.storedIDs())
+}
+
+func TestACollectorOnAnotherStoreConfirmsNothingAndCallsNothingLost(t *testing.T) {
+	c := newCell(t)
+	require.NoError(t, c.start(t).await(true).ship("a"))
+	objects, folder := otherStore(t)
+	astray := c.startOn(t, objects)
+	require.Eventually(t, func() bool {
+		_, err := astray.Read(t.Context(), c.committed()[0])
+		require.True(t, apiv1.ErrorOf(err).GetRetryable())
+		return strings.Contains(err.Error(), idPrefix+c.id())
+	}, patience, poll)
+	require.ErrorContains(t, astray.ship("b"), idPrefix+c.id())
+	written, err := os.ReadDir(folder)
+	require.NoError(t, err)
+	require.Empty(t, written)
+
+	// An operator gives the cell's store up.
+	require.NoError(t, os.WriteFile(filepath.Join(folder, idPrefix+c.id()), []byte("\n"), 0o600))
+	require.NoError(t, astray.await(true).ship("b"))
+	resp, err := astray.Read(t.Context(), c.committed()[0])
+	require.NoError(t, err)
+	require.Empty(t, resp.Data)
+}
+
+// A changingStore leads to another store from the moment that a write begins, as an address can.
+type changingStore struct {
+	store.Store
+	other          store.Store
+	armed, changed atomic.Bool
+}
+
+func (s *changingStore) now() store.Store {
+	if s.changed.Load() {
+		return s.other
+	}
+	return s.Store
+}
+
+func (s *changingStore) Put(ctx context.Context, folder, name string, data []byte) error {
+	s.changed.Store(s.armed.Load())
+	return s.now().Put(ctx, folder, name, data)
+}
+
+func (s *changingStore) Get(ctx context.Context, folder, name string, offset int64, into []byte) error {
+	return s.now().Get(ctx, folder, name, offset, into)
+}
+
+func TestAStoreThatChangesUnderACollectorGetsNoCommit(t *testing.T) {
+	c := newCell(t)
+	other, _ := otherStore(t)
+	changing := &changingStore{Store: c.objects, other: other}
+	collector := c.startOn(t, changing).await(true)
+	changing.armed.Store(true)
+	require.ErrorContains(t, collector.ship("a"), "not the cell's store")
+	require.Empty(t, c.committed())
+}
+
+func TestNothingIsListedOrDeletedInAnotherClustersStore(t *testing.T) {
+	objects, folder := otherStore(t)
+	theirs := filepath.Join(folder, idPrefix+nodev1.NewCellID(1, 1))
+	require.NoError(t, os.WriteFile(theirs, []byte("x"), 0o600))
+	guarded := &guardedStore{Store: objects, folder: "cell-0", cellID: func() string { return nodev1.NewCellID(2, 2) }, foreign: func(error) {}}
+	require.ErrorIs(t, guarded.List(t.Context(), "cell-0", nil), errForeignStore)
+	require.ErrorIs(t, guarded.Delete(t.Context(), "cell-0", filepath.Base(theirs)), errForeignStore)
+	require.FileExists(t, theirs)
+}

@@ -1,0 +1,184 @@
+package ledger
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/ledger/raftlog"
+	"github.com/swarmbox/swarmbox/internal/ledger/state"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// Empty disks cannot prove that a cell is new, so a ledger serves nothing until it has a cell ID from the store:
+//
+//   - If the store has only IDs that were drawn under this ledger's founding, this is a first start.
+//   - If it has another, the cell existed and its ledger's disks are missing. It is rebuilt once an operator consents.
+
+const (
+	// strangerSilence is how long a worker of another cell is remembered. It asks to join several times a second.
+	strangerSilence = 10 * time.Second
+	// maxOfferedIDs bounds what is kept of one collector's list. A store should have one.
+	maxOfferedIDs = 8
+	remindEvery   = 15 * time.Second
+)
+
+// identity is what this replica has heard of which cell it is. It is not replicated.
+type identity struct {
+	mu         sync.Mutex
+	offers     map[string]offer // by collector
+	stranger   string           // the cell ID of the last worker that named another than the state's
+	strangerAt time.Time
+
+	remindAt time.Time // only chores use it
+}
+
+// An offer is the cell IDs in one collector's store.
+type offer struct {
+	ids []string
+	at  time.Time
+}
+
+func (i *identity) hearStore(req *nodev1.AnnounceRequest, now time.Time) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	maps.DeleteFunc(i.offers, func(_ string, o offer) bool { return now.Sub(o.at) > collectorSilence })
+	if len(req.StoredCellIds) == 0 {
+		return
+	}
+	if i.offers == nil {
+		i.offers = map[string]offer{}
+	}
+	i.offers[req.Address] = offer{req.StoredCellIds[:min(len(req.StoredCellIds), maxOfferedIDs)], now}
+}
+
+// candidates returns the IDs that the cell may have. Any of an earlier founding come before this founding's, and one that a worker
+// names comes before those.
+func (i *identity) candidates(founding uint64) (ids []string, earlier bool) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	for _, o := range i.offers {
+		ids = append(ids, o.ids...)
+	}
+	slices.Sort(ids)
+	ids = slices.Compact(ids)
+	older := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return nodev1.DrawnUnder(id, founding) })
+	if len(older) > 0 {
+		ids = older
+	}
+	if slices.Contains(ids, i.stranger) {
+		ids = []string{i.stranger}
+	}
+	return ids, len(older) > 0
+}
+
+// identityChores founds the cell when it may, and asks for an operator's consent when that is needed.
+func (l *ledger) identityChores() []*ledgerv1.Command {
+	l.remind()
+	if peek(l, (*state.State).Life) != 0 {
+		l.log.AskConsent(raftlog.Loss{})
+		return nil
+	}
+	founding, generation := l.log.Founding(), l.log.Generation()
+	ids, earlier := l.identity.candidates(founding)
+	if founding == 0 || generation == 0 || len(ids) == 0 {
+		return nil
+	}
+	if earlier && (len(ids) > 1 || !l.log.AskConsent(lossOfLedger(ids[0], founding))) {
+		return nil
+	}
+	rebuilt := earlier || generation > 1 // an accepted loss may have taken the entry that founded the cell
+	return []*ledgerv1.Command{peek(l, func(s *state.State) *ledgerv1.Command { return s.Founding(ids[0], rebuilt, generation, l.env.Uint64()) })}
+}
+
+func lossOfLedger(cellID string, founding uint64) raftlog.Loss {
+	return raftlog.Loss{
+		Name: fmt.Sprintf("rebuild-%s-under-%016x", cellID, founding),
+		Cost: fmt.Sprintf("The store belongs to the cell %s, and this ledger's directories do not have that cell's log. "+
+			"Check the mounts, --dir, the order of --ledgers, and that no other cluster uses this store. "+
+			"To go on is to rebuild the cell: its log is given up, its live sandboxes are lost, and its cursors end.", cellID),
+	}
+}
+
+// remind logs why the replica does not serve, unless that is over soon.
+func (l *ledger) remind() {
+	why, now := l.refusal(""), l.env.Now()
+	switch {
+	case why == nil:
+		l.identity.remindAt = time.Time{}
+	case l.identity.remindAt.IsZero():
+		l.identity.remindAt = now.Add(collectorSilence)
+	case now.After(l.identity.remindAt):
+		l.identity.remindAt = now.Add(remindEvery)
+		l.cfg.Logger.Error("the ledger does not serve", "why", why)
+	}
+}
+
+// refusal returns why the replica must not answer a call of this method, or nil. With no method it is about calls in general.
+func (l *ledger) refusal(method string) error {
+	switch {
+	case method == nodev1.Ledger_Announce_FullMethodName || peek(l, (*state.State).HasHadWorkers):
+		return nil
+	case peek(l, (*state.State).Life) == 0:
+		return l.whyNoCellID()
+	case renewals[method]:
+		return nil
+	}
+	// The store may have been missing along with the ledger's disks, and so have looked new too.
+	l.identity.mu.Lock()
+	stranger, heardAt := l.identity.stranger, l.identity.strangerAt
+	l.identity.mu.Unlock()
+	if heardAt.IsZero() || l.env.Since(heardAt) > strangerSilence {
+		return nil
+	}
+	return sandbox.Unavailable("no worker has ever joined cell %d, whose ID is %s, and it hears a worker of an earlier or another cell %s: "+
+		"its ledger's disks and its store may both be missing", l.cfg.Cell, peek(l, (*state.State).CellID), stranger)
+}
+
+func (l *ledger) whyNoCellID() error {
+	founding := l.log.Founding()
+	ids, earlier := l.identity.candidates(founding)
+	switch {
+	case founding == 0 || len(ids) > 0 && !earlier:
+		return errStarting
+	case len(ids) == 0:
+		return sandbox.Unavailable("cell %d has no cell ID yet: it waits for a collector that can reach the store", l.cfg.Cell)
+	case len(ids) > 1:
+		return sandbox.Unavailable("the ledger of cell %d is empty, and its store has the cell IDs %v: bring the ledger's disks back, "+
+			"or to rebuild it delete every ID but its own", l.cfg.Cell, ids)
+	}
+	return sandbox.Unavailable("the ledger of cell %d is empty, and its store belongs to the cell %s: bring the ledger's disks back, "+
+		"or to rebuild it rename loss-found to accept-loss in a replica's directory", l.cfg.Cell, ids[0])
+}
+
+// noticeStranger remembers a call that shows that some cell was here before this log.
+func (l *ledger) noticeStranger(request any, method string) {
+	if !renewals[method] || peek(l, (*state.State).HasHadWorkers) {
+		return
+	}
+	join, isJoin := request.(*nodev1.JoinRequest)
+	if isJoin && !peek(l, func(s *state.State) bool { return s.IsStranger(join) }) {
+		return
+	}
+	l.identity.mu.Lock()
+	defer l.identity.mu.Unlock()
+	l.identity.strangerAt = l.env.Now()
+	if _, ok := nodev1.FoundingOf(join.GetCellId()); ok {
+		l.identity.stranger = join.CellId
+	}
+}
+
+// refuseStranger makes a worker of another cell wait, since its own ledger's disks may yet come back.
+func (l *ledger) refuseStranger(req *nodev1.JoinRequest) error {
+	return peek(l, func(s *state.State) error {
+		if !s.IsStranger(req) {
+			return nil
+		}
+		return sandbox.Unavailable("this worker's directory belongs to the cell %.64s, and this ledger to the cell %s: check --ledgers, "+
+			"and the ledger's disks. To move the worker, start it on an empty directory", req.CellId, s.CellID())
+	})
+}
