@@ -80,8 +80,7 @@ func (i *identity) candidates(founding uint64) (ids []string, earlier bool) {
 func (l *ledger) identityChores() []*ledgerv1.Command {
 	l.remind()
 	if peek(l, (*state.State).Life) != 0 {
-		l.log.AskConsent(raftlog.Loss{})
-		return nil
+		return l.rollbackChores()
 	}
 	founding, generation := l.log.Founding(), l.log.Generation()
 	ids, earlier := l.identity.candidates(founding)
@@ -92,7 +91,9 @@ func (l *ledger) identityChores() []*ledgerv1.Command {
 		return nil
 	}
 	rebuilt := earlier || generation > 1 // an accepted loss may have taken the entry that founded the cell
-	return []*ledgerv1.Command{peek(l, func(s *state.State) *ledgerv1.Command { return s.Founding(ids[0], rebuilt, generation, l.env.Uint64()) })}
+	command := peek(l, func(s *state.State) *ledgerv1.Command { return s.Founding(ids[0], rebuilt, generation, l.env.Uint64()) })
+	command.Founding.Secret = fmt.Appendf(nil, "%016x%016x", l.env.Uint64(), l.env.Uint64())
+	return []*ledgerv1.Command{command}
 }
 
 func lossOfLedger(cellID string, founding uint64) raftlog.Loss {
@@ -100,7 +101,7 @@ func lossOfLedger(cellID string, founding uint64) raftlog.Loss {
 		Name: fmt.Sprintf("rebuild-%s-under-%016x", cellID, founding),
 		Cost: fmt.Sprintf("The store belongs to the cell %s, and this ledger's directories do not have that cell's log. "+
 			"Check the mounts, --dir, the order of --ledgers, and that no other cluster uses this store. "+
-			"To go on is to rebuild the cell: its log is given up, its live sandboxes are lost, and its cursors end.", cellID),
+			"To go on is to rebuild the cell: its log is given up, its live sandboxes are lost, and its cursors end", cellID),
 	}
 }
 
@@ -121,6 +122,8 @@ func (l *ledger) remind() {
 // refusal returns why the replica must not answer a call of this method, or nil. With no method it is about calls in general.
 func (l *ledger) refusal(method string) error {
 	switch {
+	case peek(l, (*state.State).RolledBack):
+		return errRolledBack
 	case method == nodev1.Ledger_Announce_FullMethodName || peek(l, (*state.State).HasHadWorkers):
 		return nil
 	case peek(l, (*state.State).Life) == 0:

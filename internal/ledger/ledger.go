@@ -58,6 +58,8 @@ type Config struct {
 	ReplacedRetention, ReplacedResultRetention time.Duration
 	Network                                    rpc.Network
 	Logger                                     *slog.Logger
+
+	boot uint64
 }
 
 // A queue turns many commands into few writes. Do returns nil once the command has been committed, and
@@ -129,6 +131,7 @@ func Simulate(ctx context.Context, cfg Config, openLog func(raftlog.Machine) Log
 }
 
 func newLedger(ctx context.Context, cfg Config, openLog func(raftlog.Machine) Log) *ledger {
+	cfg.boot = cfg.Network.Env().Uint64()
 	l := &ledger{
 		cfg: cfg, env: cfg.Network.Env(), state: state.New(cfg.stateConfig()),
 		feedGrew: make(chan struct{}), admission: newAdmission(), cancels: newCancels(),
@@ -148,7 +151,7 @@ func (l *ledger) loops() []func(context.Context) {
 
 func (cfg Config) stateConfig() state.Config {
 	return state.Config{
-		Cell: cfg.Cell, Cells: len(cfg.Ledgers), Replica: cfg.Replica,
+		Cell: cfg.Cell, Cells: len(cfg.Ledgers), Replica: cfg.Replica, Boot: cfg.boot,
 		Retention:       cmp.Or(cfg.Retention, DefaultRetention),
 		ResultRetention: cmp.Or(cfg.ResultRetention, DefaultResultRetention),
 	}

@@ -32,10 +32,15 @@ func (l *ledger) Join(ctx context.Context, req *nodev1.JoinRequest) (*nodev1.Joi
 	if err := l.leases.Do(ctx, &ledgerv1.Command{Join: req}); err != nil {
 		return nil, err
 	}
+	receipt, err := l.exchangeReceipt(ctx, req.Receipt)
+	if err != nil {
+		return nil, err
+	}
 	resp := peek(l, func(s *state.State) *nodev1.JoinResponse { return s.Joined(req) })
 	if resp == nil {
 		return nil, errStarting
 	}
+	resp.Receipt = receipt
 	return resp, nil
 }
 
@@ -44,12 +49,18 @@ func (l *ledger) Publish(ctx context.Context, req *nodev1.PublishRequest) (*node
 	if l.log.Generation() == 0 {
 		return nil, errStarting
 	}
+	lastReceipt := req.Receipt
+	req.Receipt = nil
 	command := peek(l, func(s *state.State) *ledgerv1.Command { return s.Publish(req, l.env.Now()) })
 	if err := l.renew(ctx, command); err != nil {
 		return nil, err
 	}
+	receipt, err := l.exchangeReceipt(ctx, lastReceipt)
+	if err != nil {
+		return nil, err
+	}
 	resp := peek(l, func(s *state.State) *nodev1.PublishResponse { return s.Published(req) })
-	resp.Collectors = l.collectors.list()
+	resp.Collectors, resp.Receipt = l.collectors.list(), receipt
 	if leader, ok := l.log.Leader(); ok {
 		resp.Leader = l.cfg.Ledgers[l.cfg.Cell][leader]
 	}

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -39,6 +41,9 @@ type disk struct {
 	place string
 	// cellID is empty until the worker has first joined. Only the goroutine that joins uses it.
 	cellID string
+
+	latestReceipt atomic.Pointer[[]byte]
+	savingReceipt atomic.Bool
 }
 
 func openDisk(cfg Config) (*disk, error) {
@@ -50,6 +55,7 @@ func openDisk(cfg Config) (*disk, error) {
 		return nil, err
 	}
 	d := &disk{dir: cfg.Dir, identity: identity}
+	d.latestReceipt.Store(new([]byte))
 	if err := d.lock(fmt.Sprintf("worker %s in cell %d of %d", cfg.Name, cfg.Cell, len(cfg.Ledgers))); err != nil {
 		d.close()
 		return nil, err
@@ -83,6 +89,8 @@ func (d *disk) lock(owner string) error {
 		return fmt.Errorf("%s belongs to %s, and this is %s", d.dir, was, owner)
 	}
 	d.cellID = strings.TrimSpace(string(saved[cellIDLine*lineBytes:][:lineBytes]))
+	receipt, _ := hex.DecodeString(d.read(receiptLine)) // the ledger ignores a damaged one
+	d.latestReceipt.Store(&receipt)
 	return nil
 }
 
@@ -132,4 +140,18 @@ func (d *disk) lastIncarnation() (number uint32, mayLive bool) {
 func (d *disk) saveIncarnation(number uint32) {
 	_ = d.write(incarnationLine, fmt.Sprint(number, " ", d.place))
 	_ = d.identity.Sync()
+}
+
+// receipt returns the ledger's latest, by which it can tell that its log has been rolled back.
+func (d *disk) receipt() []byte { return *d.latestReceipt.Load() }
+
+// keepReceipt never waits for the disk, and does not sync: an older receipt only proves less.
+func (d *disk) keepReceipt(receipt []byte) {
+	d.latestReceipt.Store(&receipt)
+	if d.savingReceipt.CompareAndSwap(false, true) {
+		go func() {
+			defer d.savingReceipt.Store(false)
+			_ = d.write(receiptLine, hex.EncodeToString(d.receipt()))
+		}()
+	}
 }

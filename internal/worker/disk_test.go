@@ -1,9 +1,11 @@
 package worker
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,6 +33,17 @@ func TestADirectoryKeepsItsCellAndItsOwner(t *testing.T) {
 	require.Equal(t, cellID, d.cellID)
 	_, err = openTestDisk(t, dir, "a-longer-name")
 	require.ErrorContains(t, err, "belongs to worker a in cell 0 of 1")
+}
+
+func TestAReceiptOutlivesItsWorker(t *testing.T) {
+	dir, receipt := t.TempDir(), bytes.Repeat([]byte{0xab}, 48)
+	d, err := openTestDisk(t, dir, "a")
+	require.NoError(t, err)
+	d.keepReceipt(receipt)
+	require.Eventually(t, func() bool { return !d.savingReceipt.Load() }, time.Minute, time.Millisecond)
+	d, err = openTestDisk(t, dir, "a")
+	require.NoError(t, err)
+	require.Equal(t, receipt, d.receipt())
 }
 
 func TestADirectoryOfTheLastVersionIsRefusedAndLeftAlone(t *testing.T) {

@@ -58,6 +58,7 @@ func (w *worker) live(ctx context.Context) error {
 			return fmt.Errorf("saving the cell ID: %w", err)
 		}
 		previous, mayLive = joined.Incarnation, false
+		w.disk.keepReceipt(joined.Receipt)
 		go w.disk.saveIncarnation(previous) // a slow disk must not cost the lease
 		w.keeper.Hear(joined.Panel)
 		w.server.Life.Store(joined.Panel.GetLife())
@@ -88,7 +89,7 @@ func (w *worker) live(ctx context.Context) error {
 
 // join returns nothing if ctx ends first.
 func (w *worker) join(ctx context.Context, previous uint32, mayLive bool) (*nodev1.JoinResponse, error) {
-	req := &nodev1.JoinRequest{Worker: w.info, Nonce: rand.Uint64(), Previous: previous, PreviousMayLive: mayLive, CellId: w.disk.cellID}
+	req := &nodev1.JoinRequest{Worker: w.info, Nonce: rand.Uint64(), Previous: previous, PreviousMayLive: mayLive, CellId: w.disk.cellID, Receipt: w.disk.receipt()}
 	for {
 		tryCtx, cancel := context.WithTimeout(ctx, joinTimeout)
 		// It asks every replica, so that none has yet to be dialled when the lease depends on it.
@@ -183,7 +184,7 @@ func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.Publ
 	spoolBytesMetric.Set(float64(w.spool.Bytes()))
 	req.Stalled = w.pauses.justWoke(time.Now()) || stalled
 	w.keeper.Report(req)
-	req.HeardClockMs = inc.heardClock.Load()
+	req.HeardClockMs, req.Receipt = inc.heardClock.Load(), w.disk.receipt()
 	inc.published.Store(req.Number)
 	return req
 }
@@ -246,6 +247,7 @@ func (w *worker) hear(inc *incarnation, a answer) error {
 	if !goesOn {
 		return errFenced
 	}
+	w.disk.keepReceipt(a.resp.Receipt)
 	w.cancelRuns(inc, a.resp.CancelledRuns)
 	w.ledger.Follow(a.resp.Leader)
 	w.bulkLedger.Follow(a.resp.Leader)

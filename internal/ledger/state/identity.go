@@ -19,7 +19,7 @@ func (s *State) found(f *ledgerv1.Founding) {
 	if s.Life() != 0 || f.Life == 0 {
 		return
 	}
-	s.head.CellId = f.CellId
+	s.head.CellId, s.head.Secret = f.CellId, f.Secret
 	s.retain(f.Retain)
 	s.beginLife(f.Life, f.Generation)
 	if f.Rebuilt {

@@ -121,7 +121,7 @@ func (s *State) join(req *nodev1.JoinRequest, now time.Time) {
 func (s *State) Joined(req *nodev1.JoinRequest) *nodev1.JoinResponse {
 	for _, inc := range slices.Backward(s.live) {
 		if inc.JoinNonce == req.Nonce && inc.Worker.Name == req.Worker.GetName() {
-			return &nodev1.JoinResponse{Incarnation: inc.number(), Cancels: inc.Last.Cancels, Panel: s.head.Panel, FirstSeq: s.firstSeq(), CellId: s.CellID()}
+			return &nodev1.JoinResponse{Incarnation: inc.number(), Cancels: inc.Last.Cancels, Panel: s.head.Panel, FirstSeq: s.firstSeq(inc), CellId: s.CellID()}
 		}
 	}
 	return nil
@@ -209,7 +209,7 @@ func (s *State) takeChanges(inc *incarnation, req *nodev1.PublishRequest) {
 // accountedFor reports whether each number between two publishes' settled marks has a record or was voided. Below the mark, a
 // result with no record is taken to have been counted long ago, and its worker deletes it. So the worker's word is not enough.
 func (s *State) accountedFor(inc *incarnation, from, to *nodev1.PublishRequest) bool {
-	first := max(from.Settled, s.firstSeq(), 1)
+	first := max(from.Settled, s.firstSeq(inc), 1)
 	if to.Settled < first || to.Voided < from.Voided {
 		return false
 	}

@@ -10,8 +10,8 @@ import (
 // life may be unknown here, so a life shares no IDs, epochs or cursors with another.
 
 const (
-	// An ID has all of its life's number in it: the low bits begin each incarnation's sequence numbers, and
-	// the rest begin the incarnations' own.
+	// The low bits of a life's number go into each incarnation's first sequence number, and the rest begin the
+	// incarnations' own numbers.
 	seqBits = 34
 	// A life that follows an accepted loss skips this many incarnations, and up to as many again. That is
 	// far more than the lost entries can have held.
@@ -27,12 +27,13 @@ func (s *State) beginLife(life, generation uint64) {
 	case h.Folder == 0:
 		h.Folder, h.FirstIncarnation = life, uint32(life>>seqBits)+1
 		h.NextIncarnation = h.FirstIncarnation
-	case generation > h.Generation:
+	case generation > h.Generation || h.RolledBack:
 		h.NextIncarnation += skippedIncarnations + uint32(life>>seqBits)%skippedIncarnations
 		s.outwaitLastLife()
 	default:
 		return
 	}
+	h.FollowedLife, h.RolledBack = s.Life(), false
 	h.Generation, h.LifeFirstIncarnation = generation, h.NextIncarnation
 	// Keys whose home is here may have sandboxes in other cells, so the map starts from what is published.
 	h.Panel = &nodev1.Panel{Cell: uint32(s.cfg.Cell), Life: life, Epoch: 1, Base: 1, Rebuild: true}
@@ -63,4 +64,7 @@ func (s *State) Generation() uint64 { return s.head.Generation }
 // Folder is in the name of each segment that this log can commit. An accepted loss leaves it as it is.
 func (s *State) Folder() uint64 { return s.head.Folder }
 
-func (s *State) firstSeq() uint64 { return s.Life() % (1 << seqBits) }
+// firstSeq is random for each incarnation, so that no ID is given twice even after a rollback that nobody can show.
+func (s *State) firstSeq(inc *incarnation) uint64 {
+	return (s.Life() + inc.JoinNonce>>(64-seqBits)) % (1 << seqBits)
+}

@@ -25,6 +25,7 @@ const maxClockStep = 2 * time.Second
 type Config struct {
 	Cell, Cells int
 	Replica     int
+	Boot        uint64 // random for each run of the process
 	// These are this replica's flags, and only decide what it proposes. The cell's own are in its log: see retention.go.
 	Retention, ResultRetention time.Duration
 }
@@ -80,7 +81,7 @@ func New(cfg Config) *State {
 // together they add at most maxClockStep, and the entries that follow add only the time since the pause.
 func (s *State) Batch(commands []*ledgerv1.Command, now time.Time) *ledgerv1.Batch {
 	step := min(maxClockStep, now.Sub(s.resumedAt))
-	return &ledgerv1.Batch{ClockMs: s.ClockMs(now), SteadyLimitMs: s.steadyMs() + step.Milliseconds(), Commands: commands}
+	return &ledgerv1.Batch{ClockMs: s.ClockMs(now), SteadyLimitMs: s.steadyMs() + step.Milliseconds(), Commands: commands, Boot: s.cfg.Boot}
 }
 
 // Apply applies the next entry of the log.
@@ -93,6 +94,7 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 		s.appliedAt = now
 	}
 	s.advanceClock(batch, now)
+	s.countEntry(batch.Boot)
 
 	for _, c := range batch.Commands {
 		switch {
@@ -101,6 +103,11 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 		case s.Life() == 0: // nothing counts until the cell is founded
 		case c.Found != 0:
 			s.beginLife(c.Found, c.Generation)
+		case c.AcceptRollback != nil:
+			s.acceptRollback(c.AcceptRollback)
+		case s.RolledBack():
+		case c.CheckReceipt != nil:
+			s.head.RolledBack = s.Lacks(c.CheckReceipt)
 		case c.Retain != nil:
 			s.retain(c.Retain)
 		case c.Join != nil:
@@ -150,7 +157,7 @@ func (s *State) HasCaughtUp() bool { return !s.caughtUpAt.IsZero() }
 // Chores returns what this replica should propose. It is called several times a second. Any replica
 // gives verdicts, so that one which has just restarted and become leader does not delay them.
 func (s *State) Chores(now time.Time, leader bool, random uint64) []*ledgerv1.Command {
-	if s.Life() == 0 {
+	if s.Life() == 0 || s.RolledBack() {
 		return nil
 	}
 	commands := append(s.verdicts(now, leader), s.silences(now, leader)...)

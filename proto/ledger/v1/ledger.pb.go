@@ -33,6 +33,8 @@ type Batch struct {
 	Commands []*Command `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
 	// The furthest that this entry may move the steady clock, by which things age. Zero means no limit.
 	SteadyLimitMs int64 `protobuf:"varint,3,opt,name=steady_limit_ms,json=steadyLimitMs,proto3" json:"steady_limit_ms,omitempty"`
+	// Random for each run of the proposer's process.
+	Boot          uint64 `protobuf:"fixed64,50,opt,name=boot,proto3" json:"boot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +90,13 @@ func (x *Batch) GetSteadyLimitMs() int64 {
 	return 0
 }
 
+func (x *Batch) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
 // Command has one field set, or none just to move the clock on.
 // Applying one twice does no more than applying it once.
 type Command struct {
@@ -95,6 +104,9 @@ type Command struct {
 	// Gives the state its cell ID, and begins its first life. No other command counts before it.
 	Founding *Founding `protobuf:"bytes,50,opt,name=founding,proto3" json:"founding,omitempty"`
 	Retain   *Retain   `protobuf:"bytes,51,opt,name=retain,proto3" json:"retain,omitempty"`
+	// A worker's receipt. It stops the cell if this log lacks what it vouches for.
+	CheckReceipt   []byte          `protobuf:"bytes,52,opt,name=check_receipt,json=checkReceipt,proto3" json:"check_receipt,omitempty"`
+	AcceptRollback *AcceptRollback `protobuf:"bytes,53,opt,name=accept_rollback,json=acceptRollback,proto3" json:"accept_rollback,omitempty"`
 	// Begins a life under this random number, if the cell has had none in the log's generation.
 	Found uint64 `protobuf:"fixed64,1,opt,name=found,proto3" json:"found,omitempty"`
 	// Goes with found. A log's generation grows when it goes on after an accepted loss.
@@ -159,6 +171,20 @@ func (x *Command) GetFounding() *Founding {
 func (x *Command) GetRetain() *Retain {
 	if x != nil {
 		return x.Retain
+	}
+	return nil
+}
+
+func (x *Command) GetCheckReceipt() []byte {
+	if x != nil {
+		return x.CheckReceipt
+	}
+	return nil
+}
+
+func (x *Command) GetAcceptRollback() *AcceptRollback {
+	if x != nil {
+		return x.AcceptRollback
 	}
 	return nil
 }
@@ -281,8 +307,10 @@ type Founding struct {
 	Life       uint64                 `protobuf:"fixed64,2,opt,name=life,proto3" json:"life,omitempty"`
 	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The cell has had a life that this log knows nothing of.
-	Rebuilt       bool    `protobuf:"varint,4,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
-	Retain        *Retain `protobuf:"bytes,5,opt,name=retain,proto3" json:"retain,omitempty"`
+	Rebuilt bool    `protobuf:"varint,4,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
+	Retain  *Retain `protobuf:"bytes,5,opt,name=retain,proto3" json:"retain,omitempty"`
+	// Signs receipts.
+	Secret        []byte `protobuf:"bytes,6,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +380,66 @@ func (x *Founding) GetRetain() *Retain {
 	return nil
 }
 
+func (x *Founding) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
+// AcceptRollback follows a life that was rolled back with a new one.
+type AcceptRollback struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Life          uint64                 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
+	NextLife      uint64                 `protobuf:"fixed64,2,opt,name=next_life,json=nextLife,proto3" json:"next_life,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptRollback) Reset() {
+	*x = AcceptRollback{}
+	mi := &file_ledger_v1_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptRollback) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptRollback) ProtoMessage() {}
+
+func (x *AcceptRollback) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_v1_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptRollback.ProtoReflect.Descriptor instead.
+func (*AcceptRollback) Descriptor() ([]byte, []int) {
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AcceptRollback) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *AcceptRollback) GetNextLife() uint64 {
+	if x != nil {
+		return x.NextLife
+	}
+	return 0
+}
+
 type Retentions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For a finished sandbox and its key.
@@ -363,7 +451,7 @@ type Retentions struct {
 
 func (x *Retentions) Reset() {
 	*x = Retentions{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[3]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +463,7 @@ func (x *Retentions) String() string {
 func (*Retentions) ProtoMessage() {}
 
 func (x *Retentions) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[3]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +476,7 @@ func (x *Retentions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retentions.ProtoReflect.Descriptor instead.
 func (*Retentions) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Retentions) GetSandboxMs() int64 {
@@ -418,7 +506,7 @@ type Retain struct {
 
 func (x *Retain) Reset() {
 	*x = Retain{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[4]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +518,7 @@ func (x *Retain) String() string {
 func (*Retain) ProtoMessage() {}
 
 func (x *Retain) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[4]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +531,7 @@ func (x *Retain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retain.ProtoReflect.Descriptor instead.
 func (*Retain) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Retain) GetReplica() uint32 {
@@ -482,7 +570,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[5]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +582,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[5]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +595,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Publish) GetRequest() *v1.PublishRequest {
@@ -549,7 +637,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[6]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +649,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[6]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +662,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Verdict) GetIncarnation() uint32 {
@@ -604,7 +692,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[7]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +704,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[7]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +717,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Silence) GetIncarnation() uint32 {
@@ -665,7 +753,7 @@ type Reseat struct {
 
 func (x *Reseat) Reset() {
 	*x = Reseat{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +765,7 @@ func (x *Reseat) String() string {
 func (*Reseat) ProtoMessage() {}
 
 func (x *Reseat) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[8]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +778,7 @@ func (x *Reseat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reseat.ProtoReflect.Descriptor instead.
 func (*Reseat) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reseat) GetEpoch() uint32 {
@@ -722,7 +810,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +822,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[9]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +835,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 type Checkpoint struct {
@@ -764,7 +852,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +864,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[10]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +877,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Checkpoint) GetHeader() *Header {
@@ -833,6 +921,14 @@ type Header struct {
 	Retentions *Retentions            `protobuf:"bytes,51,opt,name=retentions,proto3" json:"retentions,omitempty"`
 	// A bit for each replica whose flags no longer count towards the retentions.
 	FlagsHeard uint64 `protobuf:"varint,52,opt,name=flags_heard,json=flagsHeard,proto3" json:"flags_heard,omitempty"`
+	Secret     []byte `protobuf:"bytes,53,opt,name=secret,proto3" json:"secret,omitempty"`
+	// How many entries have been applied, and the latest processes to have begun proposing them.
+	Entries      uint64        `protobuf:"varint,54,opt,name=entries,proto3" json:"entries,omitempty"`
+	FirstEntries []*FirstEntry `protobuf:"bytes,55,rep,name=first_entries,json=firstEntries,proto3" json:"first_entries,omitempty"`
+	// The present life has lost entries. Nothing counts until an operator accepts that.
+	RolledBack bool `protobuf:"varint,56,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	// The life that the present one followed in this log.
+	FollowedLife uint64 `protobuf:"fixed64,57,opt,name=followed_life,json=followedLife,proto3" json:"followed_life,omitempty"`
 	// The cell's first life, which is in its segments' names.
 	Folder uint64 `protobuf:"fixed64,1,opt,name=folder,proto3" json:"folder,omitempty"`
 	// The present life is in the panel. It began in this generation of the log, and with this incarnation.
@@ -874,7 +970,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +982,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[11]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +995,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Header) GetCellId() string {
@@ -919,6 +1015,41 @@ func (x *Header) GetRetentions() *Retentions {
 func (x *Header) GetFlagsHeard() uint64 {
 	if x != nil {
 		return x.FlagsHeard
+	}
+	return 0
+}
+
+func (x *Header) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
+func (x *Header) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *Header) GetFirstEntries() []*FirstEntry {
+	if x != nil {
+		return x.FirstEntries
+	}
+	return nil
+}
+
+func (x *Header) GetRolledBack() bool {
+	if x != nil {
+		return x.RolledBack
+	}
+	return false
+}
+
+func (x *Header) GetFollowedLife() uint64 {
+	if x != nil {
+		return x.FollowedLife
 	}
 	return 0
 }
@@ -1091,6 +1222,59 @@ func (x *Header) GetMarks() []*Mark {
 	return nil
 }
 
+// FirstEntry is the number of the first entry that one run of a replica's process proposed.
+type FirstEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	Entry         uint64                 `protobuf:"varint,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FirstEntry) Reset() {
+	*x = FirstEntry{}
+	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FirstEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FirstEntry) ProtoMessage() {}
+
+func (x *FirstEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FirstEntry.ProtoReflect.Descriptor instead.
+func (*FirstEntry) Descriptor() ([]byte, []int) {
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FirstEntry) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *FirstEntry) GetEntry() uint64 {
+	if x != nil {
+		return x.Entry
+	}
+	return 0
+}
+
 // Mark dates the feed and the segments: there was this much of them then.
 type Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1103,7 +1287,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1299,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[12]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1312,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Mark) GetAtMs() int64 {
@@ -1164,7 +1348,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1360,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1373,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Cancel) GetRequest() *v1.CancelRunRequest {
@@ -1223,7 +1407,7 @@ type StoredSegment struct {
 
 func (x *StoredSegment) Reset() {
 	*x = StoredSegment{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1419,7 @@ func (x *StoredSegment) String() string {
 func (*StoredSegment) ProtoMessage() {}
 
 func (x *StoredSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1432,7 @@ func (x *StoredSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSegment.ProtoReflect.Descriptor instead.
 func (*StoredSegment) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoredSegment) GetName() *v1.Segment {
@@ -1291,7 +1475,7 @@ type Incarnation struct {
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1487,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1500,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Incarnation) GetWorker() *v1.WorkerInfo {
@@ -1406,7 +1590,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1602,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1615,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Arrival) GetNumber() uint64 {
@@ -1457,7 +1641,7 @@ type Labels struct {
 
 func (x *Labels) Reset() {
 	*x = Labels{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1653,7 @@ func (x *Labels) String() string {
 func (*Labels) ProtoMessage() {}
 
 func (x *Labels) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1666,7 @@ func (x *Labels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Labels.ProtoReflect.Descriptor instead.
 func (*Labels) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Labels) GetLabels() map[string]string {
@@ -1505,7 +1689,7 @@ type IncarnationCheckpoint struct {
 
 func (x *IncarnationCheckpoint) Reset() {
 	*x = IncarnationCheckpoint{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1701,7 @@ func (x *IncarnationCheckpoint) String() string {
 func (*IncarnationCheckpoint) ProtoMessage() {}
 
 func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1714,7 @@ func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationCheckpoint.ProtoReflect.Descriptor instead.
 func (*IncarnationCheckpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *IncarnationCheckpoint) GetIncarnation() *Incarnation {
@@ -1572,7 +1756,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1768,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1781,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Adoption) GetSeq() uint64 {
@@ -1629,7 +1813,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1825,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1838,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Run) GetNumber() uint32 {
@@ -1696,14 +1880,17 @@ var File_ledger_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16ledger/v1/ledger.proto\x12\x12swarmbox.ledger.v1\x1a\x10api/v1/api.proto\x1a\x12node/v1/node.proto\"\x83\x01\n" +
+	"\x16ledger/v1/ledger.proto\x12\x12swarmbox.ledger.v1\x1a\x10api/v1/api.proto\x1a\x12node/v1/node.proto\"\x97\x01\n" +
 	"\x05Batch\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\x12&\n" +
-	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\"\x91\a\n" +
+	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\x12\x12\n" +
+	"\x04boot\x182 \x01(\x06R\x04boot\"\x83\b\n" +
 	"\aCommand\x128\n" +
 	"\bfounding\x182 \x01(\v2\x1c.swarmbox.ledger.v1.FoundingR\bfounding\x122\n" +
-	"\x06retain\x183 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12\x14\n" +
+	"\x06retain\x183 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12#\n" +
+	"\rcheck_receipt\x184 \x01(\fR\fcheckReceipt\x12K\n" +
+	"\x0faccept_rollback\x185 \x01(\v2\".swarmbox.ledger.v1.AcceptRollbackR\x0eacceptRollback\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\x06R\x05found\x12\x1e\n" +
 	"\n" +
 	"generation\x18( \x01(\x04R\n" +
@@ -1723,7 +1910,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06expire\x18\f \x01(\v2\x1a.swarmbox.ledger.v1.ExpireR\x06expire\x12/\n" +
 	"\x04file\x18\x14 \x01(\v2\x1b.swarmbox.node.v1.IndexFileR\x04file\x120\n" +
 	"\x06damage\x18\x15 \x01(\v2\x18.swarmbox.node.v1.DamageR\x06damage\x125\n" +
-	"\asilence\x18F \x01(\v2\x1b.swarmbox.ledger.v1.SilenceR\asilence\"\xa5\x01\n" +
+	"\asilence\x18F \x01(\v2\x1b.swarmbox.ledger.v1.SilenceR\asilence\"\xbd\x01\n" +
 	"\bFounding\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\tR\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x1e\n" +
@@ -1731,7 +1918,11 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
 	"\arebuilt\x18\x04 \x01(\bR\arebuilt\x122\n" +
-	"\x06retain\x18\x05 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\"H\n" +
+	"\x06retain\x18\x05 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12\x16\n" +
+	"\x06secret\x18\x06 \x01(\fR\x06secret\"A\n" +
+	"\x0eAcceptRollback\x12\x12\n" +
+	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x1b\n" +
+	"\tnext_life\x18\x02 \x01(\x06R\bnextLife\"H\n" +
 	"\n" +
 	"Retentions\x12\x1d\n" +
 	"\n" +
@@ -1765,7 +1956,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
 	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xbc\b\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xf9\t\n" +
 	"\x06Header\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12>\n" +
 	"\n" +
@@ -1773,6 +1964,12 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"retentions\x12\x1f\n" +
 	"\vflags_heard\x184 \x01(\x04R\n" +
 	"flagsHeard\x12\x16\n" +
+	"\x06secret\x185 \x01(\fR\x06secret\x12\x18\n" +
+	"\aentries\x186 \x01(\x04R\aentries\x12C\n" +
+	"\rfirst_entries\x187 \x03(\v2\x1e.swarmbox.ledger.v1.FirstEntryR\ffirstEntries\x12\x1f\n" +
+	"\vrolled_back\x188 \x01(\bR\n" +
+	"rolledBack\x12#\n" +
+	"\rfollowed_life\x189 \x01(\x06R\ffollowedLife\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x06R\x06folder\x12\x1e\n" +
 	"\n" +
 	"generation\x18( \x01(\x04R\n" +
@@ -1801,7 +1998,11 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\ffeed_expired\x18\x10 \x01(\x04R\vfeedExpired\x12<\n" +
 	"\vindex_files\x18\x15 \x03(\v2\x1b.swarmbox.node.v1.IndexFileR\n" +
 	"indexFiles\x12.\n" +
-	"\x05marks\x18\x16 \x03(\v2\x18.swarmbox.ledger.v1.MarkR\x05marks\"T\n" +
+	"\x05marks\x18\x16 \x03(\v2\x18.swarmbox.ledger.v1.MarkR\x05marks\"6\n" +
+	"\n" +
+	"FirstEntry\x12\x12\n" +
+	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
+	"\x05entry\x18\x02 \x01(\x04R\x05entry\"T\n" +
 	"\x04Mark\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x1b\n" +
 	"\tfeed_head\x18\x02 \x01(\x04R\bfeedHead\x12\x1a\n" +
@@ -1864,95 +2065,99 @@ func file_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_v1_ledger_proto_rawDescData
 }
 
-var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*Batch)(nil),                 // 0: swarmbox.ledger.v1.Batch
 	(*Command)(nil),               // 1: swarmbox.ledger.v1.Command
 	(*Founding)(nil),              // 2: swarmbox.ledger.v1.Founding
-	(*Retentions)(nil),            // 3: swarmbox.ledger.v1.Retentions
-	(*Retain)(nil),                // 4: swarmbox.ledger.v1.Retain
-	(*Publish)(nil),               // 5: swarmbox.ledger.v1.Publish
-	(*Verdict)(nil),               // 6: swarmbox.ledger.v1.Verdict
-	(*Silence)(nil),               // 7: swarmbox.ledger.v1.Silence
-	(*Reseat)(nil),                // 8: swarmbox.ledger.v1.Reseat
-	(*Expire)(nil),                // 9: swarmbox.ledger.v1.Expire
-	(*Checkpoint)(nil),            // 10: swarmbox.ledger.v1.Checkpoint
-	(*Header)(nil),                // 11: swarmbox.ledger.v1.Header
-	(*Mark)(nil),                  // 12: swarmbox.ledger.v1.Mark
-	(*Cancel)(nil),                // 13: swarmbox.ledger.v1.Cancel
-	(*StoredSegment)(nil),         // 14: swarmbox.ledger.v1.StoredSegment
-	(*Incarnation)(nil),           // 15: swarmbox.ledger.v1.Incarnation
-	(*Arrival)(nil),               // 16: swarmbox.ledger.v1.Arrival
-	(*Labels)(nil),                // 17: swarmbox.ledger.v1.Labels
-	(*IncarnationCheckpoint)(nil), // 18: swarmbox.ledger.v1.IncarnationCheckpoint
-	(*Adoption)(nil),              // 19: swarmbox.ledger.v1.Adoption
-	(*Run)(nil),                   // 20: swarmbox.ledger.v1.Run
-	nil,                           // 21: swarmbox.ledger.v1.Labels.LabelsEntry
-	nil,                           // 22: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	(*v1.JoinRequest)(nil),        // 23: swarmbox.node.v1.JoinRequest
-	(*v1.DecideRequest)(nil),      // 24: swarmbox.node.v1.DecideRequest
-	(*v1.AdoptRequest)(nil),       // 25: swarmbox.node.v1.AdoptRequest
-	(*v1.CommitRequest)(nil),      // 26: swarmbox.node.v1.CommitRequest
-	(*v1.CancelRunRequest)(nil),   // 27: swarmbox.node.v1.CancelRunRequest
-	(*v1.Binding)(nil),            // 28: swarmbox.node.v1.Binding
-	(*v1.IndexFile)(nil),          // 29: swarmbox.node.v1.IndexFile
-	(*v1.Damage)(nil),             // 30: swarmbox.node.v1.Damage
-	(*v1.PublishRequest)(nil),     // 31: swarmbox.node.v1.PublishRequest
-	(*v1.Seat)(nil),               // 32: swarmbox.node.v1.Seat
-	(*v11.Counts)(nil),            // 33: swarmbox.v1.Counts
-	(*v1.Panel)(nil),              // 34: swarmbox.node.v1.Panel
-	(*v1.Segment)(nil),            // 35: swarmbox.node.v1.Segment
-	(*v1.WorkerInfo)(nil),         // 36: swarmbox.node.v1.WorkerInfo
+	(*AcceptRollback)(nil),        // 3: swarmbox.ledger.v1.AcceptRollback
+	(*Retentions)(nil),            // 4: swarmbox.ledger.v1.Retentions
+	(*Retain)(nil),                // 5: swarmbox.ledger.v1.Retain
+	(*Publish)(nil),               // 6: swarmbox.ledger.v1.Publish
+	(*Verdict)(nil),               // 7: swarmbox.ledger.v1.Verdict
+	(*Silence)(nil),               // 8: swarmbox.ledger.v1.Silence
+	(*Reseat)(nil),                // 9: swarmbox.ledger.v1.Reseat
+	(*Expire)(nil),                // 10: swarmbox.ledger.v1.Expire
+	(*Checkpoint)(nil),            // 11: swarmbox.ledger.v1.Checkpoint
+	(*Header)(nil),                // 12: swarmbox.ledger.v1.Header
+	(*FirstEntry)(nil),            // 13: swarmbox.ledger.v1.FirstEntry
+	(*Mark)(nil),                  // 14: swarmbox.ledger.v1.Mark
+	(*Cancel)(nil),                // 15: swarmbox.ledger.v1.Cancel
+	(*StoredSegment)(nil),         // 16: swarmbox.ledger.v1.StoredSegment
+	(*Incarnation)(nil),           // 17: swarmbox.ledger.v1.Incarnation
+	(*Arrival)(nil),               // 18: swarmbox.ledger.v1.Arrival
+	(*Labels)(nil),                // 19: swarmbox.ledger.v1.Labels
+	(*IncarnationCheckpoint)(nil), // 20: swarmbox.ledger.v1.IncarnationCheckpoint
+	(*Adoption)(nil),              // 21: swarmbox.ledger.v1.Adoption
+	(*Run)(nil),                   // 22: swarmbox.ledger.v1.Run
+	nil,                           // 23: swarmbox.ledger.v1.Labels.LabelsEntry
+	nil,                           // 24: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	(*v1.JoinRequest)(nil),        // 25: swarmbox.node.v1.JoinRequest
+	(*v1.DecideRequest)(nil),      // 26: swarmbox.node.v1.DecideRequest
+	(*v1.AdoptRequest)(nil),       // 27: swarmbox.node.v1.AdoptRequest
+	(*v1.CommitRequest)(nil),      // 28: swarmbox.node.v1.CommitRequest
+	(*v1.CancelRunRequest)(nil),   // 29: swarmbox.node.v1.CancelRunRequest
+	(*v1.Binding)(nil),            // 30: swarmbox.node.v1.Binding
+	(*v1.IndexFile)(nil),          // 31: swarmbox.node.v1.IndexFile
+	(*v1.Damage)(nil),             // 32: swarmbox.node.v1.Damage
+	(*v1.PublishRequest)(nil),     // 33: swarmbox.node.v1.PublishRequest
+	(*v1.Seat)(nil),               // 34: swarmbox.node.v1.Seat
+	(*v11.Counts)(nil),            // 35: swarmbox.v1.Counts
+	(*v1.Panel)(nil),              // 36: swarmbox.node.v1.Panel
+	(*v1.Segment)(nil),            // 37: swarmbox.node.v1.Segment
+	(*v1.WorkerInfo)(nil),         // 38: swarmbox.node.v1.WorkerInfo
 }
 var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: swarmbox.ledger.v1.Batch.commands:type_name -> swarmbox.ledger.v1.Command
 	2,  // 1: swarmbox.ledger.v1.Command.founding:type_name -> swarmbox.ledger.v1.Founding
-	4,  // 2: swarmbox.ledger.v1.Command.retain:type_name -> swarmbox.ledger.v1.Retain
-	23, // 3: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
-	5,  // 4: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
-	6,  // 5: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
-	8,  // 6: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
-	24, // 7: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
-	25, // 8: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
-	26, // 9: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
-	27, // 10: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
-	28, // 11: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
-	9,  // 12: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
-	29, // 13: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
-	30, // 14: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
-	7,  // 15: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
-	4,  // 16: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
-	3,  // 17: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
-	3,  // 18: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
-	31, // 19: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
-	32, // 20: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
-	11, // 21: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
-	18, // 22: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
-	20, // 23: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
-	28, // 24: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
-	3,  // 25: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
-	33, // 26: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
-	34, // 27: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
-	13, // 28: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
-	14, // 29: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
-	29, // 30: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
-	12, // 31: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
-	27, // 32: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
-	35, // 33: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
-	36, // 34: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	31, // 35: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
-	16, // 36: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
-	21, // 37: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	15, // 38: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	22, // 39: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	19, // 40: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
-	33, // 41: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	17, // 42: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry.value:type_name -> swarmbox.ledger.v1.Labels
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	5,  // 2: swarmbox.ledger.v1.Command.retain:type_name -> swarmbox.ledger.v1.Retain
+	3,  // 3: swarmbox.ledger.v1.Command.accept_rollback:type_name -> swarmbox.ledger.v1.AcceptRollback
+	25, // 4: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
+	6,  // 5: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
+	7,  // 6: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
+	9,  // 7: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
+	26, // 8: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
+	27, // 9: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
+	28, // 10: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
+	29, // 11: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
+	30, // 12: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
+	10, // 13: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
+	31, // 14: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
+	32, // 15: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
+	8,  // 16: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
+	5,  // 17: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
+	4,  // 18: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
+	4,  // 19: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
+	33, // 20: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
+	34, // 21: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
+	12, // 22: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
+	20, // 23: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
+	22, // 24: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
+	30, // 25: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
+	4,  // 26: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
+	13, // 27: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
+	35, // 28: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
+	36, // 29: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
+	15, // 30: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
+	16, // 31: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
+	31, // 32: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
+	14, // 33: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
+	29, // 34: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
+	37, // 35: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
+	38, // 36: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	33, // 37: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
+	18, // 38: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
+	23, // 39: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	17, // 40: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	24, // 41: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	21, // 42: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	35, // 43: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	19, // 44: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry.value:type_name -> swarmbox.ledger.v1.Labels
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }
@@ -1966,7 +2171,7 @@ func file_ledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_v1_ledger_proto_rawDesc), len(file_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

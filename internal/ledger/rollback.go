@@ -1,0 +1,47 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/swarmbox/swarmbox/internal/ledger/raftlog"
+	"github.com/swarmbox/swarmbox/internal/ledger/state"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+)
+
+var errRolledBack = sandbox.Unavailable("this cell's ledger has been rolled back, as by a backup: stop all its replicas and bring their latest disks back, " +
+	"or rename loss-found to accept-loss in a replica's directory")
+
+// exchangeReceipt returns a new receipt for a worker whose call has been applied, unless its last one shows a rollback.
+// Only the log decides that, so a replica that is merely behind stops nothing.
+func (l *ledger) exchangeReceipt(ctx context.Context, last []byte) ([]byte, error) {
+	if peek(l, func(s *state.State) bool { return s.Lacks(last) }) {
+		if err := l.leases.Do(ctx, &ledgerv1.Command{CheckReceipt: last}); err != nil {
+			return nil, err
+		}
+	}
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if l.state.RolledBack() {
+		return nil, errRolledBack
+	}
+	return l.state.Receipt(), nil
+}
+
+// rollbackChores begins a new life after a rollback, once an operator has accepted it.
+func (l *ledger) rollbackChores() []*ledgerv1.Command {
+	var loss raftlog.Loss
+	life := peek(l, (*state.State).Life)
+	if peek(l, (*state.State).RolledBack) {
+		loss = raftlog.Loss{
+			Name: fmt.Sprintf("rollback-of-%016x", life),
+			Cost: "A worker has shown that this ledger once had entries which its disks now lack, as after a restore from a backup. " +
+				"To go on from these disks is to begin a new life: those entries are given up, the cell's live sandboxes are lost, and its cursors end",
+		}
+	}
+	if !l.log.AskConsent(loss) {
+		return nil
+	}
+	return []*ledgerv1.Command{{AcceptRollback: &ledgerv1.AcceptRollback{Life: life, NextLife: l.env.Uint64() | 1}}}
+}

@@ -1,0 +1,81 @@
+package state
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"slices"
+
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+)
+
+// A ledger whose disks have all been restored from a backup cannot tell that by itself. So it gives its workers receipts, which
+// they keep on their disks and show again. A receipt names an entry of the log by its number, and by the last process to have
+// begun proposing entries by then. A log can go back only if all its replicas restart, and then its next entry is from a new
+// process. So a log that was rolled back never matches a later receipt again, however long it has run since.
+
+const (
+	// A receipt is a life, the one that it followed, an entry's number and a boot, and then their signature.
+	// Without that, one worker could stop its cell.
+	receiptBodyBytes, signatureBytes = 4 * 8, 16
+	// maxFirstEntries bounds the header. A receipt from before the oldest that is kept proves nothing.
+	maxFirstEntries = 256
+)
+
+func (s *State) countEntry(boot uint64) {
+	h := s.head
+	h.Entries++
+	for _, first := range slices.Backward(h.FirstEntries) {
+		if first.GetBoot() == boot {
+			return
+		}
+	}
+	h.FirstEntries = append(h.FirstEntries, &ledgerv1.FirstEntry{Boot: boot, Entry: h.Entries})
+	h.FirstEntries = h.FirstEntries[max(0, len(h.FirstEntries)-maxFirstEntries):]
+}
+
+// latestBootAt returns the last process to have begun proposing by an entry, or false if that is no longer known.
+func (s *State) latestBootAt(entry uint64) (uint64, bool) {
+	for _, first := range slices.Backward(s.head.FirstEntries) {
+		if first.GetEntry() <= entry {
+			return first.GetBoot(), true
+		}
+	}
+	return 0, false
+}
+
+func (s *State) signature(body []byte) []byte {
+	mac := hmac.New(sha256.New, s.head.Secret)
+	mac.Write(body)
+	return mac.Sum(nil)[:signatureBytes]
+}
+
+// Receipt vouches for all that has been applied.
+func (s *State) Receipt() []byte {
+	boot, _ := s.latestBootAt(s.head.Entries)
+	var body []byte
+	for _, n := range [...]uint64{s.Life(), s.head.FollowedLife, s.head.Entries, boot} {
+		body = le.AppendUint64(body, n)
+	}
+	return append(body, s.signature(body)...)
+}
+
+// Lacks reports whether a receipt vouches for an entry that has not been applied, in the present life or one that followed it.
+// On a replica that is behind, that may be yet to come.
+func (s *State) Lacks(receipt []byte) bool {
+	if len(receipt) != receiptBodyBytes+signatureBytes {
+		return false
+	}
+	life, followed, entry := le.Uint64(receipt), le.Uint64(receipt[8:]), le.Uint64(receipt[16:])
+	boot, known := s.latestBootAt(entry)
+	lacks := followed == s.Life() || life == s.Life() && (entry > s.head.Entries || known && boot != le.Uint64(receipt[24:]))
+	return lacks && hmac.Equal(receipt[receiptBodyBytes:], s.signature(receipt[:receiptBodyBytes]))
+}
+
+// RolledBack reports whether the cell has stopped, until an operator accepts that its log has lost entries.
+func (s *State) RolledBack() bool { return s.head.RolledBack }
+
+func (s *State) acceptRollback(a *ledgerv1.AcceptRollback) {
+	if s.RolledBack() && a.Life == s.Life() && a.NextLife != 0 {
+		s.beginLife(a.NextLife, s.Generation())
+	}
+}
