@@ -73,6 +73,7 @@ func startFullCell(b *testing.B) *fullCell {
 		require.NoError(b, process.Start())
 		b.Cleanup(func() { _, _, _ = process.Process.Kill(), process.Wait(), log.Close() })
 	}
+	c.found(b)
 	var filled sync.WaitGroup
 	filled.Add(fullWorkers)
 	for i := range fullWorkers {
@@ -80,6 +81,21 @@ func startFullCell(b *testing.B) *fullCell {
 	}
 	filled.Wait()
 	return c
+}
+
+// found gives the cell an ID, as a collector does.
+func (c *fullCell) found(b *testing.B) {
+	cells := ledgerclient.New(rpc.Network{}, c.ledgers)
+	defer cells.Close()
+	req := &nodev1.AnnounceRequest{}
+	for range ctxtime.Ticks(b.Context(), choresEvery) {
+		resp, err := ledgerclient.Call(b.Context(), cells[0], nodev1.LedgerClient.Announce, req)
+		require.NoError(b, err)
+		if resp.CellId != "" {
+			return
+		}
+		req = &nodev1.AnnounceRequest{StoredCellIds: []string{nodev1.NewCellID(resp.Founding, 1)}}
+	}
 }
 
 func (c *fullCell) work(ctx context.Context, name string, filled func()) {

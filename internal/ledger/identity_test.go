@@ -1,0 +1,206 @@
+package ledger
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/swarmbox/swarmbox/internal/ledger/raftlog"
+	"github.com/swarmbox/swarmbox/internal/ledger/state"
+	"github.com/swarmbox/swarmbox/internal/topology"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const testFounding = 0xf0
+
+var newID, earlierID = nodev1.NewCellID(testFounding, 1), nodev1.NewCellID(testFounding-1, 1)
+
+// A loneLog is a group of one replica that commits at once, with an operator who consents when told to.
+type loneLog struct {
+	Log
+	machine raftlog.Machine
+
+	mu              sync.Mutex
+	asked, accepted string
+}
+
+func (*loneLog) Generation() uint64            { return 1 }
+func (*loneLog) Founding() uint64              { return testFounding }
+func (*loneLog) Leader() (int, bool)           { return 0, true }
+func (*loneLog) Ready() error                  { return nil }
+func (*loneLog) Barrier(context.Context) error { return nil }
+
+func (l *loneLog) Append(_ context.Context, entry []byte) error {
+	l.machine.Apply(entry)
+	return nil
+}
+
+func (l *loneLog) AskConsent(loss raftlog.Loss) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.asked = loss.Name
+	return l.asked != "" && l.asked == l.accepted
+}
+
+// A loneLedger needs synctest's time.
+type loneLedger struct {
+	*ledger
+	*loneLog
+	t *testing.T
+}
+
+func startLoneLedger(t *testing.T, cfg Config, checkpoint []byte) loneLedger {
+	log := &loneLog{}
+	cfg.Logger, cfg.Ledgers = slog.New(slog.DiscardHandler), topology.Ledgers{{"a:1"}}
+	l := newLedger(t.Context(), cfg, func(m raftlog.Machine) Log {
+		log.machine = m
+		return log
+	})
+	if checkpoint != nil {
+		require.NoError(t, l.Restore(checkpoint))
+	}
+	go l.doChores(t.Context())
+	go l.checkRetentions(t.Context())
+	return loneLedger{l, log, t}
+}
+
+func (l loneLedger) offer(collector string, ids ...string) {
+	_, err := l.Announce(l.t.Context(), &nodev1.AnnounceRequest{Address: collector, StoredCellIds: ids})
+	require.NoError(l.t, err)
+}
+
+// consent accepts the loss that the replica has found.
+func (l loneLedger) consent() {
+	l.loneLog.mu.Lock()
+	l.accepted = l.asked
+	l.loneLog.mu.Unlock()
+	time.Sleep(time.Second)
+}
+
+func (l loneLedger) call(method string, request any, handler grpc.UnaryHandler) (any, error) {
+	return l.admit(nil)(l.t.Context(), request, &grpc.UnaryServerInfo{FullMethod: method}, handler)
+}
+
+func (l loneLedger) join(req *nodev1.JoinRequest) (*nodev1.JoinResponse, error) {
+	req.Worker = &nodev1.WorkerInfo{Name: "w", Address: "w"}
+	resp, err := l.call(nodev1.Ledger_Join_FullMethodName, req, func(ctx context.Context, _ any) (any, error) { return l.Join(ctx, req) })
+	joined, _ := resp.(*nodev1.JoinResponse)
+	return joined, err
+}
+
+// requireServes waits for the replica's chores, and then tries a read. If why is not empty, that must be refused for this reason.
+func (l loneLedger) requireServes(why string) {
+	l.t.Helper()
+	time.Sleep(time.Second)
+	_, err := l.call(nodev1.Ledger_Feed_FullMethodName, nil, func(context.Context, any) (any, error) { return nil, nil })
+	if why == "" {
+		require.NoError(l.t, err)
+		require.NoError(l.t, l.ready())
+		return
+	}
+	require.ErrorContains(l.t, err, why)
+	require.True(l.t, apiv1.ErrorOf(err).Retryable)
+	require.ErrorContains(l.t, l.ready(), why)
+}
+
+func TestAnEmptyLedgerServesOnceTheStoreShowsAFirstStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startLoneLedger(t, Config{}, nil)
+		l.requireServes("waits for a collector")
+		l.offer("c", newID)
+		l.requireServes("")
+	})
+}
+
+func TestAnEmptyLedgerWhoseStoreHasACellNeedsConsent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startLoneLedger(t, Config{}, nil)
+		l.offer("c", earlierID)
+		l.offer("one whose mount is missing", newID)
+		l.requireServes("belongs to the cell " + earlierID)
+		_, err := l.join(&nodev1.JoinRequest{})
+		require.Error(t, err)
+
+		l.consent()
+		joined, err := l.join(&nodev1.JoinRequest{CellId: earlierID})
+		require.NoError(t, err)
+		require.Equal(t, earlierID, joined.CellId)
+		l.requireServes("")
+	})
+}
+
+func TestAStoreWithTwoCellIDsWaitsForAWorkerToNameOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startLoneLedger(t, Config{}, nil)
+		l.offer("c", nodev1.NewCellID(1, 1), earlierID)
+		l.requireServes("has the cell IDs")
+		_, _ = l.join(&nodev1.JoinRequest{CellId: earlierID})
+		l.requireServes("belongs to the cell " + earlierID)
+	})
+}
+
+func TestANewCellThatHearsOnlyAnotherCellsWorkerDoesNotServe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startLoneLedger(t, Config{}, nil)
+		l.offer("c", newID)
+		l.requireServes("")
+		_, err := l.join(&nodev1.JoinRequest{CellId: earlierID})
+		require.ErrorContains(t, err, earlierID)
+		require.ErrorContains(t, err, newID)
+		l.requireServes("may both be missing")
+
+		_, err = l.join(&nodev1.JoinRequest{})
+		require.NoError(t, err)
+		l.requireServes("")
+	})
+}
+
+func TestARestoredLedgerStopsForAWorkersReceiptUntilAnOperatorConsents(t *testing.T) {
+	for name, show := range map[string]func(loneLedger, *nodev1.JoinResponse) error{
+		"in a join": func(l loneLedger, joined *nodev1.JoinResponse) error {
+			_, err := l.join(&nodev1.JoinRequest{Nonce: 1, Receipt: joined.Receipt})
+			return err
+		},
+		"in a publish": func(l loneLedger, joined *nodev1.JoinResponse) error {
+			_, err := l.Publish(l.t.Context(), &nodev1.PublishRequest{Incarnation: joined.Incarnation, Name: "w", Number: 1, Receipt: joined.Receipt})
+			return err
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			old := startLoneLedger(t, Config{}, nil)
+			old.offer("c", newID)
+			old.requireServes("")
+			backup := old.Snapshot()
+			joined, err := old.join(&nodev1.JoinRequest{})
+			require.NoError(t, err)
+			require.NoError(t, show(startLoneLedger(t, Config{}, old.Snapshot()), joined), "%s, after a mere restart", name)
+
+			l := startLoneLedger(t, Config{}, backup)
+			require.Error(t, show(l, joined), name)
+			l.requireServes("rolled back")
+			l.consent()
+			require.NotEqual(t, joined.Panel.Life, peek(l.ledger, (*state.State).Life))
+			require.NoError(t, show(l, joined), name)
+		})
+	}
+}
+
+func TestOnlyAReplicaThatNamesTheRetentionChangesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old := startLoneLedger(t, Config{Retention: time.Hour}, nil)
+		old.offer("c", newID)
+		old.requireServes("")
+		for replaced, want := range map[time.Duration]time.Duration{0: time.Hour, 2 * time.Hour: time.Hour, time.Hour: time.Minute} {
+			l := startLoneLedger(t, Config{Retention: time.Minute, ReplacedRetention: replaced}, old.Snapshot())
+			time.Sleep(2 * checkRetentionsEvery)
+			require.Equal(t, want, peek(l.ledger, (*state.State).Retention))
+		}
+	})
+}
