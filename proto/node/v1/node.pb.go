@@ -1481,8 +1481,14 @@ type JoinRequest struct {
 	Worker *WorkerInfo            `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	// Makes a repeated request return the same incarnation.
 	Nonce uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// An earlier incarnation whose sandboxes the worker knows to be dead.
-	Previous      uint32 `protobuf:"varint,5,opt,name=previous,proto3" json:"previous,omitempty"`
+	// The last incarnation that the worker's directory names. Its sandboxes are dead, unless previous_may_live is set.
+	Previous uint32 `protobuf:"varint,5,opt,name=previous,proto3" json:"previous,omitempty"`
+	// The directory may be a copy, whose original is still in use.
+	PreviousMayLive bool `protobuf:"varint,51,opt,name=previous_may_live,json=previousMayLive,proto3" json:"previous_may_live,omitempty"`
+	// The cell ID that the worker's directory names, if it has ever joined. Any other cell refuses it.
+	CellId string `protobuf:"bytes,50,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	// The latest that the worker has had, in any incarnation.
+	Receipt       []byte `protobuf:"bytes,52,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1538,9 +1544,33 @@ func (x *JoinRequest) GetPrevious() uint32 {
 	return 0
 }
 
+func (x *JoinRequest) GetPreviousMayLive() bool {
+	if x != nil {
+		return x.PreviousMayLive
+	}
+	return false
+}
+
+func (x *JoinRequest) GetCellId() string {
+	if x != nil {
+		return x.CellId
+	}
+	return ""
+}
+
+func (x *JoinRequest) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
 type JoinResponse struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation uint32                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	CellId string                 `protobuf:"bytes,50,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	// Says how far the ledger's log has got, and is signed. A ledger that is shown one that its log lacks has been rolled back.
+	Receipt     []byte `protobuf:"bytes,51,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Incarnation uint32 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The number of run cancellations so far, none of which concern the new incarnation.
 	Cancels uint64 `protobuf:"varint,2,opt,name=cancels,proto3" json:"cancels,omitempty"`
 	// It names the life that the incarnation belongs to.
@@ -1579,6 +1609,20 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
 	return file_node_v1_node_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *JoinResponse) GetCellId() string {
+	if x != nil {
+		return x.CellId
+	}
+	return ""
+}
+
+func (x *JoinResponse) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
 }
 
 func (x *JoinResponse) GetIncarnation() uint32 {
@@ -1720,8 +1764,10 @@ func (x *Change) GetResultLost() bool {
 }
 
 type PublishRequest struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation uint32                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest that the worker has had; see JoinResponse. It is not logged.
+	Receipt     []byte `protobuf:"bytes,50,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Incarnation uint32 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The worker's name, which its certificate must bear out.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Counts up from 1. Publishes may overlap, so each has all the changes that are yet to be acknowledged.
@@ -1788,6 +1834,13 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
 	return file_node_v1_node_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *PublishRequest) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
 }
 
 func (x *PublishRequest) GetIncarnation() uint32 {
@@ -1931,7 +1984,8 @@ func (x *PublishRequest) GetWanted() []*v1.Resources {
 }
 
 type PublishResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Receipt []byte                 `protobuf:"bytes,50,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// The incarnation has ended. The worker must kill what it has, and join again.
 	Ended bool `protobuf:"varint,1,opt,name=ended,proto3" json:"ended,omitempty"`
 	// The publish that this answers.
@@ -1987,6 +2041,13 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
 	return file_node_v1_node_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *PublishResponse) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
 }
 
 func (x *PublishResponse) GetEnded() bool {
@@ -3206,7 +3267,7 @@ type Segment struct {
 	Nonce  uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// It holds an index file of the feed's index, and no results.
 	Index bool `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	// The folder that it is in; see AnnounceResponse.
+	// Part of its name; see AnnounceResponse.
 	Folder        uint64 `protobuf:"fixed64,4,opt,name=folder,proto3" json:"folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3597,8 +3658,10 @@ func (x *Damage) GetIds() []*ID {
 }
 
 type AnnounceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// While the ledger has no cell ID: those that the collector's store has for this cell.
+	StoredCellIds []string `protobuf:"bytes,50,rep,name=stored_cell_ids,json=storedCellIds,proto3" json:"stored_cell_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3640,15 +3703,24 @@ func (x *AnnounceRequest) GetAddress() string {
 	return ""
 }
 
+func (x *AnnounceRequest) GetStoredCellIds() []string {
+	if x != nil {
+		return x.StoredCellIds
+	}
+	return nil
+}
+
 type AnnounceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names the cell for ever, through every repair. While it is empty, only founding is set.
+	CellId string `protobuf:"bytes,50,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	// Names the ledger's set of disks.
+	Founding uint64 `protobuf:"fixed64,51,opt,name=founding,proto3" json:"founding,omitempty"`
 	// The ledger's clock: how long the cell has been up, whatever wall clocks do.
 	ClockMs int64 `protobuf:"varint,1,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
-	// Names the cell's folder in the store, so that clusters can share one. It is the cell's first life.
+	// Goes in the name of each new segment, so that this ledger can tell its own from an earlier one's.
 	Folder uint64 `protobuf:"fixed64,2,opt,name=folder,proto3" json:"folder,omitempty"`
 	Life   uint64 `protobuf:"fixed64,6,opt,name=life,proto3" json:"life,omitempty"`
-	// Segments have been committed, so a store without the cell's folder is not the cell's store.
-	HasSegments bool `protobuf:"varint,3,opt,name=has_segments,json=hasSegments,proto3" json:"has_segments,omitempty"`
 	// The entries of the feed after one position and through another are due to be filed in an index file.
 	FileAfter     uint64 `protobuf:"varint,4,opt,name=file_after,json=fileAfter,proto3" json:"file_after,omitempty"`
 	FileThrough   uint64 `protobuf:"varint,5,opt,name=file_through,json=fileThrough,proto3" json:"file_through,omitempty"`
@@ -3686,6 +3758,20 @@ func (*AnnounceResponse) Descriptor() ([]byte, []int) {
 	return file_node_v1_node_proto_rawDescGZIP(), []int{48}
 }
 
+func (x *AnnounceResponse) GetCellId() string {
+	if x != nil {
+		return x.CellId
+	}
+	return ""
+}
+
+func (x *AnnounceResponse) GetFounding() uint64 {
+	if x != nil {
+		return x.Founding
+	}
+	return 0
+}
+
 func (x *AnnounceResponse) GetClockMs() int64 {
 	if x != nil {
 		return x.ClockMs
@@ -3705,13 +3791,6 @@ func (x *AnnounceResponse) GetLife() uint64 {
 		return x.Life
 	}
 	return 0
-}
-
-func (x *AnnounceResponse) GetHasSegments() bool {
-	if x != nil {
-		return x.HasSegments
-	}
-	return false
 }
 
 func (x *AnnounceResponse) GetFileAfter() uint64 {
@@ -5214,12 +5293,17 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\vincarnation\x18\t \x01(\rR\vincarnation\x12\x10\n" +
 	"\x03pid\x18\n" +
 	" \x01(\rR\x03pid\x12\x16\n" +
-	"\x06images\x18\x1e \x01(\bR\x06images\"\x81\x01\n" +
+	"\x06images\x18\x1e \x01(\bR\x06images\"\xe0\x01\n" +
 	"\vJoinRequest\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12\x1a\n" +
-	"\bprevious\x18\x05 \x01(\rR\bpreviousJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x96\x01\n" +
-	"\fJoinResponse\x12 \n" +
+	"\bprevious\x18\x05 \x01(\rR\bprevious\x12*\n" +
+	"\x11previous_may_live\x183 \x01(\bR\x0fpreviousMayLive\x12\x17\n" +
+	"\acell_id\x182 \x01(\tR\x06cellId\x12\x18\n" +
+	"\areceipt\x184 \x01(\fR\areceiptJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xc9\x01\n" +
+	"\fJoinResponse\x12\x17\n" +
+	"\acell_id\x182 \x01(\tR\x06cellId\x12\x18\n" +
+	"\areceipt\x183 \x01(\fR\areceipt\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x18\n" +
 	"\acancels\x18\x02 \x01(\x04R\acancels\x12-\n" +
 	"\x05panel\x18\x03 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x1b\n" +
@@ -5237,8 +5321,9 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"resultLost\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x91\x05\n" +
-	"\x0ePublishRequest\x12 \n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xab\x05\n" +
+	"\x0ePublishRequest\x12\x18\n" +
+	"\areceipt\x182 \x01(\fR\areceipt\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x12\n" +
@@ -5260,8 +5345,9 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x11handed_over_epoch\x18\f \x01(\rR\x0fhandedOverEpoch\x12\x18\n" +
 	"\acancels\x18\x0e \x01(\x04R\acancels\x12!\n" +
 	"\fkilling_runs\x18\x16 \x03(\aR\vkillingRuns\x12.\n" +
-	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wantedJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\xa4\x03\n" +
-	"\x0fPublishResponse\x12\x14\n" +
+	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wantedJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\xbe\x03\n" +
+	"\x0fPublishResponse\x12\x18\n" +
+	"\areceipt\x182 \x01(\fR\areceipt\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x16\n" +
 	"\x06number\x18\f \x01(\x04R\x06number\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\bR\arenewed\x12\x17\n" +
@@ -5393,17 +5479,19 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x0eRecallResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x03(\fR\x04data\"0\n" +
 	"\x06Damage\x12&\n" +
-	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\"7\n" +
+	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\"_\n" +
 	"\x0fAnnounceRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddressJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xbe\x01\n" +
-	"\x10AnnounceResponse\x12\x19\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12&\n" +
+	"\x0fstored_cell_ids\x182 \x03(\tR\rstoredCellIdsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xd6\x01\n" +
+	"\x10AnnounceResponse\x12\x17\n" +
+	"\acell_id\x182 \x01(\tR\x06cellId\x12\x1a\n" +
+	"\bfounding\x183 \x01(\x06R\bfounding\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\x06R\x06folder\x12\x12\n" +
-	"\x04life\x18\x06 \x01(\x06R\x04life\x12!\n" +
-	"\fhas_segments\x18\x03 \x01(\bR\vhasSegments\x12\x1d\n" +
+	"\x04life\x18\x06 \x01(\x06R\x04life\x12\x1d\n" +
 	"\n" +
 	"file_after\x18\x04 \x01(\x04R\tfileAfter\x12!\n" +
-	"\ffile_through\x18\x05 \x01(\x04R\vfileThrough\"\xd9\x02\n" +
+	"\ffile_through\x18\x05 \x01(\x04R\vfileThroughJ\x04\b\x03\x10\x04\"\xd9\x02\n" +
 	"\rCommitRequest\x123\n" +
 	"\asegment\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\asegment\x12\x1c\n" +
 	"\tcollector\x18\x02 \x01(\tR\tcollector\x12?\n" +
