@@ -124,7 +124,7 @@ func (l *ledger) submit(ctx context.Context, command *ledgerv1.Command) error {
 	if size > maxCommandBytes {
 		return sandbox.BadRequest("a write to the ledger may have %d bytes, and this has %d", maxCommandBytes, size)
 	}
-	if !l.shares.take(wire.PeerOf(ctx), size) {
+	if !l.shares.take(wire.PeerOf(ctx), size+changeCost*len(command.Adopt.GetWinners())) {
 		return errOverShare
 	}
 	bytes := min(int64(size), maxUnappliedBytes)

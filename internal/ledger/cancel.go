@@ -121,8 +121,9 @@ func (l *ledger) watchKills(ctx context.Context) {
 		}
 		now := l.env.Now()
 		l.env.Sleep(ctx, checks.ReserveN(now, 1).DelayFrom(now))
-		if progress, err := inTurn(ctx, l, (*state.State).KillProgress); err == nil {
-			l.cancels.release(progress)
-		}
+		_, _ = inTurn(ctx, l, func(s *state.State) any { // it fails only when ctx ends
+			l.cancels.release(s.KillProgress())
+			return nil
+		})
 	}
 }

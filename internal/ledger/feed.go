@@ -59,6 +59,17 @@ func (l *ledger) File(ctx context.Context, req *nodev1.IndexFile) (*apiv1.Empty,
 	return &apiv1.Empty{}, l.submit(ctx, &ledgerv1.Command{File: req})
 }
 
+// NoteDamage writes nothing for results that are sound and already read so, since a reader reports whole pages.
 func (l *ledger) NoteDamage(ctx context.Context, req *nodev1.Damage) (*apiv1.Empty, error) {
+	if len(req.Ids) == 0 {
+		repaired := false
+		err := l.barrier(ctx)
+		if err == nil {
+			err = l.inTurns(ctx, req.Sound, func(s *state.State, ids []*nodev1.ID) { repaired = repaired || s.AnyDamaged(ids) })
+		}
+		if err != nil || !repaired {
+			return &apiv1.Empty{}, err
+		}
+	}
 	return &apiv1.Empty{}, l.submit(ctx, &ledgerv1.Command{Damage: req})
 }

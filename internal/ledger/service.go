@@ -29,7 +29,7 @@ func (l *ledger) Join(ctx context.Context, req *nodev1.JoinRequest) (*nodev1.Joi
 	if !l.shares.take(wire.PeerOf(ctx), joinCost) {
 		return nil, errOverShare
 	}
-	if err := l.leases.Do(ctx, &ledgerv1.Command{Join: req}); err != nil {
+	if err := l.leases.Do(ctx, &ledgerv1.Command{Join: req, Certificate: wire.PeerOf(ctx)}); err != nil {
 		return nil, err
 	}
 	receipt, err := l.exchangeReceipt(ctx, req.Receipt)
@@ -37,6 +37,9 @@ func (l *ledger) Join(ctx context.Context, req *nodev1.JoinRequest) (*nodev1.Joi
 		return nil, err
 	}
 	resp := peek(l, func(s *state.State) *nodev1.JoinResponse { return s.Joined(req) })
+	if resp == nil && peek(l, func(s *state.State) bool { return s.HasTooManyWorkers(wire.PeerOf(ctx)) }) {
+		return nil, sandbox.Unavailable("cell %d has as many workers with this certificate as it allows", l.cfg.Cell)
+	}
 	if resp == nil {
 		return nil, errStarting
 	}

@@ -139,7 +139,11 @@ func (s *Scheduler) GetResult(ctx context.Context, req *apiv1.WaitRequest) (*api
 	id, _ := sandbox.ParseID(req.Id) // it has a status
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return s.feed.Result(ctx, id.Cell, status.Result)
+	result, err := s.feed.Result(ctx, id.Cell, status.Result)
+	if err == nil && status.Sandbox.ResultLost {
+		s.feed.NoteSound(ctx, id.Cell, result)
+	}
+	return result, err
 }
 
 // owner returns a live sandbox's worker. The view usually knows it, from the ID alone.

@@ -7,7 +7,6 @@ package scheduler
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -91,7 +90,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for cell := range uint32(len(s.ledgers)) {
 		held := make(chan heldDigest, maxHeldDigests)
-		group.Go(func() error { defer close(held); return s.watch(ctx, cell, held) })
+		group.Go(func() error { defer close(held); s.watch(ctx, cell, held); return nil })
 		group.Go(func() error {
 			for d := range held {
 				ctxtime.Sleep(ctx, time.Until(d.due))
@@ -109,24 +108,22 @@ type heldDigest struct {
 	due    time.Time
 }
 
-// watch follows one cell's digests, moving to another replica whenever one fails or goes silent.
-func (s *Scheduler) watch(ctx context.Context, cell uint32, held chan<- heldDigest) error {
+// watch follows one cell's digests, moving to another replica whenever one fails or goes silent. No error
+// ends it, since the scheduler serves the other cells too.
+func (s *Scheduler) watch(ctx context.Context, cell uint32, held chan<- heldDigest) {
 	// Nothing else would tell an operator of a wrong address or certificate.
 	seldom := rate.Sometimes{Interval: time.Minute}
 	for {
 		s.findReplica(ctx, cell)
 		for _, replica := range s.ledgers[cell].ByPreference() {
 			err := apiv1.ErrorOf(s.watchReplica(ctx, cell, replica, held))
-			if !err.Retryable {
-				return fmt.Errorf("watching cell %d: %w", cell, err)
-			}
 			if ctx.Err() == nil {
 				s.watchErrors.Store(cell, err.Message)
 				seldom.Do(func() { s.cfg.Logger.Warn("no digests from a replica", "cell", cell, "error", err) })
 			}
 		}
 		if !ctxtime.Sleep(ctx, rewatchWait) {
-			return nil
+			return
 		}
 	}
 }

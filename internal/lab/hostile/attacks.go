@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -88,6 +89,46 @@ var attacks = map[string]attack{
 			}
 		})
 	}},
+	"sandboxes in falling order": {ledgers, func(l *link) {
+		req := &nodev1.PublishRequest{Name: l.victim.Name, Incarnation: l.join(), Draining: true}
+		seq := uint64(math.MaxUint64)
+		for range 2000 {
+			req.Changes = append(req.Changes, &nodev1.Change{Run: run, State: apiv1.State_running})
+		}
+		l.flood(func() {
+			req.Number++
+			for _, change := range req.Changes {
+				change.Seq, seq = seq, seq-1
+			}
+			l.send(publish, encode(req))
+		})
+	}},
+	"a long list of runs that are being killed": {ledgers, func(l *link) {
+		req := &nodev1.PublishRequest{Name: l.victim.Name, Incarnation: l.join(), Number: 1, Draining: true, Cancels: math.MaxUint64}
+		for range 250_000 {
+			req.KillingRuns = append(req.KillingRuns, rand.Uint32())
+		}
+		l.send(publish, encode(req))
+	}},
+	"joins as ever other kinds of worker": {ledgers, func(l *link) {
+		var joined nodev1.JoinResponse
+		for ctxtime.Sleep(l.ctx, floodPause) {
+			root := fmt.Sprintf("%015000d", rand.Uint64())
+			worker := &nodev1.WorkerInfo{Name: l.victim.Name, Address: l.victim.Address, Boot: rand.Uint64(), Roots: []string{root}}
+			_ = joined.UnmarshalVT(l.call(join, encode(&nodev1.JoinRequest{Worker: worker, Nonce: rand.Uint64(), Previous: joined.Incarnation})))
+		}
+	}},
+	"joins with the witnesses' boots": {ledgers, func(l *link) {
+		for _, seat := range l.panel().GetSeats() {
+			var joined nodev1.JoinResponse
+			worker := &nodev1.WorkerInfo{Name: l.victim.Name, Address: l.victim.Address, Boot: seat.Boot}
+			if seat.Name == l.victim.Name || joined.UnmarshalVT(l.call(join, encode(&nodev1.JoinRequest{Worker: worker, Nonce: rand.Uint64()}))) != nil {
+				continue
+			}
+			epoch := joined.Panel.GetEpoch()
+			l.call(publish, encode(&nodev1.PublishRequest{Name: l.victim.Name, Incarnation: joined.Incarnation, Number: 1, Draining: true, HandedOverEpoch: epoch}))
+		}
+	}},
 	"one winner, asked for again and again": {ledgers, func(l *link) {
 		req := l.ballot()
 		for _, bytes := range []int{1 << 20, 400} {
@@ -112,6 +153,12 @@ var attacks = map[string]attack{
 			l.send(ship, request)
 			_, _ = l.conn.Write(l.frame(cancel, nil))
 		}
+	}},
+	"an exit that says its result is lost": {collectors, func(l *link) {
+		var req nodev1.ShipRequest
+		_ = req.UnmarshalVT(l.shipment(nil)) // it cannot fail
+		req.Shipments[0].Exit.ResultLost = true
+		l.slowly(ship, encode(&req))
 	}},
 	"turns that are never used": {collectors, func(l *link) {
 		l.flood(func() { l.send(ship, encode(&nodev1.ShipRequest{Worker: l.victim.Name, WantsBytes: math.MaxUint32})) })

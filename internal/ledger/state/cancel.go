@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/results/feedindex"
@@ -23,6 +24,8 @@ const (
 	// The names in one answer. Those of a renewal fit its first packets, and the memory that every call has.
 	renewalNoticeBytes, bulkNoticeBytes = 2 << 10, 256 << 10
 	noticeOverheadBytes                 = 3
+	// maxKillingRuns bounds what is kept of one worker's list.
+	maxKillingRuns = 1024
 )
 
 type cancelKey struct {
@@ -92,27 +95,43 @@ func (s *State) CancelNumber(req *nodev1.CancelRunRequest) uint64 {
 }
 
 // KillProgress is how far the workers have got with all cancellations. It takes one pass over the
-// workers, and then answers for any number of runs.
+// workers, and then answers for any number of runs, until the state changes.
 type KillProgress struct {
 	heardByAll uint64
-	killing    map[uint32]bool // by fingerprint: a run that shares one only waits longer
+	killing    map[uint32]int // by fingerprint: a run that shares one only waits longer
 }
 
 // KillProgress returns the present progress. A silent worker holds it up until its verdict, since it may still be
 // accepting sandboxes.
 func (s *State) KillProgress() KillProgress {
-	p := KillProgress{s.cancelsHeardByAll(), map[uint32]bool{}}
-	for _, inc := range s.live {
-		for _, run := range inc.Last.KillingRuns {
-			p.killing[run] = true
+	p := KillProgress{s.cancelsHeardByAll(), s.killing}
+	return p
+}
+
+// hearKills takes a worker's word on the cancellations that it has heard of, and the runs that it is still killing. If
+// those are too many to keep, it is as if it had yet to hear, and callers wait until it has killed some.
+func (s *State) hearKills(inc *incarnation, req *nodev1.PublishRequest) {
+	if len(req.KillingRuns) > maxKillingRuns {
+		return
+	}
+	s.countKilling(inc, -1)
+	inc.Last.Cancels, inc.Last.KillingRuns = req.Cancels, slices.Clone(req.KillingRuns)
+	s.countKilling(inc, 1)
+}
+
+// countKilling adds a live worker's runs to those that are being killed, or takes them away.
+func (s *State) countKilling(inc *incarnation, by int) {
+	for _, run := range inc.Last.KillingRuns {
+		s.killing[run] += by
+		if s.killing[run] == 0 {
+			delete(s.killing, run)
 		}
 	}
-	return p
 }
 
 // CarriedOut reports whether every worker has heard of a run's cancellation and done its killing.
 func (p KillProgress) CarriedOut(run string, number uint64) bool {
-	return number <= p.heardByAll && !p.killing[feedindex.Fingerprint(run)]
+	return number <= p.heardByAll && p.killing[feedindex.Fingerprint(run)] == 0
 }
 
 func (s *State) cancelsHeardByAll() uint64 {

@@ -82,3 +82,22 @@ func TestARequestThatComesLateKillsNothing(t *testing.T) {
 	c.sendCancel(c.beginCancel("run", 4))
 	require.Equal(t, []string{"run"}, w.hearCancels(), "a new call still kills")
 }
+
+func TestAListOfRunsThatIsTooLongIsNotKeptAndHoldsCancellationsUp(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	number := c.sendCancel(c.beginCancel("run", 1))
+	w.next.KillingRuns = make([]uint32, maxKillingRuns+1)
+	w.hearCancels()
+	require.Empty(t, c.killing)
+	require.False(t, c.CarriedOut("run", number))
+
+	w.next.KillingRuns = []uint32{feedindex.Fingerprint("run")}
+	w.publish()
+	c.restore(t)
+	require.False(t, c.CarriedOut("run", number))
+	w.silent = true
+	c.pass(15 * time.Second)
+	require.True(t, c.CarriedOut("run", number))
+	require.Empty(t, c.killing)
+}

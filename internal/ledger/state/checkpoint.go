@@ -84,6 +84,7 @@ func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
 		s.incarnations[inc.number()] = inc
 		if !inc.Ended {
 			s.live = append(s.live, inc)
+			s.countKilling(inc, 1)
 		}
 	}
 	if err := s.check(c.Runs); err != nil {

@@ -29,13 +29,17 @@ func (s *State) Digest() *nodev1.Digest {
 // Absent returns the kinds of worker whose incarnations have ended and are still remembered. Without
 // them a new scheduler would take a shape whose workers are all down for one that never fits.
 func (s *State) Absent() (kinds []*nodev1.WorkerInfo) {
-	seen := map[string]bool{}
-	for _, number := range s.Incarnations() {
+	seen, byCertificate := map[string]bool{}, map[string]int{}
+	for _, number := range slices.Backward(s.Incarnations()) {
 		if inc := s.incarnations[number]; inc.Ended {
+			if inc.Certificate != "" && byCertificate[inc.Certificate] == maxAbsentKinds {
+				continue
+			}
 			kind := &nodev1.WorkerInfo{Capacity: inc.Worker.Capacity, Roots: inc.Worker.Roots, Runtime: inc.Worker.Runtime, Images: inc.Worker.Images}
 			encoded, _ := kind.MarshalVT() // it cannot fail
 			if !seen[string(encoded)] {
 				seen[string(encoded)], kinds = true, append(kinds, kind)
+				byCertificate[inc.Certificate]++
 			}
 		}
 	}

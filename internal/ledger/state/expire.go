@@ -20,11 +20,13 @@ const (
 // expire drops all that has outlived its retention, which is what makes memory and disk level off.
 func (s *State) expire() {
 	retention := s.Retention()
+	surplus := s.surplus()
 	for number, inc := range s.incarnations {
-		abandoned := inc.Ended && s.age(inc.EndedMs) > max(lateResultWindow, retention)
+		abandoned := inc.Ended && s.age(inc.EndedMs) > max(lateResultWindow, retention) || surplus[inc]
 		for i := range inc.records {
 			if r := &inc.records[i]; r.closed() && !r.expired && s.age(int64(r.closedS)*1000) > retention {
 				r.expired = true
+				s.forgetDamage(r)
 				delete(inc.labels, r.seq)
 			}
 		}
@@ -54,7 +56,9 @@ func (s *State) expireResults(retention time.Duration) {
 	h.Marks = append(h.Marks, &ledgerv1.Mark{AtMs: s.steadyMs(), FeedHead: h.FeedHead, Segments: s.segmentCount()})
 	h.CommitFromMs = max(h.CommitFromMs, h.ClockMs-min(max(retention, minCommitWindow), commitWindow).Milliseconds())
 
-	h.FeedExpired = max(h.FeedExpired, s.markOlderThan(retention).GetFeedHead())
+	through := s.markOlderThan(retention).GetFeedHead()
+	s.noteExpiry(through)
+	h.FeedExpired = max(h.FeedExpired, through)
 	s.dropTail(h.FeedExpired)
 	for len(h.IndexFiles) > 0 && h.IndexFiles[0].Through <= h.FeedExpired {
 		h.IndexFiles = h.IndexFiles[1:]

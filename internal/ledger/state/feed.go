@@ -105,7 +105,7 @@ func (s *State) refusal(origin uint32, after, oldest uint64) *nodev1.FeedRespons
 // Feed returns a run's next entries, or the chunk of an index file that has them.
 func (s *State) Feed(req *nodev1.FeedRequest) *nodev1.FeedResponse {
 	after := req.After
-	if req.Origin == 0 && after == 0 {
+	if req.Origin == 0 && after == 0 && !s.expiredUnread(req) {
 		after = s.head.FeedExpired
 	}
 	resp := s.refusal(req.Origin, after, s.head.FeedExpired)
@@ -113,6 +113,8 @@ func (s *State) Feed(req *nodev1.FeedRequest) *nodev1.FeedResponse {
 		resp.Position = req.After // this replica may only be behind
 		return resp
 	}
+	run := s.runs[req.Run]
+	resp.Damaged = run != nil && run.Damaged > 0
 	indexFiles, fingerprint := s.head.IndexFiles, feedindex.Fingerprint(req.Run)
 	for _, v := range indexFiles[sort.Search(len(indexFiles), func(i int) bool { return indexFiles[i].Through > after }):] {
 		resp.Filed = feedindex.Find(v, fingerprint, after)
@@ -121,7 +123,7 @@ func (s *State) Feed(req *nodev1.FeedRequest) *nodev1.FeedResponse {
 			return resp
 		}
 	}
-	if run := s.runs[req.Run]; run != nil {
+	if run != nil {
 		from, _ := slices.BinarySearch(run.starts, after+1)
 		resp.Fill(req, func(yield func(*nodev1.FeedEntry) bool) {
 			for _, start := range run.starts[from:] {

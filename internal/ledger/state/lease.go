@@ -91,12 +91,15 @@ func (s *State) publisher(req *nodev1.PublishRequest) *incarnation {
 	return inc
 }
 
-func (s *State) join(req *nodev1.JoinRequest, now time.Time) {
+func (s *State) join(req *nodev1.JoinRequest, certificate string, now time.Time) {
 	if req.Worker == nil || s.IsStranger(req) || s.Joined(req) != nil {
 		return
 	}
 	if old := s.liveIncarnation(req.Previous); old != nil && old.Worker.Name == req.Worker.Name && !req.PreviousMayLive {
 		s.end(old)
+	}
+	if s.HasTooManyWorkers(certificate) {
+		return
 	}
 	s.noticeLastLife(req)
 	worker := req.Worker.CloneVT()
@@ -104,10 +107,11 @@ func (s *State) join(req *nodev1.JoinRequest, now time.Time) {
 	s.head.NextIncarnation++
 	inc := &incarnation{
 		Incarnation: &ledgerv1.Incarnation{
-			Worker:    worker,
-			JoinNonce: req.Nonce,
-			Last:      &nodev1.PublishRequest{Cancels: s.Cancels()},
-			Arrivals:  []*ledgerv1.Arrival{{AtMs: s.head.ClockMs}},
+			Worker:      worker,
+			JoinNonce:   req.Nonce,
+			Certificate: certificate,
+			Last:        &nodev1.PublishRequest{Cancels: s.Cancels()},
+			Arrivals:    []*ledgerv1.Arrival{{AtMs: s.head.ClockMs}},
 		},
 		renewedAt: now,
 		appliedAt: []time.Time{now},
@@ -202,7 +206,7 @@ func (s *State) takeChanges(inc *incarnation, req *nodev1.PublishRequest) {
 	if s.accountedFor(inc, inc.Last, req) {
 		inc.Last.Settled, inc.Last.Voided = req.Settled, req.Voided
 	}
-	inc.Last.Cancels, inc.Last.KillingRuns = req.Cancels, slices.Clone(req.KillingRuns)
+	s.hearKills(inc, req)
 	inc.ChangesTaken = req.Number
 }
 
@@ -303,6 +307,8 @@ func onlySilences(batch *ledgerv1.Batch) bool {
 // end closes all of an incarnation's sandboxes, and tells their feeds.
 func (s *State) end(inc *incarnation) {
 	inc.Ended, inc.EndedMs = true, s.steadyMs()
+	s.countKilling(inc, -1)
+	inc.Last.KillingRuns = nil
 	s.live = slices.DeleteFunc(s.live, func(other *incarnation) bool { return other == inc })
 	for i := range inc.records {
 		switch r := &inc.records[i]; r.state() {

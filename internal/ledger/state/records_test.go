@@ -151,3 +151,39 @@ func TestRunNumbersWrapPastTheRunsThatExist(t *testing.T) {
 	require.Equal(t, []string{"segment 7 at 0+10"}, c.feed())
 	require.Empty(t, w.status(6).Sandbox.GetRun(), "zero is no run's number")
 }
+
+func TestAResultThatIsReadAgainNoLongerReadsAsLost(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	w.ship(7, 1, 2)
+	ids := []*nodev1.ID{{Incarnation: w.next.Incarnation, Seq: 1}, {Incarnation: w.next.Incarnation, Seq: 2}}
+	wantsReports := func() bool { return c.Feed(&nodev1.FeedRequest{Run: "run"}).Damaged }
+	require.False(t, wantsReports())
+	for range 2 {
+		c.apply(&ledgerv1.Command{Damage: &nodev1.Damage{Ids: ids}})
+	}
+	c.restore(t)
+	c.apply(&ledgerv1.Command{Damage: &nodev1.Damage{Sound: ids[:1]}})
+	require.True(t, w.status(1).Sandbox.ResultStored)
+	require.False(t, w.status(1).Sandbox.ResultLost)
+	require.False(t, c.AnyDamaged(ids[:1]))
+	require.True(t, w.status(2).Sandbox.ResultLost)
+	require.True(t, wantsReports())
+	c.pass(2 * testConfig.Retention)
+	require.False(t, wantsReports(), "no status is left to correct")
+}
+
+func TestAReaderThatHasYetToReadACellIsToldIfItsRunsEntriesExpired(t *testing.T) {
+	c := newCell()
+	c.join("a").ship(7, 1)
+	expired := func(run string, unread time.Duration) bool {
+		return c.Feed(&nodev1.FeedRequest{Run: run, UnreadMs: unread.Milliseconds()}).Expired
+	}
+	require.False(t, expired("run", time.Minute))
+	c.pass(testConfig.ResultRetention + time.Minute)
+	c.restore(t)
+	require.True(t, expired("run", 2*time.Minute))
+	require.False(t, expired("run", 10*time.Second), "they had expired before it began")
+	require.False(t, expired("run", 0), "it has no cursor")
+	require.False(t, expired("other", 2*time.Minute))
+}

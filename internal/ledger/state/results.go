@@ -3,7 +3,6 @@ package state
 import (
 	"time"
 
-	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -109,15 +108,6 @@ func (s *State) Committed(req *nodev1.CommitRequest) *nodev1.CommitResponse {
 		}
 	}
 	return resp
-}
-
-// noteDamage changes only what a status says. Reads still try the store, which may be repaired.
-func (s *State) noteDamage(damage *nodev1.Damage) {
-	for _, id := range damage.Ids {
-		if _, _, r := s.find(sandbox.IDOf(id)); r != nil && r.segment != 0 {
-			r.resultLost = true
-		}
-	}
 }
 
 // extent says where some adjacent results are, or returns nil if their segment is not kept.

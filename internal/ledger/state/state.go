@@ -44,6 +44,7 @@ type State struct {
 	tail          []item // the end of the feed that is not in an index file
 	cancelNumbers map[cancelKey]uint64
 	latestCancels map[string]uint64 // by run, the latest that workers are told of
+	killing       map[uint32]int    // by a run's fingerprint, how many live workers are killing it
 	logged        map[sandbox.Key]*nodev1.Binding
 	segments      map[segmentName]bool
 
@@ -69,6 +70,7 @@ func New(cfg Config) *State {
 		runsByNumber:  map[uint32]*run{},
 		cancelNumbers: map[cancelKey]uint64{},
 		latestCancels: map[string]uint64{},
+		killing:       map[uint32]int{},
 		logged:        map[sandbox.Key]*nodev1.Binding{},
 		segments:      map[segmentName]bool{},
 	}
@@ -111,7 +113,7 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 		case c.Retain != nil:
 			s.retain(c.Retain)
 		case c.Join != nil:
-			s.join(c.Join, now)
+			s.join(c.Join, c.Certificate, now)
 		case c.Publish != nil:
 			s.publish(c.Publish, now)
 		case c.Verdict != nil:

@@ -19,6 +19,8 @@ type shard struct {
 	cell, part, parts uint32
 	origin            uint32 // of the cell that gave out the position; zero if none has yet
 	position          uint64
+	// With no origin: when the reader got its first page, in milliseconds since 1970. It is zero during that page.
+	unreadSinceMs int64
 }
 
 // A cursor is a reader's place in one partition of one run's feed.
@@ -60,6 +62,9 @@ func parseCursor(req *apiv1.ReadFeedRequest, cells int) (cursor, error) {
 		if len(b) >= 4 {
 			c.shards[i].position, c.shards[i].origin, b = position, binary.BigEndian.Uint32(b), b[4:]
 		}
+		if l := &c.shards[i]; l.origin == 0 {
+			l.position, l.unreadSinceMs = 0, int64(l.position)
+		}
 	}
 	if c.String() != req.Cursor {
 		return cursor{}, sandbox.BadRequest("the cursor is not one that partition %d of %d of run %q gave out", req.Partition, partitions, req.Run)
@@ -67,10 +72,13 @@ func parseCursor(req *apiv1.ReadFeedRequest, cells int) (cursor, error) {
 	return c, nil
 }
 
-// String returns each shard's position and origin, and a checksum, in a form that is safe in a URL.
+// String returns each shard's position (or, if it is unread, its time) and origin, and a checksum, in a form that is safe in a URL.
 func (c cursor) String() string {
 	var b []byte
 	for _, l := range c.shards {
+		if l.origin == 0 {
+			l.position = uint64(l.unreadSinceMs)
+		}
 		b = binary.BigEndian.AppendUint32(binary.AppendUvarint(b, l.position), l.origin)
 	}
 	sum := crc32.Update(crc32.ChecksumIEEE([]byte(c.scope)), crc32.IEEETable, b)

@@ -77,12 +77,35 @@ func (r *Reader) results(ctx context.Context, cell uint32, extent *nodev1.Extent
 		r.seldom.Do(func() {
 			slog.Error("the store has damaged or lost results", "cell", cell, "object", segment.Name(extent.Segment), "results", len(best.damaged))
 		})
-		ctx, cancel := context.WithTimeout(ctx, ledgerclient.Patience)
-		defer cancel()
-		// A failure does no harm, since the next read finds the damage again.
-		_, _ = ledgerclient.Call(ctx, r.cells[cell], nodev1.LedgerClient.NoteDamage, &nodev1.Damage{Ids: best.damaged})
+		r.noteDamage(ctx, cell, &nodev1.Damage{Ids: best.damaged})
 	}
 	return best
+}
+
+// NoteSound tells a cell's ledger of results that have been read whole, in case their statuses say result_lost.
+func (r *Reader) NoteSound(ctx context.Context, cell uint32, results ...*apiv1.Result) {
+	damage := &nodev1.Damage{}
+	for _, result := range results {
+		id, _ := sandbox.ParseID(result.Id) // it is the one in its extent
+		damage.Sound = append(damage.Sound, id.Proto())
+	}
+	r.noteDamage(ctx, cell, damage)
+}
+
+// noteDamage holds its reader up only briefly. The report outlives that, since the reader may not come this way again.
+func (r *Reader) noteDamage(ctx context.Context, cell uint32, damage *nodev1.Damage) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
+		defer cancel()
+		_, _ = ledgerclient.Call(ctx, r.cells[cell], nodev1.LedgerClient.NoteDamage, damage) // the next read reports it again
+	}()
+	select {
+	case <-done:
+	case <-ctx.Done():
+	case <-time.After(ledgerclient.Patience):
+	}
 }
 
 // decode finds each record by the index, so that not even a damaged length hides those after it.

@@ -42,6 +42,8 @@ type cell struct {
 	entries  []*nodev1.FeedEntry
 	segments map[uint64][]byte
 	damage   []string
+	sound    []string
+	unreadMs int64 // of the latest request
 }
 
 func newCells(t *testing.T, n int) (*Reader, []*cell) {
@@ -96,6 +98,7 @@ func (c *cell) Feed(ctx context.Context, req *nodev1.FeedRequest) (*nodev1.FeedR
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	resp, bytes := &nodev1.FeedResponse{Origin: origin, Position: req.After, Expired: c.expired.Load()}, uint32(0)
+	resp.Damaged, c.unreadMs = len(c.damage) > 0, req.UnreadMs
 	resp.Foreign = req.After > uint64(len(c.entries))
 	if resp.Foreign {
 		return resp, nil
@@ -132,7 +135,7 @@ func (c *cell) Tail(ctx context.Context, req *nodev1.TailRequest) (*nodev1.FeedR
 func (c *cell) NoteDamage(_ context.Context, req *nodev1.Damage) (*apiv1.Empty, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.damage = append(c.damage, names(req.Ids)...)
+	c.damage, c.sound = append(c.damage, names(req.Ids)...), append(c.sound, names(req.Sound)...)
 	return &apiv1.Empty{}, nil
 }
 
@@ -489,4 +492,34 @@ func TestBadAndExpiredRequests(t *testing.T) {
 	cells[0].expired.Store(true)
 	_, code := drain(t, r, &apiv1.ReadFeedRequest{Run: "a", WaitS: 60})
 	require.Equal(t, apiv1.Error_expired, code)
+}
+
+func TestAReaderReportsTheSoundResultsOfADamagedRun(t *testing.T) {
+	reader, cells := newCells(t, 1)
+	c := cells[0]
+	id := c.add(10)
+	c.damage = []string{id}
+	_, err := reader.Read(t.Context(), &apiv1.ReadFeedRequest{Run: "run"})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return slices.Contains(c.sound, id)
+	}, time.Minute, time.Millisecond)
+}
+
+func TestACursorSaysSinceWhenACellHasGoneUnread(t *testing.T) {
+	reader, cells := newCells(t, 2)
+	cells[0].add(10)
+	cells[1].hung.Store(true)
+	page, err := reader.Read(t.Context(), &apiv1.ReadFeedRequest{Run: "run"})
+	require.NoError(t, err)
+	cells[1].hung.Store(false)
+	_, err = reader.Read(t.Context(), &apiv1.ReadFeedRequest{Run: "run", Cursor: page.Cursor})
+	require.NoError(t, err)
+	for i, c := range cells {
+		c.mu.Lock()
+		require.Equal(t, i == 1, c.unreadMs >= cellPatience.Milliseconds())
+		c.mu.Unlock()
+	}
 }

@@ -183,7 +183,7 @@ func (p *page) listRecent(l shard, seen sight) *nodev1.FeedResponse {
 func (p *page) explain(e *apiv1.Error, got report) error {
 	if e.Code == apiv1.Error_result_lost {
 		p.at.shards[got.index].position = got.unreadableThrough
-		e.Cursor = new(p.at.String())
+		e.Cursor = new(p.cursor())
 		e.Message += "; to go on without them, read from the cursor " + *e.Cursor
 	}
 	return e
@@ -202,9 +202,19 @@ func (p *page) finish(resp *apiv1.ReadFeedResponse) (*apiv1.ReadFeedResponse, er
 	} else if resp.SizeVT() < smallPageBytes {
 		p.reader.smallPages.Allow()
 	}
-	resp.Cursor = p.at.String()
+	resp.Cursor = p.cursor()
 	resp.CaughtUp = isEmpty(resp) || !slices.ContainsFunc(p.shards, func(l progress) bool { return !l.dry })
 	return resp, nil
+}
+
+// cursor dates the shards that no page has read yet, so that their cells can say if they have expired entries since.
+func (p *page) cursor() string {
+	for i := range p.at.shards {
+		if l := &p.at.shards[i]; l.origin == 0 && l.unreadSinceMs == 0 {
+			l.unreadSinceMs = p.began.UnixMilli()
+		}
+	}
+	return p.at.String()
 }
 
 // patience is how long to wait for the slowest awaited cell. With a fixed limit, a cell that always took longer would be

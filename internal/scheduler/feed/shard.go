@@ -19,6 +19,8 @@ const (
 	loadPatience = time.Second
 	// copiesHeld is how many times its size a page may take: as it arrives, once decoded, and as it is sent.
 	copiesHeld = 3
+	// clockSkew is allowed between the wall clocks of the scheduler that gave out a cursor and the one that takes it.
+	clockSkew = time.Second
 )
 
 // A report is the outcome of reading a shard. One that is not final tells the page not to wait for that outcome.
@@ -66,6 +68,9 @@ func (p *page) read(pageCtx context.Context, index int, l shard, listing *nodev1
 		} else {
 			h.took.Store(int64(time.Since(began)))
 		}
+		if results := got.found.GetResults(); listing.Damaged && len(results) > 0 {
+			p.reader.NoteSound(ctx, l.cell, results...)
+		}
 	}
 	if ctx.Err() == nil {
 		h.suspect.Store(got.err != nil && apiv1.ErrorOf(got.err).Retryable)
@@ -73,7 +78,11 @@ func (p *page) read(pageCtx context.Context, index int, l shard, listing *nodev1
 }
 
 func (p *page) request(l shard) *nodev1.FeedRequest {
-	return &nodev1.FeedRequest{Run: p.run, After: l.position, Origin: l.origin, Part: l.part, Parts: l.parts, MaxBytes: uint32(p.shareBytes), Linearizable: p.catchUp}
+	req := &nodev1.FeedRequest{Run: p.run, After: l.position, Origin: l.origin, Part: l.part, Parts: l.parts, MaxBytes: uint32(p.shareBytes), Linearizable: p.catchUp}
+	if l.origin == 0 && l.unreadSinceMs != 0 {
+		req.UnreadMs = (time.Since(time.UnixMilli(l.unreadSinceMs)).Abs() + clockSkew).Milliseconds()
+	}
+	return req
 }
 
 // list advances a shard to just before its next entries, and returns them. If there are none, it sets got.dry.
@@ -93,7 +102,7 @@ func (p *page) list(ctx context.Context, listing *nodev1.FeedResponse, got *repo
 				got.unreadableThrough = listing.Filed.Through
 				return nil, err
 			}
-			listing = &nodev1.FeedResponse{Position: listing.Filed.Through, More: true}
+			listing = &nodev1.FeedResponse{Position: listing.Filed.Through, More: true, Damaged: listing.Damaged}
 			listing.Fill(p.request(*l), slices.Values(entries))
 		}
 		if len(listing.Entries) > 0 {
