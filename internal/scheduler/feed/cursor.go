@@ -63,7 +63,8 @@ func parseCursor(req *apiv1.ReadFeedRequest, cells int) (cursor, error) {
 			c.shards[i].position, c.shards[i].origin, b = position, binary.BigEndian.Uint32(b), b[4:]
 		}
 		if l := &c.shards[i]; l.origin == 0 {
-			l.position, l.unreadSinceMs = 0, int64(l.position)
+			since, n := binary.Varint(b)
+			l.unreadSinceMs, b = since, b[max(n, 0):]
 		}
 	}
 	if c.String() != req.Cursor {
@@ -72,14 +73,14 @@ func parseCursor(req *apiv1.ReadFeedRequest, cells int) (cursor, error) {
 	return c, nil
 }
 
-// String returns each shard's position (or, if it is unread, its time) and origin, and a checksum, in a form that is safe in a URL.
+// String returns each shard's position and origin, the time of one that is unread, and a checksum, in a form that is safe in a URL.
 func (c cursor) String() string {
 	var b []byte
 	for _, l := range c.shards {
-		if l.origin == 0 {
-			l.position = uint64(l.unreadSinceMs)
-		}
 		b = binary.BigEndian.AppendUint32(binary.AppendUvarint(b, l.position), l.origin)
+		if l.origin == 0 {
+			b = binary.AppendVarint(b, l.unreadSinceMs)
+		}
 	}
 	sum := crc32.Update(crc32.ChecksumIEEE([]byte(c.scope)), crc32.IEEETable, b)
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, sum))
