@@ -77,7 +77,7 @@ func (l *ledger) Clock(context.Context, *apiv1.Empty) (*nodev1.Moment, error) {
 func (l *ledger) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*apiv1.ListRunsResponse, error) {
 	return read(ctx, l, func(s *state.State) *apiv1.ListRunsResponse {
 		resp := s.ListRuns(req)
-		resp.Stale = s.AnyStale(l.env.Now())
+		resp.Stale = new(s.AnyStale(l.env.Now()))
 		return resp
 	})
 }

@@ -55,7 +55,9 @@ func (s *Scheduler) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*
 		}
 	}
 	resp := &apiv1.ListRunsResponse{}
-	resp.Stale = slices.ContainsFunc(cells, (*apiv1.ListRunsResponse).GetStale)
+	if slices.ContainsFunc(cells, (*apiv1.ListRunsResponse).GetStale) {
+		resp.Stale = new(true)
+	}
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		if len(resp.Runs) == int(limit) {
 			resp.Cursor = &resp.Runs[limit-1].Name
