@@ -2768,8 +2768,8 @@ func (x *Run) GetCounts() *Counts {
 type ListRunsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Runs  []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
-	// Some worker's news is over 5 s late, so the counts may be too.
-	Stale bool `protobuf:"varint,10,opt,name=stale,proto3" json:"stale,omitempty"`
+	// Left out unless some worker's news is over 5 s late, so that the counts may be too.
+	Stale *bool `protobuf:"varint,10,opt,name=stale,proto3,oneof" json:"stale,omitempty"`
 	// Left out of the last page.
 	Cursor        *string `protobuf:"bytes,2,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2814,8 +2814,8 @@ func (x *ListRunsResponse) GetRuns() []*Run {
 }
 
 func (x *ListRunsResponse) GetStale() bool {
-	if x != nil {
-		return x.Stale
+	if x != nil && x.Stale != nil {
+		return *x.Stale
 	}
 	return false
 }
@@ -4195,12 +4195,13 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"F\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
-	"\x06counts\x18\x02 \x01(\v2\x13.swarmbox.v1.CountsR\x06counts\"v\n" +
+	"\x06counts\x18\x02 \x01(\v2\x13.swarmbox.v1.CountsR\x06counts\"\x85\x01\n" +
 	"\x10ListRunsResponse\x12$\n" +
-	"\x04runs\x18\x01 \x03(\v2\x10.swarmbox.v1.RunR\x04runs\x12\x14\n" +
+	"\x04runs\x18\x01 \x03(\v2\x10.swarmbox.v1.RunR\x04runs\x12\x19\n" +
 	"\x05stale\x18\n" +
-	" \x01(\bR\x05stale\x12\x1b\n" +
-	"\x06cursor\x18\x02 \x01(\tH\x00R\x06cursor\x88\x01\x01B\t\n" +
+	" \x01(\bH\x00R\x05stale\x88\x01\x01\x12\x1b\n" +
+	"\x06cursor\x18\x02 \x01(\tH\x01R\x06cursor\x88\x01\x01B\b\n" +
+	"\x06_staleB\t\n" +
 	"\a_cursor\"w\n" +
 	"\vListRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12(\n" +

@@ -985,13 +985,16 @@ func (m *ListRunsResponse) CloneVT() *ListRunsResponse {
 		return (*ListRunsResponse)(nil)
 	}
 	r := new(ListRunsResponse)
-	r.Stale = m.Stale
 	if rhs := m.Runs; rhs != nil {
 		tmpContainer := make([]*Run, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Runs = tmpContainer
+	}
+	if rhs := m.Stale; rhs != nil {
+		tmpVal := *rhs
+		r.Stale = &tmpVal
 	}
 	if rhs := m.Cursor; rhs != nil {
 		tmpVal := *rhs
@@ -3906,9 +3909,9 @@ func (m *ListRunsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Stale {
+	if m.Stale != nil {
 		i--
-		if m.Stale {
+		if *m.Stale {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -5770,7 +5773,7 @@ func (m *ListRunsResponse) SizeVT() (n int) {
 		l = len(*m.Cursor)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Stale {
+	if m.Stale != nil {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -13178,7 +13181,8 @@ func (m *ListRunsResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Stale = bool(v != 0)
+			b := bool(v != 0)
+			m.Stale = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22512,7 +22516,8 @@ func (m *ListRunsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Stale = bool(v != 0)
+			b := bool(v != 0)
+			m.Stale = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -122,11 +122,13 @@ type Command struct {
 	// Gives up on the witnesses' maps of this base epoch.
 	AbandonBase uint32 `protobuf:"varint,10,opt,name=abandon_base,json=abandonBase,proto3" json:"abandon_base,omitempty"`
 	// Logged winners whose sandboxes have expired.
-	Forget        []*v1.Binding `protobuf:"bytes,11,rep,name=forget,proto3" json:"forget,omitempty"`
-	Expire        *Expire       `protobuf:"bytes,12,opt,name=expire,proto3" json:"expire,omitempty"`
-	File          *v1.IndexFile `protobuf:"bytes,20,opt,name=file,proto3" json:"file,omitempty"`
-	Damage        *v1.Damage    `protobuf:"bytes,21,opt,name=damage,proto3" json:"damage,omitempty"`
-	Silence       *Silence      `protobuf:"bytes,70,opt,name=silence,proto3" json:"silence,omitempty"`
+	Forget  []*v1.Binding `protobuf:"bytes,11,rep,name=forget,proto3" json:"forget,omitempty"`
+	Expire  *Expire       `protobuf:"bytes,12,opt,name=expire,proto3" json:"expire,omitempty"`
+	File    *v1.IndexFile `protobuf:"bytes,20,opt,name=file,proto3" json:"file,omitempty"`
+	Damage  *v1.Damage    `protobuf:"bytes,21,opt,name=damage,proto3" json:"damage,omitempty"`
+	Silence *Silence      `protobuf:"bytes,70,opt,name=silence,proto3" json:"silence,omitempty"`
+	// Goes with join: the name on the worker's certificate, if the cluster has credentials.
+	Certificate   string `protobuf:"bytes,71,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +301,13 @@ func (x *Command) GetSilence() *Silence {
 		return x.Silence
 	}
 	return nil
+}
+
+func (x *Command) GetCertificate() string {
+	if x != nil {
+		return x.Certificate
+	}
+	return ""
 }
 
 type Founding struct {
@@ -960,10 +969,12 @@ type Header struct {
 	// A segment that was born before this will never be committed.
 	CommitFromMs int64 `protobuf:"varint,20,opt,name=commit_from_ms,json=commitFromMs,proto3" json:"commit_from_ms,omitempty"`
 	// The feed's last position, and the last that has passed its retention.
-	FeedHead      uint64          `protobuf:"varint,15,opt,name=feed_head,json=feedHead,proto3" json:"feed_head,omitempty"`
-	FeedExpired   uint64          `protobuf:"varint,16,opt,name=feed_expired,json=feedExpired,proto3" json:"feed_expired,omitempty"`
-	IndexFiles    []*v1.IndexFile `protobuf:"bytes,21,rep,name=index_files,json=indexFiles,proto3" json:"index_files,omitempty"`
-	Marks         []*Mark         `protobuf:"bytes,22,rep,name=marks,proto3" json:"marks,omitempty"`
+	FeedHead    uint64          `protobuf:"varint,15,opt,name=feed_head,json=feedHead,proto3" json:"feed_head,omitempty"`
+	FeedExpired uint64          `protobuf:"varint,16,opt,name=feed_expired,json=feedExpired,proto3" json:"feed_expired,omitempty"`
+	IndexFiles  []*v1.IndexFile `protobuf:"bytes,21,rep,name=index_files,json=indexFiles,proto3" json:"index_files,omitempty"`
+	Marks       []*Mark         `protobuf:"bytes,22,rep,name=marks,proto3" json:"marks,omitempty"`
+	// The latest, oldest first.
+	Expiries      []*Expiry `protobuf:"bytes,70,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1222,6 +1233,67 @@ func (x *Header) GetMarks() []*Mark {
 	return nil
 }
 
+func (x *Header) GetExpiries() []*Expiry {
+	if x != nil {
+		return x.Expiries
+	}
+	return nil
+}
+
+// Expiry says whose entries of the feed passed their retention at one time.
+type Expiry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	AtMs  int64                  `protobuf:"varint,1,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	// Their runs' fingerprints, in order. None means that they may have been any run's.
+	Runs          []uint32 `protobuf:"fixed32,2,rep,packed,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expiry) Reset() {
+	*x = Expiry{}
+	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expiry) ProtoMessage() {}
+
+func (x *Expiry) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
+func (*Expiry) Descriptor() ([]byte, []int) {
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Expiry) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *Expiry) GetRuns() []uint32 {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
 // FirstEntry is the number of the first entry that one run of a replica's process proposed.
 type FirstEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1233,7 +1305,7 @@ type FirstEntry struct {
 
 func (x *FirstEntry) Reset() {
 	*x = FirstEntry{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1317,7 @@ func (x *FirstEntry) String() string {
 func (*FirstEntry) ProtoMessage() {}
 
 func (x *FirstEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1330,7 @@ func (x *FirstEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstEntry.ProtoReflect.Descriptor instead.
 func (*FirstEntry) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FirstEntry) GetBoot() uint64 {
@@ -1287,7 +1359,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1371,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1384,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Mark) GetAtMs() int64 {
@@ -1348,7 +1420,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1432,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1445,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cancel) GetRequest() *v1.CancelRunRequest {
@@ -1407,7 +1479,7 @@ type StoredSegment struct {
 
 func (x *StoredSegment) Reset() {
 	*x = StoredSegment{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1491,7 @@ func (x *StoredSegment) String() string {
 func (*StoredSegment) ProtoMessage() {}
 
 func (x *StoredSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1504,7 @@ func (x *StoredSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSegment.ProtoReflect.Descriptor instead.
 func (*StoredSegment) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoredSegment) GetName() *v1.Segment {
@@ -1466,16 +1538,18 @@ type Incarnation struct {
 	// The latest publish whose changes were not deferred.
 	ChangesTaken uint64 `protobuf:"varint,15,opt,name=changes_taken,json=changesTaken,proto3" json:"changes_taken,omitempty"`
 	// The longest silence that has been logged since its last renewal.
-	SilentMs      int64 `protobuf:"varint,70,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
-	Ended         bool  `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
-	EndedMs       int64 `protobuf:"varint,7,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
+	SilentMs int64 `protobuf:"varint,70,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
+	// As in the command that it joined with.
+	Certificate   string `protobuf:"bytes,71,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Ended         bool   `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
+	EndedMs       int64  `protobuf:"varint,7,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1561,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1574,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Incarnation) GetWorker() *v1.WorkerInfo {
@@ -1566,6 +1640,13 @@ func (x *Incarnation) GetSilentMs() int64 {
 	return 0
 }
 
+func (x *Incarnation) GetCertificate() string {
+	if x != nil {
+		return x.Certificate
+	}
+	return ""
+}
+
 func (x *Incarnation) GetEnded() bool {
 	if x != nil {
 		return x.Ended
@@ -1590,7 +1671,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1683,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1696,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Arrival) GetNumber() uint64 {
@@ -1641,7 +1722,7 @@ type Labels struct {
 
 func (x *Labels) Reset() {
 	*x = Labels{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1734,7 @@ func (x *Labels) String() string {
 func (*Labels) ProtoMessage() {}
 
 func (x *Labels) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1747,7 @@ func (x *Labels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Labels.ProtoReflect.Descriptor instead.
 func (*Labels) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Labels) GetLabels() map[string]string {
@@ -1689,7 +1770,7 @@ type IncarnationCheckpoint struct {
 
 func (x *IncarnationCheckpoint) Reset() {
 	*x = IncarnationCheckpoint{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1782,7 @@ func (x *IncarnationCheckpoint) String() string {
 func (*IncarnationCheckpoint) ProtoMessage() {}
 
 func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1795,7 @@ func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationCheckpoint.ProtoReflect.Descriptor instead.
 func (*IncarnationCheckpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IncarnationCheckpoint) GetIncarnation() *Incarnation {
@@ -1756,7 +1837,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1849,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1862,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Adoption) GetSeq() uint64 {
@@ -1806,14 +1887,16 @@ type Run struct {
 	// How many sandbox records refer to it.
 	Records uint64 `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
 	// The position of its last entry in the feed.
-	Last          uint64 `protobuf:"varint,7,opt,name=last,proto3" json:"last,omitempty"`
+	Last uint64 `protobuf:"varint,7,opt,name=last,proto3" json:"last,omitempty"`
+	// How many of its sandboxes read result_lost because the store has spoiled their results.
+	Damaged       uint64 `protobuf:"varint,70,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1908,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1921,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Run) GetNumber() uint32 {
@@ -1876,6 +1959,13 @@ func (x *Run) GetLast() uint64 {
 	return 0
 }
 
+func (x *Run) GetDamaged() uint64 {
+	if x != nil {
+		return x.Damaged
+	}
+	return 0
+}
+
 var File_ledger_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_v1_ledger_proto_rawDesc = "" +
@@ -1885,7 +1975,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\x12&\n" +
 	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\x12\x12\n" +
-	"\x04boot\x182 \x01(\x06R\x04boot\"\x83\b\n" +
+	"\x04boot\x182 \x01(\x06R\x04boot\"\xa5\b\n" +
 	"\aCommand\x128\n" +
 	"\bfounding\x182 \x01(\v2\x1c.swarmbox.ledger.v1.FoundingR\bfounding\x122\n" +
 	"\x06retain\x183 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12#\n" +
@@ -1910,7 +2000,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06expire\x18\f \x01(\v2\x1a.swarmbox.ledger.v1.ExpireR\x06expire\x12/\n" +
 	"\x04file\x18\x14 \x01(\v2\x1b.swarmbox.node.v1.IndexFileR\x04file\x120\n" +
 	"\x06damage\x18\x15 \x01(\v2\x18.swarmbox.node.v1.DamageR\x06damage\x125\n" +
-	"\asilence\x18F \x01(\v2\x1b.swarmbox.ledger.v1.SilenceR\asilence\"\xbd\x01\n" +
+	"\asilence\x18F \x01(\v2\x1b.swarmbox.ledger.v1.SilenceR\asilence\x12 \n" +
+	"\vcertificate\x18G \x01(\tR\vcertificate\"\xbd\x01\n" +
 	"\bFounding\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\tR\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x1e\n" +
@@ -1956,7 +2047,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
 	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xf9\t\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xb1\n" +
+	"\n" +
 	"\x06Header\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12>\n" +
 	"\n" +
@@ -1998,7 +2090,11 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\ffeed_expired\x18\x10 \x01(\x04R\vfeedExpired\x12<\n" +
 	"\vindex_files\x18\x15 \x03(\v2\x1b.swarmbox.node.v1.IndexFileR\n" +
 	"indexFiles\x12.\n" +
-	"\x05marks\x18\x16 \x03(\v2\x18.swarmbox.ledger.v1.MarkR\x05marks\"6\n" +
+	"\x05marks\x18\x16 \x03(\v2\x18.swarmbox.ledger.v1.MarkR\x05marks\x126\n" +
+	"\bexpiries\x18F \x03(\v2\x1a.swarmbox.ledger.v1.ExpiryR\bexpiries\"1\n" +
+	"\x06Expiry\x12\x13\n" +
+	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x12\n" +
+	"\x04runs\x18\x02 \x03(\aR\x04runs\"6\n" +
 	"\n" +
 	"FirstEntry\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
@@ -2013,7 +2109,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"b\n" +
 	"\rStoredSegment\x12-\n" +
 	"\x04name\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\x04name\x12\x1c\n" +
-	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\x9b\x03\n" +
+	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xbd\x03\n" +
 	"\vIncarnation\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x1d\n" +
 	"\n" +
@@ -2024,7 +2120,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06echoed\x18\x0e \x01(\x04R\x06echoed\x127\n" +
 	"\barrivals\x18\f \x03(\v2\x1b.swarmbox.ledger.v1.ArrivalR\barrivals\x12#\n" +
 	"\rchanges_taken\x18\x0f \x01(\x04R\fchangesTaken\x12\x1b\n" +
-	"\tsilent_ms\x18F \x01(\x03R\bsilentMs\x12\x14\n" +
+	"\tsilent_ms\x18F \x01(\x03R\bsilentMs\x12 \n" +
+	"\vcertificate\x18G \x01(\tR\vcertificate\x12\x14\n" +
 	"\x05ended\x18\x06 \x01(\bR\x05ended\x12\x19\n" +
 	"\bended_ms\x18\a \x01(\x03R\aendedMsJ\x04\b\x05\x10\x06J\x04\b\b\x10\t\"6\n" +
 	"\aArrival\x12\x16\n" +
@@ -2045,13 +2142,14 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x1a.swarmbox.ledger.v1.LabelsR\x05value:\x028\x01\".\n" +
 	"\bAdoption\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\tR\x03run\"\x98\x01\n" +
+	"\x03run\x18\x02 \x01(\tR\x03run\"\xb2\x01\n" +
 	"\x03Run\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
 	"\x06counts\x18\x03 \x01(\v2\x13.swarmbox.v1.CountsR\x06counts\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12\x12\n" +
-	"\x04last\x18\a \x01(\x04R\x04lastJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aB7Z5github.com/swarmbox/swarmbox/proto/ledger/v1;ledgerv1b\x06proto3"
+	"\x04last\x18\a \x01(\x04R\x04last\x12\x18\n" +
+	"\adamaged\x18F \x01(\x04R\adamagedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aB7Z5github.com/swarmbox/swarmbox/proto/ledger/v1;ledgerv1b\x06proto3"
 
 var (
 	file_ledger_v1_ledger_proto_rawDescOnce sync.Once
@@ -2065,7 +2163,7 @@ func file_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_v1_ledger_proto_rawDescData
 }
 
-var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*Batch)(nil),                 // 0: swarmbox.ledger.v1.Batch
 	(*Command)(nil),               // 1: swarmbox.ledger.v1.Command
@@ -2080,84 +2178,86 @@ var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*Expire)(nil),                // 10: swarmbox.ledger.v1.Expire
 	(*Checkpoint)(nil),            // 11: swarmbox.ledger.v1.Checkpoint
 	(*Header)(nil),                // 12: swarmbox.ledger.v1.Header
-	(*FirstEntry)(nil),            // 13: swarmbox.ledger.v1.FirstEntry
-	(*Mark)(nil),                  // 14: swarmbox.ledger.v1.Mark
-	(*Cancel)(nil),                // 15: swarmbox.ledger.v1.Cancel
-	(*StoredSegment)(nil),         // 16: swarmbox.ledger.v1.StoredSegment
-	(*Incarnation)(nil),           // 17: swarmbox.ledger.v1.Incarnation
-	(*Arrival)(nil),               // 18: swarmbox.ledger.v1.Arrival
-	(*Labels)(nil),                // 19: swarmbox.ledger.v1.Labels
-	(*IncarnationCheckpoint)(nil), // 20: swarmbox.ledger.v1.IncarnationCheckpoint
-	(*Adoption)(nil),              // 21: swarmbox.ledger.v1.Adoption
-	(*Run)(nil),                   // 22: swarmbox.ledger.v1.Run
-	nil,                           // 23: swarmbox.ledger.v1.Labels.LabelsEntry
-	nil,                           // 24: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	(*v1.JoinRequest)(nil),        // 25: swarmbox.node.v1.JoinRequest
-	(*v1.DecideRequest)(nil),      // 26: swarmbox.node.v1.DecideRequest
-	(*v1.AdoptRequest)(nil),       // 27: swarmbox.node.v1.AdoptRequest
-	(*v1.CommitRequest)(nil),      // 28: swarmbox.node.v1.CommitRequest
-	(*v1.CancelRunRequest)(nil),   // 29: swarmbox.node.v1.CancelRunRequest
-	(*v1.Binding)(nil),            // 30: swarmbox.node.v1.Binding
-	(*v1.IndexFile)(nil),          // 31: swarmbox.node.v1.IndexFile
-	(*v1.Damage)(nil),             // 32: swarmbox.node.v1.Damage
-	(*v1.PublishRequest)(nil),     // 33: swarmbox.node.v1.PublishRequest
-	(*v1.Seat)(nil),               // 34: swarmbox.node.v1.Seat
-	(*v11.Counts)(nil),            // 35: swarmbox.v1.Counts
-	(*v1.Panel)(nil),              // 36: swarmbox.node.v1.Panel
-	(*v1.Segment)(nil),            // 37: swarmbox.node.v1.Segment
-	(*v1.WorkerInfo)(nil),         // 38: swarmbox.node.v1.WorkerInfo
+	(*Expiry)(nil),                // 13: swarmbox.ledger.v1.Expiry
+	(*FirstEntry)(nil),            // 14: swarmbox.ledger.v1.FirstEntry
+	(*Mark)(nil),                  // 15: swarmbox.ledger.v1.Mark
+	(*Cancel)(nil),                // 16: swarmbox.ledger.v1.Cancel
+	(*StoredSegment)(nil),         // 17: swarmbox.ledger.v1.StoredSegment
+	(*Incarnation)(nil),           // 18: swarmbox.ledger.v1.Incarnation
+	(*Arrival)(nil),               // 19: swarmbox.ledger.v1.Arrival
+	(*Labels)(nil),                // 20: swarmbox.ledger.v1.Labels
+	(*IncarnationCheckpoint)(nil), // 21: swarmbox.ledger.v1.IncarnationCheckpoint
+	(*Adoption)(nil),              // 22: swarmbox.ledger.v1.Adoption
+	(*Run)(nil),                   // 23: swarmbox.ledger.v1.Run
+	nil,                           // 24: swarmbox.ledger.v1.Labels.LabelsEntry
+	nil,                           // 25: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	(*v1.JoinRequest)(nil),        // 26: swarmbox.node.v1.JoinRequest
+	(*v1.DecideRequest)(nil),      // 27: swarmbox.node.v1.DecideRequest
+	(*v1.AdoptRequest)(nil),       // 28: swarmbox.node.v1.AdoptRequest
+	(*v1.CommitRequest)(nil),      // 29: swarmbox.node.v1.CommitRequest
+	(*v1.CancelRunRequest)(nil),   // 30: swarmbox.node.v1.CancelRunRequest
+	(*v1.Binding)(nil),            // 31: swarmbox.node.v1.Binding
+	(*v1.IndexFile)(nil),          // 32: swarmbox.node.v1.IndexFile
+	(*v1.Damage)(nil),             // 33: swarmbox.node.v1.Damage
+	(*v1.PublishRequest)(nil),     // 34: swarmbox.node.v1.PublishRequest
+	(*v1.Seat)(nil),               // 35: swarmbox.node.v1.Seat
+	(*v11.Counts)(nil),            // 36: swarmbox.v1.Counts
+	(*v1.Panel)(nil),              // 37: swarmbox.node.v1.Panel
+	(*v1.Segment)(nil),            // 38: swarmbox.node.v1.Segment
+	(*v1.WorkerInfo)(nil),         // 39: swarmbox.node.v1.WorkerInfo
 }
 var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: swarmbox.ledger.v1.Batch.commands:type_name -> swarmbox.ledger.v1.Command
 	2,  // 1: swarmbox.ledger.v1.Command.founding:type_name -> swarmbox.ledger.v1.Founding
 	5,  // 2: swarmbox.ledger.v1.Command.retain:type_name -> swarmbox.ledger.v1.Retain
 	3,  // 3: swarmbox.ledger.v1.Command.accept_rollback:type_name -> swarmbox.ledger.v1.AcceptRollback
-	25, // 4: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
+	26, // 4: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
 	6,  // 5: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
 	7,  // 6: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
 	9,  // 7: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
-	26, // 8: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
-	27, // 9: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
-	28, // 10: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
-	29, // 11: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
-	30, // 12: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
+	27, // 8: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
+	28, // 9: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
+	29, // 10: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
+	30, // 11: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
+	31, // 12: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
 	10, // 13: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
-	31, // 14: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
-	32, // 15: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
+	32, // 14: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
+	33, // 15: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
 	8,  // 16: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
 	5,  // 17: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
 	4,  // 18: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
 	4,  // 19: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
-	33, // 20: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
-	34, // 21: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
+	34, // 20: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
+	35, // 21: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
 	12, // 22: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
-	20, // 23: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
-	22, // 24: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
-	30, // 25: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
+	21, // 23: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
+	23, // 24: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
+	31, // 25: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
 	4,  // 26: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
-	13, // 27: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
-	35, // 28: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
-	36, // 29: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
-	15, // 30: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
-	16, // 31: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
-	31, // 32: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
-	14, // 33: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
-	29, // 34: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
-	37, // 35: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
-	38, // 36: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	33, // 37: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
-	18, // 38: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
-	23, // 39: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	17, // 40: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	24, // 41: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	21, // 42: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
-	35, // 43: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	19, // 44: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry.value:type_name -> swarmbox.ledger.v1.Labels
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	14, // 27: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
+	36, // 28: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
+	37, // 29: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
+	16, // 30: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
+	17, // 31: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
+	32, // 32: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
+	15, // 33: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
+	13, // 34: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
+	30, // 35: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
+	38, // 36: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
+	39, // 37: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	34, // 38: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
+	19, // 39: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
+	24, // 40: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	18, // 41: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	25, // 42: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	22, // 43: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	36, // 44: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	20, // 45: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry.value:type_name -> swarmbox.ledger.v1.Labels
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }
@@ -2171,7 +2271,7 @@ func file_ledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_v1_ledger_proto_rawDesc), len(file_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3614,8 +3614,10 @@ func (x *RecallResponse) GetData() [][]byte {
 }
 
 type Damage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []*ID                  `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ids   []*ID                  `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	// These have just been read whole, so they no longer read result_lost.
+	Sound         []*ID `protobuf:"bytes,70,rep,name=sound,proto3" json:"sound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3653,6 +3655,13 @@ func (*Damage) Descriptor() ([]byte, []int) {
 func (x *Damage) GetIds() []*ID {
 	if x != nil {
 		return x.Ids
+	}
+	return nil
+}
+
+func (x *Damage) GetSound() []*ID {
+	if x != nil {
+		return x.Sound
 	}
 	return nil
 }
@@ -3936,7 +3945,9 @@ type FeedRequest struct {
 	// At least one entry is returned, however large.
 	MaxBytes uint32 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// A response without `more` must have every entry that was committed before the call.
-	Linearizable  bool `protobuf:"varint,8,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	Linearizable bool `protobuf:"varint,8,opt,name=linearizable,proto3" json:"linearizable,omitempty"`
+	// With no origin: the reader began this long ago, and has yet to read this cell. It must be told of what has expired since.
+	UnreadMs      int64 `protobuf:"varint,70,opt,name=unread_ms,json=unreadMs,proto3" json:"unread_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4018,6 +4029,13 @@ func (x *FeedRequest) GetLinearizable() bool {
 		return x.Linearizable
 	}
 	return false
+}
+
+func (x *FeedRequest) GetUnreadMs() int64 {
+	if x != nil {
+		return x.UnreadMs
+	}
+	return 0
 }
 
 type TailRequest struct {
@@ -4183,7 +4201,9 @@ type FeedResponse struct {
 	// The feed goes on after position.
 	More bool `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
 	// In place of entries.
-	Filed         *FeedResponse_Chunk `protobuf:"bytes,7,opt,name=filed,proto3" json:"filed,omitempty"`
+	Filed *FeedResponse_Chunk `protobuf:"bytes,7,opt,name=filed,proto3" json:"filed,omitempty"`
+	// Some of the run's statuses may say that the store has spoiled their results, so a reader should report those that it gets.
+	Damaged       bool `protobuf:"varint,70,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4265,6 +4285,13 @@ func (x *FeedResponse) GetFiled() *FeedResponse_Chunk {
 		return x.Filed
 	}
 	return nil
+}
+
+func (x *FeedResponse) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
 }
 
 // IndexFile is what a ledger keeps of a stretch of its feed that is in the store; see package feedindex.
@@ -5477,9 +5504,10 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\rRecallRequest\x122\n" +
 	"\aextents\x18\x01 \x03(\v2\x18.swarmbox.node.v1.ExtentR\aextents\"$\n" +
 	"\x0eRecallResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x03(\fR\x04data\"0\n" +
+	"\x04data\x18\x01 \x03(\fR\x04data\"\\\n" +
 	"\x06Damage\x12&\n" +
-	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\"_\n" +
+	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\x12*\n" +
+	"\x05sound\x18F \x03(\v2\x14.swarmbox.node.v1.IDR\x05sound\"_\n" +
 	"\x0fAnnounceRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12&\n" +
 	"\x0fstored_cell_ids\x182 \x03(\tR\rstoredCellIdsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xd6\x01\n" +
@@ -5505,7 +5533,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04size\x18\x06 \x01(\rR\x04size\"C\n" +
 	"\x0eCommitResponse\x12\x17\n" +
 	"\atoo_old\x18\x01 \x01(\bR\x06tooOld\x12\x18\n" +
-	"\arefused\x18\x02 \x03(\rR\arefused\"\xbe\x01\n" +
+	"\arefused\x18\x02 \x03(\rR\arefused\"\xdb\x01\n" +
 	"\vFeedRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +
@@ -5513,7 +5541,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04part\x18\x03 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x04 \x01(\rR\x05parts\x12\x1b\n" +
 	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\x12\"\n" +
-	"\flinearizable\x18\b \x01(\bR\flinearizableJ\x04\b\x06\x10\a\"h\n" +
+	"\flinearizable\x18\b \x01(\bR\flinearizable\x12\x1b\n" +
+	"\tunread_ms\x18F \x01(\x03R\bunreadMsJ\x04\b\x06\x10\a\"h\n" +
 	"\vTailRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\aR\x06origin\x12\x12\n" +
@@ -5525,7 +5554,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04lost\x18\x03 \x03(\v2\x14.swarmbox.node.v1.IDR\x04lost\x125\n" +
 	"\vresult_lost\x18\x04 \x03(\v2\x14.swarmbox.node.v1.IDR\n" +
 	"resultLost\x12\x10\n" +
-	"\x03run\x18\x05 \x01(\tR\x03run\"\xd2\x02\n" +
+	"\x03run\x18\x05 \x01(\tR\x03run\"\xec\x02\n" +
 	"\fFeedResponse\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.swarmbox.node.v1.FeedEntryR\aentries\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
@@ -5533,7 +5562,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\aforeign\x18\x04 \x01(\bR\aforeign\x12\x16\n" +
 	"\x06origin\x18\x05 \x01(\aR\x06origin\x12\x12\n" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12:\n" +
-	"\x05filed\x18\a \x01(\v2$.swarmbox.node.v1.FeedResponse.ChunkR\x05filed\x1aS\n" +
+	"\x05filed\x18\a \x01(\v2$.swarmbox.node.v1.FeedResponse.ChunkR\x05filed\x12\x18\n" +
+	"\adamaged\x18F \x01(\bR\adamaged\x1aS\n" +
 	"\x05Chunk\x120\n" +
 	"\x06copies\x18\x01 \x03(\v2\x18.swarmbox.node.v1.ExtentR\x06copies\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\"\xda\x01\n" +
@@ -5813,121 +5843,122 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	43,  // 56: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
 	45,  // 57: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
 	3,   // 58: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	43,  // 59: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	71,  // 60: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	45,  // 61: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	3,   // 62: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	3,   // 63: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	56,  // 64: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	72,  // 65: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	43,  // 66: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
-	80,  // 67: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
-	60,  // 68: swarmbox.node.v1.Image.file:type_name -> swarmbox.node.v1.ImageFile
-	81,  // 69: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	59,  // 70: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
-	82,  // 71: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
-	59,  // 72: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
-	74,  // 73: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
-	65,  // 74: swarmbox.node.v1.FindImageRequest.holder:type_name -> swarmbox.node.v1.Peer
-	65,  // 75: swarmbox.node.v1.FindImageResponse.holders:type_name -> swarmbox.node.v1.Peer
-	60,  // 76: swarmbox.node.v1.ReadImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
-	59,  // 77: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
-	75,  // 78: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	22,  // 79: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	45,  // 80: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	4,   // 81: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
-	83,  // 82: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	84,  // 83: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	85,  // 84: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	86,  // 85: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	87,  // 86: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	88,  // 87: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	83,  // 88: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	89,  // 89: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	90,  // 90: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	91,  // 91: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	7,   // 92: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
-	92,  // 93: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	66,  // 94: swarmbox.node.v1.Worker.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	12,  // 95: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
-	15,  // 96: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
-	17,  // 97: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
-	20,  // 98: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	23,  // 99: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	93,  // 100: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	25,  // 101: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	27,  // 102: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	30,  // 103: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	94,  // 104: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	93,  // 105: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	33,  // 106: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	34,  // 107: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	36,  // 108: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	37,  // 109: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	39,  // 110: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	93,  // 111: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	50,  // 112: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	52,  // 113: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	54,  // 114: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	55,  // 115: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	58,  // 116: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	49,  // 117: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	44,  // 118: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	41,  // 119: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	45,  // 120: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	47,  // 121: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
-	61,  // 122: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
-	63,  // 123: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
-	66,  // 124: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	6,   // 125: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	93,  // 126: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	95,  // 127: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	95,  // 128: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	96,  // 129: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	93,  // 130: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
-	93,  // 131: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	97,  // 132: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
-	97,  // 133: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
-	8,   // 134: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
-	93,  // 135: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	7,   // 136: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
-	93,  // 137: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	46,  // 138: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	14,  // 139: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
-	16,  // 140: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	18,  // 141: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	21,  // 142: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	24,  // 143: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	32,  // 144: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	26,  // 145: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	29,  // 146: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	31,  // 147: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	98,  // 148: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	32,  // 149: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	93,  // 150: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	35,  // 151: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	18,  // 152: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	38,  // 153: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	93,  // 154: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	93,  // 155: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	51,  // 156: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	53,  // 157: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	57,  // 158: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	57,  // 159: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	93,  // 160: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	93,  // 161: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	44,  // 162: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	42,  // 163: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
-	46,  // 164: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	48,  // 165: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
-	62,  // 166: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
-	64,  // 167: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
-	46,  // 168: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	125, // [125:169] is the sub-list for method output_type
-	81,  // [81:125] is the sub-list for method input_type
-	81,  // [81:81] is the sub-list for extension type_name
-	81,  // [81:81] is the sub-list for extension extendee
-	0,   // [0:81] is the sub-list for field type_name
+	3,   // 59: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
+	43,  // 60: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	71,  // 61: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	45,  // 62: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	3,   // 63: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	3,   // 64: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	56,  // 65: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	72,  // 66: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	43,  // 67: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
+	80,  // 68: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
+	60,  // 69: swarmbox.node.v1.Image.file:type_name -> swarmbox.node.v1.ImageFile
+	81,  // 70: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	59,  // 71: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
+	82,  // 72: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
+	59,  // 73: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
+	74,  // 74: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
+	65,  // 75: swarmbox.node.v1.FindImageRequest.holder:type_name -> swarmbox.node.v1.Peer
+	65,  // 76: swarmbox.node.v1.FindImageResponse.holders:type_name -> swarmbox.node.v1.Peer
+	60,  // 77: swarmbox.node.v1.ReadImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
+	59,  // 78: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
+	75,  // 79: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	22,  // 80: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	45,  // 81: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	4,   // 82: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
+	83,  // 83: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
+	84,  // 84: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	85,  // 85: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	86,  // 86: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	87,  // 87: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	88,  // 88: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	83,  // 89: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	89,  // 90: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	90,  // 91: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	91,  // 92: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	7,   // 93: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
+	92,  // 94: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	66,  // 95: swarmbox.node.v1.Worker.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	12,  // 96: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
+	15,  // 97: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
+	17,  // 98: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
+	20,  // 99: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	23,  // 100: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	93,  // 101: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	25,  // 102: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	27,  // 103: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	30,  // 104: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	94,  // 105: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	93,  // 106: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	33,  // 107: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	34,  // 108: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	36,  // 109: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	37,  // 110: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	39,  // 111: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	93,  // 112: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	50,  // 113: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	52,  // 114: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	54,  // 115: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	55,  // 116: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	58,  // 117: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	49,  // 118: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	44,  // 119: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	41,  // 120: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	45,  // 121: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	47,  // 122: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
+	61,  // 123: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
+	63,  // 124: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
+	66,  // 125: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	6,   // 126: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	93,  // 127: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	95,  // 128: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	95,  // 129: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	96,  // 130: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	93,  // 131: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
+	93,  // 132: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	97,  // 133: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
+	97,  // 134: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
+	8,   // 135: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
+	93,  // 136: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	7,   // 137: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
+	93,  // 138: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	46,  // 139: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	14,  // 140: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
+	16,  // 141: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	18,  // 142: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	21,  // 143: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	24,  // 144: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	32,  // 145: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	26,  // 146: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	29,  // 147: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	31,  // 148: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	98,  // 149: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	32,  // 150: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	93,  // 151: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	35,  // 152: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	18,  // 153: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	38,  // 154: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	93,  // 155: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	93,  // 156: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	51,  // 157: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	53,  // 158: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	57,  // 159: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	57,  // 160: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	93,  // 161: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	93,  // 162: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	44,  // 163: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	42,  // 164: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	46,  // 165: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	48,  // 166: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	62,  // 167: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
+	64,  // 168: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
+	46,  // 169: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	126, // [126:170] is the sub-list for method output_type
+	82,  // [82:126] is the sub-list for method input_type
+	82,  // [82:82] is the sub-list for extension type_name
+	82,  // [82:82] is the sub-list for extension extendee
+	0,   // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_node_proto_init() }
