@@ -23,7 +23,14 @@ quick:
 	GOGC=400 go test ./internal/lab/simulation -run TestPromisesHold -seeds 8
 
 # test is everything that must pass, and installs what it needs. It runs as root on Linux.
+# The known issues are its recipe, so that they come after all its prerequisites.
 test: begin-debian-image lint go-test siege fault-test
+	test/known/run
+
+# Each known issue has a test that shows it. This fails only if those tests and the README's list disagree.
+.PHONY: known
+known:
+	test/known/run
 
 # Most packages' tests start whole clusters, so each package gets about four cores.
 TEST_PACKAGES_AT_ONCE ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
