@@ -82,7 +82,7 @@ func TestARegistrySpeaksOnlyForItsOwnImages(t *testing.T) {
 }
 
 // Each look-up of /link0 walks 64,000 names, at the sandbox's own expense.
-func TestAnImageThatIsSlowToStartIsTimedLikeAnyProgram(t *testing.T) {
+func TestAnImageThatIsSlowToStartIsTheProgramsFault(t *testing.T) {
 	l := start(t, workers(1, 4))
 	maze := []imagetest.Entry{imagetest.Dir("d", 0o755), imagetest.Dir("link39", 0o755)}
 	for i := range 39 {
@@ -93,10 +93,12 @@ func TestAnImageThatIsSlowToStartIsTimedLikeAnyProgram(t *testing.T) {
 		return &apiv1.CreateRequest{Image: image, Command: command, CpuMillis: 100, Env: map[string]string{"PATH": strings.Repeat("/link0:", lookUps) + "/bin"}}
 	}
 
-	t.Run("its timeout is kept", func(t *testing.T) {
+	t.Run("its start is given up, and it is blamed", func(t *testing.T) {
 		req := slowly(4000, "sh", "-c", "true")
 		req.TimeoutS = 0.5
-		require.Equal(t, apiv1.Reason_timeout, l.run(t, req).Reason)
+		result := l.run(t, req)
+		require.Equal(t, apiv1.Reason_failed_to_start, result.Reason)
+		require.Contains(t, string(result.Stderr), "timed out")
 	})
 
 	t.Run("it can still fail to start", func(t *testing.T) {

@@ -55,7 +55,8 @@ type Enclosure interface {
 	Extend(deadline time.Time) error
 	// Start returns once the program is running. Any error that does not match ErrProgramsFault is the
 	// platform's. It is called from many goroutines at once, and limits starts in flight by itself. If ctx
-	// ends before its turn comes, it starts nothing and returns ctx's error.
+	// ends before its turn comes, it starts nothing and returns ctx's error. If ctx ends later, but before
+	// the program has begun, it never does: Start returns that error, or the sandbox ends as killed.
 	//
 	// If Start succeeds, done and then gone are each called exactly once, from another goroutine, and
 	// must not block. done is called when no more of the sandbox's code can run: when its processes have

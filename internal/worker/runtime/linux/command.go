@@ -23,6 +23,7 @@ type command struct {
 	pid         uint32
 	startErr    error // for Follow to report
 	killsBefore int64
+	stopTimer   func()
 	stdin       channel       // to the visitor, if the command has any input
 	fed         chan struct{} // closed once the request's own stdin has been written
 }
@@ -36,7 +37,7 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 	if err != nil {
 		return nil, err
 	}
-	c, q := &command{killsBefore: kills, fed: make(chan struct{})}, newRequest()
+	c, q := &command{killsBefore: kills, stopTimer: func() {}, fed: make(chan struct{})}, newRequest()
 	defer q.close()
 	q.number(visitExec)
 	stdinStaysOpen := req.OpenStdin || req.Terminal != nil
@@ -63,10 +64,25 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 		return nil, refuseCommand(failed)
 	}
 	c.pid, c.startErr = uint32(started.number()), err
+	if req.TimeoutS > 0 {
+		c.keepTime(sandbox.Seconds(req.TimeoutS))
+	}
 	if c.stdin.File != nil {
 		go c.feed(req.Stdin, stdinStaysOpen)
 	}
 	return c, nil
+}
+
+// keepTime ends a command that has spent its time waiting for its caller to read or write. Its visitor does not count
+// such waits, since it cannot tell them from a pause of the worker.
+func (c *command) keepTime(timeout time.Duration) {
+	ctx, stop := context.WithCancel(c.process.live)
+	c.stopTimer = stop
+	go func() {
+		if c.process.enclosure.awake.sleep(ctx, timeout) {
+			_ = c.order(orderTimeout, 0)
+		}
+	}()
 }
 
 func refuseCommand(failed *failure) error {
@@ -94,6 +110,7 @@ func (c *command) Pid() uint32 { return c.pid }
 func (c *command) Follow(emit func(*apiv1.ExecEvent) error) error {
 	defer c.stdin.Close()
 	defer c.end()
+	defer c.stopTimer()
 	exit, err := c.forwardOutput(emit)
 	if errors.Is(err, runtime.ErrEnded) && c.startErr == nil {
 		exit, err = &apiv1.ExecEvent_Exit{ExitCode: runtime.KilledExitCode, Reason: apiv1.Reason_killed}, nil
@@ -126,20 +143,58 @@ func (c *command) reportFailure(failed *failure, emit func(*apiv1.ExecEvent) err
 }
 
 func (c *command) forwardOutput(emit func(*apiv1.ExecEvent) error) (*apiv1.ExecEvent_Exit, error) {
+	var last []frame // whose files are complete once the visitor has ended
+	defer func() {
+		for _, f := range last {
+			f.file.Close()
+		}
+	}()
+	var f frame
 	err := c.startErr
-	for err == nil {
-		var f frame
+	for err == nil && f.kind != frameEnded {
 		f, err = c.next()
 		switch f.kind {
-		case frameStdout:
-			err = emit(&apiv1.ExecEvent{Stdout: f.body})
-		case frameStderr:
-			err = emit(&apiv1.ExecEvent{Stderr: f.body})
-		case frameEnded:
-			return c.parseExit(f.body)
+		case frameStdout, frameStderr:
+			err = emit(outputEvent(f.body, f.kind == frameStderr))
+		case frameLastOutput:
+			last = append(last, f)
 		}
 	}
-	return nil, err
+	if err == nil || errors.Is(err, runtime.ErrEnded) {
+		err = cmp.Or(forwardLastOutput(last, emit), err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c.parseExit(f.body)
+}
+
+func outputEvent(data []byte, isStderr bool) *apiv1.ExecEvent {
+	if isStderr {
+		return &apiv1.ExecEvent{Stderr: data}
+	}
+	return &apiv1.ExecEvent{Stdout: data}
+}
+
+// forwardLastOutput reads what send_output writes, in helper/src/drain.c.
+func forwardLastOutput(last []frame, emit func(*apiv1.ExecEvent) error) error {
+	const pieceBytes = 64 << 10
+	for _, f := range last {
+		if f.file == nil {
+			return sandbox.Unavailable("the command's last output is missing: %v", errNoDescriptor)
+		}
+		for offset := int64(0); ; offset += pieceBytes {
+			piece := make([]byte, pieceBytes)
+			size, _ := f.file.ReadAt(piece, offset) // a file in memory fails only at its end
+			if size == 0 {
+				break
+			}
+			if err := emit(outputEvent(piece[:size], f.value == 1)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (c *command) parseExit(body []byte) (*apiv1.ExecEvent_Exit, error) {

@@ -35,6 +35,7 @@ type enclosure struct {
 	empty   chan struct{}   // closed once it, and so every sandbox, is gone
 
 	forks forkRefusals
+	awake awakeClock
 	drawn chan struct{}  // a start has taken from the pools
 	users sync.WaitGroup // starts in flight, and calls of done that are still owed
 
@@ -51,6 +52,7 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 	}
 	e.forks.locate()
 	e.users.Go(func() { e.forks.watch(e.broken) })
+	e.users.Go(func() { e.awake.run(e.broken) })
 	e.users.Go(e.keepSpares)
 	e.users.Go(func() { r.berths.shared.watch(e.broken, r.berths.cgroups) })
 	return e, nil

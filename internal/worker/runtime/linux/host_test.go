@@ -28,6 +28,15 @@ type pidsLimit struct {
 	dir string
 }
 
+// holderOf returns the first process of the enclosure in which `sleep mark` runs.
+func holderOf(t *testing.T, mark string) int {
+	holder := awaitSleepers(t, mark, 1)[0]
+	for parent(holder) != os.Getpid() {
+		holder = parent(holder)
+	}
+	return holder
+}
+
 // encloseWithPids returns an enclosure with a live sandbox, in a new pids cgroup.
 func encloseWithPids(t *testing.T) (*runtimetest.Harness, *runtimetest.Sandbox, pidsLimit) {
 	needRoot(t)
@@ -41,11 +50,7 @@ func encloseWithPids(t *testing.T) (*runtimetest.Harness, *runtimetest.Sandbox, 
 	})
 	h, mark := enclose(t, linux.Config{Slots: 2}), marker()
 	s := h.Begin(runtimetest.Command("sleep", mark))
-	holder := awaitSleepers(t, mark, 1)[0]
-	for parent(holder) != os.Getpid() {
-		holder = parent(holder)
-	}
-	for _, pid := range family(holder) {
+	for _, pid := range family(holderOf(t, mark)) {
 		_ = os.WriteFile(dir+"/cgroup.procs", fmt.Append(nil, pid), 0) // a short-lived helper may have gone
 	}
 	return h, s, pidsLimit{t, dir}
@@ -299,4 +304,24 @@ func TestAKillForMemoryIsCountedThoughTheWorkerIsShortOfDescriptors(t *testing.T
 	runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_out_of_memory, runtime.KilledExitCode)
 	spec.Command = []string{"false"}
 	runtimetest.RequireEnding(t, h.Run(spec), apiv1.Reason_completed, 1)
+}
+
+func TestCallsLeaveDescriptorsForStarts(t *testing.T) {
+	if !inOwnProcess(t) {
+		return
+	}
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 530, Max: 530}))
+	h := enclose(t, linux.Config{Slots: 8})
+	req := &apiv1.ExecRequest{Command: []string{"cat"}, OpenStdin: true}
+	for range 3 {
+		s := h.Begin(&sandbox.Spec{Idle: true})
+		for range 100 {
+			if command, err := s.Process.Exec(t.Context(), req); err == nil {
+				follow(t, command)
+			} else {
+				runtimetest.RequireCode(t, apiv1.Error_refused, err)
+			}
+		}
+	}
+	h.Output(runtimetest.Command("true"))
 }

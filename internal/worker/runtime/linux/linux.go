@@ -12,12 +12,14 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
@@ -56,6 +58,9 @@ const MaxProcesses = 512
 // reservedFiles are the descriptors that sandboxes must leave for the rest of a worker.
 const reservedFiles = 512
 
+// filesPerCall is about the most that a command, a file call or a connection into a sandbox holds.
+const filesPerCall = 4
+
 type linuxRuntime struct {
 	rootless bool
 	lean     bool
@@ -64,6 +69,7 @@ type linuxRuntime struct {
 	dirLock  *os.File
 	dock     *dock
 	gate     *gate
+	calls    *semaphore.Weighted // those in progress in all its sandboxes
 	host     admission.Host
 	program  *os.File // the helper's executable
 	berths   *berthPool
@@ -95,9 +101,12 @@ func (r *linuxRuntime) open(config Config) (err error) {
 	if r.lean && r.rootless {
 		return errors.New("lean sandboxes need root")
 	}
-	if err := prepareForSlots(config.Slots); err != nil {
+	spareFiles, err := prepareForSlots(config.Slots)
+	if err != nil {
 		return err
 	}
+	// The rest are for starts, results, the lease and sandboxes' own connections.
+	r.calls = semaphore.NewWeighted(spareFiles / 3 / filesPerCall)
 	config.Dir, err = filepath.Abs(config.Dir)
 	if err != nil {
 		return err
@@ -204,23 +213,23 @@ func NeedsAllowNoLimits() bool {
 }
 
 // prepareForSlots checks the limit on descriptors, and grows their table now: a process with
-// threads stalls for milliseconds each time that it doubles.
-func prepareForSlots(slots int) error {
+// threads stalls for milliseconds each time that it doubles. It returns how many the slots leave.
+func prepareForSlots(slots int) (spareFiles int64, err error) {
 	if slots < 1 || slots > uidsPerDock {
-		return fmt.Errorf("slots must be between 1 and %d", uidsPerDock)
+		return 0, fmt.Errorf("slots must be between 1 and %d", uidsPerDock)
 	}
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
-		return err
+		return 0, err
 	}
 	needed := slots + berthsFor(slots) + reservedFiles // a channel for each sandbox, and an alarm for each berth
 	if limit.Cur < uint64(needed) {
-		return fmt.Errorf("%d slots need %d open files, and the limit is %d: raise ulimit -n", slots, needed, limit.Cur)
+		return 0, fmt.Errorf("%d slots need %d open files, and the limit is %d: raise ulimit -n", slots, needed, limit.Cur)
 	}
 	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, needed-1); err == nil {
 		unix.Close(fd)
 	}
-	return nil
+	return int64(min(limit.Cur, math.MaxInt32)) - int64(needed) + reservedFiles, nil
 }
 
 // loadHelper returns the helper as a sealed file in memory, which no disk has to let us execute

@@ -89,7 +89,7 @@ func (e *enclosure) startProcess(ctx context.Context, id sandbox.ID, spec *sandb
 	if err == nil {
 		return p, nil
 	}
-	p.container.close(err == ctx.Err() || errors.Is(err, runtime.ErrProgramsFault))
+	p.container.close(err == ctx.Err() && p.init.File == nil || errors.Is(err, runtime.ErrProgramsFault))
 	return nil, err
 }
 
@@ -112,7 +112,7 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec) (err error) {
 		err = ctx.Err()
 	}
 	if err == nil {
-		err = p.launch(spec, root)
+		err = p.launch(ctx, spec, root)
 	}
 	e.gate.leave(pass)
 	e.forks.excuse(err)
@@ -132,9 +132,11 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec) (err error) {
 	}
 	failed, _ := errors.AsType[*failure](err)
 	switch {
+	case failed == nil && ctx.Err() != nil: // the init has gone because we hung up
+		return ctx.Err()
 	case failed != nil && p.container != nil && p.container.overlay == nil && failed.errno != unix.EAGAIN:
 		return fmt.Errorf("%w: %w", errDiskRefused, err)
-	case failed != nil || err == ctx.Err() || errors.Is(err, unix.EMFILE):
+	case failed != nil || errors.Is(err, unix.EMFILE):
 		return err
 	case e.fenceExplains():
 		return runtime.ErrFenced
@@ -143,7 +145,7 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec) (err error) {
 }
 
 // launch writes what run_init reads, in helper/src/init.c.
-func (p *process) launch(spec *sandbox.Spec, root *root) (err error) {
+func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root) (err error) {
 	e, q := p.enclosure, newRequest()
 	defer q.close()
 	uid, err := p.uidOf(p.berth)
@@ -161,6 +163,7 @@ func (p *process) launch(spec *sandbox.Spec, root *root) (err error) {
 	q.number(uid)
 	q.number(MaxProcesses)
 	q.number(int64(spec.MemoryMib) << 20 / scratchFraction)
+	q.number(int64(spec.CpuMillis))
 	q.number(int64(spec.MaxResultBytes))
 	q.number(timing.DeathWait.Milliseconds())
 	q.number(timing.ShortDeathWait.Milliseconds())
@@ -195,6 +198,7 @@ func (p *process) launch(spec *sandbox.Spec, root *root) (err error) {
 	if err != nil {
 		return err
 	}
+	defer context.AfterFunc(ctx, p.Kill)() // the request may yet wait long for its init
 	started, sockets, err := p.awaitStart(q, len(network.Sockets))
 	if len(sockets) > 0 {
 		e.users.Go(func() { network.Serve(p.live, sockets) })

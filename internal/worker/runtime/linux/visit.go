@@ -23,6 +23,8 @@ const (
 // maxVisits bounds the calls in progress in one sandbox, each of which is a process outside its limits.
 const maxVisits = 128
 
+var errTooManyCalls = sandbox.Refused("the worker has all the calls in progress that its ulimit -n allows")
+
 // A visit is the worker's end of one visitor.
 type visit struct {
 	channel
@@ -40,8 +42,13 @@ func (p *process) visit(ctx context.Context) (*visit, error) {
 		p.visits.Add(-1)
 		return nil, sandbox.Refused("the sandbox has %d calls in progress", maxVisits)
 	}
+	if !p.enclosure.calls.TryAcquire(1) {
+		p.visits.Add(-1)
+		return nil, errTooManyCalls
+	}
 	visitor, err := p.branch(orderBranch, 0)
 	if err != nil {
+		p.enclosure.calls.Release(1)
 		p.visits.Add(-1)
 		return nil, err
 	}
@@ -65,6 +72,7 @@ func (v *visit) end() {
 	v.undo[0]()
 	v.undo[1]()
 	v.Close()
+	v.process.enclosure.calls.Release(1)
 	v.process.visits.Add(-1)
 }
 

@@ -2,12 +2,11 @@
 // send. So it first has them drain their commands' pipes. One pair of sockets carries both signals: the
 // init shuts its end down to ask, and hears a hang-up once every visitor has closed the other.
 #include "helper.h"
+#include <sys/mman.h>
 #include <sys/socket.h>
 
 // A drain takes under a millisecond, unless the sandbox holds the lock of a pipe (output.c).
 enum { DRAIN_MS = 500 };
-// Two of the largest pipes that a program can have. The kernel allows twice what is asked for.
-enum { DRAIN_BUFFER_BYTES = 2 << 20 };
 
 static int init_end = -1;
 int drain_request = -1;
@@ -29,11 +28,22 @@ void drain_visitors(void) {
 
 bool is_draining(void) { return poll(&(struct pollfd){drain_request, POLLIN, 0}, 1, 0) > 0; }
 
-// Without root, the size is cut to net.core.wmem_max.
-void enlarge_channel(void) {
-    const int bytes = DRAIN_BUFFER_BYTES;
-    if (setsockopt(channel, SOL_SOCKET, SO_SNDBUFFORCE, &bytes, sizeof bytes) < 0)
-        setsockopt(channel, SOL_SOCKET, SO_SNDBUF, &bytes, sizeof bytes);
+// A channel is writable only while it is mostly empty. So a frame that waits for that is never stuck halfway, and
+// leaves room for small ones. Once the init has asked for a drain, output that would have to wait goes into a file
+// in memory instead, which the worker reads when we have ended.
+void send_output(int stream, const char *data, size_t size) {
+    static int files[2] = {-1, -1};
+    if (files[0] < 0 && files[1] < 0) {
+        struct pollfd events[] = {{channel, POLLOUT, 0}, {drain_request, POLLIN, 0}};
+        must(poll(events, COUNT(events), -1), "poll");
+        if (events[0].revents) return send_frame(FRAME_STDOUT + stream, 0, data, size);
+    }
+    if (files[stream] < 0) {
+        files[stream] = must(memfd_create("output", MFD_CLOEXEC), "keep the last output");
+        send_parts(FRAME_LAST_OUTPUT, stream, NULL, 0, files[stream]);
+    }
+    for (size_t done = 0; done < size;)
+        done += must(write(files[stream], data + done, size - done), "keep the last output");
 }
 
 void leave_drain(void) {

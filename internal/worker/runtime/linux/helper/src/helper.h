@@ -55,7 +55,8 @@ int take_fd(struct request *);         // -1 if the worker sent none
 struct order {
     enum {
         ORDER_BRANCH,  // fork a helper, whose channel is fd
-        ORDER_TIMEOUT, // move the deadline to value microseconds from now, and answer on fd
+        ORDER_TIMEOUT, // move the deadline to value microseconds from now, and answer on fd;
+                       // to a visitor, that the worker has been awake for its command's timeout
         ORDER_SIGNAL,
         ORDER_RESIZE
     } kind;
@@ -76,7 +77,8 @@ enum frame_kind {
     FRAME_LISTENER,
     FRAME_SLOW_TO_DIE,
     FRAME_REJECTED,
-    FRAME_OVERLAY
+    FRAME_OVERLAY,
+    FRAME_LAST_OUTPUT
 };
 // Sends a frame whose body is the parts joined, with fd unless that is -1.
 void send_parts(enum frame_kind, int64_t value, const struct iovec *parts, int count, int fd);
@@ -97,6 +99,19 @@ void *grow(void *memory, size_t size);
 bool try_thread(pthread_t *, void *(*run)(void *), void *argument);
 pthread_t start_thread(void *(*run)(void *), void *argument);
 int64_t now_us(clockid_t);
+bool worker_has_hung_up(void);
+
+// ---- clock.c: the time that counts against a timeout ----
+
+enum { TICK_MS = 200 };
+void start_clock(void); // in the holder, which must then tick at least every TICK_MS
+void tick(void);
+void protect_clock(void);
+int64_t running_us(void);      // it leaves out pauses of the host
+int64_t program_time_us(void); // it also leaves out this process's waits for the worker
+void begin_waiting_for_worker(void);
+void end_waiting_for_worker(void);
+void count_waits_for_worker(void); // past and future
 
 // ---- inherited.c: what a helper sets for those that it forks ----
 
@@ -110,7 +125,7 @@ extern int child_signals; // readable when a child of whichever process reads it
 // The sandbox that this process belongs to.
 extern struct sandbox {
     uid_t uid; // on the host; in a container, that of its root
-    int64_t max_processes, scratch_bytes;
+    int64_t max_processes, scratch_bytes, cpu_millis;
     int proc;         // its /proc, or -1
     bool shows_template; // a container has a shared root at /mnt
     bool shares_root; // other sandboxes see the same inodes
@@ -237,7 +252,7 @@ void prepare_for_drain(void); // in an init, before it forks a visitor
 void drain_visitors(void);    // in an init, before it kills them
 extern int drain_request;     // readable in a visitor once the init has asked
 bool is_draining(void);
-void enlarge_channel(void); // so that the last output need not wait for the worker
+void send_output(int stream, const char *data, size_t size); // during a drain it never waits
 void leave_drain(void);     // the init no longer waits for this process
 
 // ---- children.c: watching, killing and reaping them ----
@@ -268,7 +283,7 @@ struct program {
     struct children children;
     bool idle; // it only writes the sandbox's files, and its success ends nothing
     int stop;  // the program is to be killed once this is readable; -1 for none
-    int64_t deadline_us, ended_us;
+    int64_t timeout_us, deadline_us, ended_us; // the deadline is in program_time_us
     struct output *output; // NULL if it has none
     void (*obey)(struct program *, struct order);
 };

@@ -37,7 +37,11 @@ static bool keep_deadlines(pid_t spawner) {
     must(timer_create(CLOCK_BOOTTIME, &death, &backstop), "make the fence's backstop");
     int timer = must(timerfd_create(CLOCK_BOOTTIME, 0), "make the fence's timer");
     struct pollfd events[] = {{timer, POLLIN, 0}, {channel, POLLIN | POLLRDHUP, 0}};
-    while (must(poll(events, 2, -1), "poll") && !events[0].revents && events[1].revents == POLLIN) {
+    for (;;) {
+        int ready = must(poll(events, 2, TICK_MS), "poll");
+        tick();
+        if (ready == 0) continue;
+        if (events[0].revents || events[1].revents != POLLIN) return events[0].revents;
         struct request request = receive_request();
         int64_t deadline_ns = take_number(&request);
         free(request.buffer);
@@ -46,7 +50,6 @@ static bool keep_deadlines(pid_t spawner) {
         must(timerfd_settime(timer, TFD_TIMER_ABSTIME, &deadline, NULL), "set the fence's timer");
         send_frame(FRAME_OK, spawner, NULL, 0);
     }
-    return events[0].revents;
 }
 
 int main(void) {
@@ -59,11 +62,13 @@ int main(void) {
     int ends[2];
     must(pipe2(ends, O_CLOEXEC), "pipe");
     lifeline = ends[0];
+    start_clock();
     pid_t spawner =
         must(syscall(SYS_clone, CLONE_NEWPID | SIGCHLD, 0, 0, 0, 0), "make a pid namespace");
     if (spawner == 0) {
         close(ends[1]);
         close(LEASE_FD);
+        protect_clock();
         run_spawner();
     }
     close(SPAWN_FD);

@@ -69,7 +69,7 @@ static void obey_for_sandbox(struct program *program, struct order order) {
         close(order.fd);
         return;
     }
-    program->deadline_us = now_us(CLOCK_MONOTONIC) + order.value;
+    program->deadline_us = program_time_us() + order.value;
     int own = channel;
     channel = order.fd;
     send_frame(FRAME_OK, now_us(CLOCK_REALTIME) + order.value, NULL, 0);
@@ -153,6 +153,7 @@ void run_init(void) {
     sandbox.uid = take_number(&request);
     sandbox.max_processes = take_number(&request);
     sandbox.scratch_bytes = take_number(&request);
+    sandbox.cpu_millis = take_number(&request);
     budget_bytes = take_number(&request);
     death_wait_ms = take_number(&request);
     short_death_wait_ms = take_number(&request);

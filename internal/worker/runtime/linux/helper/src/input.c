@@ -8,6 +8,13 @@ static bool await_ready(struct input *input, int fd, short event) {
     return poll(events, COUNT(events), -1) > 0 && !events[0].revents;
 }
 
+static bool await_worker(struct input *input) {
+    begin_waiting_for_worker();
+    bool is_ready = await_ready(input, input->from, POLLIN);
+    end_waiting_for_worker();
+    return is_ready;
+}
+
 static bool pass_on(struct input *input, const char *data, ssize_t size) {
     while (size > 0 && await_ready(input, input->to, POLLOUT)) {
         ssize_t written = write(input->to, data, size);
@@ -23,7 +30,7 @@ static void *run_feeder(void *argument) {
     char chunk[PIPE_BYTES];
     sem_wait(&input->forked);
     close(input->program_end);
-    while (await_ready(input, input->from, POLLIN)) {
+    while (await_worker(input)) {
         ssize_t size = read(input->from, chunk, sizeof chunk);
         if (size <= 0 || !pass_on(input, chunk, size)) break;
     }

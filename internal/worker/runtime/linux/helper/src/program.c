@@ -4,6 +4,8 @@
 #include <sys/ioctl.h>
 #include <sys/resource.h>
 
+enum { KILLED_CODE = 128 + SIGKILL };
+
 static long blocks_read(void) {
     struct rusage usage;
     getrusage(RUSAGE_SELF, &usage);
@@ -37,31 +39,53 @@ static void execute(struct request *request) {
     sigset_t none;
     sigemptyset(&none);
     sigprocmask(SIG_SETMASK, &none, NULL);
+    if (worker_has_hung_up()) _exit(KILLED_CODE); // it was killed while it waited to start
     exec_or_set_errno(command);
     fail(command[0]);
 }
 
 // After this long a program counts as started, so that one sandbox cannot make its worker's starts late.
 enum { START_WAIT_MS = 200 };
+// A start may take as long as the timeout, and at least this long.
+enum { MIN_START_LIMIT_US = 10 * 1000 * 1000 };
+// A clock that stands still just before the deadline must not make us spin.
+enum { MIN_WAIT_US = 1000 };
+
+static int64_t start_limit_us(struct program *program) {
+    return MAX(program->timeout_us, MIN_START_LIMIT_US);
+}
 
 // Returns whether the sandbox's own program has yet to reach exec, after waiting up to so long.
-static bool is_starting(int wait_ms) {
+// Its timeout counts from then.
+static bool is_starting(struct program *program, int wait_ms) {
     if (!sandbox.starting[0]) return false;
     if (poll(&(struct pollfd){sandbox.starting[0], POLLIN, 0}, 1, wait_ms) <= 0) return true;
     close(sandbox.starting[0]);
     sandbox.starting[0] = 0;
+    program->deadline_us = program_time_us() + program->timeout_us;
     return false;
 }
 
+// A start that is over its limit is the request's doing if it has used a good part of the CPU that it could
+// have, as an image's chain of links does. Otherwise it has been waiting for the host.
+static void report_slow_start(struct program *program) {
+    enum { GOOD_PART = 4, ONE_CPU_MILLIS = 1000 };
+    int64_t allowed_us = start_limit_us(program) / ONE_CPU_MILLIS * MIN(sandbox.cpu_millis, ONE_CPU_MILLIS);
+    clockid_t clock;
+    bool was_busy = !clock_getcpuclockid(program->children.first, &clock) && now_us(clock) > allowed_us / GOOD_PART;
+    const char *what = "start the program";
+    send_frame(was_busy ? FRAME_REJECTED : FRAME_FAILED, ETIMEDOUT, what, strlen(what));
+}
+
 void start_program(struct program *program, enum birth birth, int input, struct request *request) {
-    int64_t timeout_us = take_number(request);
+    program->timeout_us = take_number(request);
     int stdio[] = {input, program->output->write_ends[0], program->output->write_ends[1]};
     int64_t started_us = now_us(CLOCK_REALTIME);
-    program->deadline_us = now_us(CLOCK_MONOTONIC) + timeout_us;
     int32_t pid = program->children.first = spawn(birth, stdio, execute, request);
+    program->deadline_us = program_time_us() + (sandbox.starting[0] ? start_limit_us(program) : program->timeout_us);
     if (sandbox.starting[1]) close(sandbox.starting[1]);
     sandbox.starting[1] = 0;
-    is_starting(START_WAIT_MS);
+    is_starting(program, START_WAIT_MS);
     send_frame(FRAME_OK, started_us, &pid, sizeof pid);
 }
 
@@ -83,14 +107,15 @@ static enum reason await_reason(struct program *program) {
     struct output *output = program->output;
     // Most programs print and end, and so never need a reader or a reaper.
     for (int64_t reader_at_us = INT64_MAX;;) {
-        int64_t now = now_us(CLOCK_MONOTONIC);
-        if (now >= program->deadline_us) return has_completed(program) ? COMPLETED : TIMEOUT;
+        bool starting = is_starting(program, 0); // then orders wait, since a command must find the sandbox's files
+        int64_t now = now_us(CLOCK_MONOTONIC), left_us = program->deadline_us - program_time_us();
+        if (left_us <= 0 && starting) report_slow_start(program);
+        if (left_us <= 0) return has_completed(program) ? COMPLETED : TIMEOUT;
         if (now >= reader_at_us) {
             start_reader(output);
             reader_at_us = INT64_MAX;
         }
         bool listening = output && !output->has_reader && reader_at_us == INT64_MAX;
-        bool starting = is_starting(0); // then orders wait, since a command must find the sandbox's files
         struct pollfd events[EVENTS] = {
             [CHILDREN] = {child_signals, POLLIN, 0},
             [STARTED] = {starting ? sandbox.starting[0] : -1, POLLIN, 0},
@@ -99,7 +124,7 @@ static enum reason await_reason(struct program *program) {
             [STDOUT] = {listening ? output->pipes[0] : -1, POLLIN, 0},
             [STDERR] = {listening ? output->pipes[1] : -1, POLLIN, 0},
         };
-        int64_t wait_us = MIN(program->deadline_us, reader_at_us) - now;
+        int64_t wait_us = MIN(MAX(left_us, MIN_WAIT_US), reader_at_us - now);
         struct timespec wait = {wait_us / 1000000, wait_us % 1000000 * 1000};
         must(ppoll(events, EVENTS, &wait, NULL), "poll");
 
@@ -122,6 +147,7 @@ static enum reason await_reason(struct program *program) {
 // It waits on nothing that the program can hold.
 enum reason watch_program(struct program *program) {
     enum reason reason = await_reason(program);
+    if (reason == COMPLETED && program->children.exit_code == KILLED_CODE && worker_has_hung_up()) reason = KILLED;
     program->ended_us = now_us(CLOCK_REALTIME);
     if (!fence_has_begun()) return reason;
     // What the fence kills has not ended, and must not be reported.
@@ -132,7 +158,7 @@ enum reason watch_program(struct program *program) {
 
 void send_ending(struct program *program, enum reason reason, bool truncated,
                  const struct iovec output[2]) {
-    int32_t exit_code = reason == COMPLETED ? program->children.exit_code : 128 + SIGKILL;
+    int32_t exit_code = reason == COMPLETED ? program->children.exit_code : KILLED_CODE;
     int32_t ending[] = {exit_code, reason, truncated, output[0].iov_len};
     struct iovec parts[] = {{ending, sizeof ending}, output[0], output[1]};
     send_parts(FRAME_ENDED, program->ended_us, parts, COUNT(parts), -1);

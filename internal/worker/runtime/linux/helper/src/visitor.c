@@ -14,7 +14,9 @@ static ssize_t forward_output(int stream, int fd) {
     ssize_t size = read_file(fd, chunk, sizeof chunk);
     if (size <= 0) return size;
     pthread_mutex_lock(&sending);
-    send_frame(FRAME_STDOUT + stream, 0, chunk, size);
+    begin_waiting_for_worker();
+    send_output(stream, chunk, size);
+    end_waiting_for_worker();
     pthread_mutex_unlock(&sending);
     return size;
 }
@@ -73,17 +75,12 @@ static bool kill_children(struct program *command, int wait_ms) {
     return true;
 }
 
-static bool worker_has_hung_up(void) {
-    return poll(&(struct pollfd){channel, POLLRDHUP, 0}, 1, 0) > 0;
-}
-
 // Waits for the rest of a command's output, for as long as the worker takes. But if something in the
 // sandbox keeps us from reading it, this returns false once the time is up, and no more is sent.
 static bool finish_forwarding(struct program *command) {
     stop_reader(command->output);
     for (int stuck_rounds = 0;;) {
-        if (is_draining()) enlarge_channel();
-        int64_t now = now_us(CLOCK_MONOTONIC), until_us = now + ROUND_MS * 1000;
+        int64_t until_us = now_us(CLOCK_MONOTONIC) + ROUND_MS * 1000;
         struct timespec until = {until_us / 1000000, until_us % 1000000 * 1000};
         if (!pthread_clockjoin_np(command->output->reader, NULL, CLOCK_MONOTONIC, &until))
             return true;
@@ -91,13 +88,14 @@ static bool finish_forwarding(struct program *command) {
             stuck_rounds = 0;
             continue;
         }
-        if (++stuck_rounds > PATIENT_ROUNDS && (now > command->deadline_us || worker_has_hung_up()))
-            return false;
+        bool time_is_up = running_us() > command->deadline_us || worker_has_hung_up();
+        if (++stuck_rounds > PATIENT_ROUNDS && time_is_up) return false;
         pthread_mutex_unlock(&sending);
     }
 }
 
 static void obey_for_command(struct program *command, struct order order) {
+    if (order.kind == ORDER_TIMEOUT) count_waits_for_worker();
     if (order.kind == ORDER_SIGNAL) signal_program(command, order.value);
     if (order.kind == ORDER_RESIZE) resize_terminal(command->output, order.value);
 }

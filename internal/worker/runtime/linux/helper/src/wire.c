@@ -152,6 +152,8 @@ pthread_t start_thread(void *(*run)(void *), void *argument) {
     return thread;
 }
 
+bool worker_has_hung_up(void) { return poll(&(struct pollfd){channel, POLLRDHUP, 0}, 1, 0) > 0; }
+
 int64_t now_us(clockid_t clock) {
     struct timespec now;
     clock_gettime(clock, &now);

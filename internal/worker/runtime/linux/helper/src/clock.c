@@ -1,0 +1,64 @@
+// Timeouts are kept on a clock that stands still while the host is paused, as by a migration or a freezer.
+// The holder looks at the time often, and whatever goes by beyond that counts as a pause.
+#include "helper.h"
+#include <sys/mman.h>
+
+// Up to this much of a pause is counted as running.
+enum { LATE_TICK_US = (TICK_MS + 50) * 1000 };
+
+static struct {
+    _Atomic int64_t paused_us;
+    _Atomic int64_t limit_us; // the clock stops here until the next tick
+} *shared;
+
+void start_clock(void) {
+    shared = mmap(NULL, sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    if (shared == MAP_FAILED) fail("share the clock");
+    shared->limit_us = now_us(CLOCK_MONOTONIC) + LATE_TICK_US;
+}
+
+void protect_clock(void) { must(mprotect(shared, sizeof *shared, PROT_READ), "protect the clock"); }
+
+void tick(void) {
+    int64_t now = now_us(CLOCK_MONOTONIC);
+    shared->paused_us = MAX(shared->paused_us, now - shared->limit_us);
+    shared->limit_us = now - shared->paused_us + LATE_TICK_US;
+}
+
+// In this order, a pause between any two reads changes nothing.
+int64_t running_us(void) {
+    int64_t limit_us = shared->limit_us;
+    int64_t paused_us = shared->paused_us;
+    return MIN(now_us(CLOCK_MONOTONIC) - paused_us, limit_us);
+}
+
+// A command's output and input pass through the worker, which can be paused alone. So its clock also stands
+// still while its visitor waits for the worker. Those waits count after all once the worker says that it has
+// been awake for the whole timeout: then it is the caller who has been slow.
+static pthread_mutex_t waiting = PTHREAD_MUTEX_INITIALIZER; // guards the next three
+static int waiters;
+static int64_t waiting_since_us, waited_us;
+
+void begin_waiting_for_worker(void) {
+    pthread_mutex_lock(&waiting);
+    if (waiters++ == 0) waiting_since_us = running_us();
+    pthread_mutex_unlock(&waiting);
+}
+
+void end_waiting_for_worker(void) {
+    pthread_mutex_lock(&waiting);
+    if (--waiters == 0) waited_us += running_us() - waiting_since_us;
+    pthread_mutex_unlock(&waiting);
+}
+
+static bool waits_count;
+
+void count_waits_for_worker(void) { waits_count = true; }
+
+int64_t program_time_us(void) {
+    if (waits_count) return running_us();
+    pthread_mutex_lock(&waiting);
+    int64_t time_us = (waiters > 0 ? waiting_since_us : running_us()) - waited_us;
+    pthread_mutex_unlock(&waiting);
+    return time_us;
+}

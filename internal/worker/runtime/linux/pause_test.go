@@ -1,0 +1,120 @@
+package linux_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// Time that the platform takes is not counted against a timeout. Each of these programs needs almost none.
+const shortTimeout, longerPause = 6 * time.Second, 7 * time.Second
+
+func pause(pids []int) {
+	signalAll(pids, syscall.SIGSTOP)
+	time.Sleep(longerPause)
+	signalAll(pids, syscall.SIGCONT)
+}
+
+func TestAPauseOfTheHostIsNotATimeout(t *testing.T) {
+	t.Parallel()
+	mark := marker()
+	s := enclose(t, linux.Config{}).Begin(runtimetest.Command("sleep", mark))
+	holder := holderOf(t, mark)
+	req := shell("until [ -e go ]; do sleep 0.05; done")
+	req.TimeoutS = shortTimeout.Seconds()
+	command, err := s.Process.Exec(t.Context(), req)
+	require.NoError(t, err)
+	require.NoError(t, s.SetTimeout(shortTimeout))
+	pause(family(holder))
+	s.Output("touch go")
+	follow(t, command).requireEnding(apiv1.Reason_completed, 0)
+	runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_timeout, runtime.KilledExitCode) // its clock goes on
+}
+
+func TestAPauseOfTheWorkerIsNotACommandsTimeout(t *testing.T) {
+	if !inOwnProcess(t) {
+		return
+	}
+	s := liveSandbox(t)
+	begin := func(script string, openStdin bool) runtime.Command {
+		req := shell(script)
+		req.TimeoutS, req.OpenStdin = shortTimeout.Seconds(), openStdin
+		command, err := s.Process.Exec(t.Context(), req)
+		require.NoError(t, err)
+		return command
+	}
+	printer, reader, sleeper := begin("head -c 2000000 /dev/zero", false), begin("cat", true), begin("sleep 1000", true)
+	script := fmt.Sprintf("kill -STOP %d; sleep %v; kill -CONT %[1]d", os.Getpid(), longerPause.Seconds())
+	require.NoError(t, exec.Command("sh", "-c", script).Run())
+	_, err := reader.WriteStdin(t.Context(), []byte("late"), true)
+	require.NoError(t, err)
+	follow(t, printer).requireEnding(apiv1.Reason_completed, 0)
+	follow(t, reader).requireEnding(apiv1.Reason_completed, 0)
+	follow(t, sleeper).requireEnding(apiv1.Reason_timeout, runtime.KilledExitCode) // an open stdin is no escape
+}
+
+func TestASlowStartIsNotATimeout(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h, mark := enclose(t, linux.Config{}), marker()
+	h.Begin(runtimetest.Command("sleep", mark))
+	holder := holderOf(t, mark)
+	spec := runtimetest.Command("/bin/busybox", "echo", "ran")
+	spec.CpuMillis, spec.TimeoutS = 30, shortTimeout.Seconds()
+	for i := range 1000 {
+		spec.Files = append(spec.Files, &apiv1.File{Path: fmt.Sprint(i), Content: make([]byte, 15_000)})
+	}
+	s := h.Begin(spec)
+	for _, pid := range family(holder) {
+		isStarting := strings.HasPrefix(procFile(pid, "cmdline"), "swarmbox-helper") && !strings.Contains(procFile(pid, "status"), "\nUid:\t0\t")
+		if isStarting {
+			signalAll([]int{pid}, syscall.SIGSTOP)
+			if strings.HasPrefix(procFile(pid, "cmdline"), "swarmbox-helper") { // or else it has just begun
+				time.Sleep(longerPause)
+			}
+			signalAll([]int{pid}, syscall.SIGCONT)
+		}
+	}
+	runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_completed, 0)
+}
+
+func TestASandboxThatIsKilledWhileItsHostStallsNeverRuns(t *testing.T) {
+	t.Parallel()
+	h, mark := enclose(t, linux.Config{}), marker()
+	h.Begin(runtimetest.Command("sleep", mark))
+	helpers := family(holderOf(t, mark))
+	for _, files := range [][]*apiv1.File{nil, {{Path: "input"}}} { // which decides how it is forked
+		spec := runtimetest.Command("/bin/busybox", "echo", "ran")
+		spec.Files = files
+		require.NoError(t, sandbox.Normalize(spec))
+		signalAll(helpers, syscall.SIGSTOP)
+		ctx, kill := context.WithCancel(t.Context())
+		time.AfterFunc(200*time.Millisecond, func() {
+			kill()
+			time.Sleep(time.Second)
+			signalAll(helpers, syscall.SIGCONT)
+		})
+		done := make(chan *apiv1.Result, 1)
+		_, err := h.Start(ctx, sandbox.ID{}, spec, func(result *apiv1.Result) { done <- result }, func() {})
+		if err != nil {
+			require.ErrorIs(t, err, context.Canceled)
+			continue
+		}
+		result := <-done
+		runtimetest.RequireEnding(t, result, apiv1.Reason_killed, runtime.KilledExitCode)
+		require.Empty(t, result.Stdout)
+	}
+}
