@@ -8,12 +8,36 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"syscall"
+	"time"
+)
+
+const (
+	// After an I/O error a file is read in blocks of this size, each so many times.
+	blockBytes, blockTries = 4 << 10, 3
+	// unreadableAfter is how long a file must give errors before Read passes over the blocks that fail.
+	// It outlasts a disk that is away for a moment.
+	unreadableAfter = 10 * time.Second
 )
 
 // Open reads the log in dir, which it makes if need be, and passes each intact record to replay in
-// order. Whatever is replayed is durable. The records are the caller's to keep.
+// order. Whatever is replayed is durable, and unless the log is damaged it is a prefix of what was
+// appended. The records are the caller's to keep.
 func Open(fs FS, dir string, replay func(record []byte)) (*Log, error) {
+	return open(newLog(fs, dir), replay)
+}
+
+// OpenQueue opens a log whose records stand alone, and are the only copies. It keeps every intact
+// record where it is, even after a hole in the last write, which may have been synced. Trim leaves
+// any file that could not be read in full, so that the next start tries it again.
+func OpenQueue(fs FS, dir string) (*Log, error) {
 	l := newLog(fs, dir)
+	l.queue = true
+	return open(l, func([]byte) {})
+}
+
+func open(l *Log, replay func(record []byte)) (*Log, error) {
+	dir := l.dir
 	found, err := l.findFiles()
 	if err != nil {
 		return nil, fmt.Errorf("opening the log in %s: %w", dir, err)
@@ -35,11 +59,6 @@ func Open(fs FS, dir string, replay func(record []byte)) (*Log, error) {
 // Damaged reports whether Open skipped bytes that had been synced. A torn tail is not damage, and
 // damage to the last write alone cannot be told from one.
 func (l *Log) Damaged() bool { return l.damaged }
-
-// Salvaged returns the intact records that follow a hole in a torn tail. They are no longer in the
-// log, since what an undamaged log replays is always a prefix of what was appended. But they may
-// have been synced, so a caller whose records stand alone should append them again.
-func (l *Log) Salvaged() [][]byte { return l.salvaged }
 
 func (l *Log) findFiles() ([]file, error) {
 	if err := l.fs.MakeDir(l.dir); err != nil {
@@ -81,7 +100,8 @@ func SyncFiles(fs FS, dir string, names ...string) error {
 
 func (l *Log) recoverFile(f file, last bool, replay func(record []byte)) error {
 	data, err := l.readFile(f, f.start, f.end, nil)
-	if err != nil {
+	unreadable := errors.Is(err, errBadBlock)
+	if err != nil && !unreadable {
 		return err
 	}
 	var positions []Pos
@@ -90,7 +110,9 @@ func (l *Log) recoverFile(f file, last bool, replay func(record []byte)) error {
 		positions, records = append(positions, at), append(records, record)
 	})
 	switch {
-	case last && s.damaged:
+	case last && unreadable: // which is no torn write, and may hide records
+		f.end = f.start + Pos(len(data))
+	case last && (s.damaged || l.queue):
 		f.end = s.end
 	case last:
 		f.end = s.gap
@@ -99,8 +121,7 @@ func (l *Log) recoverFile(f file, last bool, replay func(record []byte)) error {
 	for _, record := range records[:kept] {
 		replay(record)
 	}
-	l.salvaged = append(l.salvaged, records[kept:]...)
-	l.damaged = l.damaged || s.damaged || !last && s.gap < f.end
+	l.damaged = l.damaged || s.damaged || s.gap < f.end
 	l.durable = f.end
 	if f.end == f.start {
 		return l.fs.Remove(l.path(f))
@@ -109,7 +130,10 @@ func (l *Log) recoverFile(f file, last bool, replay func(record []byte)) error {
 	return nil
 }
 
+var errBadBlock = errors.New("a block cannot be read")
+
 // readFile returns as much of a range as the file has. It uses buffer if that is large enough.
+// With errBadBlock it returns the data too, with zeros for the blocks that cannot be read.
 func (l *Log) readFile(f file, from, to Pos, buffer []byte) ([]byte, error) {
 	r, err := l.fs.Open(l.path(f))
 	if err != nil {
@@ -121,24 +145,76 @@ func (l *Log) readFile(f file, from, to Pos, buffer []byte) ([]byte, error) {
 		return nil, err
 	}
 	length := int(max(0, min(to, f.start+Pos(size))-from))
-	data := slices.Grow(buffer[:0], length)[:length]
-	n, err := r.ReadAt(data, int64(from-f.start))
-	if errors.Is(err, io.EOF) {
-		err = nil
+	data, offset := slices.Grow(buffer[:0], length)[:length], int64(from-f.start)
+	n, err := r.ReadAt(data, offset)
+	if err == nil || errors.Is(err, io.EOF) {
+		return data[:n], nil
 	}
-	return data[:n], err
+	if err := readBlocks(r, data, offset); err != nil {
+		return data, fmt.Errorf("%w in %s: %w", errBadBlock, l.path(f), err)
+	}
+	return data, nil
+}
+
+// readBlocks fills data, and returns the error of the last block that it could not read.
+func readBlocks(r io.ReaderAt, data []byte, offset int64) (failure error) {
+	for len(data) > 0 {
+		block := data[:min(len(data), int(blockBytes-offset%blockBytes))]
+		var err error
+		for range blockTries {
+			_, err = r.ReadAt(block, offset)
+			if err == nil {
+				break
+			}
+		}
+		if err != nil {
+			clear(block)
+			failure = err
+		}
+		data, offset = data[len(block):], offset+int64(len(block))
+	}
+	return failure
+}
+
+// readPatiently returns a file's errors until they have lasted unreadableAfter. From then on it returns what can be read.
+func (l *Log) readPatiently(f file, from, to Pos, buffer []byte) ([]byte, error) {
+	data, err := l.readFile(f, from, to, buffer)
+	if !errors.Is(err, errBadBlock) && !errors.Is(err, syscall.EIO) {
+		return data, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	since, failing := l.failingSince[f.start]
+	if !failing {
+		since = l.fs.Env().Now()
+		l.failingSince[f.start] = since
+	}
+	if !l.unreadable[f.start] && l.fs.Env().Since(since) < unreadableAfter {
+		return nil, err
+	}
+	l.unreadable[f.start] = true
+	return data, nil
 }
 
 // Read visits durable records from a position on, about as many as fit in buffer, and returns the
-// position to read next. It passes over records that are damaged or gone. The records may be
+// position to read next. It passes over records that are damaged, unreadable or gone. The records may be
 // slices of buffer.
 func (l *Log) Read(from Pos, buffer []byte, visit func(at Pos, record []byte)) (next Pos, err error) {
 	f, ok := l.fileAt(from)
 	if !ok {
 		return max(from, f.end), nil
 	}
-	from = max(from, f.start)
-	data, err := l.readFile(f, from, min(f.end, from+Pos(len(buffer))), buffer)
+	next, err = l.readFrom(f, max(from, f.start), buffer, visit)
+	if err == nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		delete(l.failingSince, f.start)
+	}
+	return next, err
+}
+
+func (l *Log) readFrom(f file, from Pos, buffer []byte, visit func(at Pos, record []byte)) (next Pos, err error) {
+	data, err := l.readPatiently(f, from, min(f.end, from+Pos(len(buffer))), buffer)
 	next = from
 	for err == nil {
 		frame, ok := parseFrame(data[next-from:], f.salt, next)
@@ -152,7 +228,7 @@ func (l *Log) Read(from Pos, buffer []byte, visit func(at Pos, record []byte)) (
 		return next, nil
 	}
 	// The first frame is larger than the buffer, or damaged.
-	data, err = l.readFile(f, from, f.end, buffer)
+	data, err = l.readPatiently(f, from, f.end, buffer)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return from, err
 	}

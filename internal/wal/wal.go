@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,11 +37,11 @@ type Pos int64
 
 // A Log is safe for concurrent use.
 type Log struct {
-	fs       FS
-	dir      string
-	salt     uint32
-	damaged  bool
-	salvaged [][]byte
+	fs      FS
+	dir     string
+	salt    uint32
+	damaged bool
+	queue   bool // see OpenQueue
 
 	// writing is held during writes. It is a channel so that simulated time can pass meanwhile.
 	// Lock order: writing, then mu.
@@ -49,12 +50,19 @@ type Log struct {
 	zeroedTo Pos  // how far the current file has been filled with zeros
 	closed   bool
 
+	// trimming is held during Trim, before writing.
+	trimming chan struct{}
+	trimmed  []file // out of the log, and yet to be removed; oldest first
+
 	mu        sync.Mutex
 	files     []file  // oldest first
 	pending   []chunk // appended and not yet durable
 	fileStart Pos     // of the file that appends are going to
 	durable   Pos
 	end       Pos
+	// These are by the start of the file.
+	failingSince map[Pos]time.Time
+	unreadable   map[Pos]bool // Read has passed over part of it
 }
 
 // A file holds the durable frames from start to end.
@@ -208,16 +216,20 @@ func (l *Log) closeCurrent() error {
 }
 
 // Trim deletes the files that end at or before a position. Some earlier records may remain, unless
-// the position came from Rotate.
+// the position came from Rotate. After an error the next call goes on where this one stopped.
 func (l *Log) Trim(before Pos) error {
-	for _, f := range l.detach(before) {
-		if err := l.fs.Remove(l.path(f)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	_ = env.Send(context.Background(), l.fs.Env(), l.trimming, struct{}{})
+	defer func() { <-l.trimming }()
+	l.trimmed = append(l.trimmed, l.detach(before)...)
+	for len(l.trimmed) > 0 {
+		if err := l.fs.Remove(l.path(l.trimmed[0])); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		// One at a time, or a crash could leave a hole that would look like damage.
 		if err := l.fs.SyncDir(l.dir); err != nil {
 			return err
 		}
+		l.trimmed = l.trimmed[1:]
 	}
 	return nil
 }
@@ -237,7 +249,7 @@ func (l *Log) detach(before Pos) []file {
 	for n < len(l.files) && l.files[n].end <= min(before, l.fileStart) {
 		n++
 	}
-	detached := l.files[:n:n]
+	detached := slices.DeleteFunc(slices.Clone(l.files[:n]), func(f file) bool { return l.queue && l.unreadable[f.start] })
 	l.files = l.files[n:]
 	l.mu.Unlock()
 	if len(l.files) == 0 {
@@ -256,5 +268,8 @@ func (l *Log) Close() error {
 }
 
 func newLog(fs FS, dir string) *Log {
-	return &Log{fs: fs, dir: dir, salt: fs.Salt(), writing: make(chan struct{}, 1)}
+	return &Log{
+		fs: fs, dir: dir, salt: fs.Salt(), writing: make(chan struct{}, 1), trimming: make(chan struct{}, 1),
+		failingSince: map[Pos]time.Time{}, unreadable: map[Pos]bool{},
+	}
 }

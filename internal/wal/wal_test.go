@@ -132,7 +132,9 @@ func TestDamageIsToldFromATornTail(t *testing.T) {
 			log, got := open(t, disk, dir)
 			require.Equal(t, c.damaged, log.Damaged())
 			if c.missing == "four" {
-				require.Equal(t, [][]byte{[]byte("five")}, log.Salvaged())
+				queue, err := wal.OpenQueue(disk.PowerLoss(), dir)
+				require.NoError(t, err)
+				require.Equal(t, want, readAll(t, queue, 1000))
 				want = want[:3]
 			}
 			require.Equal(t, want, got)

@@ -34,6 +34,7 @@ type Disk struct {
 
 type inode struct {
 	cached, stored []byte
+	badFrom, badTo int // a read of any of these bytes fails
 	dirtyFrom      int // what comes before is stored, or was dropped by a failed fsync
 }
 
@@ -62,6 +63,13 @@ func (d *Disk) Edit(path string, edit func(content []byte) []byte) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	*d.names[path] = *storedInode(edit(d.names[path].cached))
+}
+
+// SetUnreadable makes reads of a range of a file fail, in place of any earlier range.
+func (d *Disk) SetUnreadable(path string, from, to int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.names[path].badFrom, d.names[path].badTo = from, to
 }
 
 // Rename moves a file as an operator would, and reports whether it was there.
@@ -210,6 +218,9 @@ func (f file) Size() (int64, error) {
 func (f file) ReadAt(into []byte, at int64) (int, error) {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
+	if int(at) < f.badTo && int(at)+len(into) > f.badFrom {
+		return 0, syscall.EIO
+	}
 	n := copy(into, f.cached[min(int(at), len(f.cached)):])
 	if n < len(into) {
 		return n, io.EOF

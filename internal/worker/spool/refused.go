@@ -20,7 +20,7 @@ func (s *Spool) setAside(shipments []*nodev1.Shipment, refused []uint32) error {
 		return nil
 	}
 	dir := s.dir + RefusedSuffix
-	log, err := wal.Open(s.fs, dir, func([]byte) {})
+	log, err := wal.OpenQueue(s.fs, dir)
 	if err != nil {
 		return fmt.Errorf("setting refused results aside: %w", err)
 	}

@@ -66,7 +66,7 @@ type exit struct {
 
 // Open returns the spool in dir, with whatever earlier runs left unshipped.
 func Open(fs wal.FS, dir string) (*Spool, error) {
-	log, err := wal.Open(fs, dir, func([]byte) {})
+	log, err := wal.OpenQueue(fs, dir)
 	if err != nil {
 		return nil, err
 	}
@@ -80,10 +80,6 @@ func Open(fs wal.FS, dir string) (*Spool, error) {
 	first, _, _ := log.Bounds()
 	s.shipped.Store(int64(first))
 	s.checkFree()
-	for _, record := range log.Salvaged() {
-		log.Append(record)
-		env.Wake(s.appended)
-	}
 	open, stop := context.WithCancel(context.Background())
 	s.stopWriter, s.awaitWriter = stop, s.env.Start(func() { s.writeLoop(open) })
 	return s, nil

@@ -188,7 +188,8 @@ func (r *Replica) tidy() {
 	var err error
 	r.changeFiles(func() { err = errors.Join(r.disk.wal.Trim(obsolete), r.files().removeAllBut(kept...)) }, func() {
 		if err != nil {
-			r.cfg.Logger.Warn("ledger replica cannot remove its old files", "error", err)
+			r.cfg.Logger.Warn("ledger replica cannot remove its old files, and will try again", "error", err)
+			r.after(transferRetryGap, func() { r.checkpoints.untidy = true })
 		}
 	})
 }

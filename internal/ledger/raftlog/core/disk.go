@@ -40,6 +40,7 @@ type disk struct {
 	failure          error
 	waiting          []afterSync
 	marks            []mark
+	ownerAt          wal.Pos // of the latest record that names the owner and the checkpoint
 }
 
 type afterSync struct {
@@ -207,7 +208,7 @@ func (r *Replica) write(record *ledgerv1.Record) {
 		d.marks = append(d.marks, mark{record.FirstIndex, at})
 	}
 	if record.Owner != "" {
-		r.checkpoints.recorded, r.checkpoints.untidy = d.written, true
+		d.ownerAt, r.checkpoints.recorded, r.checkpoints.untidy = at, d.written, true
 	}
 }
 
@@ -216,7 +217,7 @@ func (d *disk) obsolete(index uint64) wal.Pos {
 	for i, m := range slices.Backward(d.marks) {
 		if m.index <= index+1 {
 			d.marks = slices.Clone(d.marks[i:])
-			return m.at
+			return min(m.at, d.ownerAt)
 		}
 	}
 	return 0

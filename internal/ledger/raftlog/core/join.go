@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/wal"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 )
 
@@ -292,10 +293,23 @@ func (r *Replica) install(c *logCopy) {
 	obsolete := r.disk.obsolete(c.log.start.index)
 	r.whenDurable(func() {
 		// Damaged records go first, or the next start would distrust the whole disk.
-		r.host.Disk(func() { _ = r.disk.wal.Trim(obsolete) }, r.thenAdvance(func() {
+		r.trim(obsolete, func() {
 			r.log, r.checkpoint, r.term, r.vote, r.commit = c.log, c.checkpoint, record.Term, record.Vote, c.commit
 			r.join, r.disk.blank, r.disk.damage = join{}, false, nil
 			r.startRaft()
-		}))
+		})
 	})
+}
+
+// trim tries until it has removed the log on disk before a place. Only a damaged disk has to wait for that.
+func (r *Replica) trim(before wal.Pos, then func()) {
+	var err error
+	r.host.Disk(func() { err = r.disk.wal.Trim(before) }, r.thenAdvance(func() {
+		if err == nil || r.disk.damage == nil {
+			then()
+			return
+		}
+		r.join.waitingFor = fmt.Errorf("it cannot remove its damaged log: %w", err)
+		r.after(syncRetryGap, func() { r.trim(before, then) })
+	}))
 }
