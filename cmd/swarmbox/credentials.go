@@ -17,7 +17,7 @@ func credentialsCommand() *cobra.Command {
 		Short: "Make all of a cluster's certificates, and its token",
 		Long: `Make all of a cluster's certificates, and its token.
 
-Run it again to add workers: it makes only the directories that are missing. To renew one, remove it first.`,
+Run it again to add workers: it makes only the directories that are missing. To renew one, remove its cert.pem first.`,
 		Example: `  swarmbox credentials ./credentials --machine m1,m2,m3 --scheduler-host swarmbox.example.com`,
 		Args:    cobra.ExactArgs(1),
 	}

@@ -26,7 +26,7 @@ func TestIssuingAgainOnlyAdds(t *testing.T) {
 	before, err := set.Client()
 	require.NoError(t, err)
 
-	require.NoError(t, os.RemoveAll(set.RoleDir(Scheduler)))
+	require.NoError(t, os.Remove(filepath.Join(set.RoleDir(Scheduler), CertFile)))
 	require.NoError(t, set.Issue(Plan{Workers: []string{"a-*", "b"}, Hosts: []string{"example.com", "10.0.0.1"}}))
 	scheduler, err := LoadNode(set.RoleDir(Scheduler), Scheduler)
 	require.NoError(t, err)

@@ -68,7 +68,8 @@ func (s Set) Client() (*Client, error) {
 	return LoadClient(caFile, token)
 }
 
-// Issue makes whichever of the plan's directories do not exist. It never changes one that does.
+// Issue makes whichever of the plan's directories do not exist. It changes one that does only to renew
+// it, which is asked for by removing its CertFile.
 func (s Set) Issue(plan Plan) error {
 	for _, name := range plan.Workers {
 		if !workerName.MatchString(name) {
@@ -79,13 +80,14 @@ func (s Set) Issue(plan Plan) error {
 	if err != nil {
 		return err
 	}
+	newToken := !exists(s.ClientDir())
 	err = createDir(s.ClientDir(), func() (files, error) {
 		return files{CAFile: a.certPEM, TokenFile: []byte(rand.Text() + rand.Text() + "\n")}, nil
 	})
 	if err != nil {
 		return err
 	}
-	errs := []error{s.issueScheduler(a, plan.Hosts)}
+	errs := []error{s.issueScheduler(a, plan.Hosts, newToken)}
 	for _, role := range []Role{Ledger, Collector, Monitor} {
 		errs = append(errs, a.issue(s.RoleDir(role), Identity{role, string(role)}, nil, files{}))
 	}
@@ -95,14 +97,21 @@ func (s Set) Issue(plan Plan) error {
 	return cmp.Or(errs...)
 }
 
-func (s Set) issueScheduler(a *authority, hosts []string) error {
-	client, err := s.Client()
-	if err != nil {
-		return err
+// issueScheduler lists the client's token only if that has just been drawn. An older one may have been taken off the list.
+func (s Set) issueScheduler(a *authority, hosts []string, newToken bool) error {
+	dir, contents := s.RoleDir(Scheduler), files{}
+	if !exists(dir) {
+		if !newToken {
+			return fmt.Errorf("%s is missing, and with it the list of tokens that are accepted, which may no longer have the one in %s. "+
+				"Make that directory, copy a scheduler's %s into it, and run this again", dir, s.ClientDir(), tokenHashesFile)
+		}
+		client, err := s.Client()
+		if err != nil {
+			return err
+		}
+		contents[tokenHashesFile] = []byte(hashToken(client.Token) + "\n")
 	}
-	return a.issue(s.RoleDir(Scheduler), Identity{Scheduler, string(Scheduler)},
-		append([]string{"localhost", "127.0.0.1", "::1"}, hosts...),
-		files{tokenHashesFile: []byte(hashToken(client.Token) + "\n")})
+	return a.issue(dir, Identity{Scheduler, string(Scheduler)}, append([]string{"localhost", "127.0.0.1", "::1"}, hosts...), contents)
 }
 
 type authority struct {
@@ -149,11 +158,15 @@ func (a *authority) issue(dir string, who Identity, hosts []string, contents fil
 		}
 	}
 	contents[CAFile] = a.certPEM
-	if err := createDir(dir, func() (files, error) { return sign(template, a.leafValidity, a, contents) }); err != nil {
+	write := createDir
+	if exists(dir) && !exists(filepath.Join(dir, CertFile)) {
+		write = renewDir
+	}
+	if err := write(dir, func() (files, error) { return sign(template, a.leafValidity, a, contents) }); err != nil {
 		return err
 	}
 	if err := checkIssued(dir, who, hosts); err != nil {
-		return fmt.Errorf("%w; remove %s to have it made again", err, dir)
+		return fmt.Errorf("%w; remove %s to have it made again", err, filepath.Join(dir, CertFile))
 	}
 	return nil
 }
@@ -220,6 +233,21 @@ func createDir(dir string, generate func() (files, error)) error {
 		}
 	}
 	return os.Rename(draft, dir)
+}
+
+// renewDir gives dir a new key and certificate, and leaves its list of tokens as it is. The certificate
+// comes last, so that a renewal which was cut short is done again.
+func renewDir(dir string, generate func() (files, error)) error {
+	contents, err := generate()
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{CAFile, KeyFile, CertFile} {
+		if err := os.WriteFile(filepath.Join(dir, name), contents[name], 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func exists(path string) bool {

@@ -71,13 +71,26 @@ func Load(dir string) (*Node, error) {
 }
 
 func (n *Node) loadTokenHashes() error {
-	data, err := os.ReadFile(filepath.Join(n.Dir, tokenHashesFile))
+	path := filepath.Join(n.Dir, tokenHashesFile)
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return fmt.Errorf("reading credentials: %w", err)
 	}
 	n.tokenHashes = map[string]bool{}
-	for hash := range strings.FieldsSeq(string(data)) {
-		n.tokenHashes[hash] = true
+	for i, line := range strings.Split(string(data), "\n") {
+		line = strings.TrimSpace(line)
+		if line == "" || strings.HasPrefix(line, "#") {
+			continue
+		}
+		hash, err := hex.DecodeString(line)
+		if err != nil || len(hash) != sha256.Size {
+			// The line is not shown, since it may be a token.
+			return fmt.Errorf("line %d of %s is neither a SHA-256 in hexadecimal nor a comment that begins with #", i+1, path)
+		}
+		n.tokenHashes[hex.EncodeToString(hash)] = true
+	}
+	if len(n.tokenHashes) == 0 {
+		return fmt.Errorf("%s lists no token", path)
 	}
 	return nil
 }
