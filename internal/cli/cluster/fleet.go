@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -156,6 +157,20 @@ func ShareCores(nodes []*Node) {
 	for _, n := range nodes {
 		n.env = threadLimit(len(nodes))
 	}
+}
+
+// keepReplicas refuses a list of ledgers that would start a replica on an empty directory, beside one
+// that this machine has under another name. A directory that has been moved away binds nobody.
+func keepReplicas(dir string, replicas []*Node) error {
+	disks, err := filepath.Glob(filepath.Join(dir, "ledger-*", "log"))
+	for _, disk := range disks {
+		name := filepath.Base(filepath.Dir(disk))
+		if !slices.ContainsFunc(replicas, func(n *Node) bool { return n.Name == name }) {
+			return fmt.Errorf("%s holds a ledger's log, which this list of ledgers would leave behind: "+
+				"keep this machine's place in the list, or move that directory to the machine that has its place now", filepath.Dir(disk))
+		}
+	}
+	return err
 }
 
 // keepDisks refuses a layout that would strand a worker's disk or move it to another cell, and

@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -49,6 +52,12 @@ func (c *Cluster) probe(ctx context.Context, n *Node, workers []*Node) error {
 	// The caller's deadline would hide the reason behind "deadline exceeded".
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTimeout)
 	defer cancel()
+	for _, ledger := range c.Role(Ledger) {
+		path := filepath.Join(ledger.Dir, "loss-found")
+		if loss, err := os.ReadFile(path); err == nil {
+			return fmt.Errorf("%s needs your consent: %s says: %s", ledger.Name, path, strings.Join(strings.Fields(string(loss)), " "))
+		}
+	}
 	if n.Role != Scheduler {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", n.Address)
 		if err != nil {

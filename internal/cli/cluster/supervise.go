@@ -41,10 +41,14 @@ func (f Fleet) Run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	defer lock.Close()
-	if f.Role == Worker {
-		if err := keepDisks(dir, nodes); err != nil {
-			return err
-		}
+	switch f.Role {
+	case Worker:
+		err = keepDisks(dir, nodes)
+	case Ledger:
+		err = keepReplicas(dir, nodes)
+	}
+	if err != nil {
+		return err
 	}
 	defer Each(nodes, (*Node).Stop)
 	if err := StartAll(ctx, nodes); err != nil {

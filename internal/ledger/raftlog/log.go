@@ -89,6 +89,13 @@ func (l *Log) Run(ctx context.Context) error {
 	}
 	defer listener.Close()
 
+	l.replicaCfg.ReceiptsDir, err = receiptsDir()
+	if err == nil {
+		l.replicaCfg.Receipts = wal.OS
+	} else {
+		l.cfg.Logger.Warn("ledger replica has nowhere to keep its receipt, so after a restart it will need a leader or all of its peers", "error", err)
+	}
+
 	running, stop := context.WithCancelCause(context.WithoutCancel(ctx)) // which outlasts ctx, for the handover
 	defer stop(nil)
 	l.stop = stop

@@ -205,6 +205,8 @@ type Pulse struct {
 	// The ID of its log's founding, and whether it knows that to be committed.
 	Founding uint64 `protobuf:"fixed64,21,opt,name=founding,proto3" json:"founding,omitempty"`
 	Bound    bool   `protobuf:"varint,22,opt,name=bound,proto3" json:"bound,omitempty"`
+	// The greatest tenure that it knows of each replica.
+	Tenures []*Tenure `protobuf:"bytes,23,rep,name=tenures,proto3" json:"tenures,omitempty"`
 	// An entry that it, as the leader, has committed since it heard that the receiver's echo_boot is joining.
 	Proof *Position `protobuf:"bytes,15,opt,name=proof,proto3" json:"proof,omitempty"`
 	// Its wall clock when this run began, in seconds since 1970.
@@ -376,6 +378,13 @@ func (x *Pulse) GetBound() bool {
 	return false
 }
 
+func (x *Pulse) GetTenures() []*Tenure {
+	if x != nil {
+		return x.Tenures
+	}
+	return nil
+}
+
 func (x *Pulse) GetProof() *Position {
 	if x != nil {
 		return x.Proof
@@ -386,6 +395,59 @@ func (x *Pulse) GetProof() *Position {
 func (x *Pulse) GetOpenedS() int64 {
 	if x != nil {
 		return x.OpenedS
+	}
+	return 0
+}
+
+// Tenure says which process counts as a replica. The greatest does.
+type Tenure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Boot          uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tenure) Reset() {
+	*x = Tenure{}
+	mi := &file_ledger_v1_replica_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tenure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tenure) ProtoMessage() {}
+
+func (x *Tenure) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_v1_replica_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
+func (*Tenure) Descriptor() ([]byte, []int) {
+	return file_ledger_v1_replica_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Tenure) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Tenure) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
 	}
 	return 0
 }
@@ -401,7 +463,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_ledger_v1_replica_proto_msgTypes[3]
+	mi := &file_ledger_v1_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +475,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_replica_proto_msgTypes[3]
+	mi := &file_ledger_v1_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +488,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_replica_proto_rawDescGZIP(), []int{3}
+	return file_ledger_v1_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -453,7 +515,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_ledger_v1_replica_proto_msgTypes[4]
+	mi := &file_ledger_v1_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +527,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_replica_proto_msgTypes[4]
+	mi := &file_ledger_v1_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +540,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_replica_proto_rawDescGZIP(), []int{4}
+	return file_ledger_v1_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -506,7 +568,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_ledger_v1_replica_proto_msgTypes[5]
+	mi := &file_ledger_v1_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +580,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_replica_proto_msgTypes[5]
+	mi := &file_ledger_v1_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +593,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_replica_proto_rawDescGZIP(), []int{5}
+	return file_ledger_v1_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogRequest) GetNumber() uint64 {
@@ -562,7 +624,7 @@ type LogAnswer struct {
 
 func (x *LogAnswer) Reset() {
 	*x = LogAnswer{}
-	mi := &file_ledger_v1_replica_proto_msgTypes[6]
+	mi := &file_ledger_v1_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +636,7 @@ func (x *LogAnswer) String() string {
 func (*LogAnswer) ProtoMessage() {}
 
 func (x *LogAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_replica_proto_msgTypes[6]
+	mi := &file_ledger_v1_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +649,7 @@ func (x *LogAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAnswer.ProtoReflect.Descriptor instead.
 func (*LogAnswer) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_replica_proto_rawDescGZIP(), []int{6}
+	return file_ledger_v1_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogAnswer) GetNumber() uint64 {
@@ -638,7 +700,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_ledger_v1_replica_proto_msgTypes[7]
+	mi := &file_ledger_v1_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +712,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_replica_proto_msgTypes[7]
+	mi := &file_ledger_v1_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +725,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_replica_proto_rawDescGZIP(), []int{7}
+	return file_ledger_v1_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CheckpointFile) GetId() uint64 {
@@ -704,7 +766,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_ledger_v1_replica_proto_msgTypes[8]
+	mi := &file_ledger_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +778,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_replica_proto_msgTypes[8]
+	mi := &file_ledger_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +791,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_ledger_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChunkRequest) GetFile() uint64 {
@@ -758,7 +820,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_ledger_v1_replica_proto_msgTypes[9]
+	mi := &file_ledger_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +832,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_replica_proto_msgTypes[9]
+	mi := &file_ledger_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +845,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_ledger_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Chunk) GetFile() uint64 {
@@ -822,14 +884,16 @@ type Record struct {
 	// The entries of all earlier records are dropped.
 	Restart bool `protobuf:"varint,8,opt,name=restart,proto3" json:"restart,omitempty"`
 	// Set once the founding binds the replica. Every record has it, so that a damaged log still says whose it is.
-	Founding      uint64 `protobuf:"fixed64,9,opt,name=founding,proto3" json:"founding,omitempty"`
+	Founding uint64 `protobuf:"fixed64,9,opt,name=founding,proto3" json:"founding,omitempty"`
+	// With the owner: the run that wrote it.
+	Boot          uint64 `protobuf:"fixed64,10,opt,name=boot,proto3" json:"boot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_ledger_v1_replica_proto_msgTypes[10]
+	mi := &file_ledger_v1_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +905,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_replica_proto_msgTypes[10]
+	mi := &file_ledger_v1_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +918,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_replica_proto_rawDescGZIP(), []int{10}
+	return file_ledger_v1_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Record) GetTerm() uint64 {
@@ -920,6 +984,75 @@ func (x *Record) GetFounding() uint64 {
 	return 0
 }
 
+func (x *Record) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+// Receipt says how far a replica's disk has got. It is kept in memory, outside the replica's directory.
+type Receipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The run that last started Raft on the disk, and the end of what is durable in its log.
+	Boot          uint64    `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	End           int64     `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	Tenures       []*Tenure `protobuf:"bytes,3,rep,name=tenures,proto3" json:"tenures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_ledger_v1_replica_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_v1_replica_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_ledger_v1_replica_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Receipt) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *Receipt) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *Receipt) GetTenures() []*Tenure {
+	if x != nil {
+		return x.Tenures
+	}
+	return nil
+}
+
 var File_ledger_v1_replica_proto protoreflect.FileDescriptor
 
 const file_ledger_v1_replica_proto_rawDesc = "" +
@@ -937,7 +1070,7 @@ const file_ledger_v1_replica_proto_rawDesc = "" +
 	"\rchunk_request\x18\x06 \x01(\v2 .swarmbox.ledger.v1.ChunkRequestR\fchunkRequest\x12<\n" +
 	"\n" +
 	"log_answer\x18\a \x01(\v2\x1d.swarmbox.ledger.v1.LogAnswerR\tlogAnswer\x12/\n" +
-	"\x05chunk\x18\b \x01(\v2\x19.swarmbox.ledger.v1.ChunkR\x05chunk\"\x9b\x05\n" +
+	"\x05chunk\x18\b \x01(\v2\x19.swarmbox.ledger.v1.ChunkR\x05chunk\"\xd1\x05\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\asent_us\x18\x02 \x01(\x03R\x06sentUs\x12\x1b\n" +
@@ -960,9 +1093,13 @@ const file_ledger_v1_replica_proto_rawDesc = "" +
 	"\adamaged\x18\r \x01(\bR\adamaged\x12#\n" +
 	"\raccepted_loss\x18\x14 \x01(\tR\facceptedLoss\x12\x1a\n" +
 	"\bfounding\x18\x15 \x01(\x06R\bfounding\x12\x14\n" +
-	"\x05bound\x18\x16 \x01(\bR\x05bound\x122\n" +
+	"\x05bound\x18\x16 \x01(\bR\x05bound\x124\n" +
+	"\atenures\x18\x17 \x03(\v2\x1a.swarmbox.ledger.v1.TenureR\atenures\x122\n" +
 	"\x05proof\x18\x0f \x01(\v2\x1c.swarmbox.ledger.v1.PositionR\x05proof\x12\x19\n" +
 	"\bopened_s\x18\x13 \x01(\x03R\aopenedSJ\x04\b\x0e\x10\x0f\"4\n" +
+	"\x06Tenure\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04boot\x18\x02 \x01(\x06R\x04boot\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"2\n" +
@@ -992,7 +1129,7 @@ const file_ledger_v1_replica_proto_rawDesc = "" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x06R\x04file\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xb1\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xc5\x02\n" +
 	"\x06Record\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -1005,7 +1142,13 @@ const file_ledger_v1_replica_proto_rawDesc = "" +
 	"checkpoint\x18\a \x01(\v2\".swarmbox.ledger.v1.CheckpointFileR\n" +
 	"checkpoint\x12\x18\n" +
 	"\arestart\x18\b \x01(\bR\arestart\x12\x1a\n" +
-	"\bfounding\x18\t \x01(\x06R\bfounding2H\n" +
+	"\bfounding\x18\t \x01(\x06R\bfounding\x12\x12\n" +
+	"\x04boot\x18\n" +
+	" \x01(\x06R\x04boot\"e\n" +
+	"\aReceipt\x12\x12\n" +
+	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\x124\n" +
+	"\atenures\x18\x03 \x03(\v2\x1a.swarmbox.ledger.v1.TenureR\atenures2H\n" +
 	"\aReplica\x12=\n" +
 	"\aDeliver\x12\x1c.swarmbox.ledger.v1.Delivery\x1a\x12.swarmbox.v1.Empty(\x01B7Z5github.com/swarmbox/swarmbox/proto/ledger/v1;ledgerv1b\x06proto3"
 
@@ -1021,44 +1164,48 @@ func file_ledger_v1_replica_proto_rawDescGZIP() []byte {
 	return file_ledger_v1_replica_proto_rawDescData
 }
 
-var file_ledger_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_ledger_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_ledger_v1_replica_proto_goTypes = []any{
 	(*Delivery)(nil),       // 0: swarmbox.ledger.v1.Delivery
 	(*Envelope)(nil),       // 1: swarmbox.ledger.v1.Envelope
 	(*Pulse)(nil),          // 2: swarmbox.ledger.v1.Pulse
-	(*Position)(nil),       // 3: swarmbox.ledger.v1.Position
-	(*LogEntry)(nil),       // 4: swarmbox.ledger.v1.LogEntry
-	(*LogRequest)(nil),     // 5: swarmbox.ledger.v1.LogRequest
-	(*LogAnswer)(nil),      // 6: swarmbox.ledger.v1.LogAnswer
-	(*CheckpointFile)(nil), // 7: swarmbox.ledger.v1.CheckpointFile
-	(*ChunkRequest)(nil),   // 8: swarmbox.ledger.v1.ChunkRequest
-	(*Chunk)(nil),          // 9: swarmbox.ledger.v1.Chunk
-	(*Record)(nil),         // 10: swarmbox.ledger.v1.Record
-	(*v1.Empty)(nil),       // 11: swarmbox.v1.Empty
+	(*Tenure)(nil),         // 3: swarmbox.ledger.v1.Tenure
+	(*Position)(nil),       // 4: swarmbox.ledger.v1.Position
+	(*LogEntry)(nil),       // 5: swarmbox.ledger.v1.LogEntry
+	(*LogRequest)(nil),     // 6: swarmbox.ledger.v1.LogRequest
+	(*LogAnswer)(nil),      // 7: swarmbox.ledger.v1.LogAnswer
+	(*CheckpointFile)(nil), // 8: swarmbox.ledger.v1.CheckpointFile
+	(*ChunkRequest)(nil),   // 9: swarmbox.ledger.v1.ChunkRequest
+	(*Chunk)(nil),          // 10: swarmbox.ledger.v1.Chunk
+	(*Record)(nil),         // 11: swarmbox.ledger.v1.Record
+	(*Receipt)(nil),        // 12: swarmbox.ledger.v1.Receipt
+	(*v1.Empty)(nil),       // 13: swarmbox.v1.Empty
 }
 var file_ledger_v1_replica_proto_depIdxs = []int32{
 	2,  // 0: swarmbox.ledger.v1.Envelope.pulse:type_name -> swarmbox.ledger.v1.Pulse
-	5,  // 1: swarmbox.ledger.v1.Envelope.log_request:type_name -> swarmbox.ledger.v1.LogRequest
-	8,  // 2: swarmbox.ledger.v1.Envelope.chunk_request:type_name -> swarmbox.ledger.v1.ChunkRequest
-	6,  // 3: swarmbox.ledger.v1.Envelope.log_answer:type_name -> swarmbox.ledger.v1.LogAnswer
-	9,  // 4: swarmbox.ledger.v1.Envelope.chunk:type_name -> swarmbox.ledger.v1.Chunk
-	3,  // 5: swarmbox.ledger.v1.Pulse.last:type_name -> swarmbox.ledger.v1.Position
-	7,  // 6: swarmbox.ledger.v1.Pulse.checkpoint:type_name -> swarmbox.ledger.v1.CheckpointFile
-	3,  // 7: swarmbox.ledger.v1.Pulse.proof:type_name -> swarmbox.ledger.v1.Position
-	3,  // 8: swarmbox.ledger.v1.LogRequest.after:type_name -> swarmbox.ledger.v1.Position
-	3,  // 9: swarmbox.ledger.v1.LogAnswer.after:type_name -> swarmbox.ledger.v1.Position
-	4,  // 10: swarmbox.ledger.v1.LogAnswer.entries:type_name -> swarmbox.ledger.v1.LogEntry
-	7,  // 11: swarmbox.ledger.v1.LogAnswer.checkpoint:type_name -> swarmbox.ledger.v1.CheckpointFile
-	3,  // 12: swarmbox.ledger.v1.CheckpointFile.position:type_name -> swarmbox.ledger.v1.Position
-	4,  // 13: swarmbox.ledger.v1.Record.entries:type_name -> swarmbox.ledger.v1.LogEntry
-	7,  // 14: swarmbox.ledger.v1.Record.checkpoint:type_name -> swarmbox.ledger.v1.CheckpointFile
-	0,  // 15: swarmbox.ledger.v1.Replica.Deliver:input_type -> swarmbox.ledger.v1.Delivery
-	11, // 16: swarmbox.ledger.v1.Replica.Deliver:output_type -> swarmbox.v1.Empty
-	16, // [16:17] is the sub-list for method output_type
-	15, // [15:16] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	6,  // 1: swarmbox.ledger.v1.Envelope.log_request:type_name -> swarmbox.ledger.v1.LogRequest
+	9,  // 2: swarmbox.ledger.v1.Envelope.chunk_request:type_name -> swarmbox.ledger.v1.ChunkRequest
+	7,  // 3: swarmbox.ledger.v1.Envelope.log_answer:type_name -> swarmbox.ledger.v1.LogAnswer
+	10, // 4: swarmbox.ledger.v1.Envelope.chunk:type_name -> swarmbox.ledger.v1.Chunk
+	4,  // 5: swarmbox.ledger.v1.Pulse.last:type_name -> swarmbox.ledger.v1.Position
+	8,  // 6: swarmbox.ledger.v1.Pulse.checkpoint:type_name -> swarmbox.ledger.v1.CheckpointFile
+	3,  // 7: swarmbox.ledger.v1.Pulse.tenures:type_name -> swarmbox.ledger.v1.Tenure
+	4,  // 8: swarmbox.ledger.v1.Pulse.proof:type_name -> swarmbox.ledger.v1.Position
+	4,  // 9: swarmbox.ledger.v1.LogRequest.after:type_name -> swarmbox.ledger.v1.Position
+	4,  // 10: swarmbox.ledger.v1.LogAnswer.after:type_name -> swarmbox.ledger.v1.Position
+	5,  // 11: swarmbox.ledger.v1.LogAnswer.entries:type_name -> swarmbox.ledger.v1.LogEntry
+	8,  // 12: swarmbox.ledger.v1.LogAnswer.checkpoint:type_name -> swarmbox.ledger.v1.CheckpointFile
+	4,  // 13: swarmbox.ledger.v1.CheckpointFile.position:type_name -> swarmbox.ledger.v1.Position
+	5,  // 14: swarmbox.ledger.v1.Record.entries:type_name -> swarmbox.ledger.v1.LogEntry
+	8,  // 15: swarmbox.ledger.v1.Record.checkpoint:type_name -> swarmbox.ledger.v1.CheckpointFile
+	3,  // 16: swarmbox.ledger.v1.Receipt.tenures:type_name -> swarmbox.ledger.v1.Tenure
+	0,  // 17: swarmbox.ledger.v1.Replica.Deliver:input_type -> swarmbox.ledger.v1.Delivery
+	13, // 18: swarmbox.ledger.v1.Replica.Deliver:output_type -> swarmbox.v1.Empty
+	18, // [18:19] is the sub-list for method output_type
+	17, // [17:18] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_replica_proto_init() }
@@ -1072,7 +1219,7 @@ func file_ledger_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_v1_replica_proto_rawDesc), len(file_ledger_v1_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

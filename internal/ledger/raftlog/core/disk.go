@@ -98,17 +98,18 @@ func (r *Replica) readDisk() (err error) {
 	if found.founding != 0 {
 		r.founding = founding{found.founding, true}
 	}
+	r.readReceipt(found.boot)
 	return nil
 }
 
 // recovery is what the records on a disk add up to.
 type recovery struct {
-	records      int
-	unreadable   error
-	owner        string
-	term, commit uint64
-	founding     uint64
-	checkpoint   *ledgerv1.CheckpointFile
+	records        int
+	unreadable     error
+	owner          string
+	term, commit   uint64
+	founding, boot uint64
+	checkpoint     *ledgerv1.CheckpointFile
 	// The term of its start is unknown, since the oldest records have been trimmed.
 	log tail
 }
@@ -122,7 +123,7 @@ func (c *recovery) replay(encoded []byte) {
 	}
 	c.term, c.commit, c.founding = record.Term, record.Commit, record.Founding
 	if record.Owner != "" {
-		c.owner, c.checkpoint = record.Owner, record.Checkpoint
+		c.owner, c.boot, c.checkpoint = record.Owner, record.Boot, record.Checkpoint
 	}
 	if record.Restart {
 		c.log = tail{start: positionOf(record.Checkpoint.GetPosition())}
@@ -189,7 +190,7 @@ func (r *Replica) store(m *raftpb.Message) {
 func (r *Replica) checkpointRecord(file *ledgerv1.CheckpointFile, restart bool) *ledgerv1.Record {
 	return &ledgerv1.Record{
 		Term: r.term, Vote: r.vote, Commit: r.commit,
-		Owner: r.cfg.Identity(r.cfg.Self) + FormatSuffix, Checkpoint: file, Restart: restart,
+		Owner: r.cfg.Identity(r.cfg.Self) + FormatSuffix, Boot: r.boot, Checkpoint: file, Restart: restart,
 	}
 }
 
@@ -249,6 +250,9 @@ func (r *Replica) sync() {
 			return
 		}
 		d.durable, d.syncBegan = records, 0
+		_, r.receipt.end, _ = d.wal.Bounds()
+		r.receipt.boot = r.boot
+		r.writeReceipt()
 		for len(d.waiting) > 0 && d.waiting[0].records <= records {
 			then := d.waiting[0].then
 			d.waiting = d.waiting[1:]

@@ -26,6 +26,12 @@ const (
 	lonelyLimit = 2 * outOfTouchAfter
 	// slowDiskLimit is how long a leader's disk may lag behind those of a majority.
 	slowDiskLimit = 500 * time.Millisecond
+	// quickFor is how long the others' disks must have been quick before a leader gives way to them. An
+	// election takes several writes in a row, so on slow disks it takes longer than a lease.
+	quickFor = 3 * time.Second
+	// blockedJoinLimit is how long a leader that commits nothing keeps a starting peer waiting for its proof.
+	// It outlasts a slow write, and leaves time for an election within a harmless cut.
+	blockedJoinLimit = 2500 * time.Millisecond
 )
 
 type election struct {
@@ -37,7 +43,7 @@ type election struct {
 
 // leadership is what a leader watches. Each duration is for how long something has been wrong.
 type leadership struct {
-	outvoted, stalled, slowDisk time.Duration
+	outvoted, stalled, slowDisk, inTheWay, blockedJoin time.Duration
 
 	anyEcho, majorityEcho echoClock
 	progress, commit      uint64        // as of the last tick
@@ -177,6 +183,7 @@ func (r *Replica) reasonToGiveWay() string {
 	l := &r.election.lead
 	ownDurable, recent := r.followProgress(), r.heardWithin(silenceLimit)
 	ready := func(p *peer) bool { return recent(p) && p.echo > p.busyAt }
+	quick := func(p *peer) bool { return recent(p) && p.echo > p.busyAt+quickFor }
 
 	var anyEcho time.Duration
 	for _, p := range r.peers {
@@ -187,12 +194,17 @@ func (r *Replica) reasonToGiveWay() string {
 		l.outvoted = 0
 	}
 
-	progress := reachedByMajority(r, func(p *peer) uint64 { return p.progress }, ready)
+	needed := r.peersForMajority()
+	if r.busy() { // the others have to commit without it
+		needed++
+	}
+	progress := reachedBy(r, needed, func(p *peer) uint64 { return p.progress }, ready)
+	echo := reachedBy(r, needed, func(p *peer) time.Duration { return p.echo }, ready)
 	if r.commit >= l.awaited {
 		l.awaited, l.awaitedAt = r.log.last().index, r.now()
 	}
 	// A peer that echoes a later time has had the entry, and its acknowledgement came before that echo.
-	if progress != l.progress || r.commit != l.commit || r.majorityEcho(ready) < l.awaitedAt || r.busy() {
+	if progress != l.progress || r.commit != l.commit || echo < l.awaitedAt {
 		l.stalled = 0
 	} else if r.majority(r.heardWithin(maxEchoStep)) {
 		l.stalled += tick
@@ -202,6 +214,14 @@ func (r *Replica) reasonToGiveWay() string {
 		l.slowDisk += tick
 	} else {
 		l.slowDisk = max(0, l.slowDisk-tick)
+	}
+	l.inTheWay += tick
+	if !r.busy() || r.commit != l.commit || !r.othersCouldDoWithout(ready) {
+		l.inTheWay = 0
+	}
+	l.blockedJoin += tick
+	if r.commit != l.commit || !r.blocksJoin() {
+		l.blockedJoin = 0
 	}
 	l.progress, l.commit = progress, r.commit
 
@@ -213,10 +233,34 @@ func (r *Replica) reasonToGiveWay() string {
 		return "it hears only a minority"
 	case l.stalled > silenceLimit+3*r.peersRoundTrip():
 		return "a majority answers, but its entries are not committed"
-	case l.slowDisk > slowDiskLimit:
+	case l.slowDisk > slowDiskLimit && r.othersMakeMajority(quick):
 		return "its disk is slow"
+	case l.inTheWay > slowDiskLimit:
+		return "its disk is slow, and it does not reach a peer that the others do"
+	case l.blockedJoin > blockedJoinLimit:
+		return "it cannot commit without a peer that is starting"
 	}
 	return ""
+}
+
+// othersCouldDoWithout reports whether the others would make a majority, with a peer that they reach and this leader does not.
+func (r *Replica) othersCouldDoWithout(ready func(*peer) bool) bool {
+	outOfReach := func(p *peer) bool {
+		return r.silent(p) && r.count(func(other *peer) bool { return ready(other) && !r.silent(other) && !other.findsSilent(p.replica) }) > 0
+	}
+	return r.count(outOfReach) > 0 && r.othersMakeMajority(func(p *peer) bool { return ready(p) || outOfReach(p) })
+}
+
+// blocksJoin reports whether a peer waits for this leader's proof, and could start at once if there were no leader.
+func (r *Replica) blocksJoin() bool {
+	waits := false
+	for _, p := range r.peers {
+		if !r.heardWithin(outOfTouchAfter)(p) {
+			return false
+		}
+		waits = waits || p.pulse.Joining && !p.foreign && !r.proven(p)
+	}
+	return waits
 }
 
 // followProgress notes how much of the log each replica has made durable, and returns the leader's own.

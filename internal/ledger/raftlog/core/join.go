@@ -19,7 +19,8 @@ import (
 //   - with no leader, the most advanced log of all the replicas, every one of which must answer.
 //     A committed entry was on a majority of disks, so it is there unless that many are bad.
 //
-// The copy replaces the replica's own log in one write.
+// The copy replaces the replica's own log in one write. Only a disk that a receipt vouches for needs
+// neither (receipt.go).
 const (
 	// A term has three parts. The highest is the clock at the founding or at the last accepted loss, in
 	// seconds. The next counts the accepted losses. The lowest counts elections.
@@ -106,7 +107,7 @@ func (r *Replica) findSource() (source, error) {
 	var proven source
 	for _, p := range r.peers {
 		switch proof := positionOf(p.pulse.GetProof()); {
-		case p.pulse.GetEchoBoot() != r.boot || !r.heardWithin(outOfTouchAfter)(p):
+		case !r.hasTenure(p, p.pulse) || p.pulse.EchoBoot != r.boot || !r.heardWithin(outOfTouchAfter)(p):
 			missing = p.replica
 		case p.foreign && p.pulse.Leads:
 			return source{}, errForeign(r.founding, p.replica, p.pulse)
@@ -118,6 +119,8 @@ func (r *Replica) findSource() (source, error) {
 	switch {
 	case proven.atLeast.index > 0:
 		return proven, nil
+	case r.node == nil && r.mayResume():
+		return source{r.cfg.Self, r.log.last(), r.term, r.founding.id}, nil
 	case missing >= 0:
 		return source{}, fmt.Errorf("no peer has shown that it leads, so all must answer, and replica %d does not", missing)
 	}

@@ -24,16 +24,14 @@ const (
 	// outOfTouchAfter outlasts the gap when a link suddenly slows, and TCP waits a round trip before it sends more.
 	outOfTouchAfter = timing.SlowRoundTrip * 3 / 2
 	// busyAfter is the wait for its disk that a replica tells its peers of.
-	busyAfter       = 2 * tick
-	bootsRemembered = 64
+	busyAfter = 2 * tick
 )
 
 // A peer is what this replica knows of another. All its times are by this replica's clock.
 type peer struct {
 	replica int
-	pulse   *ledgerv1.Pulse   // the latest, or nil
-	boots   []*ledgerv1.Pulse // the latest of each of its last runs, whose connections may outlast them
-	foreign bool              // another founding binds it
+	pulse   *ledgerv1.Pulse // the latest, or nil
+	foreign bool            // another founding binds it
 	heardAt time.Duration
 	busyAt  time.Duration // when it last said that it was busy or joining
 
@@ -47,6 +45,7 @@ type peer struct {
 	proof        position // see proveLead
 	progress     uint64   // see followProgress
 	readingChunk bool
+	turnedAwayAt time.Duration
 }
 
 // An echoClock turns successive readings of an echo into the time that has passed.
@@ -70,18 +69,14 @@ func (r *Replica) peer(replica int) *peer {
 // running reports whether the peer, when last heard, took part in Raft.
 func (p *peer) running() bool { return p.pulse != nil && !p.pulse.Joining && !p.foreign }
 
-// isNew is false for a copy of a pulse, and for one that a later one has overtaken.
-func (p *peer) isNew(pulse *ledgerv1.Pulse) bool {
-	i := slices.IndexFunc(p.boots, func(latest *ledgerv1.Pulse) bool { return latest.Boot == pulse.Boot })
-	switch {
-	case i < 0:
-		p.boots = append(p.boots[max(0, len(p.boots)+1-bootsRemembered):], pulse)
-	case pulse.SentUs > p.boots[i].SentUs:
-		p.boots[i] = pulse
-	default:
+// heeds is false for a pulse of a process with no tenure, for a copy of a pulse, and for one that a later one has overtaken.
+func (r *Replica) heeds(p *peer, pulse *ledgerv1.Pulse) bool {
+	r.learnTenures(pulse.Tenures)
+	if !r.hasTenure(p, pulse) {
+		r.turnAway(p, pulse)
 		return false
 	}
-	return true
+	return !r.replaced && (pulse.Boot != p.pulse.GetBoot() || pulse.SentUs > p.pulse.SentUs)
 }
 
 func (r *Replica) hear(p *peer, pulse *ledgerv1.Pulse) {
@@ -129,13 +124,21 @@ func (r *Replica) peersForMajority() int { return r.cfg.Replicas / 2 }
 
 // majority reports whether this replica and the running peers that pass a test make one.
 func (r *Replica) majority(passes func(*peer) bool) bool {
-	count := 0
+	return r.count(passes) >= r.peersForMajority()
+}
+
+// othersMakeMajority is majority without this replica.
+func (r *Replica) othersMakeMajority(passes func(*peer) bool) bool {
+	return r.count(passes) > r.peersForMajority()
+}
+
+func (r *Replica) count(passes func(*peer) bool) (count int) {
 	for _, p := range r.peers {
 		if p.running() && passes(p) {
 			count++
 		}
 	}
-	return count >= r.peersForMajority()
+	return count
 }
 
 // sorted returns one figure of each running peer that counts, least first.
@@ -150,16 +153,16 @@ func sorted[T cmp.Ordered](r *Replica, figure func(*peer) T, counts func(*peer) 
 	return all
 }
 
-// reachedByMajority is the most that enough peers for a majority have reached. It is zero if too few count.
-func reachedByMajority[T cmp.Ordered](r *Replica, figure func(*peer) T, counts func(*peer) bool) (none T) {
-	if all, needed := sorted(r, figure, counts), r.peersForMajority(); needed > 0 && len(all) >= needed {
+// reachedBy is the most that so many peers have reached. It is zero if too few count.
+func reachedBy[T cmp.Ordered](r *Replica, needed int, figure func(*peer) T, counts func(*peer) bool) (none T) {
+	if all := sorted(r, figure, counts); needed > 0 && len(all) >= needed {
 		return all[len(all)-needed]
 	}
 	return none
 }
 
 func (r *Replica) majorityEcho(counts func(*peer) bool) time.Duration {
-	return reachedByMajority(r, func(p *peer) time.Duration { return p.echo }, counts)
+	return reachedBy(r, r.peersForMajority(), func(p *peer) time.Duration { return p.echo }, counts)
 }
 
 // roundTrip is the latest to the nearest majority.
@@ -208,7 +211,7 @@ func (r *Replica) pulse() *ledgerv1.Pulse {
 		Term: r.term, Last: r.log.last().proto(), Leads: r.leads(), Busy: r.busy(), Silent: silent,
 		Checkpoint: r.checkpoint, Checkpointing: r.takingCheckpoint(),
 		Joining: r.node == nil, Blank: r.disk.blank, Damaged: r.disk.damage != nil, AcceptedLoss: r.consent.accepted,
-		Founding: r.founding.id, Bound: r.founding.bound,
+		Founding: r.founding.id, Bound: r.founding.bound, Tenures: r.tenures,
 	}
 }
 

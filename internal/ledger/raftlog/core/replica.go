@@ -65,6 +65,9 @@ type Config struct {
 	Machine        Machine
 	Random         *rand.Rand
 	Logger         *slog.Logger
+	// Receipts, if set, is a filesystem in memory that a reboot empties. See receipt.go.
+	Receipts    wal.FS
+	ReceiptsDir string
 
 	// A simulation makes these small. Zero means the default, in checkpoint.go.
 	MinLogBytes, ChunkBytes, KeptEntries int
@@ -86,6 +89,9 @@ type Replica struct {
 	opened time.Time
 	peers  []*peer // all but itself
 
+	tenures             []*ledgerv1.Tenure // by replica
+	hadTenure, replaced bool
+
 	// What Raft has stored, whether or not that is durable yet.
 	log                tail
 	checkpoint         *ledgerv1.CheckpointFile // nil until there is one
@@ -97,6 +103,7 @@ type Replica struct {
 
 	join        join
 	consent     consent
+	receipt     receipt
 	disk        disk
 	election    election
 	checkpoints checkpoints
@@ -112,6 +119,7 @@ func Open(cfg Config, host Host) (*Replica, error) {
 	r := &Replica{cfg: cfg, host: host, boot: cfg.Random.Uint64() | 1, opened: host.Now()}
 	r.requests.lastID = cfg.Random.Uint64()
 	for replica := range cfg.Replicas {
+		r.tenures = append(r.tenures, new(ledgerv1.Tenure))
 		if replica != cfg.Self {
 			r.peers = append(r.peers, &peer{replica: replica})
 		}
@@ -128,6 +136,9 @@ func (r *Replica) Close() {
 	if t := r.checkpoints.transfer; t != nil {
 		t.writing = false
 		t.close()
+	}
+	if r.receipt.file != nil {
+		_ = r.receipt.file.Close() // it is in memory
 	}
 	_ = r.disk.wal.Close() // nothing that has been acknowledged depends on it
 }
@@ -181,10 +192,14 @@ func (r *Replica) tick() {
 // Receive takes an envelope from another replica.
 func (r *Replica) Receive(from int, e *ledgerv1.Envelope) {
 	p := r.peer(from)
-	if p == nil || e.Pulse != nil && !p.isNew(e.Pulse) {
+	if p == nil || r.replaced {
 		return
 	}
 	if e.Pulse != nil {
+		if !r.heeds(p, e.Pulse) {
+			r.advance()
+			return
+		}
 		r.hear(p, e.Pulse)
 	}
 	for _, encoded := range e.Raft {

@@ -18,6 +18,8 @@ const (
 	requestTimeout = 2*timing.SlowRoundTrip + time.Second
 	// leaderWait, and a round trip, is how long a request waits for an election to end.
 	leaderWait = 2 * tick
+	// unheardAfter is the age of a peer's echo at which a replica is no longer ready.
+	unheardAfter = outOfTouchAfter
 	// idBytes go before each entry, so that the replica which proposed it knows it again.
 	idBytes = 8
 )
@@ -105,6 +107,17 @@ func (r *Replica) Ready() error {
 		return r.join.waitingFor
 	case !ok:
 		return errors.New("it has not caught up, or knows no leader")
+	}
+	// Any peer that the leader has not given up may be the one that this replica has to make a majority with.
+	leader := r.peer(int(r.Lead) - 1)
+	for _, p := range r.peers {
+		givenUp := leader == nil && r.silent(p) || leader != nil && leader.findsSilent(p.replica)
+		if !givenUp && (p.echo == 0 || r.now()-p.echo > unheardAfter) {
+			return fmt.Errorf("replica %d does not hear it, or is not heard", p.replica)
+		}
+	}
+	if leader != nil && leader.findsSilent(r.cfg.Self) {
+		return errors.New("the leader does not hear it")
 	}
 	return nil
 }

@@ -74,6 +74,35 @@ var faults = map[string]func(s *storm, m *machine, lasts time.Duration){
 			s.later(lasts, func() { m.diskFails = false; m.disk.SetFailing(false) })
 		}
 	},
+	"slow disks": func(s *storm, spared *machine, lasts time.Duration) {
+		for _, m := range s.machines {
+			if m != spared {
+				m.diskLatency = s.upTo(2 * time.Second)
+				s.later(lasts, func() { m.frozenUntil, m.diskLatency = max(m.frozenUntil, s.now+m.diskLatency), 0 })
+			}
+		}
+	},
+	"full disk": func(s *storm, m *machine, lasts time.Duration) {
+		if !m.diskFull {
+			m.diskFull = true
+			m.disk.SetFreeBytes(0)
+			s.later(lasts, func() { m.diskFull = false; m.disk.SetFreeBytes(1 << 40) })
+		}
+	},
+	"foreign disk": func(s *storm, m *machine, lasts time.Duration) {
+		if s.maySpoil(m) {
+			s.spoil(m, m.foreignDisk())
+			s.later(lasts, func() { m.process, m.disk = nil, waltest.NewDisk(s.random.Uint64()); m.start() })
+		}
+	},
+	"doubled": func(s *storm, m *machine, lasts time.Duration) {
+		if s.maySpoil(m) {
+			old := m.replace()
+			s.pick().links[m.number].stale = old
+			s.later(lasts, func() { old.process = nil })
+			s.spoil(m, m.disk)
+		}
+	},
 	"empty disk": func(s *storm, m *machine, _ time.Duration) { s.spoil(m, waltest.NewDisk(s.random.Uint64())) },
 	"old disk": func(s *storm, m *machine, lasts time.Duration) {
 		old := m.disk.PowerLoss()
@@ -140,9 +169,13 @@ func (w *world) slow(lasts time.Duration, links []*link, delay time.Duration) {
 	w.change(lasts, links, func(l *link, on bool) { l.delay = ifOn(on, delay) })
 }
 
-// spoil waits for every disk to be good, since a group survives only one bad one at a time.
+// maySpoil wants every disk to be good, since a group survives only one bad one at a time.
+func (s *storm) maySpoil(m *machine) bool {
+	return len(s.machines) > 1 && !m.diskFails && !m.diskFull && !slices.ContainsFunc(s.machines, func(m *machine) bool { return !m.diskGood })
+}
+
 func (s *storm) spoil(m *machine, disk *waltest.Disk) {
-	if len(s.machines) > 1 && !m.diskFails && !slices.ContainsFunc(s.machines, func(m *machine) bool { return !m.diskGood }) {
+	if s.maySpoil(m) {
 		m.diskGood, m.process, m.disk = false, nil, disk
 		s.later(s.upTo(time.Second), m.start)
 	}
@@ -169,12 +202,12 @@ func (s *storm) healthy(set uint) bool {
 		if !in(i) {
 			continue
 		}
-		if m.process == nil || s.now < max(m.pausedUntil, m.frozenUntil) || m.diskLatency > 0 || m.diskFails ||
+		if m.process == nil || s.now < max(m.pausedUntil, m.frozenUntil) || m.diskLatency > 0 || m.diskFails || m.diskFull ||
 			m.process.node == nil && bits.OnesCount(set) < len(s.machines) {
 			return false
 		}
 		for j, l := range m.links {
-			if in(j) && j != i && (s.now < l.cutUntil || l.delay > 0 || l.loss > 0 || l.losesLarge || max(l.arrives[0], l.arrives[1]) > s.now+tick) {
+			if in(j) && j != i && (s.now < l.cutUntil || l.delay > 0 || l.loss > 0 || l.losesLarge || l.reachesReplaced() || max(l.arrives[0], l.arrives[1]) > s.now+tick) {
 				return false
 			}
 		}
@@ -277,7 +310,7 @@ func TestALeaderThatCannotServeIsReplacedInOneElection(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var longest time.Duration
-			for seed := range *seeds / 8 {
+			for seed := range *seeds / 2 {
 				w := newWorld(seed, 3)
 				w.run(2 * time.Second)
 				w.slow(time.Hour, w.allLinks(), c.delay)
@@ -302,7 +335,7 @@ func TestTheLeaderStaysWhenAllAreSlowOrPaused(t *testing.T) {
 			}
 		},
 	} {
-		for seed := range *seeds / 8 {
+		for seed := range *seeds / 2 {
 			w := newWorld(seed, 3)
 			w.run(3 * time.Second)
 			_, elections := gapAfter(t, w, fault)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash"
 	"log/slog"
@@ -46,14 +47,16 @@ type machine struct {
 	*world
 	number  int
 	disk    *waltest.Disk
-	process *process // nil while it is down
-	links   []link   // to each machine
+	memory  *waltest.Disk // has its receipt
+	process *process      // nil while it is down
+	links   []link        // to each machine
 
 	pausedUntil, frozenUntil time.Duration
 	diskLatency, clockAhead  time.Duration
 	read                     bool // its last request was a read
 	diskGood                 bool // it has joined since its disk was last new or spoiled
-	diskFails                bool
+	diskFails, diskFull      bool
+	doubled                  bool // two processes have run as its replica
 }
 
 // A link carries two ordered streams in one direction.
@@ -62,8 +65,11 @@ type link struct {
 	cutUntil   time.Duration
 	loss       float64
 	losesLarge bool
+	stale      *machine         // a replaced machine, which gets all that is sent for as long as its process runs
 	arrives    [2]time.Duration // the latest envelope on each
 }
+
+func (l *link) reachesReplaced() bool { return l.stale != nil && l.stale.process != nil }
 
 // A process is a replica's Host and Machine.
 type process struct {
@@ -76,7 +82,7 @@ type process struct {
 func newWorld(seed uint64, replicas int) *world {
 	w := &world{random: rand.New(rand.NewPCG(seed, 23)), trace: sha256.New()}
 	for i := range replicas {
-		w.machines = append(w.machines, &machine{world: w, number: i, disk: waltest.NewDisk(w.random.Uint64()), links: make([]link, replicas)})
+		w.machines = append(w.machines, &machine{world: w, number: i, disk: waltest.NewDisk(w.random.Uint64()), memory: waltest.NewDisk(0), links: make([]link, replicas)})
 	}
 	for _, m := range w.machines {
 		w.later(w.upTo(time.Second), m.start)
@@ -134,7 +140,8 @@ func (m *machine) start() {
 	var err error
 	p.Replica, err = Open(Config{
 		Self: m.number, Replicas: len(m.machines), Name: "test", FS: m.disk, Dir: "dir", Machine: p, Random: m.random,
-		Logger:      slog.New(slog.NewTextHandler(&m.logs, &slog.HandlerOptions{ReplaceAttr: stamp})).With("replica", m.number),
+		Logger:   slog.New(slog.NewTextHandler(&m.logs, &slog.HandlerOptions{ReplaceAttr: stamp})).With("replica", m.number),
+		Receipts: m.memory, ReceiptsDir: "memory",
 		MinLogBytes: 100 << 10, ChunkBytes: 4 << 10, KeptEntries: 10,
 	}, p)
 	if err != nil {
@@ -145,8 +152,31 @@ func (m *machine) start() {
 }
 
 func (m *machine) cutPower() {
-	m.process, m.disk = nil, m.disk.PowerLoss()
+	m.process, m.disk, m.memory = nil, m.disk.PowerLoss(), waltest.NewDisk(0)
 	m.disk.SetFailing(m.diskFails)
+}
+
+// replace gives the address to a new machine with an empty disk, which is yet to start. It returns the old one, which runs on.
+func (m *machine) replace() *machine {
+	m.doubled = true
+	old := *m
+	old.links = slices.Clone(m.links)
+	if old.process != nil {
+		old.process.machine = &old
+	}
+	old.request()
+	m.process, m.disk, m.memory = nil, waltest.NewDisk(m.random.Uint64()), waltest.NewDisk(0)
+	return &old
+}
+
+// foreignDisk returns this replica's disk from a later founding of the same group.
+func (m *machine) foreignDisk() *waltest.Disk {
+	other := newWorld(m.random.Uint64(), len(m.machines))
+	for _, o := range other.machines {
+		o.clockAhead = time.Hour
+	}
+	other.run(3 * time.Second)
+	return other.machines[m.number].disk.PowerLoss()
 }
 
 // request appends or reads on this machine, about ten times a second.
@@ -205,7 +235,14 @@ func (p *process) Restore(snapshot []byte) error {
 
 func (p *process) Now() time.Time { return time.Unix(1_800_000_000, 0).Add(p.world.now + p.clockAhead) }
 
-func (p *process) Fail(err error) { p.require(false, "replica %d failed: %v", p.number, err) }
+func (p *process) Fail(err error) {
+	p.require(errors.Is(err, ErrReplaced) && p.doubled, "replica %d failed: %v", p.number, err)
+	p.note("a process of replica %d has been replaced", p.number)
+	p.process = nil
+	if slices.Contains(p.machines, p.machine) {
+		p.later(tick, p.start)
+	}
+}
 
 func (p *process) After(wait time.Duration, then func()) {
 	p.later(wait, func() {
@@ -239,6 +276,9 @@ func (p *process) Send(to int, stream Connection, e *ledgerv1.Envelope) {
 	encoded, _ := e.MarshalVT()
 	w.trace.Write(encoded)
 	receiver := w.machines[to].process
+	if l.reachesReplaced() {
+		receiver = l.stale.process
+	}
 	if receiver == nil || l.cutUntil-w.now > deadAfter || l.losesLarge && len(encoded) > packetBytes || w.random.Float64() < l.loss {
 		return
 	}

@@ -1,0 +1,81 @@
+package core
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+)
+
+// Two processes can both take themselves for one replica: when its address has passed to a new machine,
+// and the old one still runs or boots again. Only one may count, so each replica has a tenure, which names
+// a boot. Every pulse lists the greatest tenure that its sender knows for each replica, and only pulses
+// of that boot are heard.
+//
+// A process takes a greater tenure when it first hears from a peer, which shows that it has the address.
+// It starts Raft only after a leader's proof or an answer from all (join.go). Either way a majority
+// without it has heard of its tenure by then, so no majority includes the process that it replaces.
+
+// tenureStep leaves room between two tenures. A process that restarts with its receipt takes the next
+// number without asking, and must stay below one that has replaced it.
+const tenureStep = 1 << 16
+
+// ErrReplaced stops a process whose replica has passed to another.
+var ErrReplaced = errors.New("another process has taken this ledger replica's address and its place")
+
+func compareTenures(a, b *ledgerv1.Tenure) int {
+	return cmp.Or(cmp.Compare(a.GetNumber(), b.GetNumber()), cmp.Compare(a.GetBoot(), b.GetBoot()))
+}
+
+func (r *Replica) learnTenures(heard []*ledgerv1.Tenure) {
+	for replica, t := range heard[:min(len(heard), len(r.tenures))] {
+		if compareTenures(t, r.tenures[replica]) > 0 {
+			if replica == r.cfg.Self {
+				r.receipt = receipt{file: r.receipt.file}
+			}
+			r.setTenure(replica, t)
+		}
+	}
+	latest := r.tenures[r.cfg.Self]
+	switch {
+	case latest.Boot == r.boot:
+	case r.node != nil || r.join.installing:
+		r.replaced = true
+		r.dropReceipt()
+		r.host.Fail(ErrReplaced)
+	default:
+		if r.hadTenure { // the other process may have voted since, so what the peers have told this boot is void
+			r.boot = r.cfg.Random.Uint64() | 1
+		}
+		// With the clock, it also exceeds the tenure of an earlier run that this peer has not heard of.
+		number := max(latest.Number+tenureStep, uint64(r.host.Now().UnixMicro()))
+		r.setTenure(r.cfg.Self, &ledgerv1.Tenure{Number: number, Boot: r.boot})
+		r.hadTenure = true
+		for _, p := range r.peers {
+			p.envelope()
+		}
+	}
+}
+
+// setTenure does not change the list in place, since pulses share it.
+func (r *Replica) setTenure(replica int, t *ledgerv1.Tenure) {
+	r.tenures = slices.Clone(r.tenures)
+	r.tenures[replica] = t
+	r.writeReceipt()
+}
+
+func (r *Replica) hasTenure(p *peer, pulse *ledgerv1.Pulse) bool {
+	return pulse != nil && pulse.Boot == r.tenures[p.replica].Boot
+}
+
+// turnAway notes a pulse of a process that has no tenure. One that has just started has yet to take it.
+func (r *Replica) turnAway(p *peer, pulse *ledgerv1.Pulse) {
+	age := time.Duration(pulse.SentUs) * time.Microsecond
+	if age > complainEvery && (p.turnedAwayAt == 0 || r.now()-p.turnedAwayAt > complainEvery) {
+		p.turnedAwayAt = r.now()
+		r.cfg.Logger.Warn("a process that calls itself a ledger replica is ignored: it is not reached at that replica's address, "+
+			"or another process has replaced it", "peer", p.replica)
+	}
+}
