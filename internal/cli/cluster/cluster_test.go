@@ -165,3 +165,13 @@ func TestFleetNeverStrandsAWorkersDisk(t *testing.T) {
 	require.NoError(t, runFleet(t, fewer))
 	require.NoError(t, runFleet(t, more))
 }
+
+func TestFleetNeverStrandsALedgersDisk(t *testing.T) {
+	f := testFleet(t, Ledger, 1, "true")
+	nodes, err := f.nodes(filepath.Join(f.Dir, "ledger"))
+	require.NoError(t, err)
+	require.NoError(t, os.MkdirAll(filepath.Join(nodes[0].Dir, "log"), 0o700))
+	require.NoError(t, runFleet(t, f))
+	require.NoError(t, os.Rename(nodes[0].Dir, filepath.Join(f.Dir, "ledger", "ledger-7-2")))
+	require.ErrorContains(t, runFleet(t, f), "would leave behind")
+}

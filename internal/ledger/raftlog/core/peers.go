@@ -71,7 +71,7 @@ func (p *peer) running() bool { return p.pulse != nil && !p.pulse.Joining && !p.
 
 // heeds is false for a pulse of a process with no tenure, for a copy of a pulse, and for one that a later one has overtaken.
 func (r *Replica) heeds(p *peer, pulse *ledgerv1.Pulse) bool {
-	r.learnTenures(pulse.Tenures)
+	r.learnTenures(p, pulse)
 	if !r.hasTenure(p, pulse) {
 		r.turnAway(p, pulse)
 		return false

@@ -27,6 +27,7 @@ type receipt struct {
 	end  wal.Pos
 	// vouches says that the disk had reached the last run's receipt.
 	vouches bool
+	tenures []*ledgerv1.Tenure // that receipt's, until a peer is heard
 }
 
 func (r *Replica) receiptPath() string {
@@ -51,11 +52,24 @@ func (r *Replica) readReceipt(diskBoot uint64) {
 		return
 	}
 	if _, end, _ := r.disk.wal.Bounds(); last.Boot == diskBoot && end >= wal.Pos(last.End) {
-		r.receipt = receipt{boot: last.Boot, end: wal.Pos(last.End), vouches: true}
-		r.tenures, r.hadTenure = last.Tenures, true
-		r.setTenure(r.cfg.Self, &ledgerv1.Tenure{Number: r.tenures[r.cfg.Self].Number + 1, Boot: r.boot})
+		r.receipt = receipt{boot: last.Boot, end: wal.Pos(last.End), vouches: true, tenures: last.Tenures}
 	}
 }
+
+// resumeTenure is given each pulse, and acts on the first. The receipt's tenures are those of its founding's group,
+// and would stop the replicas of any other.
+func (r *Replica) resumeTenure(pulse *ledgerv1.Pulse) {
+	switch {
+	case r.hadTenure:
+	case r.receipt.vouches && pulse.Founding == r.founding.id:
+		r.tenures, r.hadTenure = r.receipt.tenures, true
+		r.setTenure(r.cfg.Self, &ledgerv1.Tenure{Number: r.tenures[r.cfg.Self].Number + 1, Boot: r.boot})
+	default:
+		r.voidReceipt()
+	}
+}
+
+func (r *Replica) voidReceipt() { r.receipt = receipt{file: r.receipt.file} }
 
 // writeReceipt writes to memory, so it does not wait. A receipt that cannot be kept up to date is removed.
 func (r *Replica) writeReceipt() {

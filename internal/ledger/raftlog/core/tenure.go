@@ -29,11 +29,15 @@ func compareTenures(a, b *ledgerv1.Tenure) int {
 	return cmp.Or(cmp.Compare(a.GetNumber(), b.GetNumber()), cmp.Compare(a.GetBoot(), b.GetBoot()))
 }
 
-func (r *Replica) learnTenures(heard []*ledgerv1.Tenure) {
-	for replica, t := range heard[:min(len(heard), len(r.tenures))] {
-		if compareTenures(t, r.tenures[replica]) > 0 {
+func (r *Replica) learnTenures(from *peer, pulse *ledgerv1.Pulse) {
+	r.resumeTenure(pulse)
+	started := r.node != nil || r.join.installing
+	for replica, t := range pulse.Tenures[:min(len(pulse.Tenures), len(r.tenures))] {
+		// A peer of another founding speaks only for itself, so that it cannot stop a replica.
+		believed := !started || replica == from.replica || !r.founding.foreignTo(foundingOf(pulse))
+		if believed && compareTenures(t, r.tenures[replica]) > 0 {
 			if replica == r.cfg.Self {
-				r.receipt = receipt{file: r.receipt.file}
+				r.voidReceipt()
 			}
 			r.setTenure(replica, t)
 		}
@@ -41,7 +45,7 @@ func (r *Replica) learnTenures(heard []*ledgerv1.Tenure) {
 	latest := r.tenures[r.cfg.Self]
 	switch {
 	case latest.Boot == r.boot:
-	case r.node != nil || r.join.installing:
+	case started:
 		r.replaced = true
 		r.dropReceipt()
 		r.host.Fail(ErrReplaced)

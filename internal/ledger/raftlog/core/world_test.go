@@ -169,12 +169,13 @@ func (m *machine) replace() *machine {
 	return &old
 }
 
-// foreignDisk returns this replica's disk from a later founding of the same group.
+// foreignDisk returns this replica's disk from a later founding of the same group, which has left its receipt on this machine.
 func (m *machine) foreignDisk() *waltest.Disk {
 	other := newWorld(m.random.Uint64(), len(m.machines))
 	for _, o := range other.machines {
 		o.clockAhead = time.Hour
 	}
+	other.machines[m.number].memory = m.memory
 	other.run(3 * time.Second)
 	return other.machines[m.number].disk.PowerLoss()
 }
