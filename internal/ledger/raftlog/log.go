@@ -89,11 +89,11 @@ func (l *Log) Run(ctx context.Context) error {
 	}
 	defer listener.Close()
 
-	l.replicaCfg.ReceiptsDir, err = receiptsDir()
+	l.replicaCfg.WatermarksDir, err = watermarksDir()
 	if err == nil {
-		l.replicaCfg.Receipts = wal.OS
+		l.replicaCfg.Watermarks = wal.OS
 	} else {
-		l.cfg.Logger.Warn("ledger replica has nowhere to keep its receipt, so after a restart it will need a leader or all of its peers", "error", err)
+		l.cfg.Logger.Warn("ledger replica has nowhere to keep its watermark, so after a restart it will need a leader or all of its peers", "error", err)
 	}
 
 	running, stop := context.WithCancelCause(context.WithoutCancel(ctx)) // which outlasts ctx, for the handover

@@ -991,8 +991,8 @@ func (x *Record) GetBoot() uint64 {
 	return 0
 }
 
-// Receipt says how far a replica's disk has got. It is kept in memory, outside the replica's directory.
-type Receipt struct {
+// Watermark says how far a replica's disk has got. It is kept in memory, outside the replica's directory.
+type Watermark struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The run that last started Raft on the disk, and the end of what is durable in its log.
 	Boot          uint64    `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
@@ -1002,20 +1002,20 @@ type Receipt struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Receipt) Reset() {
-	*x = Receipt{}
+func (x *Watermark) Reset() {
+	*x = Watermark{}
 	mi := &file_ledger_v1_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Receipt) String() string {
+func (x *Watermark) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Receipt) ProtoMessage() {}
+func (*Watermark) ProtoMessage() {}
 
-func (x *Receipt) ProtoReflect() protoreflect.Message {
+func (x *Watermark) ProtoReflect() protoreflect.Message {
 	mi := &file_ledger_v1_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1027,26 +1027,26 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
-func (*Receipt) Descriptor() ([]byte, []int) {
+// Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
+func (*Watermark) Descriptor() ([]byte, []int) {
 	return file_ledger_v1_replica_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *Receipt) GetBoot() uint64 {
+func (x *Watermark) GetBoot() uint64 {
 	if x != nil {
 		return x.Boot
 	}
 	return 0
 }
 
-func (x *Receipt) GetEnd() int64 {
+func (x *Watermark) GetEnd() int64 {
 	if x != nil {
 		return x.End
 	}
 	return 0
 }
 
-func (x *Receipt) GetTenures() []*Tenure {
+func (x *Watermark) GetTenures() []*Tenure {
 	if x != nil {
 		return x.Tenures
 	}
@@ -1144,8 +1144,8 @@ const file_ledger_v1_replica_proto_rawDesc = "" +
 	"\arestart\x18\b \x01(\bR\arestart\x12\x1a\n" +
 	"\bfounding\x18\t \x01(\x06R\bfounding\x12\x12\n" +
 	"\x04boot\x18\n" +
-	" \x01(\x06R\x04boot\"e\n" +
-	"\aReceipt\x12\x12\n" +
+	" \x01(\x06R\x04boot\"g\n" +
+	"\tWatermark\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x124\n" +
 	"\atenures\x18\x03 \x03(\v2\x1a.swarmbox.ledger.v1.TenureR\atenures2H\n" +
@@ -1178,7 +1178,7 @@ var file_ledger_v1_replica_proto_goTypes = []any{
 	(*ChunkRequest)(nil),   // 9: swarmbox.ledger.v1.ChunkRequest
 	(*Chunk)(nil),          // 10: swarmbox.ledger.v1.Chunk
 	(*Record)(nil),         // 11: swarmbox.ledger.v1.Record
-	(*Receipt)(nil),        // 12: swarmbox.ledger.v1.Receipt
+	(*Watermark)(nil),      // 12: swarmbox.ledger.v1.Watermark
 	(*v1.Empty)(nil),       // 13: swarmbox.v1.Empty
 }
 var file_ledger_v1_replica_proto_depIdxs = []int32{
@@ -1198,7 +1198,7 @@ var file_ledger_v1_replica_proto_depIdxs = []int32{
 	4,  // 13: swarmbox.ledger.v1.CheckpointFile.position:type_name -> swarmbox.ledger.v1.Position
 	5,  // 14: swarmbox.ledger.v1.Record.entries:type_name -> swarmbox.ledger.v1.LogEntry
 	8,  // 15: swarmbox.ledger.v1.Record.checkpoint:type_name -> swarmbox.ledger.v1.CheckpointFile
-	3,  // 16: swarmbox.ledger.v1.Receipt.tenures:type_name -> swarmbox.ledger.v1.Tenure
+	3,  // 16: swarmbox.ledger.v1.Watermark.tenures:type_name -> swarmbox.ledger.v1.Tenure
 	0,  // 17: swarmbox.ledger.v1.Replica.Deliver:input_type -> swarmbox.ledger.v1.Delivery
 	13, // 18: swarmbox.ledger.v1.Replica.Deliver:output_type -> swarmbox.v1.Empty
 	18, // [18:19] is the sub-list for method output_type

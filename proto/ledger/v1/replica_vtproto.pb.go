@@ -320,11 +320,11 @@ func (m *Record) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Receipt) CloneVT() *Receipt {
+func (m *Watermark) CloneVT() *Watermark {
 	if m == nil {
-		return (*Receipt)(nil)
+		return (*Watermark)(nil)
 	}
-	r := new(Receipt)
+	r := new(Watermark)
 	r.Boot = m.Boot
 	r.End = m.End
 	if rhs := m.Tenures; rhs != nil {
@@ -341,7 +341,7 @@ func (m *Receipt) CloneVT() *Receipt {
 	return r
 }
 
-func (m *Receipt) CloneMessageVT() proto.Message {
+func (m *Watermark) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1228,7 +1228,7 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Receipt) MarshalVT() (dAtA []byte, err error) {
+func (m *Watermark) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1241,12 +1241,12 @@ func (m *Receipt) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Receipt) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Watermark) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Watermark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1626,7 +1626,7 @@ func (m *Record) SizeVT() (n int) {
 	return n
 }
 
-func (m *Receipt) SizeVT() (n int) {
+func (m *Watermark) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3718,7 +3718,7 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Receipt) UnmarshalVT(dAtA []byte) error {
+func (m *Watermark) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3741,10 +3741,10 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Receipt: wiretype end group for non-group")
+			return fmt.Errorf("proto: Watermark: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Receipt: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Watermark: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5904,7 +5904,7 @@ func (m *Record) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Receipt) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Watermark) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5927,10 +5927,10 @@ func (m *Receipt) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Receipt: wiretype end group for non-group")
+			return fmt.Errorf("proto: Watermark: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Receipt: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Watermark: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

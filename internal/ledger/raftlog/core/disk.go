@@ -98,7 +98,7 @@ func (r *Replica) readDisk() (err error) {
 	if found.founding != 0 {
 		r.founding = founding{found.founding, true}
 	}
-	r.readReceipt(found.boot)
+	r.readWatermark(found.boot)
 	return nil
 }
 
@@ -250,9 +250,9 @@ func (r *Replica) sync() {
 			return
 		}
 		d.durable, d.syncBegan = records, 0
-		_, r.receipt.end, _ = d.wal.Bounds()
-		r.receipt.boot = r.boot
-		r.writeReceipt()
+		_, r.watermark.end, _ = d.wal.Bounds()
+		r.watermark.boot = r.boot
+		r.writeWatermark()
 		for len(d.waiting) > 0 && d.waiting[0].records <= records {
 			then := d.waiting[0].then
 			d.waiting = d.waiting[1:]

@@ -15,7 +15,7 @@ import (
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 )
 
-// These tests are about whose history a group keeps: foundings, consents, tenures and receipts.
+// These tests are about whose history a group keeps: foundings, consents, tenures and watermarks.
 
 // startedGroup returns three replicas that commit, by their roles.
 func startedGroup(seed uint64) (w *world, leader, a, b *machine) {
@@ -257,7 +257,7 @@ func TestAReplicaThatIsNotHeardIsNotReady(t *testing.T) {
 	}
 }
 
-func TestOnlyADiskThatReachesItsReceiptGoesOnWithOnePeer(t *testing.T) {
+func TestOnlyADiskThatReachesItsWatermarkGoesOnWithOnePeer(t *testing.T) {
 	for name, c := range map[string]struct {
 		restart func(m *machine, old *waltest.Disk)
 		goesOn  bool
@@ -277,7 +277,7 @@ func TestOnlyADiskThatReachesItsReceiptGoesOnWithOnePeer(t *testing.T) {
 	}
 }
 
-func TestAReceiptIsVoidOnceAnotherMachineHasHadItsPlace(t *testing.T) {
+func TestAWatermarkIsVoidOnceAnotherMachineHasHadItsPlace(t *testing.T) {
 	w, leader, m, other := startedGroup(1)
 	disk, memory := m.disk, m.memory
 	m.cutPower()

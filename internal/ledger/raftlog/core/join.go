@@ -19,8 +19,8 @@ import (
 //   - with no leader, the most advanced log of all the replicas, every one of which must answer.
 //     A committed entry was on a majority of disks, so it is there unless that many are bad.
 //
-// The copy replaces the replica's own log in one write. Only a disk that a receipt vouches for needs
-// neither (receipt.go).
+// The copy replaces the replica's own log in one write. Only a disk that a watermark vouches for needs
+// neither (watermark.go).
 const (
 	// A term has three parts. The highest is the clock at the founding or at the last accepted loss, in
 	// seconds. The next counts the accepted losses. The lowest counts elections.

@@ -65,9 +65,9 @@ type Config struct {
 	Machine        Machine
 	Random         *rand.Rand
 	Logger         *slog.Logger
-	// Receipts, if set, is a filesystem in memory that a reboot empties. See receipt.go.
-	Receipts    wal.FS
-	ReceiptsDir string
+	// Watermarks, if set, is a filesystem in memory that a reboot empties. See watermark.go.
+	Watermarks    wal.FS
+	WatermarksDir string
 
 	// A simulation makes these small. Zero means the default, in checkpoint.go.
 	MinLogBytes, ChunkBytes, KeptEntries int
@@ -103,7 +103,7 @@ type Replica struct {
 
 	join        join
 	consent     consent
-	receipt     receipt
+	watermark   watermark
 	disk        disk
 	election    election
 	checkpoints checkpoints
@@ -137,8 +137,8 @@ func (r *Replica) Close() {
 		t.writing = false
 		t.close()
 	}
-	if r.receipt.file != nil {
-		_ = r.receipt.file.Close() // it is in memory
+	if r.watermark.file != nil {
+		_ = r.watermark.file.Close() // it is in memory
 	}
 	_ = r.disk.wal.Close() // nothing that has been acknowledged depends on it
 }

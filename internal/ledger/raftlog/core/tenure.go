@@ -18,7 +18,7 @@ import (
 // It starts Raft only after a leader's proof or an answer from all (join.go). Either way a majority
 // without it has heard of its tenure by then, so no majority includes the process that it replaces.
 
-// tenureStep leaves room between two tenures. A process that restarts with its receipt takes the next
+// tenureStep leaves room between two tenures. A process that restarts with its watermark takes the next
 // number without asking, and must stay below one that has replaced it.
 const tenureStep = 1 << 16
 
@@ -37,7 +37,7 @@ func (r *Replica) learnTenures(from *peer, pulse *ledgerv1.Pulse) {
 		believed := !started || replica == from.replica || !r.founding.foreignTo(foundingOf(pulse))
 		if believed && compareTenures(t, r.tenures[replica]) > 0 {
 			if replica == r.cfg.Self {
-				r.voidReceipt()
+				r.voidWatermark()
 			}
 			r.setTenure(replica, t)
 		}
@@ -47,7 +47,7 @@ func (r *Replica) learnTenures(from *peer, pulse *ledgerv1.Pulse) {
 	case latest.Boot == r.boot:
 	case started:
 		r.replaced = true
-		r.dropReceipt()
+		r.dropWatermark()
 		r.host.Fail(ErrReplaced)
 	default:
 		if r.hadTenure { // the other process may have voted since, so what the peers have told this boot is void
@@ -67,7 +67,7 @@ func (r *Replica) learnTenures(from *peer, pulse *ledgerv1.Pulse) {
 func (r *Replica) setTenure(replica int, t *ledgerv1.Tenure) {
 	r.tenures = slices.Clone(r.tenures)
 	r.tenures[replica] = t
-	r.writeReceipt()
+	r.writeWatermark()
 }
 
 func (r *Replica) hasTenure(p *peer, pulse *ledgerv1.Pulse) bool {

@@ -47,7 +47,7 @@ type machine struct {
 	*world
 	number  int
 	disk    *waltest.Disk
-	memory  *waltest.Disk // has its receipt
+	memory  *waltest.Disk // has its watermark
 	process *process      // nil while it is down
 	links   []link        // to each machine
 
@@ -140,8 +140,8 @@ func (m *machine) start() {
 	var err error
 	p.Replica, err = Open(Config{
 		Self: m.number, Replicas: len(m.machines), Name: "test", FS: m.disk, Dir: "dir", Machine: p, Random: m.random,
-		Logger:   slog.New(slog.NewTextHandler(&m.logs, &slog.HandlerOptions{ReplaceAttr: stamp})).With("replica", m.number),
-		Receipts: m.memory, ReceiptsDir: "memory",
+		Logger:     slog.New(slog.NewTextHandler(&m.logs, &slog.HandlerOptions{ReplaceAttr: stamp})).With("replica", m.number),
+		Watermarks: m.memory, WatermarksDir: "memory",
 		MinLogBytes: 100 << 10, ChunkBytes: 4 << 10, KeptEntries: 10,
 	}, p)
 	if err != nil {
@@ -169,7 +169,7 @@ func (m *machine) replace() *machine {
 	return &old
 }
 
-// foreignDisk returns this replica's disk from a later founding of the same group, which has left its receipt on this machine.
+// foreignDisk returns this replica's disk from a later founding of the same group, which has left its watermark on this machine.
 func (m *machine) foreignDisk() *waltest.Disk {
 	other := newWorld(m.random.Uint64(), len(m.machines))
 	for _, o := range other.machines {

@@ -11,11 +11,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// receiptsLastFor bounds how long a replica can be down, and still trust its disk (core/receipt.go).
-const receiptsLastFor = time.Hour
+// watermarksLastFor bounds how long a replica can be down, and still trust its disk (core/watermark.go).
+const watermarksLastFor = time.Hour
 
-// receiptsDir returns a directory in memory that only this user can write, without the receipts that have expired.
-func receiptsDir() (string, error) {
+// watermarksDir returns a directory in memory that only this user can write, without the watermarks that have expired.
+func watermarksDir() (string, error) {
 	dir := fmt.Sprintf("/dev/shm/swarmbox-ledger-%d", os.Geteuid())
 	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return "", err
@@ -31,7 +31,7 @@ func receiptsDir() (string, error) {
 	}
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > receiptsLastFor {
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > watermarksLastFor {
 			_ = os.Remove(filepath.Join(dir, entry.Name())) // another replica may have come first
 		}
 	}
