@@ -40,8 +40,8 @@ func (s *State) adopt(req *nodev1.AdoptRequest) {
 
 // adoptedElsewhere reports whether a sandbox is known only from adoptions, none of which named this run.
 func (s *State) adoptedElsewhere(inc *incarnation, claim adoption) bool {
-	i, found := inc.search(claim.seq)
-	return found && inc.records[i].adopted && s.runName(inc.records[i].run) != claim.run && !inc.adoptions[claim]
+	r, found := inc.search(claim.seq)
+	return found && r.adopted && s.runName(r.run) != claim.run && !inc.adoptions[claim]
 }
 
 // adoptAgain tells one more run that a sandbox is lost, and leaves its record as it is.
@@ -65,8 +65,8 @@ func (s *State) reclaim(inc *incarnation, r *record, exit *nodev1.Change) {
 	if s.adoptedElsewhere(inc, adoption{r.seq, exit.Run}) {
 		run.Counts.Lost++
 	}
-	s.runsByNumber[r.run].Records--
 	run.Records++
+	s.releaseRun(r.run)
 	r.run, r.key, r.specHash, r.adopted = run.Number, sandbox.KeyFrom(exit.Key), exit.SpecHash, false
 	if !r.expired {
 		inc.keepLabels(exit)

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -23,17 +23,18 @@ func (s *State) Checkpoint() []byte {
 	c := &ledgerv1.Checkpoint{Header: s.head, Logged: s.sortedLogged(), Tail: encodeTail(s.tail)}
 	for _, number := range s.Incarnations() {
 		inc := s.incarnations[number]
-		records := make([]byte, 0, len(inc.records)*recordBytes)
-		for i := range inc.records {
-			records = inc.records[i].appendTo(records)
+		records := make([]byte, 0, inc.records.between(0, math.MaxUint64)*recordBytes)
+		for r := range inc.records.all() {
+			records = r.appendTo(records)
 		}
 		c.Incarnations = append(c.Incarnations, &ledgerv1.IncarnationCheckpoint{
 			Incarnation: inc.Incarnation, Records: records, Labels: inc.labels, Adoptions: inc.sortedAdoptions(),
 		})
 	}
-	for _, number := range slices.Sorted(maps.Keys(s.runsByNumber)) {
-		c.Runs = append(c.Runs, s.runsByNumber[number].Run)
-	}
+	s.runNames.Scan(func(name string) bool { // in the order that is quickest to restore
+		c.Runs = append(c.Runs, s.runs[name].Run)
+		return true
+	})
 	b, _ := c.MarshalVT() // it cannot fail
 	return b
 }
@@ -74,9 +75,12 @@ func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
 		inc := &incarnation{Incarnation: saved.Incarnation, labels: saved.Labels}
 		inc.renewedAt = now.Add(-inc.loggedSilence())
 		inc.appliedAt = slices.Repeat([]time.Time{now}, len(inc.Arrivals))
-		inc.records = make([]record, 0, len(saved.Records)/recordBytes)
-		for b := range slices.Chunk(saved.Records, recordBytes) {
-			inc.records = append(inc.records, decodeRecord(b))
+		for encoded := range slices.Chunk(saved.Records, chunkRecords*recordBytes) {
+			chunk := make([]record, 0, len(encoded)/recordBytes)
+			for b := range slices.Chunk(encoded, recordBytes) {
+				chunk = append(chunk, decodeRecord(b))
+			}
+			inc.records = append(inc.records, chunk)
 		}
 		for _, a := range saved.Adoptions {
 			inc.noteAdoption(adoption{a.Seq, a.Run})
@@ -89,6 +93,9 @@ func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
 	}
 	if err := s.check(c.Runs); err != nil {
 		return nil, fmt.Errorf("reading a checkpoint: %w", err)
+	}
+	for _, run := range s.runs {
+		s.noteIfIdle(run)
 	}
 	return s, nil
 }
@@ -105,8 +112,12 @@ func (s *State) KeepClock(replaced *State) {
 func (s *State) check(runs []*ledgerv1.Run) error {
 	records := map[uint32]uint64{}
 	for _, inc := range s.incarnations {
-		for i := range inc.records {
-			r := &inc.records[i]
+		var last *record
+		for r := range inc.records.all() {
+			if last != nil && last.seq >= r.seq {
+				return errors.New("its sandboxes are out of order")
+			}
+			last = r
 			if s.runsByNumber[r.run] == nil || uint64(r.segment) > uint64(s.head.SegmentsDropped)+uint64(len(s.head.Segments)) {
 				return errors.New("a sandbox's run or segment is missing")
 			}

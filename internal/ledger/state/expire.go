@@ -13,42 +13,57 @@ const (
 	// sandboxes that have no result. Until then its worker can come back and ship what it recorded.
 	lateResultWindow = 7 * 24 * time.Hour
 	maxExpireEvery   = 30 * time.Second
+	// maxDrops is the most records, and the most runs, that one entry drops. That takes a few tenths of a second.
+	maxDrops = 64 << 10
 	// segmentGrace keeps a segment for a reader that listed it just before it expired.
 	segmentGrace = 10 * time.Second
 )
 
 // expire drops all that has outlived its retention, which is what makes memory and disk level off.
 func (s *State) expire() {
-	retention := s.Retention()
-	surplus := s.surplus()
-	for number, inc := range s.incarnations {
+	s.expireResults(s.ResultRetention() + maxClockStep) // as clockS allows for records
+	s.expireCancels(s.Retention())
+	s.expireRecordsAndRuns()
+}
+
+// expireRecordsAndRuns drops only so many, since no lease is renewed meanwhile. The leader proposes it again for the rest.
+func (s *State) expireRecordsAndRuns() {
+	records := s.expireRecords()
+	runs := s.expireRuns()
+	s.head.MoreToExpire = max(records, runs) == maxDrops
+}
+
+// expireRecords marks all that have expired, drops the first of them, and returns how many it dropped.
+func (s *State) expireRecords() (dropped int) {
+	retention, surplus := s.Retention(), s.surplus()
+	for _, number := range s.Incarnations() {
+		inc := s.incarnations[number]
 		abandoned := inc.Ended && s.age(inc.EndedMs) > max(lateResultWindow, retention) || surplus[inc]
-		for i := range inc.records {
-			if r := &inc.records[i]; r.closed() && !r.expired && s.age(int64(r.closedS)*1000) > retention {
+		for r := range inc.records.all() {
+			if r.closed() && !r.expired && s.age(int64(r.closedS)*1000) > retention {
 				r.expired = true
 				s.forgetDamage(r)
 				delete(inc.labels, r.seq)
 			}
 		}
-		inc.records = slices.DeleteFunc(inc.records, func(r record) bool {
+		inc.records.deleteFunc(func(r record) bool {
+			if dropped == maxDrops {
+				return false
+			}
 			resultMayCome := r.segment == 0 && (inc.Ended || r.resultLost)
 			// Only below the settled mark does a missing record read as expired.
 			if !abandoned && (!r.expired || resultMayCome || r.seq >= inc.Last.Settled) {
 				return false
 			}
-			s.runsByNumber[r.run].Records--
+			s.releaseRun(r.run)
+			dropped++
 			return true
 		})
-		if len(inc.records) < cap(inc.records)/4 {
-			inc.records = slices.Clone(inc.records)
-		}
-		if abandoned {
+		if abandoned && len(inc.records) == 0 {
 			delete(s.incarnations, number)
 		}
 	}
-	s.expireResults(s.ResultRetention() + maxClockStep) // as clockS allows for records
-	s.expireRuns()
-	s.expireCancels(retention)
+	return dropped
 }
 
 func (s *State) expireResults(retention time.Duration) {

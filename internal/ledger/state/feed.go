@@ -189,12 +189,13 @@ func (s *State) dropTail(through uint64) {
 		return
 	}
 	n := min(through, s.head.FeedHead) - s.filed()
+	var emptied []*run
 	for _, it := range s.tail[:n] {
 		if it.kind != itemAdjacent {
 			run := s.runsByNumber[it.run]
 			run.starts = run.starts[1:]
 			if len(run.starts) == 0 {
-				run.starts = nil
+				run.starts, emptied = nil, append(emptied, run)
 			}
 		}
 	}
@@ -203,6 +204,9 @@ func (s *State) dropTail(through uint64) {
 	if len(s.tail) > 0 && s.tail[0].kind == itemAdjacent {
 		run := s.runsByNumber[s.tail[0].run]
 		s.tail[0].kind, run.starts = itemResult, slices.Insert(run.starts, 0, s.filed()+1)
+	}
+	for _, run := range emptied {
+		s.noteIfIdle(run)
 	}
 }
 

@@ -32,7 +32,7 @@ func busyCell(now time.Time) *State {
 func readAll(s *State, source *protofuzz.Source, now time.Time) {
 	for _, number := range s.Incarnations() {
 		s.PublishedBindings(0, &Walk{After: sandbox.ID{Incarnation: number}})
-		for _, r := range s.incarnations[number].records {
+		for r := range s.incarnations[number].records.all() {
 			s.Status(sandbox.ID{Incarnation: number, Seq: r.seq}, now)
 		}
 	}

@@ -26,8 +26,8 @@ const (
 
 type incarnation struct {
 	*ledgerv1.Incarnation
-	records []record // in order of seq
-	labels  map[uint64]*ledgerv1.Labels
+	records table
+	labels  map[uint64][]byte // encoded, since a Go map takes several times their size
 	// adoptions has the runs that were told of a loss, other than the one that its record names.
 	adoptions map[adoption]bool
 
@@ -217,9 +217,7 @@ func (s *State) accountedFor(inc *incarnation, from, to *nodev1.PublishRequest) 
 	if to.Settled < first || to.Voided < from.Voided {
 		return false
 	}
-	begin, _ := inc.search(first)
-	end, _ := inc.search(to.Settled)
-	return uint64(end-begin)+to.Voided-from.Voided >= to.Settled-first
+	return inc.records.between(first, to.Settled)+to.Voided-from.Voided >= to.Settled-first
 }
 
 // Published answers a publish that has been applied.
@@ -310,8 +308,8 @@ func (s *State) end(inc *incarnation) {
 	s.countKilling(inc, -1)
 	inc.Last.KillingRuns = nil
 	s.live = slices.DeleteFunc(s.live, func(other *incarnation) bool { return other == inc })
-	for i := range inc.records {
-		switch r := &inc.records[i]; r.state() {
+	for r := range inc.records.all() {
+		switch r.state() {
 		case apiv1.State_running:
 			s.lose(inc, r)
 		case apiv1.State_exited:

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -36,33 +35,22 @@ type record struct {
 
 func (r *record) state() apiv1.State { return apiv1.State(r.stateByte) }
 
-func (inc *incarnation) search(seq uint64) (int, bool) {
-	// Sequence numbers are nearly dense, so the record is usually just where they say.
-	if n := uint64(len(inc.records)); n > 0 {
-		if back := inc.records[n-1].seq - seq; back < n && inc.records[n-1-back].seq == seq {
-			return int(n - 1 - back), true
-		}
-	}
-	return slices.BinarySearchFunc(inc.records, seq, func(r record, seq uint64) int { return cmp.Compare(r.seq, seq) })
-}
-
 // recordFor finds or adds a sandbox's record. It returns nil if the record has been and gone.
 func (s *State) recordFor(inc *incarnation, c *nodev1.Change) *record {
-	i, found := inc.search(c.Seq)
-	if found {
-		return &inc.records[i]
+	if r, found := inc.search(c.Seq); found {
+		return r
 	}
 	if c.Seq < inc.Last.Settled {
 		return nil
 	}
 	run := s.runNamed(c.Run)
 	run.Records++
-	inc.records = slices.Insert(inc.records, i, record{
+	r := inc.records.insert(record{
 		seq: c.Seq, key: sandbox.KeyFrom(c.Key), specHash: c.SpecHash, run: run.Number,
 		stateByte: uint8(apiv1.State_accepted),
 	})
 	inc.keepLabels(c)
-	return &inc.records[i]
+	return r
 }
 
 func (inc *incarnation) keepLabels(c *nodev1.Change) {
@@ -70,9 +58,15 @@ func (inc *incarnation) keepLabels(c *nodev1.Change) {
 		return
 	}
 	if inc.labels == nil {
-		inc.labels = map[uint64]*ledgerv1.Labels{}
+		inc.labels = map[uint64][]byte{}
 	}
-	inc.labels[c.Seq] = &ledgerv1.Labels{Labels: c.Labels}
+	inc.labels[c.Seq], _ = (&ledgerv1.Labels{Labels: c.Labels}).MarshalVT() // it cannot fail
+}
+
+func (inc *incarnation) labelsOf(r *record) map[string]string {
+	var labels ledgerv1.Labels
+	_ = labels.UnmarshalVT(inc.labels[r.seq]) // keepLabels encoded them
+	return labels.Labels
 }
 
 // move makes every change of a sandbox's state, and only ever forward.
@@ -157,11 +151,11 @@ func (s *State) find(id sandbox.ID) (nodev1.AuditResponse_Fate, *incarnation, *r
 	if inc == nil {
 		return nodev1.AuditResponse_EXPIRED, nil, nil
 	}
-	switch i, found := inc.search(id.Seq); {
-	case found && inc.records[i].expired:
+	switch r, found := inc.search(id.Seq); {
+	case found && r.expired:
 		return nodev1.AuditResponse_EXPIRED, inc, nil
 	case found:
-		return nodev1.AuditResponse_KEPT, inc, &inc.records[i]
+		return nodev1.AuditResponse_KEPT, inc, r
 	case id.Seq < inc.Last.Settled:
 		return nodev1.AuditResponse_EXPIRED, inc, nil
 	case inc.Ended:
@@ -243,7 +237,7 @@ func (s *State) describe(inc *incarnation, r *record, now time.Time) *apiv1.Sand
 		Reason:       apiv1.Reason(r.reason),
 		ResultStored: r.segment != 0 && !r.resultLost,
 		ResultLost:   r.resultLost,
-		Labels:       inc.labels[r.seq].GetLabels(),
+		Labels:       inc.labelsOf(r),
 	}
 }
 

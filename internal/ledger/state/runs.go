@@ -1,9 +1,6 @@
 package state
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/swarmbox/swarmbox/internal/results/feedindex"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
@@ -18,7 +15,11 @@ type run struct {
 	starts      []uint64 // the position at which each of its entries in the tail begins
 }
 
+// runNamed finds or adds a run, which the caller must then give a record or an entry.
 func (s *State) runNamed(name string) *run {
+	if r := s.runs[name]; r != nil && r.idle() {
+		s.idleRuns.Delete(idleRun{r.Last, r.Number})
+	}
 	if s.runs[name] == nil {
 		// The counter wraps, and a run can last for ever. Zero stands for no run.
 		s.head.LastRun++
@@ -33,7 +34,7 @@ func (s *State) runNamed(name string) *run {
 func (s *State) addRun(saved *ledgerv1.Run) {
 	r := &run{Run: saved, fingerprint: feedindex.Fingerprint(saved.Name)}
 	s.runs[r.Name], s.runsByNumber[r.Number] = r, r
-	s.runNames.Insert(r.Name)
+	s.runNames.Load(r.Name)
 }
 
 // runName is empty for a sandbox that has not been published.
@@ -44,25 +45,46 @@ func (s *State) runName(number uint32) string {
 	return ""
 }
 
-// expireRuns drops the runs that nothing refers to, once their results have expired or sooner if
-// there are too many. Those whose last result is oldest go first.
-func (s *State) expireRuns() {
-	var idle []*run
-	for _, r := range s.runs {
-		if r.Records == 0 && len(r.starts) == 0 {
-			idle = append(idle, r)
+// An idleRun is one that neither a record nor the tail of the feed refers to.
+type idleRun struct {
+	last   uint64
+	number uint32
+}
+
+func (a idleRun) before(b idleRun) bool {
+	return a.last < b.last || a.last == b.last && a.number < b.number
+}
+
+func (r *run) idle() bool { return r.Records == 0 && len(r.starts) == 0 }
+
+func (s *State) noteIfIdle(r *run) {
+	if r.idle() {
+		s.idleRuns.Set(idleRun{r.Last, r.Number})
+	}
+}
+
+// releaseRun is called when a record no longer refers to a run.
+func (s *State) releaseRun(number uint32) {
+	r := s.runsByNumber[number]
+	r.Records--
+	s.noteIfIdle(r)
+}
+
+// expireRuns drops idle runs, once their results have expired or sooner if there are too many. Those whose last
+// result is oldest go first. It returns how many it dropped.
+func (s *State) expireRuns() (dropped int) {
+	for ; dropped < maxDrops; dropped++ {
+		oldest, found := s.idleRuns.Min()
+		if !found || oldest.last > s.head.FeedExpired && s.idleRuns.Len() <= maxIdleRuns {
+			break
 		}
+		s.idleRuns.PopMin()
+		r := s.runsByNumber[oldest.number]
+		delete(s.runs, r.Name)
+		delete(s.runsByNumber, r.Number)
+		s.runNames.Delete(r.Name)
 	}
-	if len(idle) > maxIdleRuns {
-		slices.SortFunc(idle, func(a, b *run) int { return cmp.Compare(a.Last, b.Last) })
-	}
-	for i, r := range idle {
-		if r.Last <= s.head.FeedExpired || i < len(idle)-maxIdleRuns {
-			delete(s.runs, r.Name)
-			delete(s.runsByNumber, r.Number)
-			s.runNames.Delete(r.Name)
-		}
-	}
+	return dropped
 }
 
 // ListRuns counts the sandboxes of one run, or of the first so many whose names follow the cursor.

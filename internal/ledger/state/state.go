@@ -41,6 +41,7 @@ type State struct {
 	runs          map[string]*run
 	runsByNumber  map[uint32]*run
 	runNames      btree.Set[string]
+	idleRuns      *btree.BTreeG[idleRun]
 	tail          []item // the end of the feed that is not in an index file
 	cancelNumbers map[cancelKey]uint64
 	latestCancels map[string]uint64 // by run, the latest that workers are told of
@@ -70,6 +71,7 @@ func New(cfg Config) *State {
 		runsByNumber:  map[uint32]*run{},
 		cancelNumbers: map[cancelKey]uint64{},
 		latestCancels: map[string]uint64{},
+		idleRuns:      btree.NewBTreeGOptions(idleRun.before, btree.Options{NoLocks: true}),
 		killing:       map[uint32]int{},
 		logged:        map[sandbox.Key]*nodev1.Binding{},
 		segments:      map[segmentName]bool{},
@@ -138,6 +140,8 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 			s.abandonBase(c.AbandonBase)
 		case c.Forget != nil:
 			s.forget(c.Forget)
+		case c.ExpireMore:
+			s.expireRecordsAndRuns()
 		case c.Expire != nil:
 			s.expire()
 			s.nextTerm()
@@ -174,6 +178,9 @@ func (s *State) Chores(now time.Time, leader bool, random uint64) []*ledgerv1.Co
 	}
 	if now.Sub(s.expiredAt) >= min(s.Retention()/8, s.ResultRetention()/8, maxExpireEvery) {
 		commands = append(commands, &ledgerv1.Command{Expire: &ledgerv1.Expire{}})
+	}
+	if s.head.MoreToExpire {
+		commands = append(commands, &ledgerv1.Command{ExpireMore: true})
 	}
 	if len(s.live) == 0 && now.Sub(s.appliedAt) >= maxClockStep/2 {
 		commands = append(commands, &ledgerv1.Command{}) // no publishes are moving the clock on

@@ -45,13 +45,11 @@ func (s *State) walk(w *Walk, pick func(*incarnation, *record) bool) iter.Seq2[*
 			if inc == nil || w.After.Seq == math.MaxUint64 {
 				continue
 			}
-			from, _ := inc.search(w.After.Seq + 1)
-			for i := from; i < len(inc.records); i++ {
+			for r := range inc.records.from(w.After.Seq + 1) {
 				passed++
 				if passed > recordsPerStep || picked == picksPerStep {
 					return
 				}
-				r := &inc.records[i]
 				w.After.Seq = r.seq
 				if !r.expired && pick(inc, r) {
 					picked++

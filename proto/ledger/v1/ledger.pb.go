@@ -127,6 +127,8 @@ type Command struct {
 	File    *v1.IndexFile `protobuf:"bytes,20,opt,name=file,proto3" json:"file,omitempty"`
 	Damage  *v1.Damage    `protobuf:"bytes,21,opt,name=damage,proto3" json:"damage,omitempty"`
 	Silence *Silence      `protobuf:"bytes,70,opt,name=silence,proto3" json:"silence,omitempty"`
+	// Goes on dropping what has expired, since one entry drops only so much.
+	ExpireMore bool `protobuf:"varint,72,opt,name=expire_more,json=expireMore,proto3" json:"expire_more,omitempty"`
 	// Goes with join: the name on the worker's certificate, if the cluster has credentials.
 	Certificate   string `protobuf:"bytes,71,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -301,6 +303,13 @@ func (x *Command) GetSilence() *Silence {
 		return x.Silence
 	}
 	return nil
+}
+
+func (x *Command) GetExpireMore() bool {
+	if x != nil {
+		return x.ExpireMore
+	}
+	return false
 }
 
 func (x *Command) GetCertificate() string {
@@ -974,7 +983,9 @@ type Header struct {
 	IndexFiles  []*v1.IndexFile `protobuf:"bytes,21,rep,name=index_files,json=indexFiles,proto3" json:"index_files,omitempty"`
 	Marks       []*Mark         `protobuf:"bytes,22,rep,name=marks,proto3" json:"marks,omitempty"`
 	// The latest, oldest first.
-	Expiries      []*Expiry `protobuf:"bytes,70,rep,name=expiries,proto3" json:"expiries,omitempty"`
+	Expiries []*Expiry `protobuf:"bytes,70,rep,name=expiries,proto3" json:"expiries,omitempty"`
+	// The latest expiry left records or runs that are due to be dropped.
+	MoreToExpire  bool `protobuf:"varint,71,opt,name=more_to_expire,json=moreToExpire,proto3" json:"more_to_expire,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1238,6 +1249,13 @@ func (x *Header) GetExpiries() []*Expiry {
 		return x.Expiries
 	}
 	return nil
+}
+
+func (x *Header) GetMoreToExpire() bool {
+	if x != nil {
+		return x.MoreToExpire
+	}
+	return false
 }
 
 // Expiry says whose entries of the feed passed their retention at one time.
@@ -1761,9 +1779,10 @@ type IncarnationCheckpoint struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation *Incarnation           `protobuf:"bytes,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Fixed-size records, back to back.
-	Records       []byte             `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
-	Labels        map[uint64]*Labels `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Adoptions     []*Adoption        `protobuf:"bytes,70,rep,name=adoptions,proto3" json:"adoptions,omitempty"`
+	Records []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
+	// Encoded Labels, by sequence number.
+	Labels        map[uint64][]byte `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Adoptions     []*Adoption       `protobuf:"bytes,70,rep,name=adoptions,proto3" json:"adoptions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1812,7 +1831,7 @@ func (x *IncarnationCheckpoint) GetRecords() []byte {
 	return nil
 }
 
-func (x *IncarnationCheckpoint) GetLabels() map[uint64]*Labels {
+func (x *IncarnationCheckpoint) GetLabels() map[uint64][]byte {
 	if x != nil {
 		return x.Labels
 	}
@@ -1975,7 +1994,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\x12&\n" +
 	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\x12\x12\n" +
-	"\x04boot\x182 \x01(\x06R\x04boot\"\xa5\b\n" +
+	"\x04boot\x182 \x01(\x06R\x04boot\"\xc6\b\n" +
 	"\aCommand\x128\n" +
 	"\bfounding\x182 \x01(\v2\x1c.swarmbox.ledger.v1.FoundingR\bfounding\x122\n" +
 	"\x06retain\x183 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12#\n" +
@@ -2000,7 +2019,9 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06expire\x18\f \x01(\v2\x1a.swarmbox.ledger.v1.ExpireR\x06expire\x12/\n" +
 	"\x04file\x18\x14 \x01(\v2\x1b.swarmbox.node.v1.IndexFileR\x04file\x120\n" +
 	"\x06damage\x18\x15 \x01(\v2\x18.swarmbox.node.v1.DamageR\x06damage\x125\n" +
-	"\asilence\x18F \x01(\v2\x1b.swarmbox.ledger.v1.SilenceR\asilence\x12 \n" +
+	"\asilence\x18F \x01(\v2\x1b.swarmbox.ledger.v1.SilenceR\asilence\x12\x1f\n" +
+	"\vexpire_more\x18H \x01(\bR\n" +
+	"expireMore\x12 \n" +
 	"\vcertificate\x18G \x01(\tR\vcertificate\"\xbd\x01\n" +
 	"\bFounding\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\tR\x06cellId\x12\x12\n" +
@@ -2047,7 +2068,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
 	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xb1\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xd7\n" +
 	"\n" +
 	"\x06Header\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12>\n" +
@@ -2091,7 +2112,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\vindex_files\x18\x15 \x03(\v2\x1b.swarmbox.node.v1.IndexFileR\n" +
 	"indexFiles\x12.\n" +
 	"\x05marks\x18\x16 \x03(\v2\x18.swarmbox.ledger.v1.MarkR\x05marks\x126\n" +
-	"\bexpiries\x18F \x03(\v2\x1a.swarmbox.ledger.v1.ExpiryR\bexpiries\"1\n" +
+	"\bexpiries\x18F \x03(\v2\x1a.swarmbox.ledger.v1.ExpiryR\bexpiries\x12$\n" +
+	"\x0emore_to_expire\x18G \x01(\bR\fmoreToExpire\"1\n" +
 	"\x06Expiry\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\aR\x04runs\"6\n" +
@@ -2131,15 +2153,15 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06labels\x18\x01 \x03(\v2&.swarmbox.ledger.v1.Labels.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd6\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xba\x02\n" +
 	"\x15IncarnationCheckpoint\x12A\n" +
 	"\vincarnation\x18\x01 \x01(\v2\x1f.swarmbox.ledger.v1.IncarnationR\vincarnation\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12M\n" +
 	"\x06labels\x18\x03 \x03(\v25.swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntryR\x06labels\x12:\n" +
-	"\tadoptions\x18F \x03(\v2\x1c.swarmbox.ledger.v1.AdoptionR\tadoptions\x1aU\n" +
+	"\tadoptions\x18F \x03(\v2\x1c.swarmbox.ledger.v1.AdoptionR\tadoptions\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.swarmbox.ledger.v1.LabelsR\x05value:\x028\x01\".\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\".\n" +
 	"\bAdoption\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\"\xb2\x01\n" +
@@ -2252,12 +2274,11 @@ var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	25, // 42: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
 	22, // 43: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
 	36, // 44: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	20, // 45: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry.value:type_name -> swarmbox.ledger.v1.Labels
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }
