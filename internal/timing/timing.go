@@ -65,6 +65,9 @@ const (
 	Lease = FenceWithin - Spare - KillTime
 	// AcceptMargin is the least lease that is worth starting a sandbox under.
 	AcceptMargin = PublishEvery
+	// DecideWithin is how long a worker waits to hear whether a candidate won its key, before it abandons the candidate.
+	// It outlasts a harmless cut and a create. No key is freed sooner after it was bound.
+	DecideWithin = LostWithin
 	// NoticedPause is the least time for which a worker is stopped that it reports on waking.
 	NoticedPause = StatusLag / 2
 )

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"cmp"
+	"context"
 	"strings"
 	"time"
 
@@ -95,7 +96,7 @@ type decision struct {
 }
 
 // claim finds out which candidates won their keys. It outlives the call, because a candidate may have won even if the
-// worker has not heard so. It gives up only when the incarnation ends, and the candidate then reads lost.
+// worker has not heard so. It gives up after timing.DecideWithin, or when the incarnation ends. The candidate then reads lost.
 func (w *worker) claim(inc *incarnation, home uint32, boxes []*box, admitted []int) <-chan decision {
 	if len(admitted) == 0 {
 		return nil
@@ -108,14 +109,15 @@ func (w *worker) claim(inc *incarnation, home uint32, boxes []*box, admitted []i
 	decisions := make(chan decision, len(admitted))
 	goruntime.Go(func() {
 		decided := make([]bool, len(admitted))
-		_ = w.claimant.Resolve(inc.ctx, home, claims, func(j int, winner *nodev1.Binding) { // it fails only with the incarnation
+		ctx, cancel := context.WithTimeout(inc.ctx, timing.DecideWithin)
+		defer cancel()
+		_ = w.claimant.Resolve(ctx, home, claims, func(j int, winner *nodev1.Binding) { // it fails only when ctx ends
 			decided[j] = true
 			decisions <- decision{admitted[j], w.decide(inc, boxes[admitted[j]], winner)}
 		})
 		for j, i := range admitted {
 			if !decided[j] {
-				w.release(inc, boxes[i], nil)
-				decisions <- decision{i, &nodev1.Placement{}}
+				decisions <- decision{i, w.decide(inc, boxes[i], nil)}
 			}
 		}
 	})

@@ -108,8 +108,8 @@ func (w *worker) cancelRuns(inc *incarnation, runs []string) {
 		if b.process == nil {
 			b.killEarly()
 		}
-		undecided := b.process == nil && !b.occupying // it will never start
-		if undecided || b.cancelled || b.ended {
+		// An undecided candidate will never start, but it is waited for too. A client may have its ID, and it reads accepted.
+		if b.cancelled || b.ended {
 			continue
 		}
 		b.cancelled = true

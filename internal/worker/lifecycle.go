@@ -129,6 +129,7 @@ func (w *worker) decide(inc *incarnation, b *box, winner *nodev1.Binding) *nodev
 	if placed.Fresh {
 		goruntime.Go(func() { w.start(inc, b) })
 	} else {
+		w.noteEnd(inc, b)
 		w.release(inc, b, nil)
 	}
 	return placed

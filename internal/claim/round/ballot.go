@@ -94,15 +94,16 @@ func (b *Ballot) proposal(i int) *nodev1.Binding {
 }
 
 // Logged returns a claim's outcome, given the ledger's answer to its proposal. A key that the ledger
-// does not have is not free while a witness holds an expired candidate for it.
+// does not have is not free while a witness holds an expired candidate for it. But that never decides a claim with a
+// candidate, which another witness may have taken: it is put to the vote again.
 func (b *Ballot) Logged(i int, winner *nodev1.Binding) *nodev1.Binding {
-	for _, vote := range b.votes {
-		if winner.Id == nil && vote[i].Expired {
-			return vote[i]
-		}
-	}
 	if winner.Id == nil && b.claims[i].Id != nil {
 		return nil
+	}
+	for _, vote := range b.votes {
+		if vote[i].Expired && (winner.Id == nil || Same(vote[i], winner)) {
+			return vote[i]
+		}
 	}
 	return winner
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -81,7 +82,8 @@ func (w *Witness) Audited(audit *Audit, fates []nodev1.AuditResponse_Fate, reten
 	defer w.mu.Unlock()
 	a := &w.audits
 	expired := &expiry{number: a.lastExpiry + 1}
-	later := agingKeys{due: now.Add(retention)}
+	// However short the retention, a key outlasts the other candidates of the create that bound it.
+	later := agingKeys{due: now.Add(max(retention, timing.DecideWithin))}
 	if audit.aged {
 		later.due = now.Add(retention / 4)
 	}

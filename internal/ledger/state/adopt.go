@@ -22,7 +22,7 @@ type adoption struct {
 func (s *State) adopt(req *nodev1.AdoptRequest) {
 	for _, b := range req.Winners {
 		inc := s.incarnations[b.Id.GetIncarnation()]
-		if inc == nil || !inc.Ended {
+		if inc == nil || !inc.Ended && !inc.isAbandoned(b.Id.GetSeq()) && !s.adoptedElsewhere(inc, adoption{b.Id.GetSeq(), b.Run}) {
 			continue
 		}
 		if claim := (adoption{b.Id.GetSeq(), b.Run}); s.adoptedElsewhere(inc, claim) {

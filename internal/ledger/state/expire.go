@@ -38,7 +38,7 @@ func (s *State) expireRecords() (dropped int) {
 	retention, surplus := s.Retention(), s.surplus()
 	for _, number := range s.Incarnations() {
 		inc := s.incarnations[number]
-		abandoned := inc.Ended && s.age(inc.EndedMs) > max(lateResultWindow, retention) || surplus[inc]
+		forgotten := inc.Ended && s.age(inc.EndedMs) > max(lateResultWindow, retention) || surplus[inc]
 		for r := range inc.records.all() {
 			if r.closed() && !r.expired && s.age(int64(r.closedS)*1000) > retention {
 				r.expired = true
@@ -52,14 +52,15 @@ func (s *State) expireRecords() (dropped int) {
 			}
 			resultMayCome := r.segment == 0 && (inc.Ended || r.resultLost)
 			// Only below the settled mark does a missing record read as expired.
-			if !abandoned && (!r.expired || resultMayCome || r.seq >= inc.Last.Settled) {
+			if !forgotten && (!r.expired || resultMayCome || r.seq >= inc.Last.Settled) {
 				return false
 			}
 			s.releaseRun(r.run)
 			dropped++
 			return true
 		})
-		if abandoned && len(inc.records) == 0 {
+		s.expireAbandoned(inc, retention)
+		if forgotten && len(inc.records) == 0 {
 			delete(s.incarnations, number)
 		}
 	}

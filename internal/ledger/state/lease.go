@@ -198,6 +198,10 @@ func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
 // takeChanges applies what a publish says of its worker's sandboxes.
 func (s *State) takeChanges(inc *incarnation, req *nodev1.PublishRequest) {
 	for _, change := range req.Changes {
+		if change.GetAbandoned() {
+			s.abandon(inc, change.Seq)
+			continue
+		}
 		r := s.step(inc, change)
 		if r != nil && change.ResultLost {
 			s.loseResult(inc, r)
@@ -210,14 +214,14 @@ func (s *State) takeChanges(inc *incarnation, req *nodev1.PublishRequest) {
 	inc.ChangesTaken = req.Number
 }
 
-// accountedFor reports whether each number between two publishes' settled marks has a record or was voided. Below the mark, a
-// result with no record is taken to have been counted long ago, and its worker deletes it. So the worker's word is not enough.
+// accountedFor reports whether each number between two publishes' settled marks has a record, or was voided or abandoned. Below
+// the mark, a result with no record is taken to have been counted long ago, and its worker deletes it. So the worker's word is not enough.
 func (s *State) accountedFor(inc *incarnation, from, to *nodev1.PublishRequest) bool {
 	first := max(from.Settled, s.firstSeq(inc), 1)
 	if to.Settled < first || to.Voided < from.Voided {
 		return false
 	}
-	return inc.records.between(first, to.Settled)+to.Voided-from.Voided >= to.Settled-first
+	return inc.records.between(first, to.Settled)+inc.abandonedBetween(first, to.Settled)+to.Voided-from.Voided >= to.Settled-first
 }
 
 // Published answers a publish that has been applied.

@@ -40,7 +40,8 @@ func (s *State) recordFor(inc *incarnation, c *nodev1.Change) *record {
 	if r, found := inc.search(c.Seq); found {
 		return r
 	}
-	if c.Seq < inc.Last.Settled {
+	wasAbandoned := inc.takeAbandoned(c.Seq)
+	if !wasAbandoned && c.Seq < inc.Last.Settled {
 		return nil
 	}
 	run := s.runNamed(c.Run)
@@ -101,6 +102,9 @@ func (s *State) step(inc *incarnation, c *nodev1.Change) *record {
 	if c.GetState() < apiv1.State_running || c.GetState() > apiv1.State_lost {
 		return nil
 	}
+	if inc.isAbandoned(c.Seq) { // it has already read lost
+		return nil
+	}
 	r := s.recordFor(inc, c)
 	switch {
 	case r == nil:
@@ -156,6 +160,8 @@ func (s *State) find(id sandbox.ID) (nodev1.AuditResponse_Fate, *incarnation, *r
 		return nodev1.AuditResponse_EXPIRED, inc, nil
 	case found:
 		return nodev1.AuditResponse_KEPT, inc, r
+	case inc.isAbandoned(id.Seq):
+		return nodev1.AuditResponse_ORPHANED, inc, nil
 	case id.Seq < inc.Last.Settled:
 		return nodev1.AuditResponse_EXPIRED, inc, nil
 	case inc.Ended:

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/worker/lease"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -64,6 +65,7 @@ type Ticket struct {
 	WonAt time.Time // zero while its key is undecided
 
 	lease       *lease.Lease
+	decideBy    time.Time
 	shape       sandbox.Resources
 	resultBytes int64
 	scratchMiB  int64
@@ -173,14 +175,21 @@ func (d *Desk) reserve(c Conditions, spec *sandbox.Spec) *Ticket {
 	d.scratchMiB += scratchMiB
 	d.used, d.undecided, d.resultBytes = d.used.Plus(shape), d.undecided.Plus(shape), d.resultBytes+resultBytes
 	id := sandbox.ID{Cell: d.cfg.Cell, Incarnation: c.Incarnation, Seq: c.Lease.Mint()}
-	return &Ticket{ID: id, lease: c.Lease, shape: shape, resultBytes: resultBytes, scratchMiB: scratchMiB}
+	return &Ticket{ID: id, lease: c.Lease, decideBy: c.Now.Add(timing.DecideWithin), shape: shape, resultBytes: resultBytes, scratchMiB: scratchMiB}
 }
 
 // Decide takes the winner of a ticket's key. If the answer is fresh the sandbox must be started, and
-// this is the only way to a start. Otherwise the ticket must be released.
+// this is the only way to a start. Otherwise the ticket must be released. A nil winner
+// says that the worker has given up waiting.
 func (d *Desk) Decide(c Conditions, t *Ticket, winner *nodev1.Binding) *nodev1.Placement {
-	won := sandbox.IDOf(winner.Id) == t.ID
+	won := sandbox.IDOf(winner.GetId()) == t.ID
 	switch {
+	case winner == nil || !c.Now.Before(t.decideBy):
+		// By now the key may have run elsewhere, expired and become free, so even a win must not start it.
+		t.lease.Abandon(t.ID.Seq)
+		return &nodev1.Placement{}
+	case winner.Expired && !won:
+		t.lease.Abandon(t.ID.Seq) // a witness may hold it, and it can still win once the key is free
 	case !won:
 		t.lease.Void(t.ID.Seq)
 	case c.Lease != t.lease || !c.Now.Before(t.lease.Deadline()):

@@ -103,7 +103,7 @@ func (l *Lease) Accepting(now time.Time) bool {
 	return l.deadline.Sub(now) > timing.AcceptMargin && now.Sub(l.heardAllAt) < timing.Lease
 }
 
-// Mint returns the next sequence number. It must later be noted or voided.
+// Mint returns the next sequence number. It must later be noted, voided or abandoned.
 func (l *Lease) Mint() uint64 {
 	l.fates = append(l.fates, open)
 	return l.settled + uint64(len(l.fates)) - 1
@@ -111,6 +111,9 @@ func (l *Lease) Mint() uint64 {
 
 // Void says that a candidate lost its claim, so that nobody will ever be told of it.
 func (l *Lease) Void(seq uint64) { l.close(seq, void) }
+
+// Abandon says that a candidate will never run, although it may have won its key and been given to a client.
+func (l *Lease) Abandon(seq uint64) { l.Note(&nodev1.Change{Seq: seq, Abandoned: true}) }
 
 func (l *Lease) close(seq uint64, as fate) {
 	if seq >= l.settled {
