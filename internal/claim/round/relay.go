@@ -92,7 +92,8 @@ func (r *Relay) send() {
 		if len(p.resp.Outcomes) == len(p.req.Claims) {
 			r.answer(p.caller, true)
 		} else if stopStragglers == nil { // a key that waits for a frozen ledger must not hold up the rest
-			stopStragglers = r.world.After(retry.MinPatience/2, func() { r.answerBegun(batch) })
+			// Its caller must then ask again, so on slow links it is worth waiting about as long as that would take.
+			stopStragglers = r.world.After(max(retry.MinPatience/2, r.votes.Usual()), func() { r.answerBegun(batch) })
 		}
 	}, func(voted bool) {
 		r.rounds--
