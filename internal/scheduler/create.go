@@ -79,6 +79,9 @@ func (s *Scheduler) createAll(ctx context.Context, specs []*sandbox.Spec, send f
 	}
 	deadline := time.Now().Add(timing.CreateWithin)
 	s.pinImages(ctx, valid)
+	if err := s.checkCaller(ctx); err != nil {
+		return err
+	}
 	s.placer.Do(func() { s.placer.core.Place(valid) })
 	giveUp := func() { s.placer.Do(func() { s.placer.core.GiveUp(valid) }) }
 	defer time.AfterFunc(time.Until(deadline), giveUp).Stop()

@@ -35,3 +35,25 @@ func TestTheWaitForAnImageCountsTowardsACreatesDeadline(t *testing.T) {
 		require.Equal(t, timing.CreateWithin, time.Since(began))
 	})
 }
+
+func TestASchedulerThatHasJustWokenChangesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(Config{Ledgers: topology.Ledgers{{rpctest.Dead}}})
+		s.placer.core = nil // so that placing would panic
+		stopped, stop := context.WithCancel(t.Context())
+		stop()
+		s.pauses.Run(stopped) // it looks once, and then no more, as in a pause
+		time.Sleep(time.Hour)
+
+		_, created := s.Create(t.Context(), &apiv1.CreateRequest{Key: "k", Command: []string{"true"}})
+		_, killed := s.KillRun(t.Context(), &apiv1.KillRunRequest{Run: "r"})
+		_, drained := s.Drain(t.Context(), &apiv1.DrainRequest{Worker: "w"})
+		_, relayed := s.owner(t.Context(), "any")
+		for _, err := range []error{created, killed, drained, relayed} {
+			require.ErrorContains(t, err, "just woken")
+			require.True(t, apiv1.ErrorOf(err).Retryable)
+		}
+		time.Sleep(backlogReadWithin)
+		require.NoError(t, s.checkCaller(t.Context()))
+	})
+}

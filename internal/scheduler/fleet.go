@@ -34,6 +34,9 @@ func (s *Scheduler) GetFleet(ctx context.Context, req *apiv1.GetFleetRequest) (*
 }
 
 func (s *Scheduler) Drain(ctx context.Context, req *apiv1.DrainRequest) (*apiv1.Empty, error) {
+	if err := s.checkCaller(ctx); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	fleet, err := s.GetFleet(ctx, &apiv1.GetFleetRequest{})
@@ -57,6 +60,9 @@ func (s *Scheduler) Drain(ctx context.Context, req *apiv1.DrainRequest) (*apiv1.
 func (s *Scheduler) AcceptKeyLoss(ctx context.Context, req *apiv1.AcceptKeyLossRequest) (*apiv1.Empty, error) {
 	if err := s.cfg.Ledgers.CheckCell(int(req.Cell)); err != nil {
 		return nil, sandbox.BadRequest("%v", err)
+	}
+	if err := s.checkCaller(ctx); err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()

@@ -32,6 +32,9 @@ func (s *Scheduler) KillRun(ctx context.Context, req *apiv1.KillRunRequest) (*ap
 	if err := sandbox.CheckKey(req.Key); err != nil {
 		return nil, err
 	}
+	if err := s.checkCaller(ctx); err != nil {
+		return nil, err
+	}
 	call := &sandbox.Spec{Run: req.Run, Key: req.Key}
 	if call.Key == "" {
 		call.Key = rand.Text()

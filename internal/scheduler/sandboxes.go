@@ -148,6 +148,9 @@ func (s *Scheduler) GetResult(ctx context.Context, req *apiv1.WaitRequest) (*api
 
 // owner returns a live sandbox's worker. The view usually knows it, from the ID alone.
 func (s *Scheduler) owner(ctx context.Context, text string) (none rpc.Target, err error) {
+	if err := s.checkCaller(ctx); err != nil {
+		return none, err
+	}
 	id, err := s.parseID(text)
 	if err != nil {
 		return none, err

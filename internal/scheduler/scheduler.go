@@ -18,12 +18,14 @@ import (
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/claim"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/process/pauses"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler/dispatch"
 	"github.com/swarmbox/swarmbox/internal/scheduler/feed"
 	"github.com/swarmbox/swarmbox/internal/scheduler/images"
 	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/topology"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -35,6 +37,8 @@ const (
 	rewatchWait = 100 * time.Millisecond
 	// maxHeldDigests bounds what Config.ViewDelay holds back for one cell.
 	maxHeldDigests = 256
+	// backlogReadWithin is how long a scheduler that has woken may take to read the calls that wait in its sockets.
+	backlogReadWithin = 2 * time.Second
 )
 
 // Config is what a scheduler needs.
@@ -62,6 +66,7 @@ type Scheduler struct {
 	placer    *placer
 	// watchErrors has, by cell, why its digests last stopped.
 	watchErrors sync.Map
+	pauses      pauses.Watch
 }
 
 // New returns a scheduler whose view stays empty until Run.
@@ -70,6 +75,7 @@ func New(cfg Config) *Scheduler {
 		cfg:     cfg,
 		ledgers: ledgerclient.New(cfg.Network, cfg.Ledgers),
 		peers:   rpc.NewPeers(cfg.Network),
+		pauses:  pauses.Watch{Least: timing.CreateWithin, CatchUp: backlogReadWithin},
 	}
 	s.execPeers = rpc.NewListeningPeers(cfg.Network)
 	s.view = placement.NewView(len(cfg.Ledgers), rand.New(rand.NewPCG(rand.Uint64(), 0)), s.dialWorker)
@@ -88,6 +94,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	defer s.execPeers.Close()
 	defer s.view.Close()
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { s.pauses.Run(ctx); return nil })
 	for cell := range uint32(len(s.ledgers)) {
 		held := make(chan heldDigest, maxHeldDigests)
 		group.Go(func() error { defer close(held); s.watch(ctx, cell, held); return nil })
@@ -100,6 +107,15 @@ func (s *Scheduler) Run(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
+}
+
+// checkCaller comes before a call changes anything. After a long pause, a call's age is unknown: its caller may have sent
+// it through another scheduler long ago, and its key may have expired since. A caller that has left need not have closed its connection.
+func (s *Scheduler) checkCaller(ctx context.Context) error {
+	if s.pauses.JustWoke() {
+		return sandbox.Unavailable("this scheduler has just woken from a pause, and did nothing for this call; send it again")
+	}
+	return ctx.Err()
 }
 
 type heldDigest struct {

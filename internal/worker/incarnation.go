@@ -182,7 +182,7 @@ func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.Publ
 	w.mu.Unlock()
 
 	spoolBytesMetric.Set(float64(w.spool.Bytes()))
-	req.Stalled = w.pauses.justWoke(time.Now()) || stalled
+	req.Stalled = w.pauses.JustWoke() || stalled
 	w.keeper.Report(req)
 	req.HeardClockMs, req.Receipt = inc.heardClock.Load(), w.disk.receipt()
 	inc.published.Store(req.Number)

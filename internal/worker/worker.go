@@ -24,9 +24,11 @@ import (
 	"github.com/swarmbox/swarmbox/internal/claim/witness"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/process/metrics"
+	"github.com/swarmbox/swarmbox/internal/process/pauses"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/rpc/wire"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/topology"
 	"github.com/swarmbox/swarmbox/internal/wal"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
@@ -39,6 +41,9 @@ import (
 
 // backlogBytes is the default room in the spool for results that wait for the store.
 const backlogBytes = 4 << 30
+
+// exitsHeardWithin is how long a worker that has woken may take to hear of the exits that it missed.
+const exitsHeardWithin = time.Second
 
 // Config is what a worker needs.
 type Config struct {
@@ -78,7 +83,8 @@ type worker struct {
 	claimant   *claim.Claimant
 	keeper     *claim.Keeper
 	execs      *execs.Store
-	pauses     pauses
+	// Its sandboxes run on while it is paused, so its first publishes afterwards are new, and yet may be far behind.
+	pauses pauses.Watch
 
 	collectors atomic.Pointer[[]string]
 	news       chan struct{} // asks for a publish
@@ -121,6 +127,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.ScratchMiB == 0 {
 		cfg.ScratchMiB = defaultScratchMiB(cfg.Capacity.Slots, diskMiB(cfg.Dir))
 	}
+	w.pauses.Least, w.pauses.CatchUp = timing.NoticedPause, exitsHeardWithin
 	w.desk = admission.New(admission.Config{
 		Cell: uint32(cfg.Cell), Capacity: cfg.Capacity, SpoolBytes: cfg.SpoolBytes, ScratchMiB: cfg.ScratchMiB,
 		Roots: w.runtime.Roots(), Host: w.runtime.Host(),
@@ -164,7 +171,7 @@ func (w *worker) serve(ctx context.Context) error {
 	group.Go(func() error { defer stop(); return w.liveUntilDrained(ctx) })
 	group.Go(func() error { return rpc.Serve(rest, w.server, w.cfg.Listener) })
 	group.Go(func() error { w.keeper.Run(rest); return nil })
-	group.Go(func() error { w.pauses.watch(rest); return nil })
+	group.Go(func() error { w.pauses.Run(rest); return nil })
 	group.Go(func() error {
 		peers := rpc.NewPeers(w.cfg.Network.ForResults())
 		defer peers.Close()

@@ -112,10 +112,14 @@ func (p *Placer) Place(creates []*Create) {
 func (p *Placer) GiveUp(creates []*Create) {
 	for _, c := range creates {
 		if c.state != answered {
-			c.answer(nil, sandbox.Unavailable("the workers or the key's witnesses did not answer in time, and it may yet start; retry with the same key"))
+			c.giveUp()
 		}
 	}
 	p.advance()
+}
+
+func (c *Create) giveUp() {
+	c.answer(nil, sandbox.Unavailable("the workers or the key's witnesses did not answer in time, and it may yet start; retry with the same key"))
 }
 
 func (p *Placer) advance() {

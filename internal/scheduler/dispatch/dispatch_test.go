@@ -250,3 +250,13 @@ func TestAnOfferEndsOnceHoweverManyBadResponsesItGets(t *testing.T) {
 	require.Equal(t, 1, s.dropped, "a connection is closed once it has no offers")
 	require.Zero(t, s.load.out)
 }
+
+func TestACreateThatOutlastedAPauseIsNotOfferedAgain(t *testing.T) {
+	s := newScript(1, 1)
+	c := s.create()
+	s.now += time.Hour
+	s.offers[0].replied(nil, true)
+	require.Len(t, s.offers, 1)
+	require.Equal(t, apiv1.Error_unavailable, c.Error.Code)
+	require.Zero(t, s.load.out)
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/async/retry"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -30,18 +31,21 @@ type offer struct {
 
 // offer finds a worker for each create that still needs one.
 func (l *lane) offer(search *placement.Search, creates []*Create) {
+	now := l.world.Now()
 	var specs []*sandbox.Spec
 	var wanting, unplaced []*Create
 	for _, c := range creates {
 		switch {
 		case c == nil || c.state == answered:
+		case now.Sub(c.cameAt) > timing.CreateWithin: // this process was paused, and the call to GiveUp is overdue
+			c.giveUp()
 		case c.Blocked != nil || c.Attempts >= maxTries && c.state != backingOff:
 			unplaced = append(unplaced, c)
 		default:
 			wanting, specs = append(wanting, c), append(specs, c.Spec)
 		}
 	}
-	for i, found := range search.Offers(l.world.Now(), specs) {
+	for i, found := range search.Offers(now, specs) {
 		if found == nil {
 			unplaced = append(unplaced, wanting[i])
 		} else {

@@ -1,0 +1,46 @@
+// Package pauses notices that this process was stopped for a while, or got no CPU.
+package pauses
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// A Watch notices gaps of over Least, which must be well over a second.
+type Watch struct {
+	Least time.Duration
+	// CatchUp is how long the process may take, once it has woken, to read what came meanwhile.
+	CatchUp time.Duration
+
+	mu               sync.Mutex
+	lookedAt, wokeAt time.Time
+}
+
+// Run keeps watch until ctx ends.
+func (w *Watch) Run(ctx context.Context) {
+	for ticks := time.Tick(time.Second); ; {
+		w.look(time.Now(), true)
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+	}
+}
+
+// JustWoke reports whether the process is still catching up after a pause. It is false until Run has begun.
+func (w *Watch) JustWoke() bool { return w.look(time.Now(), false) }
+
+func (w *Watch) look(now time.Time, begin bool) (justWoke bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	begun := !w.lookedAt.IsZero()
+	if begun && now.Sub(w.lookedAt) > w.Least {
+		w.wokeAt = now
+	}
+	if (begun || begin) && now.After(w.lookedAt) {
+		w.lookedAt = now
+	}
+	return now.Sub(w.wokeAt) < w.CatchUp
+}
