@@ -166,7 +166,7 @@ func workerCommand() *cobra.Command {
 			sandboxes.Dir, sandboxes.Slots, sandboxes.Logger = dir, int(c.Slots), n.logger
 			return openRuntime(runtimeName, sandboxes, killTime)
 		}
-		cfg.Terminated = ctx.Done()
+		cfg.Lean, cfg.Terminated = sandboxes.Lean, ctx.Done()
 		return worker.Run(interrupted, cfg)
 	})
 	cmd.Long = `Run sandboxes.

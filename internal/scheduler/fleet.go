@@ -51,8 +51,8 @@ func (s *Scheduler) Drain(ctx context.Context, req *apiv1.DrainRequest) (*apiv1.
 			return &apiv1.Empty{}, nil
 		}
 	}
-	if !s.view.Complete() {
-		return nil, sandbox.Unavailable("this scheduler has not heard from every cell yet")
+	if !s.view.Current(time.Now()) {
+		return nil, sandbox.Unavailable("this scheduler knows no such worker, but has not heard from every cell lately")
 	}
 	return nil, sandbox.NotFound("there is no worker %.128q", req.Worker)
 }

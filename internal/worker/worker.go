@@ -60,6 +60,8 @@ type Config struct {
 	// ScratchMiB bounds the sum of live sandboxes' disk_mib, and ImageCacheBytes the images on disk.
 	ScratchMiB, ImageCacheBytes int64
 	PreferredWitness            bool
+	// Lean says that its sandboxes can have no network.
+	Lean bool
 	// Once Terminated is closed the worker drains, for at most DrainTimeout.
 	Terminated   <-chan struct{}
 	DrainTimeout time.Duration
@@ -130,12 +132,12 @@ func Run(ctx context.Context, cfg Config) error {
 	w.pauses.Least, w.pauses.CatchUp = timing.NoticedPause, exitsHeardWithin
 	w.desk = admission.New(admission.Config{
 		Cell: uint32(cfg.Cell), Capacity: cfg.Capacity, SpoolBytes: cfg.SpoolBytes, ScratchMiB: cfg.ScratchMiB,
-		Roots: w.runtime.Roots(), Host: w.runtime.Host(),
+		Roots: w.runtime.Roots(), Host: w.runtime.Host(), Lean: cfg.Lean,
 	})
 	w.info = &nodev1.WorkerInfo{
 		Name: cfg.Name, Address: cmp.Or(cfg.Advertise, cfg.Listener.Addr().String()), Boot: rand.Uint64(), Host: cfg.Host,
 		Capacity: cfg.Capacity.Proto(), Roots: w.runtime.Roots(), Runtime: w.runtime.Name(), PreferredWitness: cfg.PreferredWitness,
-		Pid: uint32(os.Getpid()), Images: w.runtime.CheckImages() == nil,
+		Pid: uint32(os.Getpid()), Images: w.runtime.CheckImages() == nil, Lean: cfg.Lean,
 	}
 	keys, err := witness.Open(wal.OS, filepath.Join(cfg.Dir, "witness"), cfg.Name, w.info.Boot)
 	if err != nil {

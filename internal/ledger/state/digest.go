@@ -35,7 +35,7 @@ func (s *State) Absent() (kinds []*nodev1.WorkerInfo) {
 			if inc.Certificate != "" && byCertificate[inc.Certificate] == maxAbsentKinds {
 				continue
 			}
-			kind := &nodev1.WorkerInfo{Capacity: inc.Worker.Capacity, Roots: inc.Worker.Roots, Runtime: inc.Worker.Runtime, Images: inc.Worker.Images}
+			kind := &nodev1.WorkerInfo{Capacity: inc.Worker.Capacity, Roots: inc.Worker.Roots, Runtime: inc.Worker.Runtime, Images: inc.Worker.Images, Lean: inc.Worker.Lean}
 			encoded, _ := kind.MarshalVT() // it cannot fail
 			if !seen[string(encoded)] {
 				seen[string(encoded)], kinds = true, append(kinds, kind)

@@ -185,7 +185,7 @@ func (l *lane) refuse(creates []*Create) {
 		if c.state == answered || c.state == lookingUp {
 			continue
 		}
-		c.Blocked = cmp.Or(c.Blocked, c.fetching, l.view.CannotRefuse(c.Spec))
+		c.Blocked = cmp.Or(c.Blocked, c.fetching, l.view.CannotRefuse(l.world.Now(), c.Spec))
 		switch {
 		case c.behind == nodev1.PlaceResponse_CLAIMS:
 			c.answer(nil, l.comeBack(sandbox.Unavailable("the key's witnesses are out of reach; retry with the same key")))

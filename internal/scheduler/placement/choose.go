@@ -30,7 +30,7 @@ func (s *Search) Offers(now time.Time, specs []*sandbox.Spec) iter.Seq2[int, *Of
 		var noRoom *sandbox.Spec // the last spec that found no worker; specs like it are not searched for again
 		for i := 0; i < len(specs); {
 			var offer *Offer
-			if noRoom == nil || specs[i].Root != noRoom.Root || specs[i].Image != noRoom.Image || sandbox.Shape(specs[i]) != sandbox.Shape(noRoom) {
+			if noRoom == nil || needOf(specs[i]) != needOf(noRoom) {
 				offer = s.next(now, specs[i:])
 			}
 			if !yield(i, offer) {

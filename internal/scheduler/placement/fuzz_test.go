@@ -24,7 +24,7 @@ func FuzzDigestsAndReplies(f *testing.F) {
 			}
 			v.Describe(now, cell, true, nil)
 			v.Owner(sandbox.ID{Cell: cell, Incarnation: 2})
-			v.CannotRefuse(small)
+			v.CannotRefuse(now, small)
 		}
 	})
 }

@@ -103,10 +103,10 @@ func TestNeverFitsNeedsTheWholeFleetInView(t *testing.T) {
 	defer v.Close()
 	huge := &sandbox.Spec{CpuMillis: 71_000, MemoryMib: 512}
 	v.Update(now, 0, digestOf(0), true)
-	require.Equal(t, apiv1.Error_unavailable, v.CannotRefuse(huge).Code)
+	require.Equal(t, apiv1.Error_unavailable, v.CannotRefuse(now, huge).Code)
 	v.Update(now, 1, digestOf(), true)
-	require.Equal(t, apiv1.Error_bad_request, v.CannotRefuse(huge).Code)
-	require.Nil(t, v.CannotRefuse(small))
+	require.Equal(t, apiv1.Error_bad_request, v.CannotRefuse(now, huge).Code)
+	require.Nil(t, v.CannotRefuse(now, small))
 }
 
 func TestABusyHostIsPassedOverUnlessItHasTheOnlyRoom(t *testing.T) {
@@ -189,4 +189,35 @@ func TestSchedulersThatStartBeforeTheFleetDoNotAllHoldItsFirstWorkers(t *testing
 		}
 	}
 	require.Less(t, held, 2*schedulers*minPool*first/all, "twice their fair share")
+}
+
+func TestALeanWorkerIsOfferedNothingThatNeedsANetwork(t *testing.T) {
+	online := &sandbox.Spec{CpuMillis: 1000, MemoryMib: 512, AllowNetwork: []string{"example.com:443"}}
+	mixed := digestOf(70, 1)
+	mixed.Joined[0].Lean = true
+	v := viewOf(t, mixed)
+	offered := map[*sandbox.Spec]int{}
+	for _, offer := range v.Search(0).Offers(now, []*sandbox.Spec{online, online, online, online, small, online}) {
+		if offer != nil {
+			require.False(t, offer.worker.lean && slices.Contains(offer.Specs, online))
+			offered[offer.Specs[0]]++
+		}
+	}
+	require.Positive(t, offered[online])
+	require.Positive(t, offered[small], "it is not like the last that found no room")
+	require.Nil(t, v.CannotRefuse(now, online))
+
+	allLean := digestOf(70)
+	allLean.Joined[0].Lean = true
+	require.Equal(t, apiv1.Error_bad_request, viewOf(t, allLean).CannotRefuse(now, online).Code)
+}
+
+func TestAStaleViewGivesNoFinalRefusal(t *testing.T) {
+	v, huge, later := viewOf(t, digestOf(70), digestOf(70)), &sandbox.Spec{CpuMillis: 1 << 30, MemoryMib: 1}, now.Add(SilentAfter)
+	v.Update(later, 0, columnsOf([]uint32{70}), false)
+	require.False(t, v.Current(later))
+	require.Equal(t, apiv1.Error_unavailable, v.CannotRefuse(later, huge).Code)
+	require.Nil(t, v.CannotRefuse(later, small))
+	v.Update(later, 1, columnsOf([]uint32{70}), false)
+	require.Equal(t, apiv1.Error_bad_request, v.CannotRefuse(later, huge).Code)
 }

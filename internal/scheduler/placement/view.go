@@ -146,7 +146,7 @@ func (c *cell) published(w *worker) sandbox.Resources {
 }
 
 // CannotRefuse returns the right error for a spec that got no worker, if "no room" would not be true.
-func (v *View) CannotRefuse(spec *sandbox.Spec) *apiv1.Error {
+func (v *View) CannotRefuse(now time.Time, spec *sandbox.Spec) *apiv1.Error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	switch {
@@ -154,12 +154,17 @@ func (v *View) CannotRefuse(spec *sandbox.Spec) *apiv1.Error {
 		return sandbox.Unavailable("this scheduler has yet to hear from every cell, so there may be room; try another")
 	case len(v.kinds) == 0 || slices.ContainsFunc(v.kinds, func(k *kind) bool { return k.suits(spec) }):
 		return nil
+	case !v.current(now):
+		return sandbox.Unavailable("no worker that this scheduler knows could run it, but it has lost touch with a cell; try another")
 	}
 	also := ""
 	if spec.Root != "" {
 		also = " and the root " + spec.Root
 	} else if spec.Image != "" {
 		also = " and can run images"
+	}
+	if len(spec.AllowNetwork) > 0 {
+		also += " and a network for its sandboxes, which lean workers lack"
 	}
 	return sandbox.BadRequest("no worker has %d cpu_millis and %d memory_mib%s, even when it is empty", spec.CpuMillis, spec.MemoryMib, also)
 }
@@ -169,6 +174,17 @@ func (v *View) Complete() bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return v.heard == len(v.cells)
+}
+
+// Current reports whether every cell has been heard from lately. If not, a worker may have joined unseen.
+func (v *View) Current(now time.Time) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.current(now)
+}
+
+func (v *View) current(now time.Time) bool {
+	return !slices.ContainsFunc(v.cells, func(c *cell) bool { return now.Sub(c.heardAt) >= SilentAfter })
 }
 
 // Collectors returns the addresses of a cell's collectors.

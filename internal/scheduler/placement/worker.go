@@ -42,6 +42,7 @@ type kind struct {
 	roots    []string
 	runtime  string
 	images   bool
+	lean     bool
 }
 
 func (v *View) newWorker(info *nodev1.WorkerInfo) *worker {
@@ -65,15 +66,27 @@ func (w *worker) trust(now time.Time) float64 {
 func (v *View) kindOf(info *nodev1.WorkerInfo) *kind {
 	capacity := sandbox.ResourcesOf(info.Capacity)
 	for _, k := range v.kinds {
-		if k.capacity == capacity && slices.Equal(k.roots, info.Roots) && k.runtime == info.Runtime && k.images == info.Images {
+		if k.capacity == capacity && slices.Equal(k.roots, info.Roots) && k.runtime == info.Runtime && k.images == info.Images && k.lean == info.Lean {
 			return k
 		}
 	}
-	k := &kind{capacity, info.Roots, info.Runtime, info.Images}
+	k := &kind{capacity, info.Roots, info.Runtime, info.Images, info.Lean}
 	v.kinds = append(v.kinds, k)
 	return k
 }
 
+// A need is all that a spec asks of its worker.
+type need struct {
+	shape       sandbox.Resources
+	root, image string
+	network     bool
+}
+
+func needOf(spec *sandbox.Spec) need {
+	return need{sandbox.Shape(spec), spec.Root, spec.Image, len(spec.AllowNetwork) > 0}
+}
+
 func (k *kind) suits(spec *sandbox.Spec) bool {
-	return k.capacity.Fits(sandbox.Shape(spec)) && (spec.Root == "" || slices.Contains(k.roots, spec.Root)) && (spec.Image == "" || k.images)
+	n := needOf(spec)
+	return k.capacity.Fits(n.shape) && (n.root == "" || slices.Contains(k.roots, n.root)) && (n.image == "" || k.images) && !(n.network && k.lean)
 }

@@ -31,6 +31,8 @@ type Config struct {
 	ScratchMiB int64
 	Roots      []string
 	Host       Host
+	// Lean says that its sandboxes can have no network.
+	Lean bool
 }
 
 // Conditions are how the rest of the worker stands at one moment.
@@ -111,6 +113,8 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 			refusal = "its scratch space is full"
 		case spec.Root != "" && !slices.Contains(d.cfg.Roots, spec.Root):
 			refusal = "it does not have that root"
+		case len(spec.AllowNetwork) > 0 && d.cfg.Lean:
+			refusal = "its sandboxes are lean, and have no network"
 		case starts <= 0:
 			refusal, resp.Behind = "its host has too many starts waiting", nodev1.PlaceResponse_STARTS
 		default:

@@ -78,3 +78,11 @@ func TestOnlyALiveWorkersStuckStartsGoOnCounting(t *testing.T) {
 		require.Equal(t, lives, len(other.take(5*time.Second, 1, false)) == 0)
 	}
 }
+
+func TestALeanWorkerRefusesWhatNeedsANetwork(t *testing.T) {
+	w := newWorker(new(Starts))
+	w.cfg.Lean = true
+	tickets, resp := w.Admit(w.Conditions, &nodev1.PlaceRequest{Specs: []*sandbox.Spec{{AllowNetwork: []string{"example.com:443"}}, {}}}, false)
+	require.Contains(t, resp.Placements[0].Refusal, "no network")
+	require.NotNil(t, tickets[1])
+}
