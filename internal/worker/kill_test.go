@@ -51,3 +51,14 @@ func TestAHostThatIsSlowToKillIsGivenFewMore(t *testing.T) {
 		require.True(t, inc.kills.stuck())
 	})
 }
+
+func TestTheKillOfARunWaitsForItsUndecidedCandidates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		candidate := &box{run: "r"}
+		w, inc := &worker{}, &incarnation{boxes: map[uint64]*box{1: candidate}, kills: newKills()}
+		w.cancelRuns(inc, []string{"r"})
+		require.Len(t, inc.kills.runs(), 1)
+		w.noteEnd(inc, candidate)
+		require.Empty(t, inc.kills.runs())
+	})
+}

@@ -31,6 +31,7 @@ type script struct {
 	unread       [ledger + 1][]func()
 	logged       map[string]*nodev1.Binding
 	ledgerFrozen bool
+	lateBy       time.Duration // is added to each hop
 	minted       uint64
 }
 
@@ -90,7 +91,9 @@ func call[Resp any](s *script, name string, to uint64, silent bool, then func(*R
 		then = func(*Resp) {}
 		reply(resp)
 	}
-	deliver := func() { s.After(hop, func() { serve(func(resp *Resp) { s.After(hop, func() { end(resp) }) }) }) }
+	deliver := func() {
+		s.After(hop+s.lateBy, func() { serve(func(resp *Resp) { s.After(hop+s.lateBy, func() { end(resp) }) }) })
+	}
 	if silent {
 		s.After(timing.CreateWithin, func() { end(nil) })
 		s.unread[to] = append(s.unread[to], deliver)
@@ -179,6 +182,22 @@ func TestAKeyThatWaitsForTheLedgerDoesNotHoldUpItsBatch(t *testing.T) {
 	s.ledgerFrozen = false
 	s.run(timing.CreateWithin)
 	require.Equal(t, []uint64{1, 2}, winners)
+}
+
+func TestOnSlowLinksAKeyThatNeedsTheLedgerIsNotAskedAboutTwice(t *testing.T) {
+	s := newScript()
+	s.lateBy = 200 * time.Millisecond
+	c := s.worker()
+	for i := range 40 { // so that all have learnt how slow the links are
+		s.claim(c, fmt.Sprint(i))
+		s.run(2 * time.Second)
+	}
+	s.held[1]["split"], s.calls = &nodev1.Binding{Key: []byte("split"), Id: &nodev1.ID{Seq: 99}}, map[string]int{}
+	s.relays[0].votes.Answered(s.Now().Add(-time.Second), s.Now())
+	winners := s.claim(c, "split", "other")
+	s.run(7 * s.lateBy)
+	require.NotContains(t, winners, uint64(0))
+	require.Equal(t, 1, s.calls["relay"])
 }
 
 func TestASilentSeatIsWaitedForOnlyOnce(t *testing.T) {

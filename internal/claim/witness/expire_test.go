@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/claim/round"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -75,7 +77,11 @@ func TestAnExpiredCandidateIsNeverHandedBackToTheLedger(t *testing.T) {
 	expire(ws[:2]...)
 	ballot := vote(t, panel, 2, ws[0])
 	require.Nil(t, proposal(ballot).Id)
-	require.True(t, ballot.Logged(0, &nodev1.Binding{}).Expired, "the key is not free yet")
+	require.Nil(t, ballot.Logged(0, &nodev1.Binding{}), "another witness may hold the candidate, so it is put to the vote again")
+	require.True(t, ballot.Logged(0, candidate(1)).Expired, "the ledger has yet to forget it")
+	lookUp := round.NewBallot(panel, []*nodev1.Binding{{Key: candidate(1).Key}})
+	lookUp.Count(ws[0].Claim(lookUp.Request(&nodev1.Seat{Boot: ws[0].boot}), now))
+	require.True(t, lookUp.Logged(0, &nodev1.Binding{}).Expired, "the key is not free yet")
 	require.EqualValues(t, 2, proposal(vote(t, panel, 2, ws[0], ws[2])).Id.Seq)
 }
 
@@ -93,4 +99,12 @@ func TestAnOldDiskDoesNotBringBackAKeysEarlierSandbox(t *testing.T) {
 	next := panelOf(3, panel, ws...)
 	settle(t, ws[0], next, nil, ws...)
 	require.EqualValues(t, 2, proposal(vote(t, next, 0, ws[0])).Id.Seq)
+}
+
+func TestAKeyOutlastsItsCreatesOtherCandidatesHoweverShortTheRetention(t *testing.T) {
+	ws, _, panel := seatThree(t)
+	vote(t, panel, 1, ws...)
+	ws[0].Audited(ws[0].Due(now)(), []nodev1.AuditResponse_Fate{nodev1.AuditResponse_KEPT}, time.Second, now)
+	require.Nil(t, ws[0].Due(now.Add(timing.DecideWithin-time.Second))())
+	require.NotNil(t, ws[0].Due(now.Add(timing.DecideWithin))())
 }

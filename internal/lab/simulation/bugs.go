@@ -32,6 +32,7 @@ const (
 	AnyAddress   Bug = "a collector serves whoever reaches its address"
 	AckIgnored   Bug = "a commit acknowledges what it ignored"
 	SameLife     Bug = "an accepted loss begins no new life"
+	EndlessClaim Bug = "a candidate is never given up"
 	HastyKill    Bug = "killing a run does not wait for the workers"
 )
 

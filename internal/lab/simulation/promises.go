@@ -49,7 +49,7 @@ type box struct {
 	exitCode int32
 
 	mintedAt, wonAt, startedAt, exitedAt, recordedAt, lostAt time.Duration
-	void, told, killed                                       bool
+	void, abandoned, told, killed                            bool
 	// Beyond the promises: its witnesses' maps were given up on before it was published; its
 	// worker's disk was replaced.
 	keyLost, diskLost bool
@@ -115,6 +115,10 @@ func (w *world) won(b *box) {
 
 func (w *world) started(b *box) {
 	w.note("started", "%s", b.id)
+	for _, earlier := range w.truth.winners[b.key] {
+		again := earlier != b && earlier.spec == b.spec && earlier.startedAt != 0 && !earlier.keyLost && w.keptKey(b.key)
+		w.require(!again, "once", "one call started both %s and %s", earlier.id, b.id)
+	}
 	b.startedAt, w.truth.startedBy[b.spec] = w.now, true
 	w.require(!w.truth.refused[b.spec], "P5", "%s started from a call that was refused", b.id)
 	if b.keyLost { // it has won again, among the new witnesses
@@ -137,6 +141,14 @@ func (w *world) voided(b *box) {
 	w.require(!b.told || b.keyLost || w.reused(b.key), "P1", "a client was given %s, and its worker dropped it", b.id)
 	b.void = true
 }
+
+func (w *world) abandoned(b *box) {
+	w.note("abandoned", "%s", b.id)
+	b.abandoned = true
+}
+
+// mayRun reports whether a sandbox can be alive, or yet start.
+func (b *box) mayRun() bool { return b.inc.enclosed() && !b.abandoned }
 
 // told takes the answer to a create or a look-up. The zero ID says that the key is free.
 func (w *world) told(key sandbox.Key, id sandbox.ID, sentAt time.Duration) {
@@ -194,7 +206,7 @@ func (w *world) expect(b *box) expectation {
 func (w *world) wasRead(b *box, e expectation, status *nodev1.Status) {
 	if b.forgotten {
 		state := status.Sandbox.GetState()
-		w.require(state != apiv1.State_lost || !b.inc.enclosed(), "P9", "%s read lost before its fence", b.id)
+		w.require(state != apiv1.State_lost || !b.mayRun(), "P9", "%s read lost before its fence", b.id)
 		w.require(state != apiv1.State_exited || b.exitedAt != 0 && status.Sandbox.GetExitCode() == b.exitCode, "P10", "%s did not exit as it read", b.id)
 		b.readExpired = b.readExpired || !b.inc.enclosed()
 		return
@@ -221,7 +233,7 @@ func (w *world) wasRead(b *box, e expectation, status *nodev1.Status) {
 	case apiv1.State_exited:
 		w.require(b.exitedAt != 0 && status.Sandbox.GetExitCode() == b.exitCode, "P10", "%s did not exit as it read", b.id)
 	case apiv1.State_lost:
-		w.require(!b.inc.enclosed(), "P9", "%s read lost before its fence", b.id)
+		w.require(!b.mayRun(), "P9", "%s read lost before its fence", b.id)
 	}
 	b.read = max(b.read, state)
 }
@@ -231,7 +243,7 @@ func (w *world) fedLoss(id sandbox.ID, run string) {
 	b := w.truth.boxes[id]
 	b.losses, b.lostAt = b.losses+1, w.now
 	w.require(b.run == run && (b.losses == 1 && b.results == 0 || b.forgotten), "P10", "the loss of %s came twice, after its result, or to another run", id)
-	w.require(!b.inc.enclosed(), "P9", "%s was fed as lost before its fence", id)
+	w.require(!b.mayRun(), "P9", "%s was fed as lost before its fence", id)
 }
 
 func (w *world) fedResult(result *apiv1.Result, run string) {

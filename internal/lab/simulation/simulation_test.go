@@ -67,7 +67,7 @@ func runSeeds(cfg Config, from, n uint64, atOnce int, take func(seed uint64, o O
 }
 
 func TestPromisesHold(t *testing.T) {
-	holds(t, Config{}, *seeds, "fast path", "slow path", "refused", "fenced", "adopted", "copied a disk", "old disk", "handed over", "key used again", "restored")
+	holds(t, Config{}, *seeds, "fast path", "slow path", "refused", "fenced", "abandoned", "adopted", "copied a disk", "old disk", "handed over", "key used again", "restored")
 }
 
 func TestPromisesHoldWhenPublishesAreFull(t *testing.T) {
@@ -124,6 +124,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 	t.Parallel()
 	for promise, bugs := range map[string][]Bug{
 		"P3:":   {NoSeal, NoOverlay, NoEpochCheck, Majority, OneDisk, NoVoteSync, EarlyExpiry, NoHandOver},
+		"once:": {EndlessClaim},
 		"P9:":   {LateFence},
 		"P10:":  {NoAdoption, NoSpoolSync, AckTooSoon, EagerSweep, SilentSkip, AnyAddress, AckIgnored},
 		"P2:":   {SameLife},

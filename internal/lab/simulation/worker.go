@@ -342,15 +342,26 @@ func (w *world) resolve(ctx context.Context, claimant *claim.Claimant, b *nodev1
 
 // claim starts a candidate if it wins its key.
 func (w *worker) claim(b *box, ticket *admission.Ticket) *nodev1.Placement {
-	placed, candidate := &nodev1.Placement{}, &nodev1.Binding{Key: b.key[:], Id: b.id.Proto(), Run: b.run, Worker: w.name}
-	if winner := w.resolve(b.inc.ctx, w.claimant, candidate); winner != nil {
-		placed = w.desk.Decide(w.conditions(), ticket, winner)
+	began := w.clock()
+	ctx, cancel := w.env.WithTimeout(b.inc.ctx, timing.DecideWithin)
+	defer cancel()
+	if w.Plant == EndlessClaim {
+		ctx = b.inc.ctx
 	}
+	winner := w.resolve(ctx, w.claimant, &nodev1.Binding{Key: b.key[:], Id: b.id.Proto(), Run: b.run, Worker: w.name})
+	conditions := w.conditions()
+	if w.Plant == EndlessClaim && b.inc.enclosed() {
+		conditions.Now = began
+	}
+	placed := w.desk.Decide(conditions, ticket, winner)
 	if !placed.Fresh {
 		w.desk.Release(ticket)
-		if placed.Winner != nil {
+		if placed.Winner != nil && !placed.Winner.Expired {
 			w.voided(b)
+		} else {
+			w.abandoned(b)
 		}
+		w.tell()
 		return placed
 	}
 	w.require(b.inc.enclosed(), "P8", "%s was started after its fence", b.id)

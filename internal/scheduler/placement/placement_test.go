@@ -196,20 +196,18 @@ func TestALeanWorkerIsOfferedNothingThatNeedsANetwork(t *testing.T) {
 	mixed := digestOf(70, 1)
 	mixed.Joined[0].Lean = true
 	v := viewOf(t, mixed)
-	offered := map[*sandbox.Spec]int{}
-	for _, offer := range v.Search(0).Offers(now, []*sandbox.Spec{online, online, online, online, small, online}) {
-		if offer != nil {
-			require.False(t, offer.worker.lean && slices.Contains(offer.Specs, online))
-			offered[offer.Specs[0]]++
-		}
-	}
-	require.Positive(t, offered[online])
-	require.Positive(t, offered[small], "it is not like the last that found no room")
+	require.False(t, v.Search(0).next(now, []*sandbox.Spec{online}).worker.lean)
 	require.Nil(t, v.CannotRefuse(now, online))
 
 	allLean := digestOf(70)
 	allLean.Joined[0].Lean = true
-	require.Equal(t, apiv1.Error_bad_request, viewOf(t, allLean).CannotRefuse(now, online).Code)
+	v = viewOf(t, allLean)
+	require.Equal(t, apiv1.Error_bad_request, v.CannotRefuse(now, online).Code)
+	specs := []*sandbox.Spec{online, small, online}
+	for i, offer := range v.Search(0).Offers(now, specs) {
+		require.Equal(t, specs[i] == small, offer != nil)
+		require.True(t, offer == nil || len(offer.Specs) == 1)
+	}
 }
 
 func TestAStaleViewGivesNoFinalRefusal(t *testing.T) {

@@ -169,13 +169,6 @@ func (v *View) CannotRefuse(now time.Time, spec *sandbox.Spec) *apiv1.Error {
 	return sandbox.BadRequest("no worker has %d cpu_millis and %d memory_mib%s, even when it is empty", spec.CpuMillis, spec.MemoryMib, also)
 }
 
-// Complete reports whether every cell has been heard from at some time.
-func (v *View) Complete() bool {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.heard == len(v.cells)
-}
-
 // Current reports whether every cell has been heard from lately. If not, a worker may have joined unseen.
 func (v *View) Current(now time.Time) bool {
 	v.mu.Lock()

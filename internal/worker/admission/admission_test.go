@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/worker/lease"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -85,4 +86,29 @@ func TestALeanWorkerRefusesWhatNeedsANetwork(t *testing.T) {
 	tickets, resp := w.Admit(w.Conditions, &nodev1.PlaceRequest{Specs: []*sandbox.Spec{{AllowNetwork: []string{"example.com:443"}}, {}}}, false)
 	require.Contains(t, resp.Placements[0].Refusal, "no network")
 	require.NotNil(t, tickets[1])
+}
+
+func TestACandidateIsAbandonedUnlessItIsKnownInTimeToHaveWonOrLost(t *testing.T) {
+	other := &nodev1.ID{Incarnation: 9, Seq: 9}
+	for name, c := range map[string]struct {
+		after     time.Duration
+		winner    func(own *nodev1.ID) *nodev1.Binding
+		abandoned bool
+	}{
+		"no answer":          {timing.DecideWithin, func(*nodev1.ID) *nodev1.Binding { return nil }, true},
+		"a late win":         {timing.DecideWithin, func(own *nodev1.ID) *nodev1.Binding { return &nodev1.Binding{Id: own} }, true},
+		"an expired winner":  {0, func(*nodev1.ID) *nodev1.Binding { return &nodev1.Binding{Id: other, Expired: true} }, true},
+		"an ordinary winner": {0, func(*nodev1.ID) *nodev1.Binding { return &nodev1.Binding{Id: other} }, false},
+	} {
+		w := newWorker(new(Starts))
+		tickets, _ := w.Admit(w.Conditions, &nodev1.PlaceRequest{Specs: []*sandbox.Spec{{}}}, false)
+		for w.Now.Before(boot.Add(c.after)) {
+			w.Now = w.Now.Add(time.Second)
+			w.Lease.Acknowledged(&nodev1.PublishResponse{Renewed: true, Number: w.Lease.Next(w.Now).Number}, w.Now)
+		}
+		require.False(t, w.Decide(w.Conditions, tickets[0], c.winner(tickets[0].ID.Proto())).Fresh, name)
+		publish := w.Lease.Next(w.Now)
+		require.Equal(t, c.abandoned, len(publish.Changes) == 1 && publish.Changes[0].Abandoned, name)
+		require.Equal(t, tickets[0].ID.Seq+1, publish.Settled, name)
+	}
 }

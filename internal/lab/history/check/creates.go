@@ -52,7 +52,10 @@ func (j *judge) ids(b *bucket) {
 // mayHaveOrphaned says whether some worker may lately have given up on a candidate that no client
 // heard of, so that it is reported lost at t.
 func (j *judge) mayHaveOrphaned(t history.Time) bool {
-	return slices.ContainsFunc(slices.Concat(j.anywhere.crashes, j.anywhere.fences), func(f interval) bool {
+	abandoned := slices.ContainsFunc(j.storms(), func(i interval) bool {
+		return i.from.Add(decideWithin-observeWithin) <= min(i.until, t) && t.Add(-resultWithin) <= i.until
+	})
+	return abandoned || slices.ContainsFunc(slices.Concat(j.anywhere.crashes, j.anywhere.fences), func(f interval) bool {
 		return f.from <= t.Add(j.e) && t <= j.lossDue(j.anywhere, lastDeath(f), false)
 	})
 }
@@ -108,7 +111,7 @@ func (j *judge) acceptance(s *sandbox) {
 	if p == nil {
 		ended := len(s.losses) > 0 || s.resultWith(apiv1.Reason_killed, apiv1.Reason_failed_to_start)
 		j.require(acceptedRuns, ended || s.blind, "an accepted sandbox neither started nor visibly ended", c, first(s.delivered))
-		if ended && !s.blind && !j.mayHaveTaken(s, startBy) {
+		if ended && !s.blind && !j.mayHaveTaken(s, startBy) && !j.mayHaveAbandoned(s, forever) {
 			waited := len(s.losses) > 0 || s.resultWith(apiv1.Reason_killed) && !s.killedBy(startBy)
 			j.require(notQueued, !waited, "an accepted sandbox was still waiting to start when it was lost or killed", c, first(s.delivered), first(s.losses))
 		}

@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -268,4 +269,27 @@ func TestAnUnseenExitCameNoLaterThanAReadOfIt(t *testing.T) {
 	a.read(13, exited)
 	a.lost(72).Exited = true
 	require.Contains(t, s.judge(t).Broken(), "P9.explained")
+}
+
+func TestOnlyALongOutageOfTheWitnessesExplainsAnAbandonedSandbox(t *testing.T) {
+	for name, c := range map[string]struct {
+		until, lostAt  float64
+		ran, explained bool
+	}{
+		"a long outage":              {until: 40, lostAt: 42, explained: true},
+		"a short outage":             {until: 24, lostAt: 42},
+		"lost too soon":              {until: 40, lostAt: 30},
+		"a sandbox that had started": {until: 40, lostAt: 42, ran: true},
+	} {
+		s := newStory()
+		s.fault("pause", 20, c.until, "w1", "w2", "w3")
+		a := s.run("w0", 20, 100)
+		if c.ran {
+			a.dies(41)
+		} else {
+			s.drop(a.proc)
+		}
+		a.lost(c.lostAt)
+		require.Equal(t, !c.explained, slices.Contains(s.judge(t).Broken(), "P9.explained"), name)
+	}
 }

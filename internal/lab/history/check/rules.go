@@ -8,6 +8,7 @@ const (
 	fenceAfter   = 10 * time.Second
 	lostWithin   = 15 * time.Second
 	resultWithin = 60 * time.Second
+	decideWithin = 15 * time.Second
 	// A create is answered this soon after it reached a scheduler. The second is for its way there and back.
 	answerWithin = 6*time.Second + time.Second
 	// A cell takes keys again this soon after its ledger was rebuilt, or accepted a loss.

@@ -146,6 +146,15 @@ func (j *judge) mayHaveTaken(s *sandbox, by history.Time) bool {
 	return took(s.worker.crashes, 0) || took(s.worker.fences, maxStatusLag)
 }
 
+// mayHaveAbandoned says whether a worker can have given up on a sandbox by some time, because a fault kept it from
+// hearing its witnesses for all of decideWithin. Such a sandbox never has a process.
+func (j *judge) mayHaveAbandoned(s *sandbox, by history.Time) bool {
+	return s.proc == nil && slices.ContainsFunc(j.storms(), func(i interval) bool {
+		givenUp := max(i.from.Add(-observeWithin), s.sent).Add(decideWithin - j.e)
+		return givenUp <= min(i.until, by)
+	})
+}
+
 // mayHaveKilled says whether a crash or a fence can have killed a process at t. No fence comes
 // sooner than a harmless cut would end.
 func (j *judge) mayHaveKilled(s *sandbox, t history.Time) bool {
