@@ -286,4 +286,6 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 
 | test | why it changed | now |
 |---|---|---|
+| `TestAnExpiredCandidateIsNeverHandedBackToTheLedger` | It required that an expired vote decide a claim with a candidate, which is [the bug](bug-expired-key-gives-a-dead-id.md). | Such a claim stays undecided. The old assertion is made of a look-up. |
+| The checker's `P9.explained` and `P5.not-queued`, and the simulation's `P9` | A worker now [abandons](bug-candidate-never-given-up.md) an undecided candidate, which reads `lost` while the worker lives. | The checker excuses that only if the sandbox never had a process, and the witnesses may have been out of reach for 15 s since it was sent. The simulation excuses only a candidate that was abandoned. |
 | `testOldProtocol`, and the greetings in `wire/identity_test.go` | The greeting was raised to 3. | Both earlier greetings are refused. |

@@ -1,0 +1,23 @@
+# On slow links, the window refused creates
+
+**How it showed.** *workers-late-creates-go-on* failed now and then, with three quarters of the slots free. With a rising load it failed 12 times of 13 (`slow_links_are_refused`).
+
+**Cause.** In a surge a lane could have about a second's creates out, but a create took 5 s. Its own backlog then kept the surge going.
+
+**Mend.** `dispatch/delay.go` compares all offers with the *light* ones, which were sent while few were out or the load was steady. If those take over 100 ms and the rest are less than half as slow again, fewer out would be no quicker, and the lane has no window. Offers that are still out count by their age, since the first answer comes too late. There was [a second cause](bug-relay-asked-twice-on-slow-links.md).
+
+**Test.** `TestARiseOnSlowLinksIsNotAFlood` has 48 cases, and 114 of 144 runs of them failed before. *workers-late-and-load-rises* is the rising workload on real sandboxes.
+
+**Cost.** In the traffic simulation, with one seed:
+
+| | before | after |
+|---|---|---|
+| floods of the CPU and of the kernel | | the same figures |
+| a flood of a wide fleet: starts a second; p99 to accepted | 5,328; 739 ms | 5,320; 759 ms |
+| a flood that only later is too much: p99 to accepted | 725 ms | 867 ms |
+| twice too much **while** the links are 200 ms late: accepted; p99 | 39%; 1.0 s | 52%; 3.2 s |
+| the same at 950 ms, with the clients' retries | 37%; 3.8 s | 39%; 15 s |
+
+So a flood that begins on slow links is noticed later, since for one round trip it looks like a rise. `TestAFloodOnSlowLinksDoesNotOutlastThem` shows that it causes no lasting collapse.
+
+**A failed attempt.** Distrusting light offers for 6 s after a flood changed nothing in the last two rows.
