@@ -78,8 +78,16 @@ func (c *client) createOrLookUp() {
 	ctx, cancel := c.env.WithTimeout(forever, time.Second)
 	defer cancel()
 	if winner := c.resolve(ctx, c.claimant, &nodev1.Binding{Key: req.key[:]}); winner != nil {
-		c.told(req.key, sandbox.IDOf(winner.Id), sentAt)
+		c.told(req.key, givenID(winner), sentAt)
 	}
+}
+
+// givenID is zero if the key is free or has expired. A client then gets no ID.
+func givenID(winner *nodev1.Binding) sandbox.ID {
+	if winner.Expired {
+		return sandbox.ID{}
+	}
+	return sandbox.IDOf(winner.Id)
 }
 
 // create sends a key to one scheduler, or to several at once as retries do.
@@ -89,7 +97,7 @@ func (c *client) create(req request, answered func(sandbox.ID)) {
 		spec := &sandbox.Spec{Run: req.run, Key: req.name, CpuMillis: 1, MemoryMib: 1}
 		pick(c.world, c.schedulers).create(spec, func(done *dispatch.Create) {
 			if done.Winner != nil {
-				c.told(req.key, sandbox.IDOf(done.Winner.Id), sentAt)
+				c.told(req.key, givenID(done.Winner), sentAt)
 				answered(sandbox.IDOf(done.Winner.Id))
 			} else if done.Error.Code == apiv1.Error_refused {
 				c.wasRefused(spec, sentAt)

@@ -25,6 +25,9 @@ func (w *world) scheduleFaults() {
 	for range 2 + w.random.IntN(8) {
 		w.faults.kinds = append(w.faults.kinds, pick(w, all))
 	}
+	if w.Stranded {
+		w.faults.kinds, w.faults.longest = []func(){w.strandForLong}, shortRun
+	}
 	if w.Losses {
 		w.faults.kinds = append(w.faults.kinds, w.swapCollectors, w.impersonate)
 		for range 1 + w.random.IntN(2) {
@@ -125,15 +128,22 @@ func (w *world) isolate() {
 
 // strand leaves a worker with only its own ledger and the client, so that it keeps its seat.
 func (w *world) strand() {
-	h, d := pick(w, w.hosts), w.lasting()
+	h := pick(w, w.hosts)
+	w.cutOff(h, w.lasting())
+	if w.chance(0.5) { // and it has a map to find
+		w.kill(h.machine, 0)
+	}
+}
+
+// strandForLong lasts until the keys that the worker was claiming may have expired.
+func (w *world) strandForLong() { w.cutOff(pick(w, w.hosts), w.faultsFor-w.now) }
+
+func (w *world) cutOff(h *host, d time.Duration) {
 	w.strike("stranded", h.machine, d)
 	for _, peer := range w.machines {
 		if peer != w.client.machine && !slices.Contains(h.cell.machines, peer) {
 			w.cutLink(h.machine, peer, d)
 		}
-	}
-	if w.chance(0.5) { // and it has a map to find
-		w.kill(h.machine, 0)
 	}
 }
 

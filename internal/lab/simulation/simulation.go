@@ -36,6 +36,8 @@ type Config struct {
 	Losses bool
 	// FullPublishes makes publishes so small that they often leave news out.
 	FullPublishes bool
+	// Stranded makes every fault a long cut between a worker and its witnesses.
+	Stranded bool
 	// Plant, if set, breaks one rule.
 	Plant Bug
 	// Trace, if set, gets the story of the run.
