@@ -1364,7 +1364,9 @@ type WorkerInfo struct {
 	Incarnation uint32 `protobuf:"varint,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Pid         uint32 `protobuf:"varint,10,opt,name=pid,proto3" json:"pid,omitempty"`
 	// Its runtime can run images.
-	Images        bool `protobuf:"varint,30,opt,name=images,proto3" json:"images,omitempty"`
+	Images bool `protobuf:"varint,30,opt,name=images,proto3" json:"images,omitempty"`
+	// Its sandboxes are lean, so it cannot run one with allow_network.
+	Lean          bool `protobuf:"varint,80,opt,name=lean,proto3" json:"lean,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1472,6 +1474,13 @@ func (x *WorkerInfo) GetPid() uint32 {
 func (x *WorkerInfo) GetImages() bool {
 	if x != nil {
 		return x.Images
+	}
+	return false
+}
+
+func (x *WorkerInfo) GetLean() bool {
+	if x != nil {
+		return x.Lean
 	}
 	return false
 }
@@ -1665,7 +1674,9 @@ type Change struct {
 	Reason   v1.Reason              `protobuf:"varint,7,opt,name=reason,proto3,enum=swarmbox.v1.Reason" json:"reason,omitempty"`
 	Labels   map[string]string      `protobuf:"bytes,8,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Its recorded result could not be read back from the spool.
-	ResultLost    bool `protobuf:"varint,9,opt,name=result_lost,json=resultLost,proto3" json:"result_lost,omitempty"`
+	ResultLost bool `protobuf:"varint,9,opt,name=result_lost,json=resultLost,proto3" json:"result_lost,omitempty"`
+	// It is a candidate that will never run, and its worker does not know whether it won its key. Only seq is set.
+	Abandoned     bool `protobuf:"varint,80,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1759,6 +1770,13 @@ func (x *Change) GetLabels() map[string]string {
 func (x *Change) GetResultLost() bool {
 	if x != nil {
 		return x.ResultLost
+	}
+	return false
+}
+
+func (x *Change) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
 	}
 	return false
 }
@@ -5306,7 +5324,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x05stamp\x18\x02 \x01(\rR\x05stamp\x12\x12\n" +
 	"\x04live\x18\x03 \x01(\bR\x04live\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x12\n" +
-	"\x04life\x18\x05 \x01(\x06R\x04life\"\xbf\x02\n" +
+	"\x04life\x18\x05 \x01(\x06R\x04life\"\xd3\x02\n" +
 	"\n" +
 	"WorkerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -5320,7 +5338,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\vincarnation\x18\t \x01(\rR\vincarnation\x12\x10\n" +
 	"\x03pid\x18\n" +
 	" \x01(\rR\x03pid\x12\x16\n" +
-	"\x06images\x18\x1e \x01(\bR\x06images\"\xe0\x01\n" +
+	"\x06images\x18\x1e \x01(\bR\x06images\x12\x12\n" +
+	"\x04lean\x18P \x01(\bR\x04lean\"\xe0\x01\n" +
 	"\vJoinRequest\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -5334,7 +5353,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x18\n" +
 	"\acancels\x18\x02 \x01(\x04R\acancels\x12-\n" +
 	"\x05panel\x18\x03 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x1b\n" +
-	"\tfirst_seq\x18\x04 \x01(\x04R\bfirstSeq\"\xe9\x02\n" +
+	"\tfirst_seq\x18\x04 \x01(\x04R\bfirstSeq\"\x87\x03\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
@@ -5345,7 +5364,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x06reason\x18\a \x01(\x0e2\x13.swarmbox.v1.ReasonR\x06reason\x12<\n" +
 	"\x06labels\x18\b \x03(\v2$.swarmbox.node.v1.Change.LabelsEntryR\x06labels\x12\x1f\n" +
 	"\vresult_lost\x18\t \x01(\bR\n" +
-	"resultLost\x1a9\n" +
+	"resultLost\x12\x1c\n" +
+	"\tabandoned\x18P \x01(\bR\tabandoned\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xab\x05\n" +
