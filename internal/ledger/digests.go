@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/swarmbox/swarmbox/internal/async/env"
+	"github.com/swarmbox/swarmbox/internal/ledger/raftlog"
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -118,7 +119,7 @@ func (l *ledger) Watch(_ *nodev1.WatchRequest, stream grpc.ServerStreamingServer
 	if _, ok := l.log.Leader(); ok {
 		return cmp.Or[error](l.refusal(""), errStarting)
 	}
-	return sandbox.Unavailable("this ledger replica has no leader")
+	return sandbox.Unavailable("this ledger replica has no leader: %v", cmp.Or(l.log.Ready(), raftlog.ErrNoLeader))
 }
 
 // delta leaves out of a digest the workers and the panel that a watcher knows.

@@ -45,10 +45,10 @@ type election struct {
 type leadership struct {
 	outvoted, stalled, slowDisk, inTheWay, blockedJoin time.Duration
 
-	anyEcho, majorityEcho echoClock
-	progress, commit      uint64        // as of the last tick
-	awaited               uint64        // an entry that is yet to be committed,
-	awaitedAt             time.Duration // and a time by which it had been sent
+	anyEcho, majorityEcho            echoClock
+	progress, othersProgress, commit uint64        // as of the last tick
+	awaited                          uint64        // an entry that is yet to be committed,
+	awaitedAt                        time.Duration // and a time by which it had been sent
 }
 
 func (r *Replica) changeRole(to raft.SoftState) {
@@ -194,17 +194,19 @@ func (r *Replica) reasonToGiveWay() string {
 		l.outvoted = 0
 	}
 
+	progressOf := func(p *peer) uint64 { return p.progress }
 	needed := r.peersForMajority()
+	progress, othersProgress := reachedBy(r, needed, progressOf, ready), reachedBy(r, needed+1, progressOf, ready)
+	moved := progress != l.progress
 	if r.busy() { // the others have to commit without it
-		needed++
+		needed, moved = needed+1, othersProgress != l.othersProgress
 	}
-	progress := reachedBy(r, needed, func(p *peer) uint64 { return p.progress }, ready)
 	echo := reachedBy(r, needed, func(p *peer) time.Duration { return p.echo }, ready)
 	if r.commit >= l.awaited {
 		l.awaited, l.awaitedAt = r.log.last().index, r.now()
 	}
 	// A peer that echoes a later time has had the entry, and its acknowledgement came before that echo.
-	if progress != l.progress || r.commit != l.commit || echo < l.awaitedAt {
+	if moved || r.commit != l.commit || echo < l.awaitedAt {
 		l.stalled = 0
 	} else if r.majority(r.heardWithin(maxEchoStep)) {
 		l.stalled += tick
@@ -223,7 +225,7 @@ func (r *Replica) reasonToGiveWay() string {
 	if r.commit != l.commit || !r.blocksJoin() {
 		l.blockedJoin = 0
 	}
-	l.progress, l.commit = progress, r.commit
+	l.progress, l.othersProgress, l.commit = progress, othersProgress, r.commit
 
 	hearsLeader := func(p *peer) bool { return recent(p) && !p.findsSilent(r.cfg.Self) }
 	switch {

@@ -92,7 +92,8 @@ var faults = map[string]func(s *storm, m *machine, lasts time.Duration){
 	"foreign disk": func(s *storm, m *machine, lasts time.Duration) {
 		if s.maySpoil(m) {
 			s.spoil(m, m.foreignDisk())
-			s.later(lasts, func() { m.process, m.disk = nil, waltest.NewDisk(s.random.Uint64()); m.start() })
+			m.diskForeign = true
+			s.later(lasts, func() { m.diskForeign = false; m.wipe() })
 		}
 	},
 	"doubled": func(s *storm, m *machine, lasts time.Duration) {
@@ -105,8 +106,10 @@ var faults = map[string]func(s *storm, m *machine, lasts time.Duration){
 	},
 	"empty disk": func(s *storm, m *machine, _ time.Duration) { s.spoil(m, waltest.NewDisk(s.random.Uint64())) },
 	"old disk": func(s *storm, m *machine, lasts time.Duration) {
-		old := m.disk.PowerLoss()
-		s.later(lasts, func() { s.spoil(m, old) })
+		if !m.diskForeign { // which only an operator cures
+			old := m.disk.PowerLoss()
+			s.later(lasts, func() { s.spoil(m, old) })
+		}
 	},
 	"damaged disk": func(s *storm, m *machine, _ time.Duration) {
 		disk, dir := m.disk.PowerLoss(), []string{"dir", "dir/log"}[s.random.IntN(2)]
@@ -177,6 +180,7 @@ func (s *storm) maySpoil(m *machine) bool {
 func (s *storm) spoil(m *machine, disk *waltest.Disk) {
 	if s.maySpoil(m) {
 		m.diskGood, m.process, m.disk = false, nil, disk
+		disk.SetFreeBytes(1 << 40)
 		s.later(s.upTo(time.Second), m.start)
 	}
 }

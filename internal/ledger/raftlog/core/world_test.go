@@ -51,12 +51,12 @@ type machine struct {
 	process *process      // nil while it is down
 	links   []link        // to each machine
 
-	pausedUntil, frozenUntil time.Duration
-	diskLatency, clockAhead  time.Duration
-	read                     bool // its last request was a read
-	diskGood                 bool // it has joined since its disk was last new or spoiled
-	diskFails, diskFull      bool
-	doubled                  bool // two processes have run as its replica
+	pausedUntil, frozenUntil         time.Duration
+	diskLatency, clockAhead          time.Duration
+	read                             bool // its last request was a read
+	diskGood                         bool // it has joined since its disk was last new or spoiled
+	diskFails, diskFull, diskForeign bool
+	doubled                          bool // two processes have run as its replica
 }
 
 // A link carries two ordered streams in one direction.
