@@ -289,4 +289,10 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | The simulation's client | It counted an expired winner as an ID that it had been given, though a scheduler gives 410. That can now be an abandoned loser. | It counts as no ID, which breaks `P3` if the key has a sandbox that must be kept. |
 | `TestAnExpiredCandidateIsNeverHandedBackToTheLedger` | It required that an expired vote decide a claim with a candidate, which is [the bug](bug-expired-key-gives-a-dead-id.md). | Such a claim stays undecided. The old assertion is made of a look-up. |
 | The checker's `P9.explained` and `P5.not-queued`, and the simulation's `P9` | A worker now [abandons](bug-candidate-never-given-up.md) an undecided candidate, which reads `lost` while the worker lives. | The checker excuses that only if the sandbox never had a process, and the witnesses may have been out of reach for 15 s since it was sent. The simulation excuses only a candidate that was abandoned. |
+| `TestTwoEmptyDisksNeedAnOperator`; the consent in `TestPromisesOutliveACellsLives`, *cell-rebuilt* and *ledger-loss-accepted* | They consented with an empty file, or not at all. | They rename `loss-found`. The first also demands that an empty file does nothing, and that every replica's files are removed. The scenarios consent once, beside the run, so the wait counts towards their 20 s. |
+| `TestDiskOfAnEarlierGroup` | That disk is no longer overwritten. | The other two serve, and the disk is unchanged. Once it is emptied, it catches up. |
+| `TestChoose` | A consent names its loss, and terms count losses. | The same cases, and one with a consent to another loss. |
+| `TestFaults` in `raftlog/core` | It has four more kinds of fault, so each seed draws other faults. | The same seeds and limits. A process that only restarts keeps its watermark. |
+| `TestDamageIsToldFromATornTail` | `Salvaged` is gone. | It demands the same record of `OpenQueue`. |
+| `TestIssuingAgainOnlyAdds` | It renewed by removing `scheduler`, which is now refused. | It removes `cert.pem`. `TestARemovedTokenStaysOutAfterARenewal` has the refusal. |
 | `testOldProtocol`, and the greetings in `wire/identity_test.go` | The greeting was raised to 3. | Both earlier greetings are refused. |

@@ -1,0 +1,18 @@
+# With one ledger node down, a restart of another lost the cell's sandboxes
+
+**How it showed.** `one_ledger_down_and_one_restarts`: two replicas ran on sound disks, and neither was ready.
+
+**Cause.** A replica never trusted its own disk, which might be an old copy. So it needed a leader's proof or an answer from all.
+
+**Mend.** Before it acknowledges a write, a replica notes its log's end in a watermark in `/dev/shm`, which outlives the process and is in no backup. A disk that reaches its
+watermark is not old, so the replica starts as soon as it hears one peer. The watermark has the tenures, and is void if another process has held the replica's since
+(`raftlog/core/watermark.go`).
+
+The first attempt believed the watermark's tenures at once. With a directory of another cluster that had run on the same machine, they stopped both sound
+replicas (`foreign_ledger_disk_kills_running_cell`). They now count only once a peer of the same founding is heard.
+
+**Test.** `TestOnlyADiskThatReachesItsWatermarkGoesOnWithOnePeer` and `TestAWatermarkIsVoidOnceAnotherMachineHasHadItsPlace`.
+
+**Cost.** One small write to memory for each sync.
+
+**What is left.** A reboot or a new pod has no watermark, so it still needs all three. A virtual machine that is resumed from a snapshot of its memory is an old disk that nothing detects.

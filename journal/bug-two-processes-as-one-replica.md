@@ -1,0 +1,16 @@
+# Two processes counted as one replica
+
+**How it showed.** `two_processes_as_one_replica_split_the_log`: a replaced machine that still ran gave two leaders, and results that had been read vanished.
+`replaced_ledger_machine_disables_its_successor`: an old machine that booted again kept its successor from counting.
+
+**Cause.** A peer was known by its number alone, and every boot was heard.
+
+**Mend.** Each replica has a tenure, which names one boot. A process takes a greater one only when it hears from a peer, which shows that it has the address. Every pulse
+carries the greatest tenures that its sender knows, so a majority has heard of a new one before that process can vote. Other boots are ignored, and one that
+learns that it has been replaced exits (`raftlog/core/tenure.go`).
+
+**Test.** `TestAReplacedProcessDoesNotCount`, `TestAnOldMachineThatBootsAgainIsIgnored`, and doubled replicas in `TestFaults`.
+
+**Cost.** Half a round trip more at each start, and about 20 bytes a replica in each pulse, before compression.
+
+**What is left.** Tenures are not on disk. If every other replica reboots and then reaches only the old process, that one counts again, until any of them hears of the new one.
