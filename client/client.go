@@ -132,6 +132,7 @@ func (c *Client) Preferring(urls ...string) *Client {
 
 // Close ends the client's connections. Sandboxes go on running.
 func (c *Client) Close() {
+	c.settleAll()
 	c.close()
 	for _, s := range c.schedulers {
 		for _, conn := range s.conns {

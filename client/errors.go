@@ -26,7 +26,8 @@ var (
 	ErrUnauthenticated = errors.New("unauthenticated")
 	// ErrForbidden means that the caller, or the sandbox's user, may not do this.
 	ErrForbidden = errors.New("forbidden")
-	// ErrLost means that the platform lost the sandbox, or its result. It says nothing about the program.
+	// ErrLost means that the platform lost the sandbox or its result, or no longer knows the sandbox.
+	// It says nothing about the program.
 	ErrLost = errors.New("lost")
 )
 

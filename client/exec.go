@@ -24,16 +24,17 @@ type Command struct {
 	// Offset is where Follow goes on from. It counts the bytes of stdout and stderr together.
 	Offset uint64
 
-	client      *Client
-	start       *apiv1.ExecRequest // nil once the worker is known to have it
-	stdinOffset *uint64            // nil until it is known
+	client  *Client
+	start   *apiv1.ExecRequest // nil once the worker is known to have it
+	starter string             // empty unless this client sent the start
+	minted  bool               // this client made the key up
 }
 
 // Exec runs one more command in a live sandbox, and copies its output as it comes. The command runs
 // once, and each byte is copied once, whichever schedulers fail meanwhile.
 //
 // If the request has a key and Exec fails, the command may run on, and the same request finds it again.
-// If it has none, Exec makes one up, and kills the command if ctx ends or a write fails.
+// If it has none, Exec makes one up, and kills the command if it fails.
 func (c *Client) Exec(ctx context.Context, req *apiv1.ExecRequest, stdout, stderr io.Writer) (*apiv1.ExecEvent_Exit, error) {
 	command := c.newCommand(req)
 	exit, err := command.Follow(ctx, stdout, stderr)
@@ -44,17 +45,23 @@ func (c *Client) Exec(ctx context.Context, req *apiv1.ExecRequest, stdout, stder
 	if err != nil && req.Key == "" && (ctx.Err() != nil || !callFailed) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.config.AttemptTimeout)
 		defer cancel()
-		_ = command.Kill(ctx) // its timeout, or its sandbox's, ends it otherwise
+		_ = command.Kill(ctx) // if this fails, it is sent again
+	} else if req.Key == "" && (isUnsettled(err) || errors.Is(err, ErrExpired)) {
+		c.doubt(req.Id, command.sendKill)
 	}
 	return exit, err
 }
 
-// StartExec returns once the command has started. It makes up a key if the request has none.
+// StartExec returns once the command has started. If the request has no key, StartExec makes one up, and kills
+// the command if it fails.
 func (c *Client) StartExec(ctx context.Context, req *apiv1.ExecRequest) (*Command, error) {
 	command := c.newCommand(req)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if _, err := command.attach(ctx); err != nil {
+		if req.Key == "" && isUnsettled(err) {
+			c.doubt(req.Id, command.sendKill)
+		}
 		return nil, err
 	}
 	return command, nil
@@ -64,9 +71,9 @@ func (c *Client) StartExec(ctx context.Context, req *apiv1.ExecRequest) (*Comman
 func (c *Client) Command(id, key string) *Command { return &Command{client: c, ID: id, Key: key} }
 
 func (c *Client) newCommand(req *apiv1.ExecRequest) *Command {
-	command := &Command{client: c, ID: req.Id, Key: req.Key, Offset: req.Offset, start: req}
+	command := &Command{client: c, ID: req.Id, Key: req.Key, Offset: req.Offset, start: req, starter: rand.Text()}
 	if req.Key == "" {
-		command.Key, command.start, command.stdinOffset = rand.Text(), req.CloneVT(), new(uint64)
+		command.Key, command.start, command.minted = rand.Text(), req.CloneVT(), true
 		command.start.Key = command.Key
 	}
 	return command
@@ -79,8 +86,26 @@ type attachment struct {
 }
 
 // attach opens a call that lasts until ctx ends. Only the wait for its first event is retried.
-func (c *Command) attach(ctx context.Context) (*attachment, error) {
-	start, again := c.start, &apiv1.AttachExecRequest{Id: c.ID, Key: c.Key, Offset: c.Offset}
+func (c *Command) attach(ctx context.Context) (a *attachment, err error) {
+	// A start under the caller's key is abandoned if it fails. One under a key of ours is killed.
+	if c.start != nil && !c.minted {
+		err = c.client.change(ctx, c.ID, func(callID *apiv1.CallID) error {
+			start := c.start.CloneVT()
+			start.Call = callID
+			a, err = c.open(ctx, start)
+			return err
+		})
+		return a, err
+	}
+	if err := c.client.settle(ctx, c.ID); err != nil {
+		return nil, err
+	}
+	return c.open(ctx, c.start)
+}
+
+// open sends start, or attaches if that is nil.
+func (c *Command) open(ctx context.Context, start *apiv1.ExecRequest) (*attachment, error) {
+	again := &apiv1.AttachExecRequest{Id: c.ID, Key: c.Key, Offset: c.Offset}
 	open := func(api apiv1.SwarmboxClient, attempt context.Context, _ struct{}, _ ...grpc.CallOption) (_ *attachment, err error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer context.AfterFunc(attempt, cancel)()
@@ -147,66 +172,86 @@ func (c *Command) copy(to io.Writer, output []byte) error {
 	return err
 }
 
-// WriteStdin writes to a command that was started with OpenStdin or a terminal. Each byte is written once,
-// so long as the command has one writer. It waits for a command that is not reading.
+// WriteStdin appends to the input of a command that was started with OpenStdin or a terminal. Each byte is written
+// once, and it waits for a command that is not reading. If it fails, a first part may have been written.
+//
+// If StartExec found a command that has had input from an earlier start, this gives ErrBadRequest, since that
+// input would be repeated. Client.Command gives a Command that can add to it.
 func (c *Command) WriteStdin(ctx context.Context, data []byte) error {
-	if c.stdinOffset == nil {
-		resp, err := c.writeStdin(ctx, &apiv1.WriteStdinRequest{})
-		if err != nil {
-			return err
-		}
-		c.stdinOffset = &resp.Offset
-	}
 	for piece := range slices.Chunk(data, sandbox.MaxStdinWriteBytes) {
-		offset := *c.stdinOffset
-		if _, err := c.writeStdin(ctx, &apiv1.WriteStdinRequest{Data: piece, Offset: &offset}); err != nil {
-			c.stdinOffset = nil // some may have been written
+		if err := c.writeStdin(ctx, &apiv1.WriteStdinRequest{Data: piece}); err != nil {
 			return err
 		}
-		*c.stdinOffset += uint64(len(piece))
 	}
 	return nil
 }
 
 // CloseStdin ends the command's input.
 func (c *Command) CloseStdin(ctx context.Context) error {
-	_, err := c.writeStdin(ctx, &apiv1.WriteStdinRequest{Close: true})
-	return err
+	return c.writeStdin(ctx, &apiv1.WriteStdinRequest{Close: true})
 }
 
-func (c *Command) writeStdin(ctx context.Context, req *apiv1.WriteStdinRequest) (*apiv1.WriteStdinResponse, error) {
-	req.Id, req.Key = c.ID, c.Key
-	for {
-		resp, err := call(ctx, c.client, bulk(apiv1.SwarmboxClient.WriteStdin), req, manner{wait: sandbox.StdinWait})
-		if err != nil || resp.Unwritten == 0 {
-			return resp, err
+func (c *Command) writeStdin(ctx context.Context, req *apiv1.WriteStdinRequest) error {
+	return c.client.change(ctx, c.ID, func(callID *apiv1.CallID) error {
+		req.Id, req.Key, req.Starter, req.Call = c.ID, c.Key, c.starter, callID
+		for {
+			resp, err := call(ctx, c.client, bulk(apiv1.SwarmboxClient.WriteStdin), req, manner{wait: sandbox.StdinWait})
+			if err != nil || resp.Unwritten == 0 {
+				return err
+			}
 		}
-	}
+	})
 }
 
-// Kill kills the command and every descendant, or keeps it from ever starting.
-func (c *Command) Kill(ctx context.Context) error { return c.Signal(ctx, sandbox.SIGKILL) }
-
-// Signal signals the command's process group. The number must be Linux's.
-func (c *Command) Signal(ctx context.Context, signal syscall.Signal) error {
-	req := &apiv1.SignalExecRequest{Id: c.ID, Key: c.Key, Signal: int32(signal)}
-	_, err := call(ctx, c.client, (*scheduler).SignalExec, req, manner{inTurn: true})
+// Kill kills the command and every descendant, or keeps it from ever starting. If it fails with ErrUnavailable, the
+// kill is sent again before this client's next call on the sandbox.
+func (c *Command) Kill(ctx context.Context) error {
+	err := c.sendKill(ctx)
+	if isUnsettled(err) {
+		c.client.doubt(c.ID, c.sendKill)
+	}
 	return err
+}
+
+// sendKill needs no CallID, since a second kill does nothing.
+func (c *Command) sendKill(ctx context.Context) error {
+	req := &apiv1.SignalExecRequest{Id: c.ID, Key: c.Key, Signal: sandbox.SIGKILL}
+	_, err := call(ctx, c.client, (*scheduler).SignalExec, req, manner{})
+	return err
+}
+
+// Signal signals the command's process group, once. The number must be Linux's.
+func (c *Command) Signal(ctx context.Context, signal syscall.Signal) error {
+	return c.client.change(ctx, c.ID, func(callID *apiv1.CallID) error {
+		req := &apiv1.SignalExecRequest{Id: c.ID, Key: c.Key, Signal: int32(signal), Call: callID}
+		_, err := call(ctx, c.client, (*scheduler).SignalExec, req, manner{})
+		return err
+	})
 }
 
 // Resize changes the size of the command's terminal.
 func (c *Command) Resize(ctx context.Context, rows, columns uint32) error {
-	req := &apiv1.ResizeTerminalRequest{Id: c.ID, Key: c.Key, Terminal: &apiv1.Terminal{Rows: rows, Columns: columns}}
-	_, err := call(ctx, c.client, (*scheduler).ResizeTerminal, req, manner{inTurn: true})
-	return err
+	return c.client.change(ctx, c.ID, func(callID *apiv1.CallID) error {
+		req := &apiv1.ResizeTerminalRequest{Id: c.ID, Key: c.Key, Terminal: &apiv1.Terminal{Rows: rows, Columns: columns}, Call: callID}
+		_, err := call(ctx, c.client, (*scheduler).ResizeTerminal, req, manner{})
+		return err
+	})
 }
 
 // Inspect returns a live sandbox's deadline, and its running commands that have keys.
 func (c *Client) Inspect(ctx context.Context, id string) (*apiv1.Details, error) {
+	if err := c.settle(ctx, id); err != nil {
+		return nil, err
+	}
 	return call(ctx, c, (*scheduler).Inspect, &apiv1.SandboxRequest{Id: id}, manner{})
 }
 
 // SetTimeout moves a live sandbox's deadline to so long from now.
-func (c *Client) SetTimeout(ctx context.Context, id string, timeout time.Duration) (*apiv1.Details, error) {
-	return call(ctx, c, (*scheduler).SetTimeout, &apiv1.SetTimeoutRequest{Id: id, TimeoutS: timeout.Seconds()}, manner{inTurn: true})
+func (c *Client) SetTimeout(ctx context.Context, id string, timeout time.Duration) (details *apiv1.Details, err error) {
+	err = c.change(ctx, id, func(callID *apiv1.CallID) (err error) {
+		req := &apiv1.SetTimeoutRequest{Id: id, TimeoutS: timeout.Seconds(), Call: callID}
+		details, err = call(ctx, c, (*scheduler).SetTimeout, req, manner{})
+		return err
+	})
+	return details, err
 }

@@ -56,7 +56,7 @@ func (c *Client) retryFor(e *Error) time.Duration {
 type manner struct {
 	// wait is how long it may rightly take.
 	wait time.Duration
-	// inTurn is for a call that does harm if it lands late. Its attempts never overlap.
+	// inTurn is for a call that is too costly to make twice at once. Its attempts never overlap.
 	inTurn bool
 	// creates is for a call that a full fleet refuses.
 	creates   bool

@@ -68,6 +68,9 @@ func (c *Client) Result(ctx context.Context, id string) (*apiv1.Result, error) {
 func (c *Client) WaitResult(ctx context.Context, id string) (*apiv1.Result, error) {
 	for {
 		sb, err := c.Wait(ctx, id)
+		if errors.Is(err, ErrNotFound) {
+			return nil, &Error{Kind: ErrLost, Message: "the cluster does not know sandbox " + id}
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -87,11 +90,18 @@ func (c *Client) result(ctx context.Context, id string, wait time.Duration) (*ap
 
 // ReadFile reads a file of a live sandbox.
 func (c *Client) ReadFile(ctx context.Context, id, path string) (*apiv1.File, error) {
+	if err := c.settle(ctx, id); err != nil {
+		return nil, err
+	}
 	return call(ctx, c, bulk(apiv1.SwarmboxClient.ReadFile), &apiv1.ReadFileRequest{Id: id, Path: path}, manner{})
 }
 
-// WriteFile writes a file in a live sandbox, making its parent directories.
+// WriteFile writes a file in a live sandbox, making its parent directories. If it fails with ErrUnavailable the file
+// may have been written, but never after this client's next call on the sandbox.
 func (c *Client) WriteFile(ctx context.Context, id string, file *apiv1.File) error {
-	_, err := call(ctx, c, bulk(apiv1.SwarmboxClient.WriteFile), &apiv1.WriteFileRequest{Id: id, File: file}, manner{wait: timeToSend(file.SizeVT()), inTurn: true})
-	return err
+	return c.change(ctx, id, func(callID *apiv1.CallID) error {
+		req := &apiv1.WriteFileRequest{Id: id, File: file, Call: callID}
+		_, err := call(ctx, c, bulk(apiv1.SwarmboxClient.WriteFile), req, manner{wait: timeToSend(file.SizeVT()), inTurn: true})
+		return err
+	})
 }

@@ -34,6 +34,7 @@ type pool struct {
 	silentAfter time.Duration
 	open        context.Context
 	close       func()
+	changes     changes
 
 	mu           sync.Mutex // guards the schedulers too
 	turn         int

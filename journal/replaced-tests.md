@@ -296,3 +296,5 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | `TestDamageIsToldFromATornTail` | `Salvaged` is gone. | It demands the same record of `OpenQueue`. |
 | `TestIssuingAgainOnlyAdds` | It renewed by removing `scheduler`, which is now refused. | It removes `cert.pem`. `TestARemovedTokenStaysOutAfterARenewal` has the refusal. |
 | `testOldProtocol`, and the greetings in `wire/identity_test.go` | The greeting was raised to 3. | Both earlier greetings are refused. |
+| `TestACommandThatIsSlowToReadGetsAllItsInput` (E2B) | A write is sent again whole, under its call ID. | Its stand-in worker counts within the call, and refuses a write that has none. The assertion is the same. |
+| the checker's `execAnswer` | A command in a lost sandbox gets `lost`, where it got `conflict`. | Either needs the sandbox to have been ending, as before. |

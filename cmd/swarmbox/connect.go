@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"time"
 
@@ -44,7 +45,10 @@ func withSession(cmd *cobra.Command, action func(context.Context, session, []str
 		}
 		config.RetryRefusedFor = config.RetryFor
 		asJSON, _ := flags.GetBool("json") // false if the command has no such flag
-		show := console.Console{Out: cmd.OutOrStdout(), Err: cmd.ErrOrStderr(), JSON: asJSON}
+		ctx, stop := context.WithCancel(cmd.Context())
+		defer stop()
+		out := &console.CheckedWriter{To: cmd.OutOrStdout(), OnError: stop}
+		show := console.Console{Out: out, Err: cmd.ErrOrStderr(), JSON: asJSON}
 		progress := show.ImageProgress()
 		config.ImageProgress = progress.Show
 		c, err := client.New(config)
@@ -52,7 +56,11 @@ func withSession(cmd *cobra.Command, action func(context.Context, session, []str
 			return err
 		}
 		defer c.Close()
-		return action(cmd.Context(), session{c, show, progress}, args)
+		err = action(ctx, session{c, show, progress}, args)
+		if out.Err != nil {
+			return fmt.Errorf("writing the output: %w", out.Err)
+		}
+		return err
 	}
 	return cmd
 }

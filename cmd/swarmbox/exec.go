@@ -29,7 +29,8 @@ func execCommand() *cobra.Command {
 		Long: `Run one more command in a live sandbox, print its output as it comes and exit with its code.
 
 The command runs once, whichever schedulers fail meanwhile. Ctrl-C kills it, unless it has a --key.
-The code is 125 if the sandbox has ended or cannot be reached.`,
+The code is 125 if the sandbox has ended, was lost or cannot be reached. With -i or -t, a second
+exec with the same --key fails if the command has had input: use attach to add more.`,
 		Example: `  id=$(swarmbox run --idle)
   swarmbox exec -i $id -- sh -c 'cat > solve.py' < solve.py
   swarmbox exec $id -- python3 solve.py
@@ -64,6 +65,9 @@ func (e *execFlags) run(ctx context.Context, s session, args []string) (err erro
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), client.DefaultAttemptTimeout)
 		defer cancel()
 		return cmp.Or(s.Command(req.Id, req.Key).Kill(ctx), errors.New("interrupted, and killed"))
+	}
+	if errors.Is(err, client.ErrExpired) && killIfInterrupted { // nobody has its key
+		return errors.Join(err, s.Command(req.Id, req.Key).Kill(ctx))
 	}
 	return err
 }

@@ -84,7 +84,8 @@ func runCommand() *cobra.Command {
 		Short: "Run a command in a new sandbox",
 		Long: `Run a command in a new sandbox, wait for it, print its output and exit with its code.
 
-The code is 125 if the sandbox could not be created or was lost. Ctrl-C kills the sandbox.`,
+The code is 125 if the sandbox could not be created or was lost, or if the program exited with 0
+and some of its output is missing. Ctrl-C kills the sandbox.`,
 		Example: `  swarmbox run -- python3 -c 'print(6 * 7)'
   echo hello | swarmbox run -i -- tr a-z A-Z
   swarmbox run -f solve.py -o answer.txt --memory-mib 128 --timeout 10s -- python3 solve.py
@@ -156,8 +157,7 @@ func (r *runFlags) run(ctx context.Context, s session, command []string) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", sb.Id, err)
 	}
-	s.show.Result(result)
-	if err := console.SaveFiles(r.outputDir, result.Files); err != nil {
+	if err := errors.Join(s.show.Result(result), console.SaveFiles(r.outputDir, result.Files)); err != nil {
 		return err
 	}
 	return exitError{code: int(result.ExitCode)}

@@ -123,11 +123,11 @@ func resultsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		s.show.Result(result)
+		err = s.show.Result(result)
 		if *outputDir == "" {
-			return nil
+			return err
 		}
-		return console.SaveFiles(*outputDir, result.Files)
+		return errors.Join(err, console.SaveFiles(*outputDir, result.Files))
 	})
 }
 

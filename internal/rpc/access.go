@@ -32,6 +32,7 @@ var callers = map[string][]credentials.Role{
 	nodev1.Worker_WriteStdin_FullMethodName:     {scheduler},
 	nodev1.Worker_SignalExec_FullMethodName:     {scheduler},
 	nodev1.Worker_ResizeTerminal_FullMethodName: {scheduler},
+	nodev1.Worker_AbandonCall_FullMethodName:    {scheduler},
 	nodev1.Worker_Inspect_FullMethodName:        {scheduler},
 	nodev1.Worker_SetTimeout_FullMethodName:     {scheduler},
 	nodev1.Worker_ReadFile_FullMethodName:       {scheduler},

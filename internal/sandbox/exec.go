@@ -24,8 +24,8 @@ func CheckExec(req *apiv1.ExecRequest) error {
 		return errNoProgram
 	case len(req.Stdin) > MaxFileBytes || !isText(req.Cwd):
 		return BadRequest("stdin must be at most %d bytes, and cwd must be text with no NUL", MaxFileBytes)
-	case req.Key == "" && (req.Offset > 0 || req.OpenStdin || req.Terminal != nil):
-		return BadRequest("offset, open_stdin and terminal need a key")
+	case req.Key == "" && (req.Offset > 0 || req.OpenStdin || req.Terminal != nil || req.Call != nil):
+		return BadRequest("offset, open_stdin, terminal and call need a key")
 	}
 	return cmp.Or(CheckCommand(req.Command, req.Env), CheckTimeout(req.TimeoutS), CheckUser(req.User), CheckKey(req.Key), checkTerminal(req.Terminal))
 }
@@ -43,7 +43,10 @@ func CheckWriteStdin(req *apiv1.WriteStdinRequest) error {
 	if len(req.Data) > MaxStdinWriteBytes {
 		return BadRequest("data must be at most %d bytes", MaxStdinWriteBytes)
 	}
-	return CheckExecKey(req.Key)
+	if req.Call != nil && req.Offset != nil {
+		return BadRequest("a write has an offset or a call, and not both")
+	}
+	return cmp.Or(CheckExecKey(req.Key), CheckKey(req.Starter))
 }
 
 // CheckSignal checks a signal for a command.

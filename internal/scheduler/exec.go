@@ -61,6 +61,11 @@ func (s *Scheduler) ResizeTerminal(ctx context.Context, req *apiv1.ResizeTermina
 	return ask(ctx, s, callTimeout, nodev1.WorkerClient.ResizeTerminal, req)
 }
 
+// AbandonCall implements the API. It may have to wait for a file's write.
+func (s *Scheduler) AbandonCall(ctx context.Context, req *apiv1.AbandonCallRequest) (*apiv1.Empty, error) {
+	return ask(ctx, s, fileTimeout, nodev1.WorkerClient.AbandonCall, req)
+}
+
 // ExecBatch implements the API.
 func (s *Scheduler) ExecBatch(req *apiv1.ExecBatchRequest, out apiv1.Swarmbox_ExecBatchServer) error {
 	var commands sync.WaitGroup

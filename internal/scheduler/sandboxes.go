@@ -155,10 +155,15 @@ func (s *Scheduler) owner(ctx context.Context, text string) (none rpc.Target, er
 	if err != nil {
 		return none, err
 	}
-	if address := s.view.Owner(id); address != "" {
-		return rpc.Target{Address: address, Cell: id.Cell}, nil
+	if int(id.Cell) < len(s.ledgers) {
+		if address := s.view.Owner(id); address != "" {
+			return rpc.Target{Address: address, Cell: id.Cell}, nil
+		}
 	}
 	status := s.statuses(ctx, []string{text}, readPatience)[0]
+	if err := lossIn(status, text); err != nil {
+		return none, err
+	}
 	if status.Error != nil {
 		return none, status.Error
 	}
@@ -168,6 +173,18 @@ func (s *Scheduler) owner(ctx context.Context, text string) (none rpc.Target, er
 	return rpc.Target{Address: status.Address, Cell: id.Cell}, nil
 }
 
+// lossIn returns the error for a call inside a sandbox that is lost or unknown, or nil. An unknown one may have been
+// forgotten in a repair, and not_found would read as a missing file, command or port.
+func lossIn(status *nodev1.Status, id string) error {
+	switch {
+	case status.Sandbox.GetState() == apiv1.State_lost:
+		return sandbox.Lost("sandbox %s was lost", id)
+	case status.Error.GetCode() == apiv1.Error_not_found:
+		return sandbox.Lost("the cluster does not know sandbox %s: it was lost in a repair, or is another cluster's", id)
+	}
+	return nil
+}
+
 // untilLost returns a context that also ends when a sandbox reads lost. Nothing else would end a call
 // on a worker that is paused or cut off, until its connection gave up, as much as a minute later.
 func (s *Scheduler) untilLost(ctx context.Context, text string) (context.Context, func()) {
@@ -175,8 +192,11 @@ func (s *Scheduler) untilLost(ctx context.Context, text string) (context.Context
 	id, _ := sandbox.ParseID(text) // it has an owner
 	go func() {
 		for ctxtime.Sleep(ctx, lossPoll) {
-			if s.view.Owner(id) == "" && s.statuses(ctx, []string{text}, readPatience)[0].Sandbox.GetState() == apiv1.State_lost {
-				cancel(sandbox.Unavailable("sandbox %s was lost with its worker", text))
+			if s.view.Owner(id) != "" {
+				continue
+			}
+			if err := lossIn(s.statuses(ctx, []string{text}, readPatience)[0], text); err != nil {
+				cancel(err)
 			}
 		}
 	}()
@@ -248,7 +268,7 @@ func (s *Scheduler) SetTimeout(ctx context.Context, req *apiv1.SetTimeoutRequest
 
 func (s *Scheduler) Kill(ctx context.Context, req *apiv1.SandboxRequest) (*apiv1.Sandbox, error) {
 	_, killErr := ask(ctx, s, callTimeout/2, nodev1.WorkerClient.Kill, req)
-	if apiv1.ErrorOf(killErr).GetCode() == apiv1.Error_conflict {
+	if code := apiv1.ErrorOf(killErr).GetCode(); code == apiv1.Error_conflict || code == apiv1.Error_lost {
 		killErr = nil // it has ended already
 	}
 	sb, err := s.Get(ctx, req)

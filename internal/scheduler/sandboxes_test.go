@@ -45,3 +45,25 @@ func TestAReadWaitsOnlyForAVerdictThatIsNear(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, apiv1.State_lost, got.State)
 }
+
+// A fixedLedger has one status for every ID.
+type fixedLedger struct {
+	nodev1.UnimplementedLedgerServer
+	status *nodev1.Status
+}
+
+func (l fixedLedger) Status(context.Context, *nodev1.StatusRequest) (*nodev1.StatusResponse, error) {
+	return &nodev1.StatusResponse{Statuses: []*nodev1.Status{l.status}}, nil
+}
+
+func TestACallInsideTellsALossFromAnEndAndFromAMissingFile(t *testing.T) {
+	for status, want := range map[*nodev1.Status]apiv1.Error_Code{
+		{Sandbox: &apiv1.Sandbox{State: apiv1.State_lost}}:   apiv1.Error_lost,
+		{Error: sandbox.NotFound("no such sandbox")}:         apiv1.Error_lost,
+		{Sandbox: &apiv1.Sandbox{State: apiv1.State_exited}}: apiv1.Error_conflict,
+	} {
+		s := scheduler.New(scheduler.Config{Ledgers: topology.Ledgers{{rpctest.Serve(t, &nodev1.Ledger_ServiceDesc, fixedLedger{status: status})}}})
+		_, err := s.ReadFile(t.Context(), &apiv1.ReadFileRequest{Id: sandbox.ID{Incarnation: 1, Seq: 1}.String(), Path: "answer"})
+		require.Equal(t, want, apiv1.ErrorOf(err).GetCode(), status)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -62,11 +63,25 @@ func (w *worker) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) (*a
 	if err := sandbox.CheckFile(req.File); err != nil {
 		return nil, err
 	}
-	b, err := w.started(ctx, req.Id)
+	// A write that has begun is finished. Stopping it would leave half a file, and a writer that may not have died yet.
+	_, err := w.changeOnce(ctx, req.Id, req.Call, func(p runtime.Process) error { return p.WriteFile(context.WithoutCancel(ctx), req) })
+	return &apiv1.Empty{}, err
+}
+
+// changeOnce changes a live sandbox, unless that call has been done or abandoned.
+func (w *worker) changeOnce(ctx context.Context, id string, call *apiv1.CallID, change func(runtime.Process) error) (*box, error) {
+	b, err := w.started(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	return &apiv1.Empty{}, b.process.WriteFile(ctx, req)
+	if call == nil {
+		return b, change(b.process)
+	}
+	table, err := w.table(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return b, table.Once(ctx, call, func() error { return change(b.process) })
 }
 
 func (w *worker) Inspect(ctx context.Context, req *apiv1.SandboxRequest) (*apiv1.Details, error) {
@@ -90,11 +105,8 @@ func (w *worker) SetTimeout(ctx context.Context, req *apiv1.SetTimeoutRequest) (
 	if err := sandbox.CheckSetTimeout(req); err != nil {
 		return nil, err
 	}
-	b, err := w.started(ctx, req.Id)
+	b, err := w.changeOnce(ctx, req.Id, req.Call, func(p runtime.Process) error { return p.SetTimeout(sandbox.Seconds(req.TimeoutS)) })
 	if err != nil {
-		return nil, err
-	}
-	if err := b.process.SetTimeout(sandbox.Seconds(req.TimeoutS)); err != nil {
 		return nil, err
 	}
 	return w.details(b), nil

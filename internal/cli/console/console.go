@@ -24,6 +24,25 @@ type Console struct {
 	JSON     bool
 }
 
+// A CheckedWriter keeps its first error, and writes nothing after it. So what was written has no gap.
+type CheckedWriter struct {
+	To io.Writer
+	// OnError is called once.
+	OnError func()
+	Err     error
+}
+
+func (w *CheckedWriter) Write(p []byte) (n int, _ error) {
+	if w.Err != nil || len(p) == 0 {
+		return 0, w.Err
+	}
+	n, w.Err = w.To.Write(p)
+	if w.Err != nil {
+		w.OnError()
+	}
+	return n, w.Err
+}
+
 var jsonFormat = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}
 
 func (c Console) json(m proto.Message) {

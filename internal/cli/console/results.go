@@ -1,6 +1,7 @@
 package console
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -8,14 +9,19 @@ import (
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// Result passes on a program's output as it was written, and notes an unusual end.
-func (c Console) Result(result *apiv1.Result) {
+// Result passes on a program's output as it was written, and notes an unusual end. It fails if a program that succeeded
+// is shown without some of its output, since that would pass for the whole. JSON has fields that say so.
+func (c Console) Result(result *apiv1.Result) error {
 	if c.JSON {
 		c.json(result)
-		return
+		return nil
 	}
-	_, _ = c.Out.Write(result.Stdout)
-	_, _ = c.Err.Write(result.Stderr)
+	_, _ = c.Out.Write(result.Stdout) // a CheckedWriter keeps the error
+	if len(result.Stderr) > 0 {
+		if _, err := c.Err.Write(result.Stderr); err != nil {
+			return fmt.Errorf("writing the program's stderr: %w", err)
+		}
+	}
 	if result.Truncated {
 		c.Note("the output was cut short; raise --max-result-bytes to keep more")
 	}
@@ -23,6 +29,10 @@ func (c Console) Result(result *apiv1.Result) {
 		c.Note("the output file %q could not be read: %s", file.Path, file.Error)
 	}
 	c.Reason(result.Reason)
+	if result.ExitCode == 0 && (result.Truncated || len(result.UnreadFiles) > 0) {
+		return errors.New("the program exited with 0, but some of its output is missing")
+	}
+	return nil
 }
 
 // Reason notes why a program ended, unless it did so by itself.

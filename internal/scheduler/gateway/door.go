@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
 
@@ -71,6 +72,10 @@ func (d door) admit(next http.Handler) http.Handler {
 			// An unauthenticated connection is soon closed anyway. Close it now, and not in the middle of its next
 			// request.
 			w.Header().Set("Connection", "close")
+		}
+		if errors.Is(err, budget.ErrShort) {
+			refuse(w, r, err)
+			return
 		}
 		if err != nil {
 			writeError(w, err)

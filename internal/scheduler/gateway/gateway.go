@@ -81,7 +81,7 @@ func newHandler(config Config, door door) (http.Handler, error) {
 	small.Handle("GET /metrics", metrics.Handler(credentials.Scheduler, fleetCollector{config.API}))
 	routes := http.NewServeMux()
 	routes.Handle("/", door.bounded(limit{}, small))
-	routes.Handle("POST /run_code", door.bounded(runCodeLimit, runcode.Handler(config.API)))
+	routes.Handle("POST "+runCodePath, door.bounded(runCodeLimit, runcode.Handler(config.API)))
 	if config.DialPort != nil {
 		door.servePorts(routes, config.DialPort)
 	}

@@ -5,13 +5,17 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"slices"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/memory/budget"
 	"github.com/swarmbox/swarmbox/internal/memory/decodecost"
 	"github.com/swarmbox/swarmbox/internal/rpc/port"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/scheduler/gateway/e2b"
+	"github.com/swarmbox/swarmbox/internal/scheduler/gateway/runcode"
 )
 
 const (
@@ -20,15 +24,26 @@ const (
 	writePieceBytes = 64 << 10
 	// firstChunkBytes is the room that a body of unknown length starts with.
 	firstChunkBytes = 1 << 10
+
+	runCodePath = "/run_code"
+	// These are for a patient call. With one more wait in Hold.Take, they fit the shortest time that verl allows.
+	patientWait, patientPause, discardTimeout = 4 * time.Second, 50 * time.Millisecond, 2 * time.Second
 )
 
 // bounded gives a request its hold, and reads and weighs its body before next sees it.
 func (d door) bounded(l limit, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		conn := port.OfRequest(r)
+		if l.patient {
+			r = runcode.WithArrival(r)
+		}
 		hold := l.open(d.calls, conn)
+		for hold == nil && l.waitsAgain(r) {
+			hold = l.open(d.calls, conn)
+		}
 		if hold == nil {
-			writeError(w, budget.ErrShort)
+			l.discardBody(w, r)
+			refuse(w, r, budget.ErrShort)
 			return
 		}
 		defer hold.Close()
@@ -38,6 +53,31 @@ func (d door) bounded(l limit, next http.Handler) http.Handler {
 	})
 }
 
+// refuse answers a request that did not reach its handler, in the way that its caller understands.
+func refuse(w http.ResponseWriter, r *http.Request, err error) {
+	switch {
+	case r.URL.Path == runCodePath:
+		runcode.WriteError(w, err)
+	case e2b.IsConnect(r):
+		e2b.WriteConnectError(w, r, err)
+	default:
+		writeError(w, err)
+	}
+}
+
+// waitsAgain pauses, and reports whether a call that found no room is to look again.
+func (l limit) waitsAgain(r *http.Request) bool {
+	return l.patient && time.Since(runcode.Arrival(r)) < patientWait && ctxtime.Sleep(r.Context(), patientPause)
+}
+
+// discardBody lets a patient caller finish sending, or it would never read the answer.
+func (l limit) discardBody(w http.ResponseWriter, r *http.Request) {
+	if l.patient && r.ContentLength != 0 {
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(discardTimeout))
+		_, _ = io.Copy(io.Discard, r.Body) // the answer is the same either way
+	}
+}
+
 func serveBounded(w http.ResponseWriter, r *http.Request, l limit, hold *budget.Hold, next http.Handler) {
 	r = r.WithContext(budget.With(r.Context(), hold))
 	out := &boundedWriter{ResponseWriter: w, hold: hold, keptBytes: callBytes, streams: l.streams}
@@ -45,8 +85,11 @@ func serveBounded(w http.ResponseWriter, r *http.Request, l limit, hold *budget.
 		// The server clears this deadline at the end of the body, so a long call outlives it.
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
 		if err := out.takeBody(r, l); err != nil {
+			hold.Set(callBytes)
+			hold.AwaitPeer()
+			l.discardBody(w, r)
 			w.Header().Set("Connection", "close") // rather than wait for the rest
-			writeError(w, err)
+			refuse(w, r, err)
 			return
 		}
 	}
@@ -72,7 +115,17 @@ func (w *boundedWriter) takeBody(r *http.Request, l limit) error {
 		return err
 	}
 	r.Body, w.keptBytes, w.behindBytes = readyBody{bytes.NewBuffer(data)}, callBytes+drawn+price.decodedBytes, price.behindBytes
-	return w.hold.Take(r.Context(), price.decodedBytes)
+	return l.take(r, w.hold, price.decodedBytes)
+}
+
+// take draws on a hold. Hold.Take waits a little for room, and a patient call waits on.
+func (l limit) take(r *http.Request, hold *budget.Hold, amount int64) error {
+	for {
+		err := hold.Take(r.Context(), amount)
+		if !errors.Is(err, budget.ErrShort) || !l.waitsAgain(r) {
+			return err
+		}
+	}
 }
 
 // A readyBody lets a decoder have its bytes without copying them.
@@ -91,7 +144,7 @@ func readBody(r *http.Request, l limit, hold *budget.Hold) (data []byte, cost in
 			room = min(room, l.maxBytes()+1)
 			more := beyondIncluded(requestCopies*room) - cost
 			hold.Busy()
-			if err := hold.Take(r.Context(), more); err != nil {
+			if err := l.take(r, hold, more); err != nil {
 				return nil, 0, err
 			}
 			hold.AwaitPeer()
@@ -106,6 +159,9 @@ func readBody(r *http.Request, l limit, hold *budget.Hold) (data []byte, cost in
 		}
 	}
 	hold.Busy()
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil, 0, sandbox.Unavailable("the body did not arrive in %v", bodyTimeout)
+	}
 	if !errors.Is(err, io.EOF) {
 		return nil, 0, sandbox.BadRequest("reading the body: %v", err)
 	}

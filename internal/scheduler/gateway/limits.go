@@ -76,6 +76,9 @@ type limit struct {
 	streams bool
 	// execs is how many commands it runs, or perListed.
 	execs int64
+	// A patient call's caller retries little, and takes a broken connection for the program's failure. So the call waits
+	// up to patientWait for room, and its body is read to the end even if it is refused.
+	patient bool
 	// count is for a body over HTTP that is not plain JSON.
 	count func(body []byte) (decodecost.Count, error)
 }
@@ -92,13 +95,14 @@ var limits = map[string]limit{
 	"ExecBatch":      {bytes: maxBodyBytes, listed: sandbox.MaxExecBatch, long: true, execs: perListed},
 	"AttachExec":     {route: "GET /v1/sandboxes/{id}/exec", long: true, execs: 1},
 	"WriteStdin":     {route: "POST /v1/sandboxes/{id}/exec/stdin", bytes: 2 * sandbox.MaxStdinWriteBytes, long: true},
+	"AbandonCall":    {route: "POST /v1/sandboxes/{id}/abandon", long: true},
 	"WriteFile":      {route: "PUT /v1/sandboxes/{id}/file", bytes: maxBodyBytes},
 	"PrepareImage":   {route: "POST /v1/images:prepare", long: true},
 	"ReadFeed":       {route: "GET /v1/runs/{run}/results", long: true},
 	"ReadFeedStream": {long: true},
 }
 
-var runCodeLimit = limit{bytes: specBodyBytes, long: true, streams: true}
+var runCodeLimit = limit{bytes: specBodyBytes, long: true, streams: true, patient: true}
 
 // Any of E2B's calls may run a command, or wait for an image.
 var e2bLimits = map[e2b.Body]limit{

@@ -37,7 +37,9 @@ type output struct {
 	active  bool
 	readers int
 	killed  bool
-	changed signal
+	// dropUnread lets the command go on while it has no reader.
+	dropUnread bool
+	changed    signal
 }
 
 // An outputLog bounds the output of a sandbox's commands together.
@@ -157,22 +159,25 @@ func (t *Table) record(key digest, e *exec, command runtime.Command) {
 	t.log.settle(e)
 }
 
-// keep waits for room, unless the command has been killed: then there is usually little more to come.
-// If it does fill the log, its output may be dropped unsent.
+// droppable reports whether the command goes on when the log is full, at the cost of output that was never sent.
+// One that has been killed usually has little more to print.
+func (o *output) droppable() bool { return o.killed || o.dropUnread && o.readers == 0 }
+
+// keep waits for room, unless the output is droppable.
 func (t *Table) keep(o *output, data []byte, isStderr bool) {
 	if len(data) == 0 {
 		return
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for t.log.mustWait(o) && !o.killed {
+	for t.log.mustWait(o) && !o.droppable() {
 		room := t.log.room.wait()
 		t.mu.Unlock()
 		<-room
 		t.mu.Lock()
 	}
 	t.log.append(o, data, isStderr)
-	if o.killed && t.log.keptBytes > t.log.limitBytes {
+	if o.droppable() && t.log.keptBytes > t.log.limitBytes {
 		t.log.markSent(o, len(o.chunks))
 		t.log.trim()
 	}
@@ -224,6 +229,9 @@ func (t *Table) leave(e *exec) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	e.output.readers--
+	if e.output.droppable() {
+		t.log.room.raise()
+	}
 	t.log.settle(e)
 }
 

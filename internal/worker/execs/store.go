@@ -41,7 +41,7 @@ func NewStore() *Store { return &Store{stdin: semaphore.NewWeighted(maxStdinByte
 // NewTable returns the table for a live sandbox.
 func (s *Store) NewTable(start Starter, memoryMiB uint32) *Table {
 	limit := max(int(memoryMiB)<<20/keptFraction, minKeptBytes)
-	return &Table{store: s, start: start, byKey: map[digest]*exec{}, log: outputLog{limitBytes: limit}}
+	return &Table{store: s, start: start, byKey: map[digest]*exec{}, sessions: map[digest]*session{}, log: outputLog{limitBytes: limit}}
 }
 
 func (s *Store) holdStdin(bytes int) (release func(), err error) {
@@ -99,5 +99,5 @@ func (t *Table) close() (bytes int) {
 		e.output.killed = true
 	}
 	t.log.room.raise()
-	return t.log.keptBytes + (1+len(t.byKey))*keyBytes
+	return t.log.keptBytes + (1+len(t.byKey)+len(t.sessions))*keyBytes
 }

@@ -2,11 +2,12 @@
 // the call that started it, and any number of calls can read its output from any offset.
 //
 // All of it is in the memory of the sandbox's worker, since a sandbox dies with its worker anyway.
-// table.go starts and controls commands, output.go keeps what they print, and store.go holds the bounds
-// that a worker's sandboxes share.
+// table.go starts and controls commands, output.go keeps what they print, sessions.go keeps calls that change
+// a sandbox from landing twice or late, and store.go holds the bounds that a worker's sandboxes share.
 package execs
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -37,9 +38,10 @@ type Table struct {
 	store *Store
 	start Starter
 
-	mu    sync.Mutex
-	byKey map[digest]*exec
-	log   outputLog
+	mu       sync.Mutex
+	byKey    map[digest]*exec
+	sessions map[digest]*session
+	log      outputLog
 }
 
 type digest [16]byte
@@ -68,29 +70,36 @@ type running struct {
 	command runtime.Command
 	listed  *apiv1.Details_Command
 
-	stdinTurn chan struct{} // holds a token while a call writes, and guards stdinOpen
+	stdinTurn chan struct{} // holds a token while a call writes, and guards what follows
 	stdinOpen bool
+	starter   string // the first that a write has named
 }
 
 // Exec starts the request's command, unless its key has one, and then follows the output.
 func (t *Table) Exec(ctx context.Context, req *apiv1.ExecRequest, emit func(*apiv1.ExecEvent) error) error {
 	key, request := digestOf([]byte(req.Key)), digestOfRequest(req)
-	e, fresh, err := t.claim(key, request, req)
+	var e *exec
+	err := t.attempt(ctx, req.Call, func(c *call) (err error) {
+		c.unfinished = true // each attempt must find the command, and its key already makes it run once
+		var fresh bool
+		e, fresh, err = t.claim(key, request, req)
+		if err == nil && fresh {
+			t.run(key, e, req)
+		}
+		return err
+	})
 	if err != nil {
 		return err
-	}
-	if fresh {
-		t.run(key, e, req)
 	}
 	return t.follow(ctx, e, req.Offset, false, emit)
 }
 
 // digestOfRequest leaves out the fields that may differ in a retry.
 func digestOfRequest(req *apiv1.ExecRequest) digest {
-	id, offset, stdin := req.Id, req.Offset, req.Stdin
-	req.Id, req.Offset, req.Stdin = "", 0, nil
+	id, offset, stdin, call := req.Id, req.Offset, req.Stdin, req.Call
+	req.Id, req.Offset, req.Stdin, req.Call = "", 0, nil, nil
 	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(req) // its text has been checked
-	req.Id, req.Offset, req.Stdin = id, offset, stdin
+	req.Id, req.Offset, req.Stdin, req.Call = id, offset, stdin, call
 	input := digestOf(stdin) // which may be too large to copy
 	return digestOf(append(encoded, input[:]...))
 }
@@ -108,7 +117,7 @@ func (t *Table) claim(key, request digest, req *apiv1.ExecRequest) (e *exec, fre
 	case req.Offset > 0:
 		return nil, false, errNoSuchKey(req.Key)
 	}
-	e = &exec{request: request, running: &running{
+	e = &exec{request: request, output: output{dropUnread: req.DropUnread}, running: &running{
 		started: make(chan struct{}), listed: listed(req),
 		stdinTurn: make(chan struct{}, 1), stdinOpen: req.OpenStdin || req.Terminal != nil,
 	}}
@@ -215,39 +224,57 @@ func (t *Table) WriteStdin(ctx context.Context, req *apiv1.WriteStdinRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	var unwritten int
+	err = t.attempt(ctx, req.Call, func(c *call) error {
+		if c.stdinBytes > len(req.Data) {
+			return sandbox.BadRequest("the call was first sent with other data")
+		}
+		left, err := e.writeStdin(ctx, r, req, req.Data[c.stdinBytes:])
+		unwritten, c.stdinBytes, c.unfinished = left, len(req.Data)-left, left > 0
+		return err
+	})
+	return &apiv1.WriteStdinResponse{Offset: e.stdinOffset.Load(), Unwritten: uint32(unwritten)}, err
+}
+
+// writeStdin returns how many bytes at the end of data are yet to be written. If the command has ended, r is nil.
+func (e *exec) writeStdin(ctx context.Context, r *running, req *apiv1.WriteStdinRequest, data []byte) (unwritten int, err error) {
 	if r != nil {
 		select {
 		case r.stdinTurn <- struct{}{}:
 			defer func() { <-r.stdinTurn }()
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return len(data), ctx.Err()
 		}
 	}
 
-	data, offset := req.Data, e.stdinOffset.Load()
+	offset := e.stdinOffset.Load()
 	if req.Offset != nil && *req.Offset > offset {
-		return nil, sandbox.BadRequest("offset %d is beyond the %d bytes that have been written", *req.Offset, offset)
+		return len(data), sandbox.BadRequest("offset %d is beyond the %d bytes that have been written", *req.Offset, offset)
 	} else if req.Offset != nil {
 		data = data[min(offset-*req.Offset, uint64(len(data))):]
 	}
 	switch isOpen := r != nil && r.stdinOpen; {
 	case !isOpen && len(data) > 0:
-		return nil, sandbox.Conflict("the command has ended, or its stdin is closed")
+		return len(data), sandbox.Conflict("the command has ended, or its stdin is closed")
 	case !isOpen:
-		return &apiv1.WriteStdinResponse{Offset: offset}, nil // it may be a retry of what ended the command
+		return 0, nil // it may be a retry of what ended the command
 	case req.Close && r.listed.Terminal:
-		return nil, sandbox.BadRequest("a terminal's input cannot be closed: write Ctrl-D (0x04) to it")
+		return len(data), sandbox.BadRequest("a terminal's input cannot be closed: write Ctrl-D (0x04) to it")
+	case req.Starter != "" && r.starter != "" && req.Starter != r.starter:
+		return len(data), sandbox.BadRequest("the command has had input from an earlier start with its key: " +
+			"to add more, use `swarmbox attach -i`, or a client's command(key)")
 	}
+	r.starter = cmp.Or(r.starter, req.Starter)
 
 	ctx, cancel := context.WithTimeout(ctx, sandbox.StdinWait)
 	defer cancel()
 	written, err := r.command.WriteStdin(ctx, data, req.Close)
 	r.stdinOpen = err != nil || !req.Close
-	offset = e.stdinOffset.Add(uint64(written))
+	e.stdinOffset.Add(uint64(written))
 	if errors.Is(err, context.DeadlineExceeded) && written < len(data) {
 		err = nil
 	}
-	return &apiv1.WriteStdinResponse{Offset: offset, Unwritten: uint32(len(data) - written)}, err
+	return len(data) - written, err
 }
 
 // Signal signals a key's command. A kill that overtakes its command keeps that from starting.

@@ -1660,7 +1660,7 @@ type ExecRequest struct {
 	// Default: until the sandbox ends.
 	TimeoutS float64 `protobuf:"fixed64,6,opt,name=timeout_s,json=timeoutS,proto3" json:"timeout_s,omitempty"`
 	// Names the command within its sandbox, for as long as that lives. The same key gives the same
-	// execution. With a request that differs in anything but offset, it gives conflict.
+	// execution. With a request that differs in anything but offset and call, it gives conflict.
 	Key string `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
 	// How much of the output to skip: see ExecEvent. It needs a key.
 	Offset uint64 `protobuf:"varint,8,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -1668,6 +1668,10 @@ type ExecRequest struct {
 	OpenStdin bool `protobuf:"varint,9,opt,name=open_stdin,json=openStdin,proto3" json:"open_stdin,omitempty"`
 	// Gives the command a terminal, whose output all comes as stdout. Its input stays open. It needs a key.
 	Terminal *Terminal `protobuf:"bytes,10,opt,name=terminal,proto3" json:"terminal,omitempty"`
+	// While no call follows the command, its output may be dropped unread, and the command does not wait.
+	DropUnread bool `protobuf:"varint,12,opt,name=drop_unread,json=dropUnread,proto3" json:"drop_unread,omitempty"`
+	// For a caller that may give up on starting a key, and yet not want to kill it. It needs a key, and a retry may carry another.
+	Call *CallID `protobuf:"bytes,13,opt,name=call,proto3" json:"call,omitempty"`
 	// In a sandbox with an image, whom to act as: see CreateRequest. Default: the sandbox's user.
 	User          string `protobuf:"bytes,30,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1770,6 +1774,20 @@ func (x *ExecRequest) GetOpenStdin() bool {
 func (x *ExecRequest) GetTerminal() *Terminal {
 	if x != nil {
 		return x.Terminal
+	}
+	return nil
+}
+
+func (x *ExecRequest) GetDropUnread() bool {
+	if x != nil {
+		return x.DropUnread
+	}
+	return false
+}
+
+func (x *ExecRequest) GetCall() *CallID {
+	if x != nil {
+		return x.Call
 	}
 	return nil
 }
@@ -1984,24 +2002,140 @@ func (x *AttachExecRequest) GetFromEnd() bool {
 	return false
 }
 
+// A CallID makes a call that changes a live sandbox safe to send again, and safe to give up on.
+//
+// A session is a name of the client's own, for calls that it makes one at a time, with rising numbers. A call is
+// done once, however often it arrives. It is refused with conflict once its sandbox has seen a higher number in
+// its session, or an AbandonCall for it. So after a call whose outcome is unknown, send it again until it is
+// answered, or abandon it, before any other call on that sandbox. A sandbox takes 100,000 sessions in its life.
+type CallID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallID) Reset() {
+	*x = CallID{}
+	mi := &file_api_v1_api_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallID) ProtoMessage() {}
+
+func (x *CallID) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallID.ProtoReflect.Descriptor instead.
+func (*CallID) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *CallID) GetSession() string {
+	if x != nil {
+		return x.Session
+	}
+	return ""
+}
+
+func (x *CallID) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+type AbandonCallRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Call          *CallID                `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonCallRequest) Reset() {
+	*x = AbandonCallRequest{}
+	mi := &file_api_v1_api_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonCallRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonCallRequest) ProtoMessage() {}
+
+func (x *AbandonCallRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonCallRequest.ProtoReflect.Descriptor instead.
+func (*AbandonCallRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *AbandonCallRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *AbandonCallRequest) GetCall() *CallID {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
 type WriteStdinRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Key   string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// At most 1 MiB.
 	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	// How many bytes WriteStdin has written before these. It makes a retry safe, since bytes that have
-	// been written are skipped. Without it the data is appended, and a retry may append it twice.
+	// How many bytes WriteStdin has written before these. Bytes that have been written are skipped, so it is
+	// only for a command that has one writer, who never gives up on a call. Others use call in its place.
 	Offset *uint64 `protobuf:"varint,4,opt,name=offset,proto3,oneof" json:"offset,omitempty"`
 	// Ends the input after the data. A terminal's input does not end: write Ctrl-D (0x04) to it instead.
-	Close         bool `protobuf:"varint,5,opt,name=close,proto3" json:"close,omitempty"`
+	Close bool `protobuf:"varint,5,opt,name=close,proto3" json:"close,omitempty"`
+	// The data is appended once. Send the same request again until unwritten is 0. With neither this nor
+	// offset, a retry may append the data twice.
+	Call *CallID `protobuf:"bytes,6,opt,name=call,proto3" json:"call,omitempty"`
+	// A random name for a client that has started the command, or found it by sending its key again. The first that
+	// writes has the input, and others get bad_request, since they would repeat it. A write with no name is let in.
+	Starter       string `protobuf:"bytes,7,opt,name=starter,proto3" json:"starter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteStdinRequest) Reset() {
 	*x = WriteStdinRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[22]
+	mi := &file_api_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2147,7 @@ func (x *WriteStdinRequest) String() string {
 func (*WriteStdinRequest) ProtoMessage() {}
 
 func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[22]
+	mi := &file_api_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2160,7 @@ func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinRequest.ProtoReflect.Descriptor instead.
 func (*WriteStdinRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WriteStdinRequest) GetId() string {
@@ -2064,6 +2198,20 @@ func (x *WriteStdinRequest) GetClose() bool {
 	return false
 }
 
+func (x *WriteStdinRequest) GetCall() *CallID {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
+func (x *WriteStdinRequest) GetStarter() string {
+	if x != nil {
+		return x.Starter
+	}
+	return ""
+}
+
 type WriteStdinResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many bytes WriteStdin has written in all.
@@ -2076,7 +2224,7 @@ type WriteStdinResponse struct {
 
 func (x *WriteStdinResponse) Reset() {
 	*x = WriteStdinResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[23]
+	mi := &file_api_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2236,7 @@ func (x *WriteStdinResponse) String() string {
 func (*WriteStdinResponse) ProtoMessage() {}
 
 func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[23]
+	mi := &file_api_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2249,7 @@ func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinResponse.ProtoReflect.Descriptor instead.
 func (*WriteStdinResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WriteStdinResponse) GetOffset() uint64 {
@@ -2122,16 +2270,18 @@ type SignalExecRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Key   string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	// Linux's number for it, such as 2 for SIGINT. A retry may deliver it twice. 9 also kills every descendant,
-	// and gives the reason killed; if the key is not known yet, its command will never start.
-	Signal        int32 `protobuf:"varint,3,opt,name=signal,proto3" json:"signal,omitempty"`
+	// Linux's number for it, such as 2 for SIGINT. 9 also kills every descendant, and gives the
+	// reason killed; if the key is not known yet, its command will never start.
+	Signal int32 `protobuf:"varint,3,opt,name=signal,proto3" json:"signal,omitempty"`
+	// Without it, a retry may deliver the signal twice.
+	Call          *CallID `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SignalExecRequest) Reset() {
 	*x = SignalExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[24]
+	mi := &file_api_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2293,7 @@ func (x *SignalExecRequest) String() string {
 func (*SignalExecRequest) ProtoMessage() {}
 
 func (x *SignalExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[24]
+	mi := &file_api_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2306,7 @@ func (x *SignalExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalExecRequest.ProtoReflect.Descriptor instead.
 func (*SignalExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SignalExecRequest) GetId() string {
@@ -2180,18 +2330,26 @@ func (x *SignalExecRequest) GetSignal() int32 {
 	return 0
 }
 
+func (x *SignalExecRequest) GetCall() *CallID {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
 type ResizeTerminalRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Terminal      *Terminal              `protobuf:"bytes,3,opt,name=terminal,proto3" json:"terminal,omitempty"`
+	Call          *CallID                `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResizeTerminalRequest) Reset() {
 	*x = ResizeTerminalRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[25]
+	mi := &file_api_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2361,7 @@ func (x *ResizeTerminalRequest) String() string {
 func (*ResizeTerminalRequest) ProtoMessage() {}
 
 func (x *ResizeTerminalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[25]
+	mi := &file_api_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2374,7 @@ func (x *ResizeTerminalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeTerminalRequest.ProtoReflect.Descriptor instead.
 func (*ResizeTerminalRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ResizeTerminalRequest) GetId() string {
@@ -2240,18 +2398,26 @@ func (x *ResizeTerminalRequest) GetTerminal() *Terminal {
 	return nil
 }
 
+func (x *ResizeTerminalRequest) GetCall() *CallID {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
 type SetTimeoutRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// From now. More than 0, and at most 7 days.
 	TimeoutS      float64 `protobuf:"fixed64,2,opt,name=timeout_s,json=timeoutS,proto3" json:"timeout_s,omitempty"`
+	Call          *CallID `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetTimeoutRequest) Reset() {
 	*x = SetTimeoutRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[26]
+	mi := &file_api_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2429,7 @@ func (x *SetTimeoutRequest) String() string {
 func (*SetTimeoutRequest) ProtoMessage() {}
 
 func (x *SetTimeoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[26]
+	mi := &file_api_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2442,7 @@ func (x *SetTimeoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimeoutRequest.ProtoReflect.Descriptor instead.
 func (*SetTimeoutRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetTimeoutRequest) GetId() string {
@@ -2291,6 +2457,13 @@ func (x *SetTimeoutRequest) GetTimeoutS() float64 {
 		return x.TimeoutS
 	}
 	return 0
+}
+
+func (x *SetTimeoutRequest) GetCall() *CallID {
+	if x != nil {
+		return x.Call
+	}
+	return nil
 }
 
 // Details are what only a live sandbox's worker knows.
@@ -2309,7 +2482,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_api_v1_api_proto_msgTypes[27]
+	mi := &file_api_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2494,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[27]
+	mi := &file_api_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2507,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Details) GetStartedUs() int64 {
@@ -2381,7 +2554,7 @@ type ExecBatchRequest struct {
 
 func (x *ExecBatchRequest) Reset() {
 	*x = ExecBatchRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[28]
+	mi := &file_api_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2566,7 @@ func (x *ExecBatchRequest) String() string {
 func (*ExecBatchRequest) ProtoMessage() {}
 
 func (x *ExecBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[28]
+	mi := &file_api_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2579,7 @@ func (x *ExecBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchRequest.ProtoReflect.Descriptor instead.
 func (*ExecBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExecBatchRequest) GetRequests() []*ExecRequest {
@@ -2425,7 +2598,7 @@ type ExecBatchEvents struct {
 
 func (x *ExecBatchEvents) Reset() {
 	*x = ExecBatchEvents{}
-	mi := &file_api_v1_api_proto_msgTypes[29]
+	mi := &file_api_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2610,7 @@ func (x *ExecBatchEvents) String() string {
 func (*ExecBatchEvents) ProtoMessage() {}
 
 func (x *ExecBatchEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[29]
+	mi := &file_api_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2623,7 @@ func (x *ExecBatchEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchEvents.ProtoReflect.Descriptor instead.
 func (*ExecBatchEvents) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExecBatchEvents) GetEvents() []*ExecBatchEvents_Item {
@@ -2472,7 +2645,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[30]
+	mi := &file_api_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2657,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[30]
+	mi := &file_api_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2670,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReadFileRequest) GetId() string {
@@ -2525,6 +2698,7 @@ type WriteFileRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	File  *File                  `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	Call  *CallID                `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
 	// As in ExecRequest.
 	User          string `protobuf:"bytes,30,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2533,7 +2707,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[31]
+	mi := &file_api_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2719,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[31]
+	mi := &file_api_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2732,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WriteFileRequest) GetId() string {
@@ -2571,6 +2745,13 @@ func (x *WriteFileRequest) GetId() string {
 func (x *WriteFileRequest) GetFile() *File {
 	if x != nil {
 		return x.File
+	}
+	return nil
+}
+
+func (x *WriteFileRequest) GetCall() *CallID {
+	if x != nil {
+		return x.Call
 	}
 	return nil
 }
@@ -2595,7 +2776,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_api_v1_api_proto_msgTypes[32]
+	mi := &file_api_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2788,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[32]
+	mi := &file_api_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2801,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Counts) GetRunning() uint64 {
@@ -2664,7 +2845,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[33]
+	mi := &file_api_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2857,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[33]
+	mi := &file_api_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2870,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListRunsRequest) GetRun() string {
@@ -2723,7 +2904,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_api_v1_api_proto_msgTypes[34]
+	mi := &file_api_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2916,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[34]
+	mi := &file_api_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2929,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Run) GetName() string {
@@ -2778,7 +2959,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[35]
+	mi := &file_api_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2790,7 +2971,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[35]
+	mi := &file_api_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2803,7 +2984,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -2841,7 +3022,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[36]
+	mi := &file_api_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +3034,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[36]
+	mi := &file_api_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +3047,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListRequest) GetRun() string {
@@ -2910,7 +3091,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[37]
+	mi := &file_api_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +3103,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[37]
+	mi := &file_api_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3116,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListResponse) GetSandboxes() []*Sandbox {
@@ -2971,7 +3152,7 @@ type KillRunRequest struct {
 
 func (x *KillRunRequest) Reset() {
 	*x = KillRunRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3164,7 @@ func (x *KillRunRequest) String() string {
 func (*KillRunRequest) ProtoMessage() {}
 
 func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3177,7 @@ func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillRunRequest.ProtoReflect.Descriptor instead.
 func (*KillRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *KillRunRequest) GetRun() string {
@@ -3032,7 +3213,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[39]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3225,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[39]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3238,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReadFeedRequest) GetRun() string {
@@ -3120,7 +3301,7 @@ type ReadFeedResponse struct {
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[40]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3132,7 +3313,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[40]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3145,7 +3326,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReadFeedResponse) GetResults() []*Result {
@@ -3194,7 +3375,7 @@ type Resources struct {
 
 func (x *Resources) Reset() {
 	*x = Resources{}
-	mi := &file_api_v1_api_proto_msgTypes[41]
+	mi := &file_api_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3206,7 +3387,7 @@ func (x *Resources) String() string {
 func (*Resources) ProtoMessage() {}
 
 func (x *Resources) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[41]
+	mi := &file_api_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3219,7 +3400,7 @@ func (x *Resources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resources.ProtoReflect.Descriptor instead.
 func (*Resources) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Resources) GetSlots() int64 {
@@ -3253,7 +3434,7 @@ type GetFleetRequest struct {
 
 func (x *GetFleetRequest) Reset() {
 	*x = GetFleetRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[42]
+	mi := &file_api_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3265,7 +3446,7 @@ func (x *GetFleetRequest) String() string {
 func (*GetFleetRequest) ProtoMessage() {}
 
 func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[42]
+	mi := &file_api_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3278,7 +3459,7 @@ func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFleetRequest.ProtoReflect.Descriptor instead.
 func (*GetFleetRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetFleetRequest) GetCellsOnly() bool {
@@ -3298,7 +3479,7 @@ type Fleet struct {
 
 func (x *Fleet) Reset() {
 	*x = Fleet{}
-	mi := &file_api_v1_api_proto_msgTypes[43]
+	mi := &file_api_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3491,7 @@ func (x *Fleet) String() string {
 func (*Fleet) ProtoMessage() {}
 
 func (x *Fleet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[43]
+	mi := &file_api_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3504,7 @@ func (x *Fleet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet.ProtoReflect.Descriptor instead.
 func (*Fleet) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Fleet) GetCells() []*Fleet_Cell {
@@ -3349,7 +3530,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[44]
+	mi := &file_api_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3542,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[44]
+	mi := &file_api_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3555,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DrainRequest) GetWorker() string {
@@ -3393,7 +3574,7 @@ type AcceptKeyLossRequest struct {
 
 func (x *AcceptKeyLossRequest) Reset() {
 	*x = AcceptKeyLossRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[45]
+	mi := &file_api_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3405,7 +3586,7 @@ func (x *AcceptKeyLossRequest) String() string {
 func (*AcceptKeyLossRequest) ProtoMessage() {}
 
 func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[45]
+	mi := &file_api_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3418,7 +3599,7 @@ func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptKeyLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptKeyLossRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AcceptKeyLossRequest) GetCell() uint32 {
@@ -3438,7 +3619,7 @@ type ExecEvent_Exit struct {
 
 func (x *ExecEvent_Exit) Reset() {
 	*x = ExecEvent_Exit{}
-	mi := &file_api_v1_api_proto_msgTypes[52]
+	mi := &file_api_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3450,7 +3631,7 @@ func (x *ExecEvent_Exit) String() string {
 func (*ExecEvent_Exit) ProtoMessage() {}
 
 func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[52]
+	mi := &file_api_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3492,7 +3673,7 @@ type ExecEvent_Attached struct {
 
 func (x *ExecEvent_Attached) Reset() {
 	*x = ExecEvent_Attached{}
-	mi := &file_api_v1_api_proto_msgTypes[53]
+	mi := &file_api_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3504,7 +3685,7 @@ func (x *ExecEvent_Attached) String() string {
 func (*ExecEvent_Attached) ProtoMessage() {}
 
 func (x *ExecEvent_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[53]
+	mi := &file_api_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3549,7 +3730,7 @@ type Details_Command struct {
 
 func (x *Details_Command) Reset() {
 	*x = Details_Command{}
-	mi := &file_api_v1_api_proto_msgTypes[54]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3561,7 +3742,7 @@ func (x *Details_Command) String() string {
 func (*Details_Command) ProtoMessage() {}
 
 func (x *Details_Command) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[54]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3574,7 +3755,7 @@ func (x *Details_Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details_Command.ProtoReflect.Descriptor instead.
 func (*Details_Command) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{27, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *Details_Command) GetKey() string {
@@ -3624,7 +3805,7 @@ type ExecBatchEvents_Item struct {
 
 func (x *ExecBatchEvents_Item) Reset() {
 	*x = ExecBatchEvents_Item{}
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3636,7 +3817,7 @@ func (x *ExecBatchEvents_Item) String() string {
 func (*ExecBatchEvents_Item) ProtoMessage() {}
 
 func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3649,7 +3830,7 @@ func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchEvents_Item.ProtoReflect.Descriptor instead.
 func (*ExecBatchEvents_Item) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{29, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *ExecBatchEvents_Item) GetIndex() uint32 {
@@ -3692,7 +3873,7 @@ type Fleet_Worker struct {
 
 func (x *Fleet_Worker) Reset() {
 	*x = Fleet_Worker{}
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3704,7 +3885,7 @@ func (x *Fleet_Worker) String() string {
 func (*Fleet_Worker) ProtoMessage() {}
 
 func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3717,7 +3898,7 @@ func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Worker.ProtoReflect.Descriptor instead.
 func (*Fleet_Worker) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{43, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{45, 0}
 }
 
 func (x *Fleet_Worker) GetName() string {
@@ -3810,7 +3991,7 @@ type Fleet_Cell struct {
 
 func (x *Fleet_Cell) Reset() {
 	*x = Fleet_Cell{}
-	mi := &file_api_v1_api_proto_msgTypes[57]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3822,7 +4003,7 @@ func (x *Fleet_Cell) String() string {
 func (*Fleet_Cell) ProtoMessage() {}
 
 func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[57]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3835,7 +4016,7 @@ func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Cell.ProtoReflect.Descriptor instead.
 func (*Fleet_Cell) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{43, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{45, 1}
 }
 
 func (x *Fleet_Cell) GetCell() uint32 {
@@ -4094,7 +4275,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"UnreadFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"\xf9\x02\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"\xc3\x03\n" +
 	"\vExecRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x123\n" +
@@ -4107,7 +4288,10 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"open_stdin\x18\t \x01(\bR\topenStdin\x121\n" +
 	"\bterminal\x18\n" +
-	" \x01(\v2\x15.swarmbox.v1.TerminalR\bterminal\x12\x12\n" +
+	" \x01(\v2\x15.swarmbox.v1.TerminalR\bterminal\x12\x1f\n" +
+	"\vdrop_unread\x18\f \x01(\bR\n" +
+	"dropUnread\x12'\n" +
+	"\x04call\x18\r \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\x12\x12\n" +
 	"\x04user\x18\x1e \x01(\tR\x04user\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -4130,28 +4314,39 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x19\n" +
-	"\bfrom_end\x18\x04 \x01(\bR\afromEnd\"\x87\x01\n" +
+	"\bfrom_end\x18\x04 \x01(\bR\afromEnd\":\n" +
+	"\x06CallID\x12\x18\n" +
+	"\asession\x18\x01 \x01(\tR\asession\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"M\n" +
+	"\x12AbandonCallRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
+	"\x04call\x18\x02 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\xca\x01\n" +
 	"\x11WriteStdinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1b\n" +
 	"\x06offset\x18\x04 \x01(\x04H\x00R\x06offset\x88\x01\x01\x12\x14\n" +
-	"\x05close\x18\x05 \x01(\bR\x05closeB\t\n" +
+	"\x05close\x18\x05 \x01(\bR\x05close\x12'\n" +
+	"\x04call\x18\x06 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\x12\x18\n" +
+	"\astarter\x18\a \x01(\tR\astarterB\t\n" +
 	"\a_offset\"J\n" +
 	"\x12WriteStdinResponse\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1c\n" +
-	"\tunwritten\x18\x02 \x01(\rR\tunwritten\"M\n" +
+	"\tunwritten\x18\x02 \x01(\rR\tunwritten\"v\n" +
 	"\x11SignalExecRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
-	"\x06signal\x18\x03 \x01(\x05R\x06signal\"l\n" +
+	"\x06signal\x18\x03 \x01(\x05R\x06signal\x12'\n" +
+	"\x04call\x18\x04 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\x95\x01\n" +
 	"\x15ResizeTerminalRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x121\n" +
-	"\bterminal\x18\x03 \x01(\v2\x15.swarmbox.v1.TerminalR\bterminal\"@\n" +
+	"\bterminal\x18\x03 \x01(\v2\x15.swarmbox.v1.TerminalR\bterminal\x12'\n" +
+	"\x04call\x18\x04 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"i\n" +
 	"\x11SetTimeoutRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
-	"\ttimeout_s\x18\x02 \x01(\x01R\btimeoutS\"\xb8\x02\n" +
+	"\ttimeout_s\x18\x02 \x01(\x01R\btimeoutS\x12'\n" +
+	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\xb8\x02\n" +
 	"\aDetails\x12\x1d\n" +
 	"\n" +
 	"started_us\x18\x01 \x01(\x03R\tstartedUs\x12\x1f\n" +
@@ -4179,10 +4374,11 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x0fReadFileRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
-	"\x04user\x18\x1e \x01(\tR\x04user\"]\n" +
+	"\x04user\x18\x1e \x01(\tR\x04user\"\x86\x01\n" +
 	"\x10WriteFileRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
-	"\x04file\x18\x02 \x01(\v2\x11.swarmbox.v1.FileR\x04file\x12\x12\n" +
+	"\x04file\x18\x02 \x01(\v2\x11.swarmbox.v1.FileR\x04file\x12'\n" +
+	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\x12\x12\n" +
 	"\x04user\x18\x1e \x01(\tR\x04user\"f\n" +
 	"\x06Counts\x12\x18\n" +
 	"\arunning\x18\x01 \x01(\x04R\arunning\x12\x16\n" +
@@ -4289,7 +4485,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\rout_of_memory\x10\x03\x12\n" +
 	"\n" +
 	"\x06killed\x10\x04\x12\x13\n" +
-	"\x0ffailed_to_start\x10\x052\x8c\x0e\n" +
+	"\x0ffailed_to_start\x10\x052\xd0\x0e\n" +
 	"\bSwarmbox\x12:\n" +
 	"\x06Create\x12\x1a.swarmbox.v1.CreateRequest\x1a\x14.swarmbox.v1.Sandbox\x12D\n" +
 	"\vCreateBatch\x12\x1f.swarmbox.v1.CreateBatchRequest\x1a\x14.swarmbox.v1.Answers\x12K\n" +
@@ -4312,7 +4508,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\tWriteFile\x12\x1d.swarmbox.v1.WriteFileRequest\x1a\x12.swarmbox.v1.Empty\x12<\n" +
 	"\aInspect\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x14.swarmbox.v1.Details\x12B\n" +
 	"\n" +
-	"SetTimeout\x12\x1e.swarmbox.v1.SetTimeoutRequest\x1a\x14.swarmbox.v1.Details\x12G\n" +
+	"SetTimeout\x12\x1e.swarmbox.v1.SetTimeoutRequest\x1a\x14.swarmbox.v1.Details\x12B\n" +
+	"\vAbandonCall\x12\x1f.swarmbox.v1.AbandonCallRequest\x1a\x12.swarmbox.v1.Empty\x12G\n" +
 	"\bListRuns\x12\x1c.swarmbox.v1.ListRunsRequest\x1a\x1d.swarmbox.v1.ListRunsResponse\x12;\n" +
 	"\x04List\x12\x18.swarmbox.v1.ListRequest\x1a\x19.swarmbox.v1.ListResponse\x12:\n" +
 	"\aKillRun\x12\x1b.swarmbox.v1.KillRunRequest\x1a\x12.swarmbox.v1.Empty\x12G\n" +
@@ -4336,7 +4533,7 @@ func file_api_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_api_v1_api_proto_goTypes = []any{
 	(State)(0),                    // 0: swarmbox.v1.State
 	(Reason)(0),                   // 1: swarmbox.v1.Reason
@@ -4363,56 +4560,58 @@ var file_api_v1_api_proto_goTypes = []any{
 	(*Terminal)(nil),              // 22: swarmbox.v1.Terminal
 	(*ExecEvent)(nil),             // 23: swarmbox.v1.ExecEvent
 	(*AttachExecRequest)(nil),     // 24: swarmbox.v1.AttachExecRequest
-	(*WriteStdinRequest)(nil),     // 25: swarmbox.v1.WriteStdinRequest
-	(*WriteStdinResponse)(nil),    // 26: swarmbox.v1.WriteStdinResponse
-	(*SignalExecRequest)(nil),     // 27: swarmbox.v1.SignalExecRequest
-	(*ResizeTerminalRequest)(nil), // 28: swarmbox.v1.ResizeTerminalRequest
-	(*SetTimeoutRequest)(nil),     // 29: swarmbox.v1.SetTimeoutRequest
-	(*Details)(nil),               // 30: swarmbox.v1.Details
-	(*ExecBatchRequest)(nil),      // 31: swarmbox.v1.ExecBatchRequest
-	(*ExecBatchEvents)(nil),       // 32: swarmbox.v1.ExecBatchEvents
-	(*ReadFileRequest)(nil),       // 33: swarmbox.v1.ReadFileRequest
-	(*WriteFileRequest)(nil),      // 34: swarmbox.v1.WriteFileRequest
-	(*Counts)(nil),                // 35: swarmbox.v1.Counts
-	(*ListRunsRequest)(nil),       // 36: swarmbox.v1.ListRunsRequest
-	(*Run)(nil),                   // 37: swarmbox.v1.Run
-	(*ListRunsResponse)(nil),      // 38: swarmbox.v1.ListRunsResponse
-	(*ListRequest)(nil),           // 39: swarmbox.v1.ListRequest
-	(*ListResponse)(nil),          // 40: swarmbox.v1.ListResponse
-	(*KillRunRequest)(nil),        // 41: swarmbox.v1.KillRunRequest
-	(*ReadFeedRequest)(nil),       // 42: swarmbox.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil),      // 43: swarmbox.v1.ReadFeedResponse
-	(*Resources)(nil),             // 44: swarmbox.v1.Resources
-	(*GetFleetRequest)(nil),       // 45: swarmbox.v1.GetFleetRequest
-	(*Fleet)(nil),                 // 46: swarmbox.v1.Fleet
-	(*DrainRequest)(nil),          // 47: swarmbox.v1.DrainRequest
-	(*AcceptKeyLossRequest)(nil),  // 48: swarmbox.v1.AcceptKeyLossRequest
-	nil,                           // 49: swarmbox.v1.CreateRequest.EnvEntry
-	nil,                           // 50: swarmbox.v1.CreateRequest.LabelsEntry
-	nil,                           // 51: swarmbox.v1.ImageConfig.EnvEntry
-	nil,                           // 52: swarmbox.v1.Sandbox.LabelsEntry
-	nil,                           // 53: swarmbox.v1.Result.LabelsEntry
-	nil,                           // 54: swarmbox.v1.ExecRequest.EnvEntry
-	(*ExecEvent_Exit)(nil),        // 55: swarmbox.v1.ExecEvent.Exit
-	(*ExecEvent_Attached)(nil),    // 56: swarmbox.v1.ExecEvent.Attached
-	(*Details_Command)(nil),       // 57: swarmbox.v1.Details.Command
-	(*ExecBatchEvents_Item)(nil),  // 58: swarmbox.v1.ExecBatchEvents.Item
-	(*Fleet_Worker)(nil),          // 59: swarmbox.v1.Fleet.Worker
-	(*Fleet_Cell)(nil),            // 60: swarmbox.v1.Fleet.Cell
+	(*CallID)(nil),                // 25: swarmbox.v1.CallID
+	(*AbandonCallRequest)(nil),    // 26: swarmbox.v1.AbandonCallRequest
+	(*WriteStdinRequest)(nil),     // 27: swarmbox.v1.WriteStdinRequest
+	(*WriteStdinResponse)(nil),    // 28: swarmbox.v1.WriteStdinResponse
+	(*SignalExecRequest)(nil),     // 29: swarmbox.v1.SignalExecRequest
+	(*ResizeTerminalRequest)(nil), // 30: swarmbox.v1.ResizeTerminalRequest
+	(*SetTimeoutRequest)(nil),     // 31: swarmbox.v1.SetTimeoutRequest
+	(*Details)(nil),               // 32: swarmbox.v1.Details
+	(*ExecBatchRequest)(nil),      // 33: swarmbox.v1.ExecBatchRequest
+	(*ExecBatchEvents)(nil),       // 34: swarmbox.v1.ExecBatchEvents
+	(*ReadFileRequest)(nil),       // 35: swarmbox.v1.ReadFileRequest
+	(*WriteFileRequest)(nil),      // 36: swarmbox.v1.WriteFileRequest
+	(*Counts)(nil),                // 37: swarmbox.v1.Counts
+	(*ListRunsRequest)(nil),       // 38: swarmbox.v1.ListRunsRequest
+	(*Run)(nil),                   // 39: swarmbox.v1.Run
+	(*ListRunsResponse)(nil),      // 40: swarmbox.v1.ListRunsResponse
+	(*ListRequest)(nil),           // 41: swarmbox.v1.ListRequest
+	(*ListResponse)(nil),          // 42: swarmbox.v1.ListResponse
+	(*KillRunRequest)(nil),        // 43: swarmbox.v1.KillRunRequest
+	(*ReadFeedRequest)(nil),       // 44: swarmbox.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),      // 45: swarmbox.v1.ReadFeedResponse
+	(*Resources)(nil),             // 46: swarmbox.v1.Resources
+	(*GetFleetRequest)(nil),       // 47: swarmbox.v1.GetFleetRequest
+	(*Fleet)(nil),                 // 48: swarmbox.v1.Fleet
+	(*DrainRequest)(nil),          // 49: swarmbox.v1.DrainRequest
+	(*AcceptKeyLossRequest)(nil),  // 50: swarmbox.v1.AcceptKeyLossRequest
+	nil,                           // 51: swarmbox.v1.CreateRequest.EnvEntry
+	nil,                           // 52: swarmbox.v1.CreateRequest.LabelsEntry
+	nil,                           // 53: swarmbox.v1.ImageConfig.EnvEntry
+	nil,                           // 54: swarmbox.v1.Sandbox.LabelsEntry
+	nil,                           // 55: swarmbox.v1.Result.LabelsEntry
+	nil,                           // 56: swarmbox.v1.ExecRequest.EnvEntry
+	(*ExecEvent_Exit)(nil),        // 57: swarmbox.v1.ExecEvent.Exit
+	(*ExecEvent_Attached)(nil),    // 58: swarmbox.v1.ExecEvent.Attached
+	(*Details_Command)(nil),       // 59: swarmbox.v1.Details.Command
+	(*ExecBatchEvents_Item)(nil),  // 60: swarmbox.v1.ExecBatchEvents.Item
+	(*Fleet_Worker)(nil),          // 61: swarmbox.v1.Fleet.Worker
+	(*Fleet_Cell)(nil),            // 62: swarmbox.v1.Fleet.Cell
 }
 var file_api_v1_api_proto_depIdxs = []int32{
 	2,  // 0: swarmbox.v1.Error.code:type_name -> swarmbox.v1.Error.Code
 	9,  // 1: swarmbox.v1.Error.image:type_name -> swarmbox.v1.Image
-	49, // 2: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
+	51, // 2: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
 	5,  // 3: swarmbox.v1.CreateRequest.files:type_name -> swarmbox.v1.File
-	50, // 4: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
+	52, // 4: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
 	7,  // 5: swarmbox.v1.CreateRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
 	7,  // 6: swarmbox.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
 	10, // 7: swarmbox.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
-	51, // 8: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
+	53, // 8: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
 	0,  // 9: swarmbox.v1.Sandbox.state:type_name -> swarmbox.v1.State
 	1,  // 10: swarmbox.v1.Sandbox.reason:type_name -> swarmbox.v1.Reason
-	52, // 11: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
+	54, // 11: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
 	6,  // 12: swarmbox.v1.CreateBatchRequest.requests:type_name -> swarmbox.v1.CreateRequest
 	11, // 13: swarmbox.v1.Answer.sandbox:type_name -> swarmbox.v1.Sandbox
 	4,  // 14: swarmbox.v1.Answer.error:type_name -> swarmbox.v1.Error
@@ -4420,91 +4619,100 @@ var file_api_v1_api_proto_depIdxs = []int32{
 	13, // 16: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
 	1,  // 17: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
 	5,  // 18: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
-	53, // 19: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
+	55, // 19: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
 	20, // 20: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
-	54, // 21: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
+	56, // 21: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
 	22, // 22: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
-	55, // 23: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
-	56, // 24: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
-	22, // 25: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
-	57, // 26: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
-	21, // 27: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
-	58, // 28: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
-	5,  // 29: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
-	35, // 30: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	37, // 31: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
-	0,  // 32: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	11, // 33: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	19, // 34: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
-	60, // 35: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
-	59, // 36: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
-	1,  // 37: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
-	23, // 38: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
-	4,  // 39: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
-	44, // 40: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
-	44, // 41: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
-	44, // 42: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
-	44, // 43: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
-	35, // 44: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
-	6,  // 45: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
-	12, // 46: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
-	12, // 47: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
-	16, // 48: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
-	17, // 49: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
-	18, // 50: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
-	16, // 51: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
-	18, // 52: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
-	21, // 53: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
-	24, // 54: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	25, // 55: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	27, // 56: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	28, // 57: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	31, // 58: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
-	33, // 59: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	34, // 60: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	16, // 61: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	29, // 62: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	36, // 63: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	39, // 64: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
-	41, // 65: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
-	42, // 66: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
-	42, // 67: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
-	8,  // 68: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
-	45, // 69: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
-	47, // 70: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
-	48, // 71: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	11, // 72: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
-	14, // 73: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
-	15, // 74: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
-	11, // 75: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
-	14, // 76: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
-	11, // 77: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
-	11, // 78: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
-	19, // 79: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
-	23, // 80: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
-	23, // 81: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	26, // 82: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	3,  // 83: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
-	3,  // 84: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	32, // 85: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
-	5,  // 86: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
-	3,  // 87: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
-	30, // 88: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
-	30, // 89: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
-	38, // 90: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	40, // 91: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
-	3,  // 92: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.Empty
-	43, // 93: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
-	43, // 94: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
-	9,  // 95: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
-	46, // 96: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
-	3,  // 97: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
-	3,  // 98: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	72, // [72:99] is the sub-list for method output_type
-	45, // [45:72] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	25, // 23: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
+	57, // 24: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	58, // 25: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
+	25, // 26: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
+	25, // 27: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
+	25, // 28: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
+	22, // 29: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
+	25, // 30: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
+	25, // 31: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
+	59, // 32: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
+	21, // 33: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
+	60, // 34: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
+	5,  // 35: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
+	25, // 36: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
+	37, // 37: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	39, // 38: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
+	0,  // 39: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	11, // 40: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	19, // 41: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
+	62, // 42: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
+	61, // 43: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
+	1,  // 44: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
+	23, // 45: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
+	4,  // 46: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
+	46, // 47: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
+	46, // 48: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
+	46, // 49: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
+	46, // 50: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
+	37, // 51: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
+	6,  // 52: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
+	12, // 53: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
+	12, // 54: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
+	16, // 55: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
+	17, // 56: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
+	18, // 57: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
+	16, // 58: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
+	18, // 59: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
+	21, // 60: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
+	24, // 61: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	27, // 62: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	29, // 63: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	30, // 64: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	33, // 65: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
+	35, // 66: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	36, // 67: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	16, // 68: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	31, // 69: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	26, // 70: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	38, // 71: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	41, // 72: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
+	43, // 73: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
+	44, // 74: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
+	44, // 75: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
+	8,  // 76: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
+	47, // 77: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
+	49, // 78: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
+	50, // 79: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	11, // 80: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
+	14, // 81: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
+	15, // 82: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
+	11, // 83: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
+	14, // 84: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
+	11, // 85: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
+	11, // 86: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
+	19, // 87: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
+	23, // 88: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
+	23, // 89: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	28, // 90: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	3,  // 91: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
+	3,  // 92: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	34, // 93: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
+	5,  // 94: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
+	3,  // 95: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
+	32, // 96: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
+	32, // 97: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
+	3,  // 98: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
+	40, // 99: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	42, // 100: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
+	3,  // 101: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.Empty
+	45, // 102: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
+	45, // 103: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
+	9,  // 104: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
+	48, // 105: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
+	3,  // 106: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
+	3,  // 107: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	80, // [80:108] is the sub-list for method output_type
+	52, // [52:80] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_api_proto_init() }
@@ -4514,15 +4722,15 @@ func file_api_v1_api_proto_init() {
 	}
 	file_api_v1_api_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[8].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[22].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[35].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[24].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_api_proto_rawDesc), len(file_api_v1_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   58,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

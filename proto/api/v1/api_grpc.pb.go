@@ -39,6 +39,7 @@ const (
 	Swarmbox_WriteFile_FullMethodName      = "/swarmbox.v1.Swarmbox/WriteFile"
 	Swarmbox_Inspect_FullMethodName        = "/swarmbox.v1.Swarmbox/Inspect"
 	Swarmbox_SetTimeout_FullMethodName     = "/swarmbox.v1.Swarmbox/SetTimeout"
+	Swarmbox_AbandonCall_FullMethodName    = "/swarmbox.v1.Swarmbox/AbandonCall"
 	Swarmbox_ListRuns_FullMethodName       = "/swarmbox.v1.Swarmbox/ListRuns"
 	Swarmbox_List_FullMethodName           = "/swarmbox.v1.Swarmbox/List"
 	Swarmbox_KillRun_FullMethodName        = "/swarmbox.v1.Swarmbox/KillRun"
@@ -96,6 +97,9 @@ type SwarmboxClient interface {
 	Inspect(ctx context.Context, in *SandboxRequest, opts ...grpc.CallOption) (*Details, error)
 	// SetTimeout moves a live sandbox's deadline, to earlier or later.
 	SetTimeout(ctx context.Context, in *SetTimeoutRequest, opts ...grpc.CallOption) (*Details, error)
+	// AbandonCall returns once a call that has a CallID is not running and never will. What it has
+	// already done stays done.
+	AbandonCall(ctx context.Context, in *AbandonCallRequest, opts ...grpc.CallOption) (*Empty, error)
 	// ListRuns counts the sandboxes of each run, a page at a time, in order of name.
 	ListRuns(ctx context.Context, in *ListRunsRequest, opts ...grpc.CallOption) (*ListRunsResponse, error)
 	// List pages through the sandboxes of a run that have started and not expired.
@@ -346,6 +350,16 @@ func (c *swarmboxClient) SetTimeout(ctx context.Context, in *SetTimeoutRequest, 
 	return out, nil
 }
 
+func (c *swarmboxClient) AbandonCall(ctx context.Context, in *AbandonCallRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Swarmbox_AbandonCall_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *swarmboxClient) ListRuns(ctx context.Context, in *ListRunsRequest, opts ...grpc.CallOption) (*ListRunsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListRunsResponse)
@@ -491,6 +505,9 @@ type SwarmboxServer interface {
 	Inspect(context.Context, *SandboxRequest) (*Details, error)
 	// SetTimeout moves a live sandbox's deadline, to earlier or later.
 	SetTimeout(context.Context, *SetTimeoutRequest) (*Details, error)
+	// AbandonCall returns once a call that has a CallID is not running and never will. What it has
+	// already done stays done.
+	AbandonCall(context.Context, *AbandonCallRequest) (*Empty, error)
 	// ListRuns counts the sandboxes of each run, a page at a time, in order of name.
 	ListRuns(context.Context, *ListRunsRequest) (*ListRunsResponse, error)
 	// List pages through the sandboxes of a run that have started and not expired.
@@ -578,6 +595,9 @@ func (UnimplementedSwarmboxServer) Inspect(context.Context, *SandboxRequest) (*D
 }
 func (UnimplementedSwarmboxServer) SetTimeout(context.Context, *SetTimeoutRequest) (*Details, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetTimeout not implemented")
+}
+func (UnimplementedSwarmboxServer) AbandonCall(context.Context, *AbandonCallRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method AbandonCall not implemented")
 }
 func (UnimplementedSwarmboxServer) ListRuns(context.Context, *ListRunsRequest) (*ListRunsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListRuns not implemented")
@@ -923,6 +943,24 @@ func _Swarmbox_SetTimeout_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Swarmbox_AbandonCall_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AbandonCallRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SwarmboxServer).AbandonCall(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Swarmbox_AbandonCall_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SwarmboxServer).AbandonCall(ctx, req.(*AbandonCallRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Swarmbox_ListRuns_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListRunsRequest)
 	if err := dec(in); err != nil {
@@ -1140,6 +1178,10 @@ var Swarmbox_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetTimeout",
 			Handler:    _Swarmbox_SetTimeout_Handler,
+		},
+		{
+			MethodName: "AbandonCall",
+			Handler:    _Swarmbox_AbandonCall_Handler,
 		},
 		{
 			MethodName: "ListRuns",

@@ -29,6 +29,7 @@ const (
 	Worker_WriteStdin_FullMethodName     = "/swarmbox.node.v1.Worker/WriteStdin"
 	Worker_SignalExec_FullMethodName     = "/swarmbox.node.v1.Worker/SignalExec"
 	Worker_ResizeTerminal_FullMethodName = "/swarmbox.node.v1.Worker/ResizeTerminal"
+	Worker_AbandonCall_FullMethodName    = "/swarmbox.node.v1.Worker/AbandonCall"
 	Worker_Inspect_FullMethodName        = "/swarmbox.node.v1.Worker/Inspect"
 	Worker_SetTimeout_FullMethodName     = "/swarmbox.node.v1.Worker/SetTimeout"
 	Worker_ReadFile_FullMethodName       = "/swarmbox.node.v1.Worker/ReadFile"
@@ -51,6 +52,7 @@ type WorkerClient interface {
 	WriteStdin(ctx context.Context, in *v1.WriteStdinRequest, opts ...grpc.CallOption) (*v1.WriteStdinResponse, error)
 	SignalExec(ctx context.Context, in *v1.SignalExecRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 	ResizeTerminal(ctx context.Context, in *v1.ResizeTerminalRequest, opts ...grpc.CallOption) (*v1.Empty, error)
+	AbandonCall(ctx context.Context, in *v1.AbandonCallRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 	Inspect(ctx context.Context, in *v1.SandboxRequest, opts ...grpc.CallOption) (*v1.Details, error)
 	SetTimeout(ctx context.Context, in *v1.SetTimeoutRequest, opts ...grpc.CallOption) (*v1.Details, error)
 	ReadFile(ctx context.Context, in *v1.ReadFileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FilePiece], error)
@@ -167,6 +169,16 @@ func (c *workerClient) ResizeTerminal(ctx context.Context, in *v1.ResizeTerminal
 	return out, nil
 }
 
+func (c *workerClient) AbandonCall(ctx context.Context, in *v1.AbandonCallRequest, opts ...grpc.CallOption) (*v1.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Empty)
+	err := c.cc.Invoke(ctx, Worker_AbandonCall_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *workerClient) Inspect(ctx context.Context, in *v1.SandboxRequest, opts ...grpc.CallOption) (*v1.Details, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(v1.Details)
@@ -271,6 +283,7 @@ type WorkerServer interface {
 	WriteStdin(context.Context, *v1.WriteStdinRequest) (*v1.WriteStdinResponse, error)
 	SignalExec(context.Context, *v1.SignalExecRequest) (*v1.Empty, error)
 	ResizeTerminal(context.Context, *v1.ResizeTerminalRequest) (*v1.Empty, error)
+	AbandonCall(context.Context, *v1.AbandonCallRequest) (*v1.Empty, error)
 	Inspect(context.Context, *v1.SandboxRequest) (*v1.Details, error)
 	SetTimeout(context.Context, *v1.SetTimeoutRequest) (*v1.Details, error)
 	ReadFile(*v1.ReadFileRequest, grpc.ServerStreamingServer[FilePiece]) error
@@ -310,6 +323,9 @@ func (UnimplementedWorkerServer) SignalExec(context.Context, *v1.SignalExecReque
 }
 func (UnimplementedWorkerServer) ResizeTerminal(context.Context, *v1.ResizeTerminalRequest) (*v1.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResizeTerminal not implemented")
+}
+func (UnimplementedWorkerServer) AbandonCall(context.Context, *v1.AbandonCallRequest) (*v1.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method AbandonCall not implemented")
 }
 func (UnimplementedWorkerServer) Inspect(context.Context, *v1.SandboxRequest) (*v1.Details, error) {
 	return nil, status.Error(codes.Unimplemented, "method Inspect not implemented")
@@ -458,6 +474,24 @@ func _Worker_ResizeTerminal_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Worker_AbandonCall_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.AbandonCallRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WorkerServer).AbandonCall(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Worker_AbandonCall_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WorkerServer).AbandonCall(ctx, req.(*v1.AbandonCallRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Worker_Inspect_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(v1.SandboxRequest)
 	if err := dec(in); err != nil {
@@ -581,6 +615,10 @@ var Worker_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ResizeTerminal",
 			Handler:    _Worker_ResizeTerminal_Handler,
+		},
+		{
+			MethodName: "AbandonCall",
+			Handler:    _Worker_AbandonCall_Handler,
 		},
 		{
 			MethodName: "Inspect",

@@ -13,7 +13,7 @@ import pytest
 import swarmbox
 from swarmbox import Exit, Job, Output, Reason
 
-from .cluster import up
+from .cluster import Cluster, up
 
 
 def test_a_key_gives_one_execution(client: swarmbox.Client) -> None:
@@ -35,6 +35,34 @@ def test_stdin_from_one_writer_and_then_another(client: swarmbox.Client) -> None
         command.write(first)
         box.command(command.key).write(second, close=True)
         assert command.wait().stdout.decode().startswith(hashlib.sha256(first + second).hexdigest())
+
+
+def test_a_command_that_is_slow_to_read_gets_all_its_input(client: swarmbox.Client) -> None:
+    with client.start() as box:
+        command = box.spawn(["sh", "-c", "sleep 6; wc -c"], open_stdin=True, timeout_s=120)
+        command.write(bytes(3 << 20), close=True)
+        assert int(command.wait().stdout) == 3 << 20
+
+
+def test_a_spawn_that_is_repeated_does_not_repeat_its_input(client: swarmbox.Client) -> None:
+    with client.start() as box:
+        first = box.spawn(["cat"], open_stdin=True, key="k")
+        first.write("one ")
+        with pytest.raises(swarmbox.BadRequest):
+            box.spawn(["cat"], open_stdin=True, key="k").write("one ")
+        box.command("k").write("two ")
+        first.write("three", close=True)
+        assert first.wait().stdout == b"one two three"
+
+
+@pytest.mark.anyio
+async def test_a_local_error_spoils_no_other_exec(cluster: Cluster) -> None:
+    async with swarmbox.AsyncClient(cluster.urls) as client, await client.start() as box:
+        bad = box.exec(["echo", "1"], max_output_bytes=1e6)  # type: ignore[arg-type]
+        both = asyncio.gather(bad, box.exec(["echo", "2"]), return_exceptions=True)
+        failed, done = await asyncio.wait_for(both, 60)
+        assert isinstance(failed, TypeError)
+        assert isinstance(done, swarmbox.ExecResult) and done.stdout == b"2\n"
 
 
 def test_signals(client: swarmbox.Client) -> None:

@@ -65,7 +65,7 @@ func (j *judge) execOutput(s *sandbox, call *history.Exec, p *history.Proc) {
 
 func (j *judge) execAnswer(s *sandbox, call *history.Exec) {
 	completed := call.Code == history.OK && call.Reason == apiv1.Reason_completed
-	ended := call.Code == apiv1.Error_conflict || call.Code == history.OK && call.Reason == apiv1.Reason_killed
+	ended := call.Code == apiv1.Error_conflict || call.Code == apiv1.Error_lost || call.Code == history.OK && call.Reason == apiv1.Reason_killed
 	wasEnding := s.proc == nil || s.proc.Alive <= call.Returned.Add(j.e) || s.killedBy(call.Returned.Add(j.e))
 	j.require(execAnswered, completed || ended && wasEnding, "a command did not complete, and its sandbox's end does not explain that", call, s.proc)
 

@@ -73,5 +73,17 @@ func connectError(ctx context.Context, err error) error {
 	if code, known := codes[e.Code]; known {
 		return connect.NewError(code.connect, errors.New(e.Message))
 	}
-	return connect.NewError(connect.CodeUnavailable, errors.New(e.Message))
+	// E2B's SDKs raise a timeout for unavailable. That is what they expect of a sandbox that has ended, and of nothing else.
+	if _, gone := errors.AsType[goneError](err); gone {
+		return connect.NewError(connect.CodeUnavailable, errors.New(e.Message))
+	}
+	return connect.NewError(connect.CodeAborted, errors.New(e.Message))
+}
+
+// IsConnect reports whether a request is a call of Connect's protocol.
+func IsConnect(r *http.Request) bool { return r.Header.Get("Connect-Protocol-Version") != "" }
+
+// WriteConnectError answers such a call, if it was refused before its handler.
+func WriteConnectError(w http.ResponseWriter, r *http.Request, err error) {
+	_ = connect.NewErrorWriter().Write(w, r, connectError(r.Context(), err)) // it fails only if the caller has gone
 }

@@ -17,6 +17,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -43,12 +44,13 @@ type Route struct {
 type server struct {
 	api       apiv1.SwarmboxServer
 	baseImage string
+	sessions  *sandbox.Sessions
 }
 
 // Routes lists all of E2B's paths. Those that are not served answer with an error that says so.
 // E2B's default template is baseImage or, if that is empty, the workers' default root.
 func Routes(api apiv1.SwarmboxServer, baseImage string) []Route {
-	s := server{api, baseImage}
+	s := server{api, baseImage, &sandbox.Sessions{}}
 	routes := []Route{
 		rest("POST /sandboxes", s.create),
 		rest("POST /v2/sandboxes", s.create),
@@ -96,7 +98,7 @@ func Token(r *http.Request) string {
 
 func notServed(w http.ResponseWriter, r *http.Request) {
 	err := fmt.Errorf("this part of E2B's API (%s %.200s) is not served by Swarmbox: see its docs/e2b.md", r.Method, r.URL.Path)
-	if r.Header.Get("Connect-Protocol-Version") != "" {
+	if IsConnect(r) {
 		_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnimplemented, err))
 		return
 	}
@@ -108,24 +110,27 @@ type goneError struct{ id string }
 
 func (e goneError) Error() string { return fmt.Sprintf("a running sandbox %.64q was not found", e.id) }
 
-// inspect returns a goneError unless the sandbox is live.
+func isLost(err error) bool { return apiv1.ErrorOf(err).GetCode() == apiv1.Error_lost }
+
+// inspect returns a goneError if the sandbox has ended. One that was lost has not: E2B's SDKs would call that a timeout.
 func (s server) inspect(ctx context.Context, id string) (*apiv1.Details, error) {
-	details, err := s.api.Inspect(ctx, &apiv1.SandboxRequest{Id: id})
-	if err != nil && !apiv1.ErrorOf(err).Retryable {
+	details, err := retry(ctx, s.api.Inspect, &apiv1.SandboxRequest{Id: id})
+	if err != nil && !apiv1.ErrorOf(err).Retryable && !isLost(err) {
 		return nil, goneError{id}
 	}
 	return details, err
 }
 
-func (s server) isGone(ctx context.Context, id string) bool {
-	_, err := s.inspect(ctx, id)
-	return errors.Is(err, goneError{id})
-}
+// isDead reports whether an error of inspect says that the sandbox is not live.
+func isDead(id string, err error) bool { return errors.Is(err, goneError{id}) || isLost(err) }
 
-// blame replaces the error of a call on a sandbox with a goneError, if the sandbox is not live.
+// blame replaces the final error of a call on a sandbox, if the sandbox is not live.
 func (s server) blame(ctx context.Context, id string, err error) error {
-	if err != nil && ctx.Err() == nil && s.isGone(ctx, id) {
-		return goneError{id}
+	if err == nil || ctx.Err() != nil || apiv1.ErrorOf(err).Retryable || isLost(err) {
+		return err
+	}
+	if _, state := s.inspect(ctx, id); isDead(id, state) {
+		return state
 	}
 	return err
 }
@@ -144,6 +149,7 @@ var codes = map[apiv1.Error_Code]struct {
 	apiv1.Error_not_found:   {http.StatusNotFound, connect.CodeNotFound},
 	apiv1.Error_conflict:    {http.StatusConflict, connect.CodeAlreadyExists},
 	apiv1.Error_expired:     {http.StatusGone, connect.CodeOutOfRange},
+	apiv1.Error_lost:        {http.StatusInternalServerError, connect.CodeAborted},
 	apiv1.Error_refused:     {http.StatusTooManyRequests, connect.CodeResourceExhausted},
 }
 

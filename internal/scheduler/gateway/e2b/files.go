@@ -35,7 +35,7 @@ func (s server) download(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	file, err := s.api.ReadFile(r.Context(), &apiv1.ReadFileRequest{Id: to.id, User: to.user, Path: name})
+	file, err := retry(r.Context(), s.api.ReadFile, &apiv1.ReadFileRequest{Id: to.id, User: to.user, Path: name})
 	if err != nil {
 		return s.blame(r.Context(), to.id, err)
 	}
@@ -121,8 +121,11 @@ func (s server) write(ctx context.Context, to target, name string, body io.Reade
 			return unreadable(err)
 		}
 	}
-	_, err := s.api.WriteFile(ctx, &apiv1.WriteFileRequest{Id: to.id, User: to.user, File: &apiv1.File{Path: name, Content: content.Bytes()}})
-	return s.blame(ctx, to.id, err)
+	file := &apiv1.File{Path: name, Content: content.Bytes()}
+	return s.change(ctx, to.id, func(call *apiv1.CallID) error {
+		_, err := retry(ctx, s.api.WriteFile, &apiv1.WriteFileRequest{Id: to.id, User: to.user, File: file, Call: call})
+		return err
+	})
 }
 
 func unreadable(err error) error { return sandbox.BadRequest("the upload cannot be read: %v", err) }

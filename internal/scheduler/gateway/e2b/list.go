@@ -3,7 +3,6 @@ package e2b
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"net/url"
 	"slices"
@@ -113,7 +112,7 @@ func (s server) running(ctx context.Context, labels map[string]string) ([]info, 
 			if err == nil {
 				infos[i] = newInfo(box, details)
 			}
-			if errors.Is(err, goneError{box.Id}) {
+			if isDead(box.Id, err) {
 				return nil
 			}
 			return err

@@ -86,13 +86,14 @@ func (s server) start(ctx context.Context, to target, request *startRequest, sen
 	}
 	exec := &apiv1.ExecRequest{
 		Id: to.id, User: to.user, Key: rand.Text(), Cwd: cwd, Env: request.Process.Envs,
-		Command:  append([]string{request.Process.Cmd}, request.Process.Args...),
-		Terminal: request.Pty.terminal(), OpenStdin: request.Pty == nil && (request.Stdin == nil || *request.Stdin),
+		DropUnread: true, // E2B can only follow a command from now on, so nobody could read what it printed before
+		Command:    append([]string{request.Process.Cmd}, request.Process.Args...),
+		Terminal:   request.Pty.terminal(), OpenStdin: request.Pty == nil && (request.Stdin == nil || *request.Stdin),
 	}
 	if deadline, has := ctx.Deadline(); has {
 		exec.TimeoutS = max(time.Until(deadline), time.Millisecond).Seconds()
 	}
-	return s.relay(ctx, to, request.Pty != nil, send, func(events execStream) error { return s.api.Exec(exec, events) })
+	return s.relay(ctx, to, exec.Key, request.Pty != nil, send, func(events execStream) error { return s.api.Exec(exec, events) })
 }
 
 // attach follows what a command prints from now on.
@@ -102,11 +103,11 @@ func (s server) attach(ctx context.Context, to target, request *processRequest, 
 		return err
 	}
 	attach := &apiv1.AttachExecRequest{Id: to.id, Key: command.Key, FromEnd: true}
-	return s.relay(ctx, to, command.Terminal, send, func(events execStream) error { return s.api.AttachExec(attach, events) })
+	return s.relay(ctx, to, command.Key, command.Terminal, send, func(events execStream) error { return s.api.AttachExec(attach, events) })
 }
 
 // relay sends the events of a call as E2B's, with keepalives between them.
-func (s server) relay(ctx context.Context, to target, terminal bool, send func(*processResponse) error, call func(execStream) error) error {
+func (s server) relay(ctx context.Context, to target, key string, terminal bool, send func(*processResponse) error, call func(execStream) error) error {
 	var mu sync.Mutex
 	sendEvent := func(event processEvent) error {
 		mu.Lock()
@@ -125,7 +126,7 @@ func (s server) relay(ctx context.Context, to target, terminal bool, send func(*
 
 	var exit *apiv1.ExecEvent_Exit
 	var lastStderr string
-	err := call(execStream{ctx: ctx, send: func(event *apiv1.ExecEvent) error {
+	err := s.follow(ctx, to.id, key, call, func(event *apiv1.ExecEvent) error {
 		exit = event.Exit
 		if len(event.Stderr) > 0 {
 			lastStderr = fmt.Sprintf("%.500q", bytes.TrimSpace(event.Stderr))
@@ -136,7 +137,7 @@ func (s server) relay(ctx context.Context, to target, terminal bool, send func(*
 			}
 		}
 		return nil
-	}})
+	})
 	switch {
 	case err != nil:
 		return s.blame(ctx, to.id, err)
@@ -219,34 +220,44 @@ func (s server) find(ctx context.Context, to target, request *processRequest) (*
 	return details.Commands[i], nil
 }
 
-// onCommand makes a call with the key of the command that a request is about.
-func (s server) onCommand(ctx context.Context, to target, request *processRequest, call func(key string) error) (*empty, error) {
+// onCommand changes the command that a request is about.
+func (s server) onCommand(ctx context.Context, to target, request *processRequest, send func(key string, call *apiv1.CallID) error) (*empty, error) {
 	command, err := s.find(ctx, to, request)
 	if err != nil {
 		return nil, err
 	}
-	return &empty{}, s.blame(ctx, to.id, call(command.Key))
+	return &empty{}, s.change(ctx, to.id, func(call *apiv1.CallID) error { return send(command.Key, call) })
 }
 
-// sendInput waits for a command that is not reading.
 func (s server) sendInput(ctx context.Context, to target, request *processRequest) (*empty, error) {
-	return s.onCommand(ctx, to, request, func(key string) error {
-		for left := append(request.Input.Stdin, request.Input.Pty...); len(left) > 0; {
-			piece := left[:min(len(left), sandbox.MaxStdinWriteBytes)]
-			resp, err := s.api.WriteStdin(ctx, &apiv1.WriteStdinRequest{Id: to.id, Key: key, Data: piece})
-			if err != nil {
-				return err
-			}
-			left = left[max(len(piece)-int(resp.Unwritten), 0):]
+	command, err := s.find(ctx, to, request)
+	if err != nil {
+		return nil, err
+	}
+	for piece := range slices.Chunk(append(request.Input.Stdin, request.Input.Pty...), sandbox.MaxStdinWriteBytes) {
+		err := s.change(ctx, to.id, func(call *apiv1.CallID) error {
+			return s.writeStdin(ctx, &apiv1.WriteStdinRequest{Id: to.id, Key: command.Key, Data: piece, Call: call})
+		})
+		if err != nil {
+			return nil, err
 		}
-		return nil
-	})
+	}
+	return &empty{}, nil
+}
+
+// writeStdin waits for a command that is not reading.
+func (s server) writeStdin(ctx context.Context, req *apiv1.WriteStdinRequest) error {
+	for {
+		resp, err := retry(ctx, s.api.WriteStdin, req)
+		if err != nil || resp.Unwritten == 0 {
+			return err
+		}
+	}
 }
 
 func (s server) closeStdin(ctx context.Context, to target, request *processRequest) (*empty, error) {
-	return s.onCommand(ctx, to, request, func(key string) error {
-		_, err := s.api.WriteStdin(ctx, &apiv1.WriteStdinRequest{Id: to.id, Key: key, Close: true})
-		return err
+	return s.onCommand(ctx, to, request, func(key string, call *apiv1.CallID) error {
+		return s.writeStdin(ctx, &apiv1.WriteStdinRequest{Id: to.id, Key: key, Close: true, Call: call})
 	})
 }
 
@@ -255,15 +266,15 @@ func (s server) sendSignal(ctx context.Context, to target, request *processReque
 	if !known {
 		return nil, sandbox.BadRequest("the signal must be SIGNAL_SIGTERM or SIGNAL_SIGKILL")
 	}
-	return s.onCommand(ctx, to, request, func(key string) error {
-		_, err := s.api.SignalExec(ctx, &apiv1.SignalExecRequest{Id: to.id, Key: key, Signal: int32(signal)})
+	return s.onCommand(ctx, to, request, func(key string, call *apiv1.CallID) error {
+		_, err := retry(ctx, s.api.SignalExec, &apiv1.SignalExecRequest{Id: to.id, Key: key, Signal: int32(signal), Call: call})
 		return err
 	})
 }
 
 func (s server) resize(ctx context.Context, to target, request *processRequest) (*empty, error) {
-	return s.onCommand(ctx, to, request, func(key string) error {
-		_, err := s.api.ResizeTerminal(ctx, &apiv1.ResizeTerminalRequest{Id: to.id, Key: key, Terminal: request.Pty.terminal()})
+	return s.onCommand(ctx, to, request, func(key string, call *apiv1.CallID) error {
+		_, err := retry(ctx, s.api.ResizeTerminal, &apiv1.ResizeTerminalRequest{Id: to.id, Key: key, Terminal: request.Pty.terminal(), Call: call})
 		return err
 	})
 }

@@ -3,9 +3,13 @@ package e2b
 import (
 	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -20,15 +24,72 @@ func (*slowReader) Inspect(context.Context, *apiv1.SandboxRequest) (*apiv1.Detai
 }
 
 func (s *slowReader) WriteStdin(_ context.Context, req *apiv1.WriteStdinRequest) (*apiv1.WriteStdinResponse, error) {
-	taken := min(len(req.Data), 2)
-	s.stdin = append(s.stdin, req.Data[:taken]...)
-	return &apiv1.WriteStdinResponse{Unwritten: uint32(len(req.Data) - taken)}, nil
+	if req.Call == nil {
+		return nil, sandbox.BadRequest("a write that is sent again needs its call")
+	}
+	s.stdin = req.Data[:min(len(req.Data), len(s.stdin)+2)]
+	return &apiv1.WriteStdinResponse{Unwritten: uint32(len(req.Data) - len(s.stdin))}, nil
 }
 
 func TestACommandThatIsSlowToReadGetsAllItsInput(t *testing.T) {
 	api, request := &slowReader{}, &processRequest{}
 	request.Input.Stdin = []byte("all of it")
-	_, err := server{api: api}.sendInput(t.Context(), target{}, request)
+	_, err := server{api: api, sessions: &sandbox.Sessions{}}.sendInput(t.Context(), target{}, request)
 	require.NoError(t, err)
 	require.Equal(t, "all of it", string(api.stdin))
+}
+
+// A cutWorker's command prints "abc". Each call gives one byte and breaks, unless it is to fail at once.
+type cutWorker struct {
+	apiv1.UnimplementedSwarmboxServer
+	failure error
+}
+
+func (w cutWorker) Inspect(context.Context, *apiv1.SandboxRequest) (*apiv1.Details, error) {
+	return &apiv1.Details{}, w.failure
+}
+
+func (w cutWorker) Exec(req *apiv1.ExecRequest, out apiv1.Swarmbox_ExecServer) error {
+	return w.AttachExec(&apiv1.AttachExecRequest{Offset: req.Offset}, out)
+}
+
+func (w cutWorker) AttachExec(req *apiv1.AttachExecRequest, out apiv1.Swarmbox_AttachExecServer) error {
+	const output = "abc"
+	if w.failure != nil {
+		return w.failure
+	}
+	event := &apiv1.ExecEvent{Attached: &apiv1.ExecEvent_Attached{Offset: req.Offset}}
+	if req.Offset == uint64(len(output)) {
+		event.Exit = &apiv1.ExecEvent_Exit{Reason: apiv1.Reason_completed}
+		return out.Send(event)
+	}
+	event.Stdout = []byte{output[req.Offset]}
+	_ = out.Send(event)
+	return sandbox.Unavailable("the link was cut")
+}
+
+func TestAFaultOfThePlatformIsNeverATimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stdout string
+		var starts int
+		run := func(failure error) error {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			return connectError(ctx, server{api: cutWorker{failure: failure}}.start(ctx, target{}, &startRequest{}, func(r *processResponse) error {
+				if r.Event.Data != nil {
+					stdout += string(r.Event.Data.Stdout)
+				}
+				if r.Event.Start != nil {
+					starts++
+				}
+				return nil
+			}))
+		}
+		require.NoError(t, run(nil))
+		require.Equal(t, "abc", stdout)
+		require.Equal(t, 1, starts)
+		require.Equal(t, connect.CodeAborted, connect.CodeOf(run(sandbox.Lost("lost"))))
+		require.Equal(t, connect.CodeAborted, connect.CodeOf(run(sandbox.Unavailable("silent"))))
+		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(run(sandbox.Conflict("ended"))), "as with E2B")
+	})
 }

@@ -197,13 +197,15 @@ func (s server) setTimeout(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s server) moveDeadline(ctx context.Context, id string, timeoutS float64) error {
-	_, err := s.api.SetTimeout(ctx, &apiv1.SetTimeoutRequest{Id: id, TimeoutS: timeoutS})
-	return s.blame(ctx, id, err)
+	return s.change(ctx, id, func(call *apiv1.CallID) error {
+		_, err := retry(ctx, s.api.SetTimeout, &apiv1.SetTimeoutRequest{Id: id, TimeoutS: timeoutS, Call: call})
+		return err
+	})
 }
 
 func (s server) kill(w http.ResponseWriter, r *http.Request) error {
 	id := r.PathValue("id")
-	if s.isGone(r.Context(), id) {
+	if _, err := s.inspect(r.Context(), id); isDead(id, err) {
 		return goneError{id}
 	}
 	if _, err := s.api.Kill(r.Context(), &apiv1.SandboxRequest{Id: id}); err != nil {

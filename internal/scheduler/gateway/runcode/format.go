@@ -2,6 +2,7 @@ package runcode
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"math"
 
@@ -69,7 +70,7 @@ func readRequest(body io.Reader) (request, error) {
 }
 
 // spec has a new key each time: two equal requests are two runs of the code.
-func (req request) spec() (*sandbox.Spec, error) {
+func (req request) spec(largeResult bool) (*sandbox.Spec, error) {
 	command := commands[req.Language]
 	spec := &sandbox.Spec{
 		Run:         runName,
@@ -85,7 +86,7 @@ func (req request) spec() (*sandbox.Spec, error) {
 			spec.Files = append(spec.Files, &apiv1.File{Path: path, Content: content})
 		}
 	}
-	if len(req.FetchFiles) > 0 {
+	if largeResult {
 		spec.MaxResultBytes = sandbox.MaxResultBytes
 	}
 	return spec, sandbox.Normalize(spec)
@@ -106,10 +107,15 @@ func respond(result *apiv1.Result, worker string) (response, error) {
 	if result.Truncated {
 		answer.Message = "the output was cut at its limit"
 	}
+	if len(result.UnreadFiles) > 0 {
+		unread := result.UnreadFiles[0]
+		answer.Message = fmt.Sprintf("%d of fetch_files could not be read, such as %s: %s", len(result.UnreadFiles), unread.Path, unread.Error)
+	}
 
 	switch result.Reason {
 	case apiv1.Reason_completed:
-		if result.ExitCode == 0 {
+		// verl does not read the message, so an answer that lacks something is no success.
+		if result.ExitCode == 0 && !result.Truncated && len(result.UnreadFiles) == 0 {
 			answer.Status = "Success"
 		}
 	case apiv1.Reason_timeout:

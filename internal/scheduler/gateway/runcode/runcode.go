@@ -27,16 +27,40 @@ func Handler(api apiv1.SwarmboxServer) http.Handler { return handler{api} }
 
 type handler struct{ api apiv1.SwarmboxServer }
 
+type arrivalKey struct{}
+
+// WithArrival notes that a request has just arrived. It may wait for room, while its caller's clock runs.
+func WithArrival(r *http.Request) *http.Request {
+	return r.WithContext(context.WithValue(r.Context(), arrivalKey{}, time.Now()))
+}
+
+// Arrival returns what WithArrival noted, or else the present.
+func Arrival(r *http.Request) time.Time {
+	if arrived, noted := r.Context().Value(arrivalKey{}).(time.Time); noted {
+		return arrived
+	}
+	return time.Now()
+}
+
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	answer, err := h.serve(r)
-	status := http.StatusOK
 	if err != nil {
-		e := apiv1.ErrorOf(err)
-		answer, status = response{Status: "SandboxError", Message: e.Message}, http.StatusGatewayTimeout
-		if e.Code == apiv1.Error_bad_request {
-			status = http.StatusUnprocessableEntity
-		}
+		WriteError(w, err)
+		return
 	}
+	write(w, http.StatusOK, answer)
+}
+
+// WriteError answers with 422 for bad input, and 504 for anything else.
+func WriteError(w http.ResponseWriter, err error) {
+	e, status := apiv1.ErrorOf(err), http.StatusGatewayTimeout
+	if e.Code == apiv1.Error_bad_request {
+		status = http.StatusUnprocessableEntity
+	}
+	write(w, status, response{Status: "SandboxError", Message: e.Message})
+}
+
+func write(w http.ResponseWriter, status int, answer response) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
 	_ = answer.writeJSON(w) // it fails only if the caller has gone
@@ -47,23 +71,35 @@ func (h handler) serve(r *http.Request) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	spec, err := req.spec()
+	ctx, cancel := context.WithDeadline(r.Context(), Arrival(r).Add(sandbox.Seconds(req.CompileTimeout+req.RunTimeout)+timing.RunCodeGrace))
+	defer cancel()
+
+	// A worker reserves room for the whole limit, so the largest is asked for only when it is needed.
+	large := len(req.FetchFiles) > 0
+	result, worker, err := h.run(ctx, req, large)
+	if err == nil && !large && result.Truncated && result.Reason == apiv1.Reason_completed && result.ExitCode == 0 {
+		result, worker, err = h.run(ctx, req, true)
+	}
 	if err != nil {
 		return response{}, err
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), sandbox.Seconds(req.CompileTimeout+req.RunTimeout)+timing.RunCodeGrace)
-	defer cancel()
+	return respond(result, worker)
+}
 
+func (h handler) run(ctx context.Context, req request, largeResult bool) (_ *apiv1.Result, worker string, _ error) {
+	spec, err := req.spec(largeResult)
+	if err != nil {
+		return nil, "", err
+	}
 	box, err := h.create(ctx, spec)
 	if err != nil {
-		return response{}, err
+		return nil, "", err
 	}
 	result, err := h.await(ctx, box.Id)
 	if err != nil {
 		go h.kill(box.Id) // the answer must not wait for a worker that may be gone
-		return response{}, err
 	}
-	return respond(result, box.Worker)
+	return result, box.Worker, err
 }
 
 // create passes a refusal on at once, and settles an unknown outcome by sending the key again.

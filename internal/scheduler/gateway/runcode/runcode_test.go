@@ -58,7 +58,7 @@ func (s *scripted) Kill(context.Context, *apiv1.SandboxRequest) (*apiv1.Sandbox,
 	return &apiv1.Sandbox{}, nil
 }
 
-func post(api *scripted, body string) *httptest.ResponseRecorder {
+func post(api apiv1.SwarmboxServer, body string) *httptest.ResponseRecorder {
 	w := httptest.NewRecorder()
 	Handler(api).ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/run_code", strings.NewReader(body)))
 	return w
@@ -144,4 +144,26 @@ func FuzzABadRequestCreatesNothing(f *testing.F) {
 			require.Empty(t, api.keys)
 		}
 	})
+}
+
+// A talker prints 2 MiB.
+type talker struct{ scripted }
+
+func (s *talker) Create(ctx context.Context, spec *sandbox.Spec) (*apiv1.Sandbox, error) {
+	const printed = 2 << 20
+	s.result = &apiv1.Result{Reason: apiv1.Reason_completed, Truncated: spec.MaxResultBytes < printed}
+	return s.scripted.Create(ctx, spec)
+}
+
+func TestOnlyAWholeAnswerIsASuccess(t *testing.T) {
+	statusOf := func(api apiv1.SwarmboxServer) string {
+		var answer struct{ Status string }
+		require.NoError(t, json.Unmarshal(post(api, hello).Body.Bytes(), &answer))
+		return answer.Status
+	}
+	talks := &talker{}
+	require.Equal(t, "Success", statusOf(talks))
+	require.False(t, talks.result.Truncated)
+	require.Equal(t, "Failed", statusOf(&scripted{result: &apiv1.Result{Reason: apiv1.Reason_completed, Truncated: true}}))
+	require.Equal(t, "Failed", statusOf(&scripted{result: &apiv1.Result{Reason: apiv1.Reason_completed, UnreadFiles: []*apiv1.UnreadFile{{Path: "a"}}}}))
 }

@@ -10,6 +10,7 @@ from typing import Self
 
 from ._errors import describe_progress
 from ._execs import Execs
+from ._inside import Inside
 from ._progress import ImageProgress
 from ._proto import api_pb2 as pb
 from ._request import Request
@@ -54,7 +55,8 @@ class AsyncClient:
         if token and not ca:
             raise ValueError("a token is sent only over TLS: give ca_file (SWARMBOX_CA) too")
         self._transport = Transport(schedulers, Credentials(token, ca), patience_s)
-        self._execs = Execs(self._transport)
+        self._inside = Inside(self._transport)
+        self._execs = Execs(self._inside)
 
     def run(
         self,
@@ -117,7 +119,7 @@ class AsyncClient:
 
     def attach(self, sandbox_id: str) -> AsyncSandbox:
         """Use a sandbox that was started elsewhere."""
-        return AsyncSandbox(self._transport, self._execs, sandbox_id)
+        return AsyncSandbox(self._inside, self._execs, sandbox_id)
 
     async def read_feed(
         self,

@@ -4,13 +4,13 @@ import asyncio
 import contextlib
 import math
 import signal
-from collections.abc import AsyncGenerator, AsyncIterator
+from collections.abc import AsyncGenerator
 from dataclasses import dataclass, field
 
-from ._errors import Conflict, SandboxLost, SwarmboxError, Unavailable
+from ._errors import SwarmboxError, Unavailable
+from ._inside import Inside
 from ._proto import api_pb2 as pb
 from ._scheduler import Manner, Scheduler, Stream
-from ._transport import Transport
 from ._types import REASONS, ExecResult, Exit, Output, to_bytes
 
 MAX_OUTPUT_BYTES = 16 << 20
@@ -18,7 +18,6 @@ FOLLOWING = Manner(wait_s=math.inf, grace_s=1, bulk=True)
 """For a command's output, which may be silent for hours."""
 _MAX_WRITE_BYTES = 1 << 20  # the platform's limit
 _WRITING = Manner(wait_s=5, bulk=True)  # the platform waits so long for a command to read
-_LOST_WITHIN_S = 16.0  # the platform's promise, and a margin
 
 Following = pb.ExecRequest | pb.AttachExecRequest
 
@@ -53,7 +52,7 @@ class Collector:
 
 
 async def follow(
-    transport: Transport, request: Following, failure: SwarmboxError | None = None
+    inside: Inside, request: Following, failure: SwarmboxError | None = None
 ) -> AsyncGenerator[pb.ExecEvent, None]:
     """Yield a command's events up to its exit, and carry on from where any call broke.
 
@@ -69,9 +68,9 @@ async def follow(
             undo.pop_all()
         return stream, first
 
-    async with telling_loss(transport, request.id):
+    async with inside.calling(request.id):
         while True:
-            stream, event = await transport.retry(attach, after=failure)
+            stream, event = await inside.transport.retry(attach, after=failure)
             try:
                 with stream:
                     while not event.HasField("exit"):
@@ -103,33 +102,16 @@ async def as_output(
                 yield Exit(event.exit.exit_code, REASONS[event.exit.reason])
 
 
-@contextlib.asynccontextmanager
-async def telling_loss(transport: Transport, sandbox_id: str) -> AsyncIterator[None]:
-    """Tell a sandbox that the platform lost from one that ended by itself."""
-    try:
-        yield
-    except (Conflict, Unavailable) as error:
-        transport.check_open()
-        # A dead worker breaks calls at once, but its sandboxes are declared lost only later.
-        wait_s = _LOST_WITHIN_S if isinstance(error, Unavailable) else 0.001
-        request = pb.WaitRequest(id=sandbox_id, wait_s=wait_s).SerializeToString()
-        with contextlib.suppress(Unavailable):
-            sandbox = await transport.pool.pick().call("Wait", request, pb.Sandbox, Manner(wait_s))
-            if sandbox.state == pb.lost:
-                raise SandboxLost(f"sandbox {sandbox_id} was lost") from error
-        raise
-
-
 class AsyncCommand:
     """Made by `AsyncSandbox.spawn` or `command`. It runs on when nobody is reading its output."""
 
-    def __init__(self, transport: Transport, sandbox_id: str, key: str) -> None:
+    def __init__(self, inside: Inside, sandbox_id: str, key: str, starter: str = "") -> None:
         self.key = key
         """With this, `AsyncSandbox.command` finds it again, from any process."""
-        self._transport = transport
+        self._inside = inside
         self._sandbox_id = sandbox_id
+        self._starter = starter
         self._writing = asyncio.Lock()
-        self._written: int | None = None  # not known yet
 
     def output(self, offset: int = 0) -> AsyncGenerator[Output | Exit, None]:
         """Yield what it prints, then its exit. `offset` is how many bytes to skip."""
@@ -140,25 +122,25 @@ class AsyncCommand:
         return await Collector(max_output_bytes).take_all(self._follow(0))
 
     async def write(self, data: bytes | str, *, close: bool = False) -> None:
-        """Write to its stdin or its terminal, exactly once. One process at a time may write."""
+        """Append to its stdin or its terminal, exactly once. This waits until it has room to.
+
+        If this fails or is cancelled, a first part may have been written. If `spawn` found a
+        command that has had input from an earlier `spawn`, this raises `BadRequest`, since that
+        input would be repeated. `AsyncSandbox.command` gives a handle that can add to it.
+        """
         data = to_bytes(data)
         async with self._writing:
-            # A write that fails or is cancelled leaves the offset unknown.
-            offset, self._written = self._written, None
-            if offset is None:
-                offset = await self._write(pb.WriteStdinRequest())
             for first in range(0, max(len(data), 1), _MAX_WRITE_BYTES):
                 end = first + _MAX_WRITE_BYTES
-                piece = pb.WriteStdinRequest(data=data[first:end], offset=offset)
-                piece.close = close and end >= len(data)
-                offset = await self._write(piece)
-            self._written = offset
+                await self._write(data[first:end], close=close and end >= len(data))
 
     async def signal(self, number: int) -> None:
-        """Signal its process group, unless it has ended. A failover may deliver it twice."""
-        request = pb.SignalExecRequest(id=self._sandbox_id, key=self.key, signal=number)
-        async with telling_loss(self._transport, self._sandbox_id):
-            await self._transport.call("SignalExec", request, pb.Empty)
+        """Signal its process group, once, unless it has ended."""
+        async with self._inside.changing(self._sandbox_id) as call:
+            request = pb.SignalExecRequest(
+                id=self._sandbox_id, key=self.key, signal=number, call=call
+            )
+            await self._inside.transport.call("SignalExec", request, pb.Empty)
 
     async def kill(self) -> None:
         """End it, and all that it started."""
@@ -166,27 +148,30 @@ class AsyncCommand:
 
     async def resize(self, rows: int, columns: int) -> None:
         size = pb.Terminal(rows=rows, columns=columns)
-        request = pb.ResizeTerminalRequest(id=self._sandbox_id, key=self.key, terminal=size)
-        async with telling_loss(self._transport, self._sandbox_id):
-            await self._transport.call("ResizeTerminal", request, pb.Empty)
+        async with self._inside.changing(self._sandbox_id) as call:
+            request = pb.ResizeTerminalRequest(
+                id=self._sandbox_id, key=self.key, terminal=size, call=call
+            )
+            await self._inside.transport.call("ResizeTerminal", request, pb.Empty)
 
     def kill_soon(self) -> None:
-        """Kill it in the background, for a caller who has gone and cannot be told of a failure."""
-
-        async def kill() -> None:
-            with contextlib.suppress(SwarmboxError):
-                await self.kill()
-
-        self._transport.clean_up(kill())
+        """Kill it in the background, and before this client's next call on its sandbox."""
+        kill = pb.SignalExecRequest(id=self._sandbox_id, key=self.key, signal=signal.SIGKILL)
+        self._inside.doubt(kill)
 
     def _follow(self, offset: int) -> AsyncGenerator[pb.ExecEvent, None]:
         request = pb.AttachExecRequest(id=self._sandbox_id, key=self.key, offset=offset)
-        return follow(self._transport, request)
+        return follow(self._inside, request)
 
-    async def _write(self, request: pb.WriteStdinRequest) -> int:
-        request.id, request.key = self._sandbox_id, self.key
-        async with telling_loss(self._transport, self._sandbox_id):
-            reply = await self._transport.call(
-                "WriteStdin", request, pb.WriteStdinResponse, _WRITING
-            )
-        return reply.offset
+    async def _write(self, data: bytes, *, close: bool) -> None:
+        request = pb.WriteStdinRequest(
+            id=self._sandbox_id, key=self.key, data=data, close=close, starter=self._starter
+        )
+        async with self._inside.changing(self._sandbox_id) as call:
+            request.call.CopyFrom(call)
+            while True:
+                reply = await self._inside.transport.call(
+                    "WriteStdin", request, pb.WriteStdinResponse, _WRITING
+                )
+                if not reply.unwritten:
+                    return

@@ -31,11 +31,11 @@ class NotFound(SwarmboxError):
 
 
 class Conflict(SwarmboxError):
-    """The key was used for a different job, or the sandbox is no longer live."""
+    """The key was used for a different job, or the sandbox has ended."""
 
 
 class SandboxLost(SwarmboxError):
-    """The platform lost the sandbox, or its result. Start another, with a new key."""
+    """The platform lost or forgot the sandbox, or its result. Start another, with a new key."""
 
     cursor = ""
     """If the store lost part of a feed: the cursor from which to read the rest."""

@@ -6,11 +6,11 @@ import itertools
 import secrets
 from dataclasses import dataclass
 
-from ._command import FOLLOWING, Collector, follow, telling_loss
+from ._command import FOLLOWING, Collector, follow
 from ._errors import SwarmboxError, Unavailable, from_answer
+from ._inside import Inside
 from ._proto import api_pb2 as pb
 from ._request import field_head
-from ._transport import Transport
 from ._types import ExecResult
 
 _MAX_BATCH_EXECS = 100  # the platform's limit
@@ -21,16 +21,17 @@ _MAX_BATCH_BYTES = 48 << 10  # a larger exec goes alone
 class _Exec:
     encoded: bytes
     collector: Collector
-    done: asyncio.Future[ExecResult | SwarmboxError]
+    done: asyncio.Future[ExecResult | Exception]
 
-    def end(self, outcome: ExecResult | SwarmboxError) -> None:
+    def end(self, outcome: ExecResult | Exception) -> None:
         if not self.done.done():  # its caller may have gone
             self.done.set_result(outcome)
 
 
 class Execs:
-    def __init__(self, transport: Transport) -> None:
-        self._transport = transport
+    def __init__(self, inside: Inside) -> None:
+        self._inside = inside
+        self._transport = inside.transport
         self._waiting: list[_Exec] = []
         self._key_prefix = secrets.token_urlsafe(12)
         self._key_numbers = itertools.count()
@@ -38,10 +39,14 @@ class Execs:
     def mint_key(self) -> str:
         return f"{self._key_prefix}-{next(self._key_numbers)}"
 
+    def has_minted(self, key: str) -> bool:
+        return key.startswith(self._key_prefix)
+
     async def run(self, request: pb.ExecRequest, max_output_bytes: int) -> ExecResult:
         """Run a command that has a key to its end. If its batch breaks, it carries on alone."""
-        transport, loop = self._transport, asyncio.get_running_loop()
-        await transport.connect()
+        loop = asyncio.get_running_loop()
+        await self._transport.connect()
+        await self._inside.settle(request.id)
         if not self._waiting:
             loop.call_soon(self._send_waiting)
         one = _Exec(request.SerializeToString(), Collector(max_output_bytes), loop.create_future())
@@ -49,11 +54,10 @@ class Execs:
         outcome = await one.done
         if isinstance(outcome, ExecResult):
             return outcome
-        if outcome.retryable:
+        if isinstance(outcome, SwarmboxError) and outcome.retryable:
             request.offset = one.collector.offset
-            return await one.collector.take_all(follow(transport, request, outcome))
-        async with telling_loss(transport, request.id):
-            raise outcome
+            return await one.collector.take_all(follow(self._inside, request, outcome))
+        raise outcome
 
     def _send_waiting(self) -> None:
         waiting, self._waiting = self._waiting, []
@@ -68,7 +72,7 @@ class Execs:
         self._send(batch)
 
     def _send(self, batch: list[_Exec]) -> None:
-        def ended(call: asyncio.Task[SwarmboxError]) -> None:
+        def ended(call: asyncio.Task[Exception]) -> None:
             failure = Unavailable("the client was closed") if call.cancelled() else call.result()
             for one in unfinished.values():
                 one.end(copy.copy(failure))
@@ -76,7 +80,7 @@ class Execs:
         unfinished = dict(enumerate(batch))
         self._transport.spawn(self._call(unfinished)).add_done_callback(ended)
 
-    async def _call(self, unfinished: dict[int, _Exec]) -> SwarmboxError:
+    async def _call(self, unfinished: dict[int, _Exec]) -> Exception:
         """Make one call, and return the error for any exec that it leaves unfinished."""
         number = pb.ExecBatchRequest.REQUESTS_FIELD_NUMBER
         encoded = b"".join(
@@ -89,7 +93,7 @@ class Execs:
                 while unfinished and (some := await stream.read()):
                     for item in some.events:
                         _take(unfinished, item)
-        except SwarmboxError as error:
+        except Exception as error:  # of any kind, or its execs would wait for ever
             return error
         if not unfinished:
             self._transport.budget.succeeded()
@@ -97,7 +101,13 @@ class Execs:
 
 
 def _take(unfinished: dict[int, _Exec], item: pb.ExecBatchEvents.Item) -> None:
+    if item.index not in unfinished:
+        return  # it has failed here, and its command prints on
     collector = unfinished[item.index].collector
-    outcome = from_answer(item.error) if item.HasField("error") else collector.take(item.event)
+    outcome: ExecResult | Exception | None
+    try:
+        outcome = from_answer(item.error) if item.HasField("error") else collector.take(item.event)
+    except Exception as error:  # such as a bad `max_output_bytes`, which must spoil no other exec
+        outcome = error
     if outcome:
         unfinished.pop(item.index).end(outcome)

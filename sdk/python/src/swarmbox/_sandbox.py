@@ -1,22 +1,24 @@
 """One live sandbox, for multi-turn rollouts."""
 
-import asyncio
 import contextlib
 import math
+import secrets
 import time
-from collections.abc import AsyncGenerator, Mapping, Sequence
+from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
 from typing import Self, TypedDict, Unpack
 
-from ._command import MAX_OUTPUT_BYTES, AsyncCommand, as_output, follow, telling_loss
-from ._errors import NotFound, SandboxLost, Unavailable
+from ._command import MAX_OUTPUT_BYTES, AsyncCommand, as_output, follow
+from ._errors import BadRequest, Conflict, Expired, Forbidden, NotFound, SandboxLost, Unavailable
 from ._execs import Execs
+from ._inside import Inside
 from ._proto import api_pb2 as pb
 from ._scheduler import Manner
-from ._transport import Transport, reading
+from ._transport import reading
 from ._types import (
     ExecResult,
     Exit,
     Output,
+    Reason,
     Result,
     State,
     from_result,
@@ -25,7 +27,7 @@ from ._types import (
 )
 
 _FILE_WAIT_S = 60.0  # for up to 100 MiB
-# A write that lands late could undo a later one, so it stays with its scheduler.
+# A write may be large, so it stays with a scheduler that is only slow.
 _WRITING = Manner(_FILE_WAIT_S, grace_s=math.inf, bulk=True)
 _RESULT_WAIT_S = 2.0
 
@@ -47,9 +49,10 @@ class ExecOptions(TypedDict, total=False):
 class AsyncSandbox:
     """Made by `AsyncClient.start` or `attach`. Leaving its `with` block kills it."""
 
-    def __init__(self, transport: Transport, execs: Execs, sandbox_id: str) -> None:
+    def __init__(self, inside: Inside, execs: Execs, sandbox_id: str) -> None:
         self.id = sandbox_id
-        self._transport = transport
+        self._inside = inside
+        self._transport = inside.transport
         self._execs = execs
 
     async def exec(
@@ -61,28 +64,24 @@ class AsyncSandbox:
     ) -> ExecResult:
         """Run a command to its end. Of each stream, the first `max_output_bytes` are kept.
 
-        It runs once, whichever scheduler dies. Cancelling this kills it.
+        It runs once, whichever scheduler dies. Cancelling this kills it. So does a failure,
+        unless it has a `key` by which to find it again.
         """
         request = self._exec_request(command, options)
-        try:
+        with self._starting(request, cancel_kills=True):
             return await self._execs.run(request, max_output_bytes)
-        except asyncio.CancelledError:
-            self.command(request.key).kill_soon()
-            raise
 
     async def stream(
         self, command: Sequence[str], **options: Unpack[ExecOptions]
     ) -> AsyncGenerator[Output | Exit, None]:
         """Like `exec`, but yield output as it is printed, then the exit. Closing this kills it."""
-        request, event = self._exec_request(command, options), None
-        try:
-            async with contextlib.aclosing(as_output(follow(self._transport, request))) as events:
+        request = self._exec_request(command, options)
+        with self._starting(request, cancel_kills=True):
+            async with contextlib.aclosing(as_output(follow(self._inside, request))) as events:
                 async for event in events:
-                    yield event
-        except (asyncio.CancelledError, GeneratorExit):
-            if not isinstance(event, Exit):
-                self.command(request.key).kill_soon()
-            raise
+                    if isinstance(event, Output):
+                        yield event
+        yield event  # the exit, after which there is nothing to kill
 
     async def spawn(
         self,
@@ -95,34 +94,37 @@ class AsyncSandbox:
         """Start a command, and return as soon as it has started.
 
         With `open_stdin`, or a `terminal` of (rows, columns), it can be written to.
+        If this fails or is cancelled, the command is killed, unless it has a `key`.
         """
         request = self._exec_request(command, options)
         request.open_stdin = open_stdin
         if terminal:
             request.terminal.rows, request.terminal.columns = terminal
-        async with contextlib.aclosing(follow(self._transport, request)) as events:
-            await anext(events)
-        return self.command(request.key)
+        with self._starting(request, cancel_kills=False):
+            async with contextlib.aclosing(follow(self._inside, request)) as events:
+                await anext(events)
+        return AsyncCommand(self._inside, self.id, request.key, starter=secrets.token_urlsafe(12))
 
     def command(self, key: str) -> AsyncCommand:
         """Use a command that was started elsewhere."""
-        return AsyncCommand(self._transport, self.id, key)
+        return AsyncCommand(self._inside, self.id, key)
 
     async def url(self, port: int) -> str:
         """Return where a scheduler passes HTTP and WebSockets on to a port inside the sandbox."""
         await self._transport.connect()
+        await self._inside.settle(self.id)
         return f"{self._transport.pool.pick().url}/v1/sandboxes/{self.id}/ports/{port}/"
 
     async def set_timeout(self, timeout_s: float) -> None:
         """Move the sandbox's deadline to so long from now, which may be earlier or later."""
-        request = pb.SetTimeoutRequest(id=self.id, timeout_s=timeout_s)
-        async with telling_loss(self._transport, self.id):
+        async with self._inside.changing(self.id) as call:
+            request = pb.SetTimeoutRequest(id=self.id, timeout_s=timeout_s, call=call)
             await self._transport.call("SetTimeout", request, pb.Details)
 
     async def read_file(self, path: str, *, user: str = "") -> bytes:
         """Read a file of up to 100 MiB, by default as the sandbox's user."""
         request = pb.ReadFileRequest(id=self.id, path=path, user=user)
-        async with telling_loss(self._transport, self.id):
+        async with self._inside.calling(self.id):
             file = await self._transport.call("ReadFile", request, pb.File, reading(_FILE_WAIT_S))
         return file.content
 
@@ -131,8 +133,8 @@ class AsyncSandbox:
     ) -> None:
         """Write a file of up to 100 MiB, and its parent directories. `user` is as for `exec`."""
         file = pb.File(path=path, content=to_bytes(content), executable=executable)
-        request = pb.WriteFileRequest(id=self.id, file=file, user=user)
-        async with telling_loss(self._transport, self.id):
+        async with self._inside.changing(self.id) as call:
+            request = pb.WriteFileRequest(id=self.id, file=file, user=user, call=call)
             await self._transport.call("WriteFile", request, pb.Empty, _WRITING)
 
     async def state(self) -> State:
@@ -157,7 +159,8 @@ class AsyncSandbox:
 
     async def kill(self) -> None:
         """End the sandbox, unless it has ended."""
-        await self._transport.call("Kill", pb.SandboxRequest(id=self.id), pb.Sandbox)
+        with contextlib.suppress(NotFound, Expired):  # the cluster has forgotten it, so it is dead
+            await self._transport.call("Kill", pb.SandboxRequest(id=self.id), pb.Sandbox)
 
     async def __aenter__(self) -> Self:
         return self
@@ -166,10 +169,46 @@ class AsyncSandbox:
         await self._transport.finish(self.kill())
 
     async def _get(self) -> pb.Sandbox:
-        return await self._transport.call("Get", pb.SandboxRequest(id=self.id), pb.Sandbox)
+        try:
+            return await self._transport.call("Get", pb.SandboxRequest(id=self.id), pb.Sandbox)
+        except NotFound as error:
+            raise SandboxLost(f"the cluster does not know sandbox {self.id}") from error
+
+    async def _inspect(self) -> pb.Details:
+        """Raise `Conflict` if it has ended. Its worker knows that before `state` does."""
+        async with self._inside.calling(self.id):
+            request = pb.SandboxRequest(id=self.id)
+            return await self._transport.call("Inspect", request, pb.Details)
+
+    @contextlib.contextmanager
+    def _starting(self, request: pb.ExecRequest, *, cancel_kills: bool) -> Iterator[None]:
+        """Keep a command that is given up on from starting late, or running on with no owner."""
+        minted = self._execs.has_minted(request.key)
+        try:
+            if minted:
+                yield
+            else:
+                with self._inside.numbering(self.id) as call:
+                    request.call.CopyFrom(call)
+                    yield
+        except (BadRequest, Conflict, Forbidden, SandboxLost):
+            raise  # it is not running
+        except BaseException as error:
+            if minted or (cancel_kills and not isinstance(error, Exception)):
+                self.command(request.key).kill_soon()
+            raise
 
     def _exec_request(self, command: Sequence[str], options: ExecOptions) -> pb.ExecRequest:
         if "stdin" in options:
             options["stdin"] = to_bytes(options["stdin"])
         options["key"] = options.get("key") or self._execs.mint_key()
         return pb.ExecRequest(id=self.id, command=to_argv(command), **options)  # type: ignore[arg-type]
+
+
+def check_not_killed(done: ExecResult) -> None:
+    """For an adapter that kills no command itself, and must not have an operator's kill scored.
+
+    A command that another in its sandbox kills has the reason `COMPLETED`.
+    """
+    if done.reason is Reason.KILLED:
+        raise Conflict("the command was killed from outside its sandbox, or the sandbox has ended")

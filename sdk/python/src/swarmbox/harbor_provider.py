@@ -18,12 +18,14 @@ from harbor.environments.capabilities import (
 from harbor.models.task.config import NetworkMode
 
 from ._client import AsyncClient
-from ._sandbox import AsyncSandbox
+from ._errors import Conflict
+from ._sandbox import AsyncSandbox, check_not_killed
 from ._types import Job, Reason
 
 _RUN = "harbor"
 _ALLOWED_PORTS = 80, 443
 _MAX_DOWNLOAD_BYTES = 1 << 30
+_MAX_OUTPUT_BYTES = 16 << 20
 
 
 class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
@@ -121,10 +123,15 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
             env=self._merge_env(env) or {},
             timeout_s=timeout_sec or 0,
             user="" if user is None else str(user),
+            max_output_bytes=_MAX_OUTPUT_BYTES,
         )
+        check_not_killed(done)
         if done.reason is Reason.TIMEOUT:
             raise RuntimeError(f"Command timed out after {timeout_sec} seconds")  # as with Docker
         stdout, stderr = done.stdout.decode(errors="replace"), done.stderr.decode(errors="replace")
+        if done.truncated:
+            stderr += f"\n[swarmbox: the output was cut at {_MAX_OUTPUT_BYTES} bytes]\n"
+            return ExecResult(stdout=stdout, stderr=stderr, return_code=done.exit_code or 1)
         return ExecResult(stdout=stdout, stderr=stderr, return_code=done.exit_code)
 
     async def upload_file(self, source_path: Path | str, target_path: str) -> None:
@@ -140,7 +147,8 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
         unpack = await self._sandbox.spawn(
             ["sh", "-c", script, target_dir], user="root", open_stdin=True
         )
-        await unpack.write(archive.getvalue(), close=True)
+        with contextlib.suppress(Conflict):  # tar has ended, and its exit says how
+            await unpack.write(archive.getvalue(), close=True)
         done = await unpack.wait()
         if not done.ok:
             raise OSError(f"cannot upload to {target_dir}: {done.stderr.decode(errors='replace')}")

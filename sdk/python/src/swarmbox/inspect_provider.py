@@ -3,7 +3,7 @@
 import contextlib
 import errno
 import os
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from typing import Any, Literal, overload
 
 import anyio
@@ -22,7 +22,7 @@ from pydantic import BaseModel
 
 from ._client import AsyncClient
 from ._errors import BadRequest, Conflict, Forbidden, NotFound
-from ._sandbox import AsyncSandbox
+from ._sandbox import AsyncSandbox, check_not_killed
 from ._types import Job, Reason
 
 _RUN = "inspect"
@@ -105,7 +105,7 @@ class SwarmboxEnvironment(SandboxEnvironment):
         timeout_retry: bool = True,
         concurrency: bool = True,
     ) -> ExecResult[str]:
-        with self._as_inspect_expects(user):
+        async with self._as_inspect_expects(user):
             done = await self._sandbox.exec(
                 cmd,
                 stdin=input or b"",
@@ -115,6 +115,7 @@ class SwarmboxEnvironment(SandboxEnvironment):
                 timeout_s=timeout or 0,
                 max_output_bytes=SandboxEnvironmentLimits.MAX_EXEC_OUTPUT_SIZE,
             )
+        check_not_killed(done)
         stdout, stderr = done.stdout.decode(errors="replace"), done.stderr.decode(errors="replace")
         if done.reason is Reason.TIMEOUT:
             message = f"the command timed out after {timeout} seconds"
@@ -129,8 +130,9 @@ class SwarmboxEnvironment(SandboxEnvironment):
     async def write_file(
         self, file: str, contents: str | bytes, *, user: str | None = None
     ) -> None:
-        with self._as_inspect_expects(user), _file_errors(file):
-            await self._sandbox.write_file(file, contents, user=user or "")
+        async with self._as_inspect_expects(user):
+            with _file_errors(file):
+                await self._sandbox.write_file(file, contents, user=user or "")
 
     @overload
     async def read_file(
@@ -145,21 +147,24 @@ class SwarmboxEnvironment(SandboxEnvironment):
     async def read_file(
         self, file: str, text: bool = True, *, user: str | None = None
     ) -> str | bytes:
-        with self._as_inspect_expects(user), _file_errors(file):
-            content = await self._sandbox.read_file(file, user=user or "")
+        async with self._as_inspect_expects(user):
+            with _file_errors(file):
+                content = await self._sandbox.read_file(file, user=user or "")
         if len(content) > SandboxEnvironmentLimits.MAX_READ_FILE_SIZE:
             raise OutputLimitExceededError(SandboxEnvironmentLimits.MAX_READ_FILE_SIZE_STR, None)
         return content.decode() if text else content
 
-    @contextlib.contextmanager
-    def _as_inspect_expects(self, user: str | None) -> Iterator[None]:
+    @contextlib.asynccontextmanager
+    async def _as_inspect_expects(self, user: str | None) -> AsyncIterator[None]:
         if user is not None and not self._has_users:
             raise SandboxUserUnsupportedError(f"a sandbox with no image has no user {user!r}")
-        # Inspect shows this error to the model and goes on to score it. That is fair if the model
-        # ended its own sandbox, so a loss is left as it is: it fails the sample, for a retry.
+        # Inspect shows this error to the model and goes on to score it. That is fair only if the
+        # model's programs held the call up. A model cannot end an idle sandbox, so an end or a loss
+        # is left as it is: it fails the sample, for a retry.
         try:
             yield
         except Conflict as error:
+            await self._sandbox._inspect()
             raise SandboxUnavailableError(str(error)) from error
 
 

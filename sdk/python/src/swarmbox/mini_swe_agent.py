@@ -11,6 +11,7 @@ from minisweagent.exceptions import Submitted
 from pydantic import BaseModel
 
 from ._blocking import Client
+from ._sandbox import check_not_killed
 from ._types import Job, Reason
 
 _RUN = "mini-swe-agent"
@@ -61,12 +62,15 @@ class SwarmboxEnvironment:
         # The agent expects stdout and stderr as one.
         command = ["sh", "-c", 'exec "$@" 2>&1', "sh", *self.config.interpreter, action["command"]]
         done = self.sandbox.exec(command, cwd=cwd or self.config.cwd, timeout_s=timeout)
+        check_not_killed(done)
         output = (done.stdout + done.stderr).decode(errors="replace")
         first_line, _, rest = output.lstrip().partition("\n")
-        if done.ok and first_line.strip() == _SUBMIT:
+        if done.ok and not done.truncated and first_line.strip() == _SUBMIT:
             extra = {"exit_status": "Submitted", "submission": rest}
             raise Submitted({"role": "exit", "content": rest, "extra": extra})
         problem = "" if done.reason is Reason.COMPLETED else f"The command ended: {done.reason}"
+        if done.truncated and not problem:
+            problem = f"The output was cut after {len(done.stdout)} bytes. Nothing was submitted."
         return {"output": output, "returncode": done.exit_code, "exception_info": problem}
 
     def get_template_vars(self, **kwargs: Any) -> dict[str, Any]:

@@ -344,7 +344,7 @@ class UnreadFile(_message.Message):
     def __init__(self, path: _Optional[str] = ..., error: _Optional[str] = ...) -> None: ...
 
 class ExecRequest(_message.Message):
-    __slots__ = ("id", "command", "env", "stdin", "cwd", "timeout_s", "key", "offset", "open_stdin", "terminal", "user")
+    __slots__ = ("id", "command", "env", "stdin", "cwd", "timeout_s", "key", "offset", "open_stdin", "terminal", "drop_unread", "call", "user")
     class EnvEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -362,6 +362,8 @@ class ExecRequest(_message.Message):
     OFFSET_FIELD_NUMBER: _ClassVar[int]
     OPEN_STDIN_FIELD_NUMBER: _ClassVar[int]
     TERMINAL_FIELD_NUMBER: _ClassVar[int]
+    DROP_UNREAD_FIELD_NUMBER: _ClassVar[int]
+    CALL_FIELD_NUMBER: _ClassVar[int]
     USER_FIELD_NUMBER: _ClassVar[int]
     id: str
     command: _containers.RepeatedScalarFieldContainer[str]
@@ -373,8 +375,10 @@ class ExecRequest(_message.Message):
     offset: int
     open_stdin: bool
     terminal: Terminal
+    drop_unread: bool
+    call: CallID
     user: str
-    def __init__(self, id: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., cwd: _Optional[str] = ..., timeout_s: _Optional[float] = ..., key: _Optional[str] = ..., offset: _Optional[int] = ..., open_stdin: bool = ..., terminal: _Optional[_Union[Terminal, _Mapping]] = ..., user: _Optional[str] = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., cwd: _Optional[str] = ..., timeout_s: _Optional[float] = ..., key: _Optional[str] = ..., offset: _Optional[int] = ..., open_stdin: bool = ..., terminal: _Optional[_Union[Terminal, _Mapping]] = ..., drop_unread: bool = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., user: _Optional[str] = ...) -> None: ...
 
 class Terminal(_message.Message):
     __slots__ = ("rows", "columns")
@@ -422,19 +426,39 @@ class AttachExecRequest(_message.Message):
     from_end: bool
     def __init__(self, id: _Optional[str] = ..., key: _Optional[str] = ..., offset: _Optional[int] = ..., from_end: bool = ...) -> None: ...
 
+class CallID(_message.Message):
+    __slots__ = ("session", "number")
+    SESSION_FIELD_NUMBER: _ClassVar[int]
+    NUMBER_FIELD_NUMBER: _ClassVar[int]
+    session: str
+    number: int
+    def __init__(self, session: _Optional[str] = ..., number: _Optional[int] = ...) -> None: ...
+
+class AbandonCallRequest(_message.Message):
+    __slots__ = ("id", "call")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    CALL_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    call: CallID
+    def __init__(self, id: _Optional[str] = ..., call: _Optional[_Union[CallID, _Mapping]] = ...) -> None: ...
+
 class WriteStdinRequest(_message.Message):
-    __slots__ = ("id", "key", "data", "offset", "close")
+    __slots__ = ("id", "key", "data", "offset", "close", "call", "starter")
     ID_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     DATA_FIELD_NUMBER: _ClassVar[int]
     OFFSET_FIELD_NUMBER: _ClassVar[int]
     CLOSE_FIELD_NUMBER: _ClassVar[int]
+    CALL_FIELD_NUMBER: _ClassVar[int]
+    STARTER_FIELD_NUMBER: _ClassVar[int]
     id: str
     key: str
     data: bytes
     offset: int
     close: bool
-    def __init__(self, id: _Optional[str] = ..., key: _Optional[str] = ..., data: _Optional[bytes] = ..., offset: _Optional[int] = ..., close: bool = ...) -> None: ...
+    call: CallID
+    starter: str
+    def __init__(self, id: _Optional[str] = ..., key: _Optional[str] = ..., data: _Optional[bytes] = ..., offset: _Optional[int] = ..., close: bool = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., starter: _Optional[str] = ...) -> None: ...
 
 class WriteStdinResponse(_message.Message):
     __slots__ = ("offset", "unwritten")
@@ -445,32 +469,38 @@ class WriteStdinResponse(_message.Message):
     def __init__(self, offset: _Optional[int] = ..., unwritten: _Optional[int] = ...) -> None: ...
 
 class SignalExecRequest(_message.Message):
-    __slots__ = ("id", "key", "signal")
+    __slots__ = ("id", "key", "signal", "call")
     ID_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     SIGNAL_FIELD_NUMBER: _ClassVar[int]
+    CALL_FIELD_NUMBER: _ClassVar[int]
     id: str
     key: str
     signal: int
-    def __init__(self, id: _Optional[str] = ..., key: _Optional[str] = ..., signal: _Optional[int] = ...) -> None: ...
+    call: CallID
+    def __init__(self, id: _Optional[str] = ..., key: _Optional[str] = ..., signal: _Optional[int] = ..., call: _Optional[_Union[CallID, _Mapping]] = ...) -> None: ...
 
 class ResizeTerminalRequest(_message.Message):
-    __slots__ = ("id", "key", "terminal")
+    __slots__ = ("id", "key", "terminal", "call")
     ID_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     TERMINAL_FIELD_NUMBER: _ClassVar[int]
+    CALL_FIELD_NUMBER: _ClassVar[int]
     id: str
     key: str
     terminal: Terminal
-    def __init__(self, id: _Optional[str] = ..., key: _Optional[str] = ..., terminal: _Optional[_Union[Terminal, _Mapping]] = ...) -> None: ...
+    call: CallID
+    def __init__(self, id: _Optional[str] = ..., key: _Optional[str] = ..., terminal: _Optional[_Union[Terminal, _Mapping]] = ..., call: _Optional[_Union[CallID, _Mapping]] = ...) -> None: ...
 
 class SetTimeoutRequest(_message.Message):
-    __slots__ = ("id", "timeout_s")
+    __slots__ = ("id", "timeout_s", "call")
     ID_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_S_FIELD_NUMBER: _ClassVar[int]
+    CALL_FIELD_NUMBER: _ClassVar[int]
     id: str
     timeout_s: float
-    def __init__(self, id: _Optional[str] = ..., timeout_s: _Optional[float] = ...) -> None: ...
+    call: CallID
+    def __init__(self, id: _Optional[str] = ..., timeout_s: _Optional[float] = ..., call: _Optional[_Union[CallID, _Mapping]] = ...) -> None: ...
 
 class Details(_message.Message):
     __slots__ = ("started_us", "deadline_us", "cpu_millis", "memory_mib", "commands")
@@ -531,14 +561,16 @@ class ReadFileRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ..., path: _Optional[str] = ..., user: _Optional[str] = ...) -> None: ...
 
 class WriteFileRequest(_message.Message):
-    __slots__ = ("id", "file", "user")
+    __slots__ = ("id", "file", "call", "user")
     ID_FIELD_NUMBER: _ClassVar[int]
     FILE_FIELD_NUMBER: _ClassVar[int]
+    CALL_FIELD_NUMBER: _ClassVar[int]
     USER_FIELD_NUMBER: _ClassVar[int]
     id: str
     file: File
+    call: CallID
     user: str
-    def __init__(self, id: _Optional[str] = ..., file: _Optional[_Union[File, _Mapping]] = ..., user: _Optional[str] = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., file: _Optional[_Union[File, _Mapping]] = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., user: _Optional[str] = ...) -> None: ...
 
 class Counts(_message.Message):
     __slots__ = ("running", "exited", "lost", "stored")
