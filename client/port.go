@@ -5,24 +5,37 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 
 	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
+	"github.com/swarmbox/swarmbox/internal/rpc/tunnel"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// A PortConn is a TCP connection to a port inside a sandbox. It breaks if its scheduler does.
+// A PortConn is a TCP connection to a port inside a sandbox. It breaks if its scheduler does, and Read then
+// gives an error other than io.EOF.
 type PortConn interface {
 	io.ReadWriteCloser
 	// CloseWrite ends what is sent, and leaves the other direction open.
 	CloseWrite() error
+	// Abort closes it. Unless CloseWrite has been called, the sandbox's program gets a reset and not the end of the data.
+	Abort() error
 }
+
+type portConn struct{ *tunnel.Socket }
+
+func (c portConn) Close() error { return c.Socket.CloseInOrder() }
+func (c portConn) Abort() error { return c.Socket.Close() }
 
 // DialPort connects to a port on a live sandbox's loopback. It gives ErrNotFound if nothing listens there.
 func (c *Client) DialPort(ctx context.Context, id string, port uint16) (PortConn, error) {
+	if err := c.settle(ctx, id); err != nil {
+		return nil, err
+	}
 	secrets, err := credentials.LoadClient(c.config.CAFile, c.config.Token)
 	if err != nil {
 		return nil, err
@@ -37,7 +50,12 @@ func (c *Client) DialPort(ctx context.Context, id string, port uint16) (PortConn
 
 func upgrade(ctx context.Context, secrets *credentials.Client, target string) (PortConn, error) {
 	const maxErrorBytes = 4 << 10
-	transport, scheme := &http.Transport{DisableKeepAlives: true}, "http://"
+	var socket net.Conn
+	dial := func(ctx context.Context, network, address string) (_ net.Conn, err error) {
+		socket, err = new(net.Dialer).DialContext(ctx, network, address)
+		return socket, err
+	}
+	transport, scheme := &http.Transport{DisableKeepAlives: true, DialContext: dial}, "http://"
 	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {"tcp"}}
 	if secrets != nil {
 		transport.TLSClientConfig, scheme = secrets.TLS, "https://"
@@ -52,8 +70,8 @@ func upgrade(ctx context.Context, secrets *credentials.Client, target string) (P
 	if err != nil {
 		return nil, err
 	}
-	if conn, ok := resp.Body.(PortConn); ok {
-		return conn, nil
+	if conn, ok := resp.Body.(tunnel.End); ok {
+		return portConn{tunnel.NewSocket(conn, socket.(*net.TCPConn))}, nil
 	}
 	defer resp.Body.Close()
 	var failure struct{ Code, Message string }

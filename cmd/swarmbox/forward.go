@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/swarmbox/swarmbox/client"
 	"github.com/swarmbox/swarmbox/internal/rpc/tunnel"
 )
 
@@ -49,11 +50,17 @@ func forwardCommand() *cobra.Command {
 }
 
 func forward(ctx context.Context, s session, conn *net.TCPConn, id string, port uint16) {
-	defer conn.Close()
+	outside := tunnel.NewSocket(conn, conn)
+	defer outside.Close()
 	inside, err := s.DialPort(ctx, id, port)
 	if err != nil {
 		s.show.Note("%v", err)
 		return
 	}
-	tunnel.Join(conn, inside)
+	tunnel.Join(outside, abortOnClose{inside})
 }
+
+// abortOnClose makes a tunnel.End.
+type abortOnClose struct{ client.PortConn }
+
+func (c abortOnClose) Close() error { return c.Abort() }

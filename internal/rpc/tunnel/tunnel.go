@@ -15,11 +15,12 @@ import (
 const (
 	// pieceBytes is the buffer of each direction.
 	pieceBytes = 16 << 10
-	// linger is how long the last bytes of a connection have to be taken.
-	linger = 30 * time.Second
+	// Linger is how long the last bytes of a connection have to be taken.
+	Linger = 30 * time.Second
 )
 
-// An End is one end of a connection whose two directions can end apart.
+// An End is one end of a connection whose two directions can end apart. Read gives io.EOF only at the true end of the data.
+// Closing it before CloseWrite breaks the connection, so that its peer gets an error and not the end of the data.
 type End interface {
 	io.ReadWriteCloser
 	CloseWrite() error
@@ -32,17 +33,70 @@ func Join(a, b End) {
 		b.Close()
 	})
 	defer closeBoth()
+	type outcome struct{ readErr, writeErr error }
+	ended := make(chan outcome, 2)
 	pass := func(to, from End) {
-		// Hiding their types keeps io from splicing, which would hold two pipes open for each connection.
-		_, err := io.CopyBuffer(struct{ io.Writer }{to}, struct{ io.Reader }{from}, make([]byte, pieceBytes))
-		if err != nil || to.CloseWrite() != nil {
-			closeBoth()
+		readErr, writeErr := copyToEnd(to, from)
+		ended <- outcome{readErr, writeErr}
+	}
+	go pass(a, b)
+	go pass(b, a)
+	first := <-ended
+	if first.readErr != nil {
+		closeBoth()
+	}
+	if first.writeErr != nil {
+		// What that peer sent before it went away is still to be passed on, and the other direction then ends too.
+		defer time.AfterFunc(Linger, closeBoth).Stop()
+	}
+	<-ended
+}
+
+func copyToEnd(to, from End) (readErr, writeErr error) {
+	piece := make([]byte, pieceBytes)
+	for {
+		n, err := from.Read(piece)
+		if n > 0 {
+			if _, err := to.Write(piece[:n]); err != nil {
+				return nil, err
+			}
+		}
+		if err == io.EOF {
+			return nil, to.CloseWrite()
+		}
+		if err != nil {
+			return err, nil
 		}
 	}
-	var back sync.WaitGroup
-	back.Go(func() { pass(a, b) })
-	pass(b, a)
-	back.Wait()
+}
+
+// A Watched End remembers why its data broke off.
+type Watched struct {
+	End
+	closed  atomic.Bool
+	readErr atomic.Pointer[error]
+}
+
+func (w *Watched) Read(p []byte) (int, error) {
+	n, err := w.End.Read(p)
+	if err != nil && err != io.EOF && !w.closed.Load() {
+		w.readErr.CompareAndSwap(nil, &err)
+	}
+	return n, err
+}
+
+// Close keeps the errors that it causes out of ReadErr.
+func (w *Watched) Close() error {
+	w.closed.Store(true)
+	return w.End.Close()
+}
+
+// ReadErr returns the first error of Read other than io.EOF, or nil.
+func (w *Watched) ReadErr() error {
+	if err := w.readErr.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 // A Stream is either side of a call of Worker.Dial.
@@ -59,6 +113,8 @@ type streamEnd struct {
 	hangUp         func()
 	unread         []byte
 	ended, sentEnd atomic.Bool
+	receiving      sync.Mutex
+	closing        sync.Once
 }
 
 func (e *streamEnd) Read(p []byte) (int, error) {
@@ -66,7 +122,7 @@ func (e *streamEnd) Read(p []byte) (int, error) {
 		if e.ended.Load() {
 			return 0, io.EOF
 		}
-		traffic, err := e.stream.Recv()
+		traffic, err := e.receive()
 		if err == io.EOF { // the call is over, and the other side did not end its data
 			return 0, io.ErrUnexpectedEOF
 		} else if err != nil {
@@ -92,18 +148,38 @@ func (e *streamEnd) Write(p []byte) (written int, err error) {
 }
 
 func (e *streamEnd) CloseWrite() error {
-	e.sentEnd.Store(true)
-	return e.stream.Send(&nodev1.Traffic{End: true})
+	err := e.stream.Send(&nodev1.Traffic{End: true})
+	e.sentEnd.Store(err == nil)
+	return err
 }
 
-// Close lets the worker end a call whose two directions have both ended, since a caller that hung up
-// would take with it whatever the worker had yet to pass on.
+// Close lets the worker end a call whose caller has ended its data, since a caller that hung up would take with it
+// whatever the worker had yet to pass on. It waits for that only if the worker's data has ended too.
 func (e *streamEnd) Close() error {
-	_, isCaller := e.stream.(grpc.ClientStream)
-	if isCaller && e.ended.Load() && e.sentEnd.Swap(false) {
-		defer time.AfterFunc(linger, e.hangUp).Stop()
-		_, _ = e.stream.Recv() // which can only be the call's end
-	}
-	e.hangUp()
+	e.closing.Do(func() {
+		caller, isCaller := e.stream.(grpc.ClientStream)
+		switch {
+		case !isCaller || !e.sentEnd.Load():
+			e.hangUp()
+		case e.ended.Load():
+			e.awaitEnd(caller)
+		default:
+			go e.awaitEnd(caller)
+		}
+	})
 	return nil
+}
+
+func (e *streamEnd) awaitEnd(caller grpc.ClientStream) {
+	defer e.hangUp()
+	defer time.AfterFunc(Linger, e.hangUp).Stop()
+	for err := caller.CloseSend(); err == nil; {
+		_, err = e.receive()
+	}
+}
+
+func (e *streamEnd) receive() (*nodev1.Traffic, error) {
+	e.receiving.Lock()
+	defer e.receiving.Unlock()
+	return e.stream.Recv()
 }

@@ -13,6 +13,8 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/memory/budget"
 	"github.com/swarmbox/swarmbox/internal/rpc/port"
@@ -28,6 +30,8 @@ const (
 	tunnelBytes = 512 << 10
 	// maxInsideHeaderBytes bounds the headers that a sandbox answers with.
 	maxInsideHeaderBytes = 16 << 10
+	// endWait is how long the end of a proxied request waits for a sandbox that does not read.
+	endWait = time.Second
 )
 
 // A PortDialer connects to a port inside a sandbox.
@@ -97,6 +101,7 @@ func (e evictable) Read(p []byte) (int, error) {
 
 func serveTCP(w http.ResponseWriter, r *http.Request, inside tunnel.End) {
 	if !strings.EqualFold(r.Header.Get("Upgrade"), "tcp") {
+		_ = inside.CloseWrite() // the program sees an empty connection, and not a broken one
 		writeError(w, sandbox.BadRequest(`send "Upgrade: tcp" for a raw connection, or add a slash and a path for HTTP`))
 		return
 	}
@@ -105,9 +110,12 @@ func serveTCP(w http.ResponseWriter, r *http.Request, inside tunnel.End) {
 		writeError(w, err)
 		return
 	}
-	_, _ = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: tcp\r\n\r\n") // Join finds out
-	tunnel.Join(hijacked{conn, buffered.Reader}, inside)
+	outside := tunnel.NewSocket(hijacked{conn, buffered.Reader}, socketOf(r))
+	_, _ = io.WriteString(outside, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: tcp\r\n\r\n") // Join finds out
+	tunnel.Join(outside, inside)
 }
+
+func socketOf(r *http.Request) *net.TCPConn { return port.OfRequest(r).Conn.(*net.TCPConn) }
 
 // hijacked is a client's connection, with what had already been read from it.
 type hijacked struct {
@@ -146,6 +154,9 @@ func proxyHTTP(w http.ResponseWriter, r *http.Request, inside tunnel.End) {
 		return
 	}
 	target.RawQuery = r.URL.RawQuery
+	watched := &tunnel.Watched{End: inside}
+	conn := &insideConn{End: watched}
+	defer conn.Close()
 	proxy := httputil.ReverseProxy{
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL, p.Out.Host = target, target.Host
@@ -159,7 +170,7 @@ func proxyHTTP(w http.ResponseWriter, r *http.Request, inside tunnel.End) {
 			}
 		},
 		Transport: &http.Transport{
-			DialContext:       func(context.Context, string, string) (net.Conn, error) { return insideConn{End: inside}, nil },
+			DialContext:       func(context.Context, string, string) (net.Conn, error) { return conn, nil },
 			DisableKeepAlives: true, DisableCompression: true, MaxResponseHeaderBytes: maxInsideHeaderBytes,
 		},
 		FlushInterval: -1,
@@ -172,10 +183,12 @@ func proxyHTTP(w http.ResponseWriter, r *http.Request, inside tunnel.End) {
 			return nil
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
-			if _, ours := errors.AsType[*apiv1.Error](err); !ours {
-				err = sandbox.Conflict("the sandbox's port gave no HTTP answer: %.200s", err)
+			// Only the worker can say that the program broke the connection. Any other break is the platform's.
+			if broke := apiv1.ErrorOf(watched.ReadErr()); broke != nil && broke.Code != apiv1.Error_conflict {
+				writeError(w, broke)
+				return
 			}
-			writeError(w, err)
+			writeError(w, sandbox.Conflict("the sandbox's port gave no HTTP answer: %.200s", err))
 		},
 		ErrorLog: log.New(io.Discard, "", 0), // a sandbox must not be able to fill the log
 	}
@@ -185,7 +198,21 @@ func proxyHTTP(w http.ResponseWriter, r *http.Request, inside tunnel.End) {
 		_ = http.NewResponseController(w).EnableFullDuplex()
 		w.Header().Set("Connection", "close") // since some of the body may never be read
 	}
+	if r.ProtoAtLeast(1, 1) {
+		proxy.ServeHTTP(w, r)
+		return
+	}
+	// An answer in HTTP/1.0 may end with its connection, so one that is cut short needs a reset. The proxy panics then.
+	socket, whole := socketOf(r), false
+	_ = socket.SetLinger(0)
+	defer func() {
+		if !whole {
+			socket.Close() // before TLS can say that the data has ended
+		}
+	}()
 	proxy.ServeHTTP(w, r)
+	whole = true
+	_ = socket.SetLinger(-1)
 }
 
 // confineRedirect keeps a redirect below the port's own path, and drops one that leads anywhere else.
@@ -201,6 +228,40 @@ func confineRedirect(resp *http.Response, prefix string) {
 type insideConn struct {
 	tunnel.End
 	unusedMethods
+	closing sync.Once
+	writing sync.Mutex // held during a write, and guards ended
+	ended   bool
+}
+
+// Write leaves it to Read to fail, which knows why the connection broke, and first gives any answer that came.
+func (c *insideConn) Write(p []byte) (int, error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if c.ended {
+		return 0, net.ErrClosed
+	}
+	_, _ = c.End.Write(p)
+	return len(p), nil
+}
+
+func (c *insideConn) CloseWrite() error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if c.ended {
+		return nil
+	}
+	c.ended = true
+	return c.End.CloseWrite()
+}
+
+// Close ends the data in order, as any HTTP client does. HTTP itself shows whether a request was whole.
+func (c *insideConn) Close() error {
+	c.closing.Do(func() {
+		defer time.AfterFunc(endWait, func() { c.End.Close() }).Stop()
+		_ = c.CloseWrite()
+		c.End.Close()
+	})
+	return nil
 }
 
 type unusedMethods struct{ net.Conn }

@@ -19,6 +19,7 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
@@ -100,17 +101,27 @@ func (p *Plan) add(d sandbox.Destination, inside netip.AddrPort) {
 	p.Sockets = append(p.Sockets, Socket{Address: inside, TCP: true, NewAddress: !known, destination: d})
 }
 
+// A Sandbox is what Serve needs to know of one.
+type Sandbox struct {
+	// Live ends when the sandbox can make no more connections.
+	Live context.Context
+	// End wraps a connection that the sandbox has made.
+	End func(*net.TCPConn) tunnel.End
+}
+
 type server struct {
 	Plan
 	ctx         context.Context
+	box         Sandbox
 	pace        *rate.Limiter
 	connections chan struct{}
 	working     sync.WaitGroup
 }
 
-// Serve serves the plan's sockets, given in its order, until ctx ends. It then closes them and their connections.
-func (p Plan) Serve(ctx context.Context, sockets []*os.File) {
-	s := &server{Plan: p, ctx: ctx, pace: rate.NewLimiter(eventsPerS, eventsPerS), connections: make(chan struct{}, maxConnections)}
+// Serve serves the plan's sockets, given in its order, until the sandbox has ended and all that it sent has been passed on.
+// If ctx ends first, it resets the connections.
+func (p Plan) Serve(ctx context.Context, box Sandbox, sockets []*os.File) {
+	s := &server{Plan: p, ctx: ctx, box: box, pace: rate.NewLimiter(eventsPerS, eventsPerS), connections: make(chan struct{}, maxConnections)}
 	for i, file := range sockets {
 		if p.Sockets[i].TCP {
 			s.working.Go(func() { s.accept(file, p.Sockets[i].destination) })
@@ -127,41 +138,67 @@ func (s *server) accept(file *os.File, d sandbox.Destination) {
 	if err != nil {
 		return // the worker has no descriptor to spare, and the sandbox's connections are refused
 	}
-	context.AfterFunc(s.ctx, func() { listener.Close() })
-	for s.ctx.Err() == nil {
-		inside, err := listener.Accept()
-		if err != nil {
+	defer listener.Close()
+	tcp := listener.(*net.TCPListener)
+	defer context.AfterFunc(s.ctx, func() { tcp.Close() })()
+	defer context.AfterFunc(s.box.Live, func() { _ = tcp.SetDeadline(time.Now()) })()
+	// A program may connect, send and exit before its connection has been accepted.
+	for ended := false; s.ctx.Err() == nil && (!ended || hasWaiting(tcp)); {
+		conn, err := tcp.AcceptTCP()
+		switch {
+		case err == nil:
+			s.admit(s.box.End(conn), d)
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			ended = true
+			_ = tcp.SetDeadline(time.Time{})
+		default:
 			ctxtime.Sleep(s.ctx, acceptPause)
-			continue
 		}
-		_ = s.pace.Wait(s.ctx) // if that has ended, so will the dial
-		s.connections <- struct{}{}
-		select {
-		case allConnections() <- struct{}{}:
-		case <-s.ctx.Done():
-			inside.Close()
-			<-s.connections
-			return
-		}
-		s.working.Go(func() {
-			defer func() { <-allConnections(); <-s.connections }()
-			s.connect(inside.(*net.TCPConn), d)
-		})
 	}
 }
 
-func (s *server) connect(inside *net.TCPConn, d sandbox.Destination) {
-	outside, err := dial(s.ctx, d)
-	if err != nil {
-		_ = inside.SetLinger(0) // a reset, so that it does not read as an empty answer
+// hasWaiting reports whether a connection is waiting to be accepted.
+func hasWaiting(listener *net.TCPListener) (has bool) {
+	if raw, err := listener.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			// For a listener, this field is the length of its queue.
+			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+			has = err == nil && info.Unacked > 0
+		})
+	}
+	return has
+}
+
+// admit waits until there is room for a connection, and serves it in the background.
+func (s *server) admit(inside tunnel.End, d sandbox.Destination) {
+	_ = s.pace.Wait(s.ctx) // if that has ended, so will the dial
+	s.connections <- struct{}{}
+	select {
+	case allConnections() <- struct{}{}:
+	case <-s.ctx.Done():
 		inside.Close()
+		<-s.connections
 		return
 	}
+	s.working.Go(func() {
+		defer func() { <-allConnections(); <-s.connections }()
+		s.connect(inside, d)
+	})
+}
+
+func (s *server) connect(inside tunnel.End, d sandbox.Destination) {
+	conn, err := dial(s.ctx, d)
+	if err != nil {
+		inside.Close() // a reset, so that it does not read as an empty answer
+		return
+	}
+	tcp := conn.(*net.TCPConn)
+	outside := tunnel.NewSocket(tcp, tcp)
 	defer context.AfterFunc(s.ctx, func() {
 		inside.Close()
 		outside.Close()
 	})()
-	tunnel.Join(inside, outside.(*net.TCPConn))
+	tunnel.Join(inside, outside)
 }
 
 var errForbidden = errors.New("no sandbox may reach that address")

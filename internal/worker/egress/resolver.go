@@ -21,9 +21,9 @@ func (s *server) resolve(file *os.File) {
 	if err != nil {
 		return // as in accept
 	}
-	context.AfterFunc(s.ctx, func() { socket.Close() })
+	context.AfterFunc(s.box.Live, func() { socket.Close() })
 	query := make([]byte, maxQueryBytes)
-	for s.pace.Wait(s.ctx) == nil {
+	for s.pace.Wait(s.box.Live) == nil {
 		size, from, err := socket.ReadFrom(query)
 		if err != nil {
 			continue

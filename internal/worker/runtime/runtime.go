@@ -87,7 +87,8 @@ type Process interface {
 	// a copy of the file.
 	ReadFile(ctx context.Context, req *apiv1.ReadFileRequest, emit func(*nodev1.FilePiece) error) error
 	WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) error
-	// Dial connects to a port on the sandbox's loopback. The connection outlives ctx, but not the sandbox.
+	// Dial connects to a port on the sandbox's loopback. The connection outlives ctx. It outlives the sandbox's own end
+	// for up to tunnel.Linger, so that its last bytes can be read, and breaks at once if the sandbox is lost.
 	Dial(ctx context.Context, port uint16) (tunnel.End, error)
 }
 

@@ -4,12 +4,16 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"io"
 	"net"
+	"os"
 	"sync"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/rpc/tunnel"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/egress"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 )
 
 // This is the worker's side of helper/src/network.c.
@@ -44,12 +48,88 @@ func (p *process) Dial(ctx context.Context, port uint16) (tunnel.End, error) {
 		release()
 		return nil, err
 	}
+	connected, disconnect := p.connected()
+	inside := p.endOf(connected, conn)
 	// A socket of ours would keep the sandbox's network namespace alive.
-	stop := context.AfterFunc(p.live, func() { conn.Close() })
-	return dialled{conn, sync.OnceFunc(func() {
-		stop()
+	context.AfterFunc(connected, func() { inside.Close() })
+	return dialled{inside, sync.OnceFunc(func() {
+		disconnect()
 		release()
 	})}, nil
+}
+
+// serveNetwork serves the sandbox's way out.
+func (p *process) serveNetwork(plan egress.Plan, sockets []*os.File) {
+	connected, disconnect := p.connected()
+	defer disconnect()
+	plan.Serve(connected, egress.Sandbox{
+		Live: p.live,
+		End:  func(conn *net.TCPConn) tunnel.End { return p.endOf(connected, conn) },
+	}, sockets)
+}
+
+// connected returns a context that ends when the sandbox's connections must be broken. That is at once if it is lost. After its
+// own end they have some time, since what its programs sent last may still be in the kernel.
+func (p *process) connected() (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	stop := context.AfterFunc(p.live, func() {
+		if context.Cause(p.live) == runtime.ErrEnded {
+			select {
+			case <-ctx.Done():
+			case <-p.enclosure.broken.Done():
+			case <-time.After(tunnel.Linger):
+			}
+			cancel(sandbox.Unavailable("the last bytes of sandbox %s were not taken in time", p.id))
+		}
+		cancel(context.Cause(p.live))
+	})
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
+}
+
+// An insideEnd is the worker's end of a connection whose other end is a program's.
+type insideEnd struct {
+	*tunnel.Socket
+	process   *process
+	connected context.Context
+}
+
+func (p *process) endOf(connected context.Context, conn *net.TCPConn) tunnel.End {
+	return insideEnd{tunnel.NewSocket(conn, conn), p, connected}
+}
+
+// Read tells what the program did from what the platform did. The kernel closes the sockets of a killed program in order.
+func (e insideEnd) Read(p []byte) (int, error) {
+	n, err := e.Socket.Read(p)
+	if err == nil {
+		return n, nil
+	}
+	if lost := e.process.loss(); lost != nil {
+		return n, lost
+	}
+	switch {
+	case err == io.EOF:
+		return n, err
+	case e.connected.Err() != nil:
+		return n, context.Cause(e.connected)
+	}
+	return n, sandbox.Conflict("the sandbox's program broke the connection: %v", err)
+}
+
+// loss returns an error if the fence or the host has begun to kill the sandbox, though we may not have heard of that yet.
+func (p *process) loss() error {
+	if p.live.Err() == nil && p.enclosure.fenced() {
+		return sandbox.Unavailable("the worker of sandbox %s has lost its lease", p.id)
+	}
+	if p.init.peerIsGone() { // an init's socket closes before the kernel kills its sandbox
+		<-p.live.Done()
+	}
+	if cause := context.Cause(p.live); cause != runtime.ErrEnded {
+		return cause
+	}
+	return nil
 }
 
 func (p *process) connect(ctx context.Context, port uint16) (*net.TCPConn, error) {
@@ -86,11 +166,11 @@ func (p *process) connect(ctx context.Context, port uint16) (*net.TCPConn, error
 }
 
 type dialled struct {
-	*net.TCPConn
+	tunnel.End
 	release func()
 }
 
 func (d dialled) Close() error {
-	d.release()
-	return d.TCPConn.Close()
+	defer d.release()
+	return d.End.Close()
 }

@@ -201,7 +201,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root) (e
 	defer context.AfterFunc(ctx, p.Kill)() // the request may yet wait long for its init
 	started, sockets, err := p.awaitStart(q, len(network.Sockets))
 	if len(sockets) > 0 {
-		e.users.Go(func() { network.Serve(p.live, sockets) })
+		e.users.Go(func() { p.serveNetwork(network, sockets) })
 	}
 	p.startedUs, p.deadlineUs = started.value, started.value+sandbox.Seconds(spec.TimeoutS).Microseconds()
 	return err

@@ -1,0 +1,122 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/client"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+)
+
+// outsideServer returns a listener, and the destination by which a sandbox reaches it.
+func outsideServer(t *testing.T) (net.Listener, []string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	return listener, []string{listener.Addr().String()}
+}
+
+func dialInside(t *testing.T, c *cluster.Cluster, id string, port uint16) (conn client.PortConn) {
+	box, err := client.New(client.Config{URLs: c.URLs()})
+	require.NoError(t, err)
+	t.Cleanup(box.Close)
+	within(t, patience, "the server", func() bool {
+		conn, err = box.DialPort(t.Context(), id, port)
+		return err == nil
+	})
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+// fillAndExit sends until every buffer on the way is full, prints how much that was, and exits.
+const fillAndExit = `
+s.settimeout(1)
+sent = 0
+try:
+    while True: sent += s.send(bytes(65536))
+except TimeoutError: print(sent, end="")`
+
+func TestAConnectionDeliversWhatWasSentBeforeTheSandboxEnded(t *testing.T) {
+	outside, destination := outsideServer(t)
+	c, a := start(t, cluster.Plan{Workers: workers(1, 2), Schedulers: 1, PermitNetwork: destination})
+	requireAll := func(conn io.Reader, sent []byte) {
+		got, err := io.Copy(io.Discard, conn)
+		require.NoError(t, err)
+		require.Equal(t, string(sent), fmt.Sprint(got))
+	}
+
+	connect := "import socket, sys\ns = socket.create_connection(sys.argv[1].split(':'))"
+	r := a.run(object{"allow_network": destination, "command": []string{"python3", "-c", connect + fillAndExit, destination[0]}})
+	upload, err := outside.Accept()
+	require.NoError(t, err)
+	defer upload.Close()
+	requireAll(upload, r.Stdout)
+
+	accept := "import socket\ns = socket.create_server(('', 80)).accept()[0]"
+	id := a.create(object{"command": []string{"python3", "-c", accept + fillAndExit}}).ID
+	answer := dialInside(t, c, id, 80)
+	requireAll(answer, a.result(id).Stdout)
+}
+
+// halfway sends a byte on each connection, and then says nothing. On port 81 it resets, and on 82 it tells the outside.
+const halfway = `
+import socket, struct, sys, threading
+out = socket.create_connection(sys.argv[1].split(":"))
+def serve(listener, answer):
+    while True:
+        s = listener.accept()[0]
+        answer(s)
+        held.append(s)
+def reset(s):
+    s.recv(9999); s.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)); s.close()
+held = []
+for port, answer in (82, lambda s: out.send(s.recv(1))), (81, reset), (80, lambda s: s.send(b"!")):
+    threading.Thread(target=serve, args=(socket.create_server(("", port)), answer)).start()
+threading.Event().wait()`
+
+func TestABrokenConnectionNeverLooksWhole(t *testing.T) {
+	for name, fault := range map[string]func(*testing.T, *cluster.Cluster){
+		"the worker dies": func(_ *testing.T, c *cluster.Cluster) { c.Role(cluster.Worker)[0].Kill() },
+		"the worker fences": func(t *testing.T, c *cluster.Cluster) {
+			for _, ledger := range c.Role(cluster.Ledger) {
+				ledger.Kill()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			outside, destination := outsideServer(t)
+			c, a := start(t, cluster.Plan{Workers: workers(1, 1), Schedulers: 1, PermitNetwork: destination})
+			id := a.create(object{"allow_network": destination, "command": []string{"python3", "-c", halfway, destination[0]}}).ID
+			raw := dialInside(t, c, id, 80)
+			upload, err := outside.Accept()
+			require.NoError(t, err)
+			defer upload.Close()
+			a.fails(409, "GET", "/v1/sandboxes/"+id+"/ports/81/", nil)
+
+			status := make(chan int, 1)
+			go func() {
+				defer close(status)
+				if resp, err := httpClient.Get(c.URLs()[0] + "/v1/sandboxes/" + id + "/ports/82/"); err == nil {
+					resp.Body.Close()
+					status <- resp.StatusCode
+				}
+			}()
+			for _, conn := range []io.Reader{raw, upload} {
+				_, err := io.ReadFull(conn, make([]byte, 1))
+				require.NoError(t, err)
+			}
+			fault(t, c)
+			for _, conn := range []io.Reader{raw, upload} {
+				_, err := io.ReadAll(conn)
+				require.ErrorIs(t, err, syscall.ECONNRESET)
+			}
+			require.Contains(t, []int{http.StatusServiceUnavailable, http.StatusGone}, <-status)
+		})
+	}
+}
