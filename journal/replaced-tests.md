@@ -298,3 +298,5 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | `testOldProtocol`, and the greetings in `wire/identity_test.go` | The greeting was raised to 3. | Both earlier greetings are refused. |
 | `TestACommandThatIsSlowToReadGetsAllItsInput` (E2B) | A write is sent again whole, under its call ID. | Its stand-in worker counts within the call, and refuses a write that has none. The assertion is the same. |
 | the checker's `execAnswer` | A command in a lost sandbox gets `lost`, where it got `conflict`. | Either needs the sandbox to have been ending, as before. |
+| `TestAnExecOnASilentWorkerEndsWhenItsSandboxIsLost` | The error is `lost`. | It expects 410 in place of 503, within the same time. |
+| `sendMadeUpIDs` | A well-formed ID of a cell that exists cannot be told from one that a repair has forgotten. | For that one ID, a read of a file and an exec expect 410 `lost`. Every other answer is still 404. |

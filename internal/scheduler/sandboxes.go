@@ -155,10 +155,8 @@ func (s *Scheduler) owner(ctx context.Context, text string) (none rpc.Target, er
 	if err != nil {
 		return none, err
 	}
-	if int(id.Cell) < len(s.ledgers) {
-		if address := s.view.Owner(id); address != "" {
-			return rpc.Target{Address: address, Cell: id.Cell}, nil
-		}
+	if address := s.view.Owner(id); address != "" {
+		return rpc.Target{Address: address, Cell: id.Cell}, nil
 	}
 	status := s.statuses(ctx, []string{text}, readPatience)[0]
 	if err := lossIn(status, text); err != nil {

@@ -83,16 +83,18 @@ func sendBadFields(a api) {
 }
 
 func sendMadeUpIDs(a api) {
-	for _, id := range []string{
-		"nonsense", "sb-0-1-1-0", strings.Repeat("x", 5000),
-		ids.ID{Cell: 9, Incarnation: 1, Seq: 1}.String(), ids.ID{Incarnation: 1 << 30, Seq: 1}.String(),
+	// The last could be one that a repair has forgotten, so a call inside it says lost.
+	for id, inside := range map[string]int{
+		"nonsense": 404, "sb-0-1-1-0": 404, strings.Repeat("x", 5000): 404,
+		ids.ID{Cell: 9, Incarnation: 1, Seq: 1}.String(): 404, ids.ID{Incarnation: 1 << 30, Seq: 1}.String(): 410,
 	} {
 		path := "/v1/sandboxes/" + id
-		for _, suffix := range []string{"", "/result", "/wait", "/file?path=x"} {
+		for _, suffix := range []string{"", "/result", "/wait"} {
 			a.fails(404, "GET", path+suffix, nil)
 		}
 		a.fails(404, "DELETE", path, nil)
-		a.fails(404, "POST", path+"/exec", object{"command": []string{"true"}})
+		a.fails(inside, "GET", path+"/file?path=x", nil)
+		a.fails(inside, "POST", path+"/exec", object{"command": []string{"true"}})
 	}
 	a.fails(404, "POST", "/v1/workers/nobody/drain", nil)
 	a.fails(404, "GET", "/v1/nothing", nil)

@@ -178,6 +178,8 @@ def _file_errors(path: str) -> Iterator[None]:
             limit = SandboxEnvironmentLimits.MAX_READ_FILE_SIZE_STR
             raise OutputLimitExceededError(limit, None) from error
         if isinstance(error, NotFound):
+            if not _mentions(str(error), errno.ENOENT):
+                raise  # it is the sandbox's cell that is missing
             number = errno.ENOENT
         elif isinstance(error, Forbidden):
             number = errno.EACCES
