@@ -5633,7 +5633,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"S\n" +
 	"\vImageRecord\x12-\n" +
 	"\x05image\x18\x01 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05image\x12\x15\n" +
-	"\x06used_s\x18\x02 \x01(\x03R\x05usedS2\xc4\a\n" +
+	"\x06used_s\x18\x02 \x01(\x03R\x05usedS2\x88\b\n" +
 	"\x06Worker\x12J\n" +
 	"\x05Place\x12\x1e.swarmbox.node.v1.PlaceRequest\x1a\x1f.swarmbox.node.v1.PlaceResponse0\x01\x127\n" +
 	"\x04Kill\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x12.swarmbox.v1.Empty\x12:\n" +
@@ -5644,7 +5644,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"WriteStdin\x12\x1e.swarmbox.v1.WriteStdinRequest\x1a\x1f.swarmbox.v1.WriteStdinResponse\x12@\n" +
 	"\n" +
 	"SignalExec\x12\x1e.swarmbox.v1.SignalExecRequest\x1a\x12.swarmbox.v1.Empty\x12H\n" +
-	"\x0eResizeTerminal\x12\".swarmbox.v1.ResizeTerminalRequest\x1a\x12.swarmbox.v1.Empty\x12<\n" +
+	"\x0eResizeTerminal\x12\".swarmbox.v1.ResizeTerminalRequest\x1a\x12.swarmbox.v1.Empty\x12B\n" +
+	"\vAbandonCall\x12\x1f.swarmbox.v1.AbandonCallRequest\x1a\x12.swarmbox.v1.Empty\x12<\n" +
 	"\aInspect\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x14.swarmbox.v1.Details\x12B\n" +
 	"\n" +
 	"SetTimeout\x12\x1e.swarmbox.v1.SetTimeoutRequest\x1a\x14.swarmbox.v1.Details\x12G\n" +
@@ -5792,16 +5793,17 @@ var file_node_v1_node_proto_goTypes = []any{
 	(*v1.WriteStdinRequest)(nil),     // 86: swarmbox.v1.WriteStdinRequest
 	(*v1.SignalExecRequest)(nil),     // 87: swarmbox.v1.SignalExecRequest
 	(*v1.ResizeTerminalRequest)(nil), // 88: swarmbox.v1.ResizeTerminalRequest
-	(*v1.SetTimeoutRequest)(nil),     // 89: swarmbox.v1.SetTimeoutRequest
-	(*v1.ReadFileRequest)(nil),       // 90: swarmbox.v1.ReadFileRequest
-	(*v1.WriteFileRequest)(nil),      // 91: swarmbox.v1.WriteFileRequest
-	(*v1.DrainRequest)(nil),          // 92: swarmbox.v1.DrainRequest
-	(*v1.Empty)(nil),                 // 93: swarmbox.v1.Empty
-	(*v1.ListRunsRequest)(nil),       // 94: swarmbox.v1.ListRunsRequest
-	(*v1.ExecEvent)(nil),             // 95: swarmbox.v1.ExecEvent
-	(*v1.WriteStdinResponse)(nil),    // 96: swarmbox.v1.WriteStdinResponse
-	(*v1.Details)(nil),               // 97: swarmbox.v1.Details
-	(*v1.ListRunsResponse)(nil),      // 98: swarmbox.v1.ListRunsResponse
+	(*v1.AbandonCallRequest)(nil),    // 89: swarmbox.v1.AbandonCallRequest
+	(*v1.SetTimeoutRequest)(nil),     // 90: swarmbox.v1.SetTimeoutRequest
+	(*v1.ReadFileRequest)(nil),       // 91: swarmbox.v1.ReadFileRequest
+	(*v1.WriteFileRequest)(nil),      // 92: swarmbox.v1.WriteFileRequest
+	(*v1.DrainRequest)(nil),          // 93: swarmbox.v1.DrainRequest
+	(*v1.Empty)(nil),                 // 94: swarmbox.v1.Empty
+	(*v1.ListRunsRequest)(nil),       // 95: swarmbox.v1.ListRunsRequest
+	(*v1.ExecEvent)(nil),             // 96: swarmbox.v1.ExecEvent
+	(*v1.WriteStdinResponse)(nil),    // 97: swarmbox.v1.WriteStdinResponse
+	(*v1.Details)(nil),               // 98: swarmbox.v1.Details
+	(*v1.ListRunsResponse)(nil),      // 99: swarmbox.v1.ListRunsResponse
 }
 var file_node_v1_node_proto_depIdxs = []int32{
 	73,  // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
@@ -5893,89 +5895,91 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	86,  // 86: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
 	87,  // 87: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
 	88,  // 88: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	83,  // 89: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	89,  // 90: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	90,  // 91: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	91,  // 92: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	7,   // 93: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
-	92,  // 94: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	66,  // 95: swarmbox.node.v1.Worker.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	12,  // 96: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
-	15,  // 97: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
-	17,  // 98: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
-	20,  // 99: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	23,  // 100: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	93,  // 101: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	25,  // 102: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	27,  // 103: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	30,  // 104: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	94,  // 105: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	93,  // 106: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	33,  // 107: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	34,  // 108: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	36,  // 109: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	37,  // 110: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	39,  // 111: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	93,  // 112: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	50,  // 113: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	52,  // 114: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	54,  // 115: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	55,  // 116: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	58,  // 117: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	49,  // 118: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	44,  // 119: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	41,  // 120: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	45,  // 121: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	47,  // 122: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
-	61,  // 123: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
-	63,  // 124: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
-	66,  // 125: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	6,   // 126: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	93,  // 127: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	95,  // 128: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	95,  // 129: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	96,  // 130: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	93,  // 131: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
-	93,  // 132: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	97,  // 133: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
-	97,  // 134: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
-	8,   // 135: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
-	93,  // 136: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	7,   // 137: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
-	93,  // 138: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	46,  // 139: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	14,  // 140: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
-	16,  // 141: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	18,  // 142: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	21,  // 143: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	24,  // 144: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	32,  // 145: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	26,  // 146: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	29,  // 147: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	31,  // 148: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	98,  // 149: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	32,  // 150: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	93,  // 151: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	35,  // 152: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	18,  // 153: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	38,  // 154: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	93,  // 155: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	93,  // 156: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	51,  // 157: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	53,  // 158: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	57,  // 159: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	57,  // 160: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	93,  // 161: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	93,  // 162: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	44,  // 163: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	42,  // 164: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
-	46,  // 165: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	48,  // 166: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
-	62,  // 167: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
-	64,  // 168: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
-	46,  // 169: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	126, // [126:170] is the sub-list for method output_type
-	82,  // [82:126] is the sub-list for method input_type
+	89,  // 89: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	83,  // 90: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	90,  // 91: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	91,  // 92: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	92,  // 93: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	7,   // 94: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
+	93,  // 95: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	66,  // 96: swarmbox.node.v1.Worker.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	12,  // 97: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
+	15,  // 98: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
+	17,  // 99: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
+	20,  // 100: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	23,  // 101: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	94,  // 102: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	25,  // 103: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	27,  // 104: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	30,  // 105: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	95,  // 106: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	94,  // 107: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	33,  // 108: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	34,  // 109: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	36,  // 110: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	37,  // 111: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	39,  // 112: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	94,  // 113: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	50,  // 114: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	52,  // 115: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	54,  // 116: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	55,  // 117: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	58,  // 118: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	49,  // 119: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	44,  // 120: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	41,  // 121: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	45,  // 122: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	47,  // 123: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
+	61,  // 124: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
+	63,  // 125: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
+	66,  // 126: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	6,   // 127: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	94,  // 128: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	96,  // 129: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	96,  // 130: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	97,  // 131: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	94,  // 132: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
+	94,  // 133: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	94,  // 134: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
+	98,  // 135: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
+	98,  // 136: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
+	8,   // 137: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
+	94,  // 138: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	7,   // 139: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
+	94,  // 140: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	46,  // 141: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	14,  // 142: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
+	16,  // 143: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	18,  // 144: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	21,  // 145: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	24,  // 146: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	32,  // 147: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	26,  // 148: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	29,  // 149: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	31,  // 150: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	99,  // 151: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	32,  // 152: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	94,  // 153: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	35,  // 154: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	18,  // 155: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	38,  // 156: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	94,  // 157: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	94,  // 158: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	51,  // 159: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	53,  // 160: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	57,  // 161: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	57,  // 162: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	94,  // 163: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	94,  // 164: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	44,  // 165: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	42,  // 166: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	46,  // 167: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	48,  // 168: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	62,  // 169: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
+	64,  // 170: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
+	46,  // 171: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	127, // [127:172] is the sub-list for method output_type
+	82,  // [82:127] is the sub-list for method input_type
 	82,  // [82:82] is the sub-list for extension type_name
 	82,  // [82:82] is the sub-list for extension extendee
 	0,   // [0:82] is the sub-list for field type_name
