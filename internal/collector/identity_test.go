@@ -82,6 +82,7 @@ func TestACollectorOnAnotherStoreConfirmsNothingAndCallsNothingLost(t *testing.T
 type changingStore struct {
 	store.Store
 	other          store.Store
+	changesBack    bool // as soon as the write has ended
 	armed, changed atomic.Bool
 }
 
@@ -94,7 +95,11 @@ func (s *changingStore) now() store.Store {
 
 func (s *changingStore) Put(ctx context.Context, folder, name string, data []byte) error {
 	s.changed.Store(s.armed.Load())
-	return s.now().Put(ctx, folder, name, data)
+	err := s.now().Put(ctx, folder, name, data)
+	if s.changesBack {
+		s.changed.Store(false)
+	}
+	return err
 }
 
 func (s *changingStore) Get(ctx context.Context, folder, name string, offset int64, into []byte) error {
@@ -102,13 +107,17 @@ func (s *changingStore) Get(ctx context.Context, folder, name string, offset int
 }
 
 func TestAStoreThatChangesUnderACollectorGetsNoCommit(t *testing.T) {
-	c := newCell(t)
-	other, _ := otherStore(t)
-	changing := &changingStore{Store: c.objects, other: other}
-	collector := c.startOn(t, changing).await(true)
-	changing.armed.Store(true)
-	require.ErrorContains(t, collector.ship("a"), "not the cell's store")
-	require.Empty(t, c.committed())
+	for why, changesBack := range map[string]bool{"not the cell's store": false, "back": true} {
+		t.Run(why, func(t *testing.T) {
+			c := newCell(t)
+			other, _ := otherStore(t)
+			changing := &changingStore{Store: c.objects, other: other, changesBack: changesBack}
+			collector := c.startOn(t, changing).await(true)
+			changing.armed.Store(true)
+			require.ErrorContains(t, collector.ship("a"), why)
+			require.Empty(t, c.committed())
+		})
+	}
 }
 
 func TestNothingIsListedOrDeletedInAnotherClustersStore(t *testing.T) {

@@ -76,6 +76,11 @@ var proofs = map[string]func(t *testing.T, r *report.Report, dir string){
 		require.Len(t, r.Faults, 11, "one for each node")
 		require.Less(t, *r.Faults[10].UntilS, r.Workload.Length().Seconds(), "the load ended before the last restart")
 	},
+	"store-comes-back-empty":    collectorsSawAnotherStore,
+	"s3-store-comes-back-empty": collectorsSawAnotherStore,
+	"ledger-rolled-back": func(t *testing.T, _ *report.Report, dir string) {
+		requireLogged(t, dir+"/logs/ledger-*.log", "loss=rollback-")
+	},
 	"worker-ships-backlog": func(t *testing.T, r *report.Report, _ string) {
 		require.Greater(t, r.Seconds[int(*r.Faults[0].UntilS)-1].Backlog, int64(400))
 	},
@@ -115,7 +120,7 @@ func waveOf(w *workload.Workload) string {
 		return "heavy"
 	case w.Does(workload.Restart): // a worker that stops gives way to its neighbours as it removes its cgroups
 		return "heavy"
-	case w.Expect.ServingWithinS != nil || w.Does(workload.Rebuild, workload.AcceptLoss, workload.AcceptKeyLoss):
+	case w.Expect.ServingWithinS != nil || w.Does(workload.Rebuild, workload.AcceptLoss, workload.RollBack, workload.AcceptKeyLoss):
 		return "outage"
 	}
 	return "steady"
@@ -170,6 +175,18 @@ func run(t *testing.T, path string, w *workload.Workload) {
 	if prove := proofs[w.Name]; prove != nil {
 		prove(t, &r, dir)
 	}
+}
+
+func collectorsSawAnotherStore(t *testing.T, _ *report.Report, dir string) {
+	requireLogged(t, dir+"/logs/collector-*.log", "not the cell's store")
+}
+
+func requireLogged(t *testing.T, logs, text string) {
+	paths, _ := filepath.Glob(logs)
+	require.True(t, slices.ContainsFunc(paths, func(path string) bool {
+		log, _ := os.ReadFile(path)
+		return bytes.Contains(log, []byte(text))
+	}), "no node logged %q", text)
 }
 
 // collectorsHadWritten looks for a segment that was written after the ledgers were out of reach, so

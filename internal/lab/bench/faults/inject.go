@@ -57,7 +57,7 @@ func (r *Rig) inject(ctx context.Context, i int, clock history.Clock, start time
 	f := r.faults[i]
 	due := start.Add(f.AtS.Duration())
 	var lead time.Duration
-	if f.Do == workload.OldDisk || f.Do == workload.AcceptLoss {
+	if f.Do == workload.OldDisk || f.Do == workload.AcceptLoss || f.Do == workload.RollBack {
 		lead = workload.Seconds(f.Amount).Duration()
 	}
 	if err := sleepUntil(ctx, due.Add(-lead)); err != nil {
@@ -111,7 +111,11 @@ func (r *Rig) arm(ctx context.Context, f workload.Fault, victims []*target) (do 
 	case workload.TakeOver:
 		return func() (undo, error) { return atOnce(victims, r.takeOver) }, nil
 	case workload.AcceptLoss:
-		return armAcceptLoss(ctx, victims)
+		return armOldDisks(ctx, victims, victims[:1])
+	case workload.RollBack:
+		return armOldDisks(ctx, victims, victims)
+	case workload.EmptyStore:
+		return func() (undo, error) { return r.emptyStore(victims[0]) }, nil
 	case workload.Rebuild:
 		return func() (undo, error) { return loseDisks(ctx, victims, (*target).wipe) }, nil
 	case workload.AcceptKeyLoss:

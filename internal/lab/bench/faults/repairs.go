@@ -21,16 +21,18 @@ const (
 	retryRepairAfter = 250 * time.Millisecond
 )
 
-// armAcceptLoss copies the disk that is to survive, as it is now.
-func armAcceptLoss(ctx context.Context, replicas []*target) (do func() (undo, error), err error) {
-	survivor := replicas[0]
-	restore, err := survivor.snapshot()
-	if err != nil {
-		return nil, err
+// armOldDisks copies the disks that are to survive, as they are now.
+func armOldDisks(ctx context.Context, replicas, survivors []*target) (do func() (undo, error), err error) {
+	restores := map[*target]func() error{}
+	for _, t := range survivors {
+		restores[t], err = t.snapshot()
+		if err != nil {
+			return nil, err
+		}
 	}
 	return func() (undo, error) {
 		return loseDisks(ctx, replicas, func(t *target) error {
-			if t == survivor {
+			if restore := restores[t]; restore != nil {
 				return restore()
 			}
 			return t.wipe()

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/faults/disk"
 	"github.com/swarmbox/swarmbox/internal/lab/bench/workload"
@@ -48,6 +50,31 @@ func (r *Rig) makeStore(config cluster.Config, weed string) (location string, er
 		return "", err
 	}
 	return r.server.server.URL(), nil
+}
+
+// emptyStore starts a server again on an empty directory. In a store that is a directory, it swaps each folder for an empty one.
+func (r *Rig) emptyStore(t *target) (undo, error) {
+	folders, _ := filepath.Glob(filepath.Join(t.dir, "cell-*"))
+	standIn, err := os.MkdirTemp(t.dir, "empty-")
+	if err != nil {
+		return nil, err
+	}
+	if r.server != nil {
+		restartOn := func(dir string) error {
+			revive, _ := t.kill(nil) // only damage can fail
+			r.server.server.Dir = dir
+			return revive()
+		}
+		return func() error { return errors.Join(restartOn(t.dir), os.RemoveAll(standIn)) }, restartOn(standIn)
+	}
+	swap := func() (err error) {
+		for _, folder := range folders {
+			other := filepath.Join(standIn, filepath.Base(folder))
+			err = errors.Join(err, os.MkdirAll(other, 0o700), unix.Renameat2(unix.AT_FDCWD, folder, unix.AT_FDCWD, other, unix.RENAME_EXCHANGE))
+		}
+		return err
+	}
+	return func() error { return errors.Join(swap(), os.RemoveAll(standIn)) }, swap()
 }
 
 // damageSegments flips the middle byte of the newest segments of a store that is a directory.

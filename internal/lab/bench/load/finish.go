@@ -60,7 +60,7 @@ func (g *Generator) drain(ctx context.Context) error {
 	if g.Shards > 1 || g.Faulty {
 		quiet = quietLong
 	}
-	countable := g.Shards == 1 && !g.Workload.Does(workload.Rebuild, workload.AcceptLoss, workload.AcceptKeyLoss)
+	countable := g.Shards == 1 && !g.Workload.Does(workload.Rebuild, workload.AcceptLoss, workload.RollBack, workload.AcceptKeyLoss)
 	var cancelledAt history.Time
 	var delivered int64
 	progressAt := g.Clock.Now()

@@ -61,6 +61,8 @@ const (
 
 	// LoseIndex takes every copy of the store's index files away. Its undo puts one copy of each back.
 	LoseIndex = "lose_index"
+	// EmptyStore puts an empty store, which takes any write, in the place of the real one. Its undo throws that away.
+	EmptyStore = "empty_store"
 
 	// SwapAddresses kills the victims, and restarts each at the address of the next.
 	SwapAddresses = "swap_addresses"
@@ -70,10 +72,12 @@ const (
 	TakeOver = "take_over"
 
 	// These are losses, each with its repair from docs/operations.md. Rebuild wipes all of a cell's ledger
-	// nodes. AcceptLoss wipes all but one, which gets its disk of Amount s earlier. Both then consent to the loss.
+	// nodes. AcceptLoss wipes all but one, which gets its disk of Amount s earlier. RollBack gives them
+	// all such disks. Each then consents to the loss.
 	// AcceptKeyLoss wipes a cell's witnesses, and runs that command once they are back.
 	Rebuild       = "rebuild"
 	AcceptLoss    = "accept_loss"
+	RollBack      = "roll_back"
 	AcceptKeyLoss = "accept_key_loss"
 
 	// ClockJump steps the wall clock by Amount s.
@@ -101,8 +105,8 @@ const (
 var (
 	networkFaults = []string{Partition, PartitionOneWay, PartitionInbound, Split, Delay, Loss}
 	allFaults     = append([]string{Kill, Pause, Restart, PowerLoss, WipeDisk, OldDisk, SlowDisk, FullDisk,
-		TornSpool, CorruptSpool, DamageSegments, RestoreSegments, LoseIndex, SwapAddresses, Impostor, TakeOver,
-		Rebuild, AcceptLoss, AcceptKeyLoss, ClockJump}, networkFaults...)
+		TornSpool, CorruptSpool, DamageSegments, RestoreSegments, LoseIndex, EmptyStore, SwapAddresses, Impostor, TakeOver,
+		Rebuild, AcceptLoss, RollBack, AcceptKeyLoss, ClockJump}, networkFaults...)
 	allRoles   = []string{Worker, Scheduler, State, Store, Collector, All}
 	roleOfDuty = map[string]string{Witnesses: Worker, NonWitnesses: Worker, Leaders: State, Followers: State}
 )

@@ -141,7 +141,7 @@ func (p *problems) fault(field string, f Fault) {
 		p.need(f.Amount != 0, "%s needs an amount", field)
 	case Loss:
 		p.need(f.Amount > 0 && f.Amount <= 100, "%s.amount must be a percentage above 0", field)
-	case OldDisk, AcceptLoss:
+	case OldDisk, AcceptLoss, RollBack:
 		p.need(f.Amount > 0 && Seconds(f.Amount) <= f.AtS, "%s.amount, the disk's age, must be above 0 and at most at_s", field)
 	case TornSpool, CorruptSpool:
 		p.need(f.Role == Worker, "%s: only workers have spools", field)
@@ -149,7 +149,7 @@ func (p *problems) fault(field string, f Fault) {
 		p.need(f.Role == Store && f.Amount >= 1 && f.ForS != nil, "%s needs the role store, an amount of segments, and a for_s", field)
 	case Restart:
 		p.need(f.Role != Store && f.ForS != nil, "%s needs nodes, and a for_s", field)
-	case LoseIndex:
+	case LoseIndex, EmptyStore:
 		p.need(f.Role == Store, "%s needs the role store", field)
 	case SwapAddresses:
 		p.need(f.Role == Worker || f.Role == Collector, "%s: only workers and collectors can change their addresses", field)
@@ -160,7 +160,7 @@ func (p *problems) fault(field string, f Fault) {
 	case AcceptKeyLoss:
 		p.need(f.Among == Witnesses && f.Cell != nil, "%s needs a cell, and its witnesses", field)
 	}
-	if f.Do == Rebuild || f.Do == AcceptLoss {
+	if f.Do == Rebuild || f.Do == AcceptLoss || f.Do == RollBack {
 		p.need(f.Role == State && f.Cell != nil && f.Fraction == 1, "%s needs the role state, a cell, and a fraction of 1", field)
 	}
 }

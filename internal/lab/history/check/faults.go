@@ -51,12 +51,14 @@ var effects = map[string]effect{
 	"full_disk":         drags | jams,
 	"damage_segments":   damages,
 	"restore_segments":  damages,
-	"lose_index":        0, // It excuses one error of a feed; see cursors.
+	"lose_index":        0,       // It excuses one error of a feed; see cursors.
+	"empty_store":       crashes, // It excuses only what an outage of the store does.
 	"swap_addresses":    crashes,
 	"impostor":          crashes,
 	"take_over":         crashes, // Its attacks excuse nothing.
 	"rebuild":           crashes | forgets,
 	"accept_loss":       crashes | forgets,
+	"roll_back":         crashes | forgets,
 	"accept_key_loss":   crashes | erases | forgets,
 	"clock_jump":        0, // It excuses nothing.
 }

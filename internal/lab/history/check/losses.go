@@ -49,7 +49,7 @@ func (j *judge) forgotten(key *sandbox) bool {
 		switch f.Do {
 		case "rebuild":
 			return inLastLife
-		case "accept_loss":
+		case "accept_loss", "roll_back":
 			r := first(key.delivered)
 			return inLastLife && (r == nil || r.At.Add(recordWithin+j.e) > f.From.Add(-time.Duration(f.Amount*float64(time.Second))))
 		case "accept_key_loss": // Its worker went with the witnesses, and may not have published it.
