@@ -43,18 +43,11 @@ func isShort(err error) bool {
 	return short
 }
 
-// Put looks for its object after the check, since the cell's store may have come back just after the write.
 func (g *guardedStore) Put(ctx context.Context, folder, name string, data []byte) error {
 	if err := g.Store.Put(ctx, folder, name, data); err != nil {
 		return err
 	}
-	if err := g.check(ctx); err != nil || len(data) == 0 {
-		return err
-	}
-	if err := g.Store.Get(ctx, folder, name, 0, make([]byte, 1)); err != nil {
-		return fmt.Errorf("reading %s back: %w", name, err)
-	}
-	return nil
+	return g.check(ctx)
 }
 
 // Get says that an object is short only if it was so between two checks. Bytes that are there need no check, since names are random.

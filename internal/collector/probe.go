@@ -73,5 +73,5 @@ func (c *collector) probe() error {
 	if err := c.store.check(ctx); err != nil {
 		return err
 	}
-	return c.store.Store.Put(ctx, c.folder(), probeName, []byte("Collectors write this to learn whether the store is up.\n"))
+	return c.put(probeName, []byte("Collectors write this to learn whether the store is up.\n"))
 }

@@ -161,6 +161,12 @@ func (c *collector) put(name string, data []byte) error {
 	defer cancel()
 	began := time.Now()
 	err := c.store.Put(ctx, c.folder(), name, data)
+	if err == nil && name != probeName { // which another collector may be writing too
+		// The write may have gone to another store, just before the cell's came back to pass the check.
+		if readErr := c.store.Get(ctx, c.folder(), name, 0, make([]byte, 1)); readErr != nil {
+			err = fmt.Errorf("reading %s back: %w", name, readErr)
+		}
+	}
 	metrics.Store.Wrote(len(data), began, err)
 	return err
 }

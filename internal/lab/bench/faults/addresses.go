@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -58,6 +59,10 @@ func (r *Rig) impersonate(t *target) (undo, error) {
 		return &cluster.Node{Name: "the impostor's " + string(role), Command: append(command, flags...), LogPath: filepath.Join(dir, string(role)+".log")}
 	}
 	nodes := []*cluster.Node{foreign(cluster.Ledger, "--dir", dir+"/ledger")}
+	if role != cluster.Collector { // its ledger serves nothing without one
+		host, _, _ := net.SplitHostPort(ledgers[t.cell])
+		nodes = append(nodes, foreign(cluster.Collector, "--listen", net.JoinHostPort(host, "0"), "--store", dir+"/store"))
+	}
 	switch role {
 	case cluster.Collector:
 		nodes = append(nodes, foreign(role, "--listen", t.address, "--store", dir+"/store"))
