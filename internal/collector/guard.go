@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/swarmbox/swarmbox/internal/store"
 )
@@ -31,9 +32,12 @@ func (g *guardedStore) check(ctx context.Context) error {
 	if !isShort(err) {
 		return err
 	}
-	found, _ := findCellIDs(ctx, g.Store, g.folder) // only for the message
+	found, err := findCellIDs(ctx, g.Store, g.folder)
+	if err != nil || slices.Contains(found, id) { // an operator may have made it empty
+		return err
+	}
 	err = fmt.Errorf("%w: the cell's ID is %s, and the store has %v. Bring the cell's store back, "+
-		"or to give up its results make the object %s/%s in this one, with any text in it", errForeignStore, id, found, g.folder, idPrefix+id)
+		"or to give up its results make the object %s/%s in this one", errForeignStore, id, found, g.folder, idPrefix+id)
 	g.foreign(err)
 	return err
 }

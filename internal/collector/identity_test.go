@@ -71,7 +71,7 @@ func TestACollectorOnAnotherStoreConfirmsNothingAndCallsNothingLost(t *testing.T
 	require.Empty(t, written)
 
 	// An operator gives the cell's store up.
-	require.NoError(t, os.WriteFile(filepath.Join(folder, idPrefix+c.id()), []byte("\n"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(folder, idPrefix+c.id()), nil, 0o600))
 	require.NoError(t, astray.await(true).ship("b"))
 	resp, err := astray.Read(t.Context(), c.committed()[0])
 	require.NoError(t, err)

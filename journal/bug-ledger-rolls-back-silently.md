@@ -1,0 +1,16 @@
+# A ledger that was rolled back went on in the same life
+
+**How it showed.** IDs were given twice, sandboxes got others' results, and cursors skipped (`restored_ledger_rolls_back_silently`, `two_bad_disks_roll_back_silently`, `lone_ledger_rolls_back_silently`).
+
+**Cause.** An old disk looks sound, and nothing outside the ledger knew how far its log had got.
+
+**Mend.** The answer to each join and publish has a signed receipt, which the worker keeps on disk and shows again. It names an entry by its number, and by the last process to have begun proposing by then.
+A rollback restarts every replica, so the log that follows never matches a later receipt. A bare position would do only until the restored log had grown past it.
+A replica that doubts a receipt logs it, and the state decides, so one that is merely behind stops nothing. The cell then gives 503 until an operator consents to a new life.
+As a backstop each incarnation's first sequence number is random, so no ID is given twice even if no receipt comes.
+
+**Test.** `state/rollback_test.go`, `TestARestoredLedgerStopsForAWorkersReceiptUntilAnOperatorConsents`, and *ledger-rolled-back*.
+
+**Cost.** 48 bytes each way and one HMAC for each publish, and one write that is not synced. A worker that comes back days after an unnoticed rollback stops its cell then.
+
+**Left.** Until the first receipt arrives the ledger answers from its old state. If none ever does, because every worker is new or was restored too, a cursor can still skip.
