@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/ledger"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
 )
 
@@ -55,6 +57,9 @@ left out keeps its last value. Workers can be added then, but not cells or ledge
 		}
 		if found {
 			keepSavedValues(flags, &config.Plan, saved)
+		}
+		if found && config.Retention != saved.Retention {
+			config.ReplacedRetention = cmp.Or(saved.Retention, ledger.DefaultRetention)
 		}
 		return up(cmd.Context(), config, cmd.OutOrStdout(), cmd.ErrOrStderr())
 	}

@@ -64,6 +64,8 @@ type Plan struct {
 
 // Config says what to start, and how.
 type Config struct {
+	// ReplacedRetention is the retention that the cluster has now, if the plan is to change it.
+	ReplacedRetention time.Duration
 	Plan
 	// Binary is the swarmbox that every node runs.
 	Binary string

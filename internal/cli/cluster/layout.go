@@ -120,6 +120,7 @@ func (c *Cluster) planFlags(n *Node) (flags []string) {
 	case Ledger:
 		add(true, "--replica", n.Index%c.replicas())
 		add(c.Retention != 0, "--retention", c.Retention)
+		add(c.ReplacedRetention != 0, "--replace-retention", c.ReplacedRetention)
 	case Collector:
 		add(true, "--store", cmp.Or(c.Store, c.DefaultStore()))
 	case Worker:

@@ -48,6 +48,8 @@ func NewRig(config cluster.Config, weed string, w *workload.Workload) (_ *Rig, e
 		if err != nil {
 			return nil, err
 		}
+	} else {
+		config.Store = ownPrefix(config.Store)
 	}
 	config.Metrics = config.Metrics || w.Does(workload.Restart) // that port says whether a node is ready
 	var hostErr error

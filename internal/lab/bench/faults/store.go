@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -50,6 +52,16 @@ func (r *Rig) makeStore(config cluster.Config, weed string) (location string, er
 		return "", err
 	}
 	return r.server.server.URL(), nil
+}
+
+// ownPrefix gives a run a new part of a user's store, since a cluster does not start where another has been.
+func ownPrefix(location string) string {
+	path, query, hasQuery := strings.Cut(location, "?")
+	path = fmt.Sprintf("%s/bench-%08x", strings.TrimSuffix(path, "/"), rand.Uint32())
+	if hasQuery {
+		return path + "?" + query
+	}
+	return path
 }
 
 // emptyStore starts a server again on an empty directory. In a store that is a directory, it swaps each folder for an empty one.
