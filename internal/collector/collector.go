@@ -59,7 +59,7 @@ type collector struct {
 	library *images.Library
 	cache   cache
 	turns   *turns
-	reads   chan struct{} // holds a token for each read of the store
+	reads   *reads
 
 	mu        sync.Mutex
 	clockMs   int64
@@ -93,7 +93,7 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 
-	c := &collector{Config: config, ctx: ctx, ledger: cells[config.Cell], turns: newTurns(), reads: make(chan struct{}, maxReads)}
+	c := &collector{Config: config, ctx: ctx, ledger: cells[config.Cell], turns: newTurns(), reads: newReads()}
 	c.store = &guardedStore{Store: objects, folder: c.folder(), cellID: c.cellID, foreign: c.storeFailed}
 	c.library = c.newLibrary()
 	c.server = config.Network.ForResults().NewServer(config.Cell)

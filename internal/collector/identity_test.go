@@ -106,6 +106,10 @@ func (s *changingStore) Get(ctx context.Context, folder, name string, offset int
 	return s.now().Get(ctx, folder, name, offset, into)
 }
 
+func (s *changingStore) Find(ctx context.Context, folder, prefix string) ([]string, error) {
+	return s.now().Find(ctx, folder, prefix)
+}
+
 func TestAStoreThatChangesUnderACollectorGetsNoCommit(t *testing.T) {
 	for why, changesBack := range map[string]bool{"not the cell's store": false, "back": true} {
 		t.Run(why, func(t *testing.T) {

@@ -16,7 +16,6 @@ const (
 	// The cache serves readers that keep up: a quarter of a minute of a full-size cell's results.
 	maxCachedBytes    = 128 << 20
 	maxCachedSegments = 1024
-	maxReads          = 32 // of the store, at once
 	maxExtentBytes    = 2 * sandbox.MaxResultBytes
 )
 
@@ -31,16 +30,9 @@ func (c *collector) Read(ctx context.Context, extent *nodev1.Extent) (*nodev1.Re
 	if _, _, err := c.folderAndClock(); err != nil {
 		return nil, err
 	}
-	select {
-	case c.reads <- struct{}{}:
-		defer func() { <-c.reads }()
-	case <-ctx.Done():
-		return nil, c.unavailable(ctx.Err())
-	}
-	name := segment.Name(extent.Segment)
-	data, err := c.get(ctx, name, int64(extent.Offset), make([]byte, extent.Length))
+	data, err := c.readStore(ctx, extent)
 	if err != nil {
-		return nil, c.unavailable(fmt.Errorf("reading %s: %w", name, err))
+		return nil, c.unavailable(fmt.Errorf("reading %s: %w", segment.Name(extent.Segment), err))
 	}
 	return &nodev1.ReadResponse{Data: data}, nil
 }

@@ -5,8 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"golang.org/x/sys/unix"
 )
 
 // listPage is the most names that List passes at once.
@@ -34,6 +38,14 @@ type Store interface {
 type Short int
 
 func (n Short) Error() string { return fmt.Sprintf("the store has only %d of those bytes", int(n)) }
+
+// MayBeDamage reports whether a read failed as it does when the store has those bytes and cannot give them. An outage can
+// look the same. A refusal, a lost connection or a request to slow down is never damage.
+func MayBeDamage(err error) bool {
+	refusal, _ := errors.AsType[minio.ErrorResponse](err)
+	return refusal.StatusCode == http.StatusInternalServerError ||
+		errors.Is(err, unix.EIO) || errors.Is(err, unix.EBADMSG) || errors.Is(err, unix.EUCLEAN)
+}
 
 // Open takes a directory, a file:// URL or s3://BUCKET/PREFIX?endpoint=http://HOST:PORT&region=R,
 // in which only the bucket is required. It does not touch the store, which may be down.

@@ -123,27 +123,45 @@ func decode(cell uint32, extent *nodev1.Extent, data []byte) (got fetched) {
 	return got
 }
 
-// filed returns a run's entries in a chunk of an index file, from whichever copy is intact.
+// filed returns a run's entries in a chunk of an index file, from whichever copy is intact. It asks for the next copy if one is slow,
+// since a store can take longer to fail a read than a reader waits.
 func (r *Reader) filed(ctx context.Context, cell uint32, chunk *nodev1.FeedResponse_Chunk, run string) (entries []*nodev1.FeedEntry, outage error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	var spoiled []string
-	for _, extent := range chunk.Copies {
-		var damage error
-		err := r.fetch(ctx, cell, extent, func(data []byte) bool {
-			entries, damage = feedindex.Entries(data, run)
-			return damage == nil
+	type outcome struct {
+		entries        []*nodev1.FeedEntry
+		outage, damage error
+	}
+	outcomes := make(chan outcome, len(chunk.Copies))
+	read := func(extent *nodev1.Extent) {
+		var o outcome
+		o.outage = r.fetch(ctx, cell, extent, func(data []byte) bool {
+			o.entries, o.damage = feedindex.Entries(data, run)
+			return o.damage == nil
 		})
-		if err == nil && damage == nil {
-			return entries, nil
+		outcomes <- o
+	}
+	var asked []string
+	for ended := 0; ended < len(chunk.Copies); {
+		if len(asked) < len(chunk.Copies) {
+			next := chunk.Copies[len(asked)]
+			asked = append(asked, segment.Name(next.Segment))
+			go read(next)
 		}
-		outage, spoiled = cmp.Or(outage, err), append(spoiled, segment.Name(extent.Segment))
+		select {
+		case o := <-outcomes:
+			if o.outage == nil && o.damage == nil {
+				return o.entries, nil
+			}
+			ended, outage = ended+1, cmp.Or(outage, o.outage)
+		case <-time.After(collectorPatience):
+		}
 	}
 	if outage != nil {
 		return nil, outage
 	}
 	return nil, sandbox.ResultLost("the store has damaged or lost every copy of an index of cell %d (%v), so the results that it lists "+
-		"cannot be found", cell, spoiled)
+		"cannot be found", cell, asked)
 }
 
 // fetch reads an extent from one collector after another, until intact accepts the bytes. A collector may have a good copy
@@ -205,5 +223,5 @@ func (r *Reader) readFrom(ctx context.Context, collector rpc.Target, extent *nod
 
 // rangeOf leaves out what a collector does not need.
 func rangeOf(extent *nodev1.Extent) *nodev1.Extent {
-	return &nodev1.Extent{Segment: extent.Segment, Offset: extent.Offset, Length: extent.Length}
+	return &nodev1.Extent{Segment: extent.Segment, Offset: extent.Offset, Length: extent.Length, Lengths: extent.Lengths}
 }

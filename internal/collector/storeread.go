@@ -1,0 +1,253 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/results/segment"
+	"github.com/swarmbox/swarmbox/internal/store"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// A store can take longer to give an extent, or to fail it, than any reader waits. So a slow or failing read goes on in the
+// background, and the reader's next try finds it there.
+
+const (
+	// Reads of the store at once. An object whose reads hang leaves most of them to the others.
+	maxReads, maxReadsOfObject = 32, 8
+	// A read whose caller leaves after this long goes on without it.
+	slowRead = 2 * time.Second
+	// A read may take this long, and another second for each minReadBytesPerS.
+	readTimeout, minReadBytesPerS = 25 * time.Second, 256 << 10
+	// A read in the background counts as at least minBackgroundBytes, until keptFor after it has succeeded.
+	maxBackgroundBytes, minBackgroundBytes = 128 << 20, 8 << 20
+	keptFor                                = 20 * time.Second
+	// A record is given up once it has kept failing for this long, while the store took writes. It is tried every retryDamagedAfter.
+	damagedAfter, retryDamagedAfter = 10 * time.Second, 2 * time.Second
+)
+
+// reads bounds a collector's reads of the store.
+type reads struct {
+	places, backgroundBytes *semaphore.Weighted
+
+	mu         sync.Mutex
+	objects    map[string]*objectPlaces
+	background map[extentKey]*storeRead
+}
+
+type objectPlaces struct {
+	*semaphore.Weighted
+	users int
+}
+
+type extentKey struct {
+	name           string
+	offset, length uint32
+}
+
+// A storeRead is of one extent.
+type storeRead struct {
+	extentKey
+	leave func()        // gives its place up
+	done  chan struct{} // closed once data and err are set
+	data  []byte
+	err   error
+}
+
+func newReads() *reads {
+	return &reads{
+		places: semaphore.NewWeighted(maxReads), backgroundBytes: semaphore.NewWeighted(maxBackgroundBytes),
+		objects: map[string]*objectPlaces{}, background: map[extentKey]*storeRead{},
+	}
+}
+
+// enter waits for a place to read an object.
+func (rs *reads) enter(ctx context.Context, name string) (leave func(), err error) {
+	rs.mu.Lock()
+	object := rs.objects[name]
+	if object == nil {
+		object = &objectPlaces{Weighted: semaphore.NewWeighted(maxReadsOfObject)}
+		rs.objects[name] = object
+	}
+	object.users++
+	rs.mu.Unlock()
+	forget := func() {
+		rs.mu.Lock()
+		defer rs.mu.Unlock()
+		object.users--
+		if object.users == 0 {
+			delete(rs.objects, name)
+		}
+	}
+	if err := object.Acquire(ctx, 1); err != nil {
+		forget()
+		return nil, err
+	}
+	if err := rs.places.Acquire(ctx, 1); err != nil {
+		object.Release(1)
+		forget()
+		return nil, err
+	}
+	return sync.OnceFunc(func() {
+		rs.places.Release(1)
+		object.Release(1)
+		forget()
+	}), nil
+}
+
+func (rs *reads) inBackground(key extentKey) *storeRead {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return rs.background[key]
+}
+
+// toBackground reports whether a read may go on without its caller. It then needs no place.
+func (rs *reads) toBackground(r *storeRead) bool {
+	bytes := max(int64(r.length), minBackgroundBytes)
+	rs.mu.Lock()
+	other := rs.background[r.extentKey]
+	moved := other == nil && rs.backgroundBytes.TryAcquire(bytes)
+	if moved {
+		rs.background[r.extentKey] = r
+	}
+	rs.mu.Unlock()
+	if !moved {
+		return other == r
+	}
+	r.leave()
+	drop := func() {
+		rs.mu.Lock()
+		defer rs.mu.Unlock()
+		delete(rs.background, r.extentKey)
+		rs.backgroundBytes.Release(bytes)
+	}
+	go func() {
+		<-r.done
+		if r.err == nil && len(r.data) == int(r.length) {
+			time.AfterFunc(keptFor, drop)
+		} else {
+			drop()
+		}
+	}()
+	return true
+}
+
+func (r *storeRead) wait(ctx context.Context) ([]byte, error) {
+	select {
+	case <-r.done:
+		return r.data, r.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// readStore returns as much of an extent as the store has, with zeros for the records that it cannot give.
+func (c *collector) readStore(ctx context.Context, extent *nodev1.Extent) ([]byte, error) {
+	key := extentKey{segment.Name(extent.Segment), extent.Offset, extent.Length}
+	if r := c.reads.inBackground(key); r != nil {
+		return r.wait(ctx)
+	}
+	leave, err := c.reads.enter(ctx, key.name)
+	if err != nil {
+		return nil, err
+	}
+	r, began, lengths := &storeRead{extentKey: key, leave: leave, done: make(chan struct{})}, time.Now(), slices.Clone(extent.Lengths)
+	readCtx, cancel := context.WithCancel(c.ctx)
+	go func() {
+		defer close(r.done)
+		defer leave()
+		defer cancel()
+		r.data, r.err = c.getInTime(readCtx, key, make([]byte, key.length))
+		if store.MayBeDamage(r.err) && c.reads.toBackground(r) {
+			r.data, r.err = c.salvage(c.ctx, key, lengths)
+		}
+	}()
+	data, err := r.wait(ctx)
+	if ctx.Err() != nil && (time.Since(began) < slowRead || !c.reads.toBackground(r)) {
+		cancel()
+	}
+	return data, err
+}
+
+func (c *collector) getInTime(ctx context.Context, key extentKey, into []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout+time.Duration(key.length/minReadBytesPerS)*time.Second)
+	defer cancel()
+	return c.get(ctx, key.name, int64(key.offset), into)
+}
+
+// salvage reads an extent that has just failed, record by record. It is slow to give a record up, since readers then pass
+// that for good: the store must take a write after each failure, and fail in no other way.
+func (c *collector) salvage(ctx context.Context, whole extentKey, lengths []uint32) ([]byte, error) {
+	data, failing := make([]byte, whole.length), recordsOf(whole, lengths)
+	var firstFailedAt time.Time
+	if len(failing) == 1 {
+		firstFailedAt = time.Now()
+	}
+	for {
+		if err := c.probe(); err != nil {
+			return nil, err
+		}
+		if !ctxtime.Sleep(ctx, retryDamagedAfter) {
+			return nil, ctx.Err()
+		}
+		var err error
+		failing, err = c.readRecords(ctx, failing, data, whole.offset)
+		switch {
+		case err != nil:
+			return nil, err
+		case len(failing) == 0:
+			return data, nil
+		case firstFailedAt.IsZero():
+			firstFailedAt = time.Now()
+		case time.Since(firstFailedAt) >= damagedAfter:
+			if err := c.probe(); err != nil {
+				return nil, err
+			}
+			c.Logger.Error("the store is up, and keeps failing to read part of an object", "object", whole.name, "records", len(failing))
+			return data, nil
+		}
+	}
+}
+
+// recordsOf divides an extent. One with no valid lengths, as an index's is, stays whole.
+func recordsOf(whole extentKey, lengths []uint32) (records []extentKey) {
+	var total uint64
+	for _, length := range lengths {
+		records = append(records, extentKey{whole.name, whole.offset + uint32(total), length})
+		total += uint64(length)
+	}
+	if total != uint64(whole.length) || slices.Contains(lengths, 0) {
+		return []extentKey{whole}
+	}
+	return records
+}
+
+// readRecords reads records into data, which begins at an offset of their object. It returns those that may be damaged, and leaves them zero.
+func (c *collector) readRecords(ctx context.Context, records []extentKey, data []byte, offset uint32) (failing []extentKey, err error) {
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxReadsOfObject)
+	for _, record := range records {
+		group.Go(func() error {
+			into := data[record.offset-offset:][:record.length]
+			_, err := c.getInTime(ctx, record, into)
+			if !store.MayBeDamage(err) {
+				return errors.Join(err, ctx.Err())
+			}
+			clear(into)
+			mu.Lock()
+			defer mu.Unlock()
+			failing = append(failing, record)
+			return nil
+		})
+	}
+	err = group.Wait()
+	return failing, err
+}

@@ -1,0 +1,127 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/results/segment"
+	"github.com/swarmbox/swarmbox/internal/store"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// readerPatience is how long a scheduler waits for a read.
+const readerPatience = 8 * time.Second
+
+var ailing = &nodev1.Extent{Segment: &nodev1.Segment{Nonce: 1}, Offset: 10, Length: 6, Lengths: []uint32{2, 2, 2}}
+
+// An ailingStore has objects that are all ones. It takes some time to read the byte at offset 12 of one, and then gives an error, if it has any.
+type ailingStore struct {
+	store.Store
+	takes   time.Duration
+	err     error
+	mended  atomic.Bool
+	putErr  error
+	touched atomic.Int32
+}
+
+func (s *ailingStore) Put(context.Context, string, string, []byte) error { return s.putErr }
+
+func (s *ailingStore) Get(ctx context.Context, _, name string, offset int64, into []byte) error {
+	for i := range into {
+		into[i] = 1
+	}
+	if name != segment.Name(ailing.Segment) || offset > 12 || offset+int64(len(into)) <= 12 || s.mended.Load() {
+		return nil
+	}
+	s.touched.Add(1)
+	select {
+	case <-time.After(s.takes):
+		return s.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// readerOf needs synctest's time.
+func readerOf(t *testing.T, s *ailingStore) *collector {
+	c := &collector{Config: Config{Logger: slog.New(slog.DiscardHandler)}, ctx: t.Context(), reads: newReads(), latest: &nodev1.AnnounceResponse{CellId: "id"}}
+	c.store = &guardedStore{Store: s, cellID: c.cellID}
+	return c
+}
+
+// keepReading tries as a scheduler does, for a minute. It returns nil if no read succeeds.
+func keepReading(c *collector, extent *nodev1.Extent) []byte {
+	for end := time.Now().Add(time.Minute); time.Now().Before(end) && c.ctx.Err() == nil; {
+		ctx, cancel := context.WithTimeout(c.ctx, readerPatience)
+		resp, err := c.Read(ctx, extent)
+		if err == nil {
+			cancel()
+			return resp.Data
+		}
+		<-ctx.Done()
+		cancel()
+	}
+	return nil
+}
+
+func TestARecordThatKeepsFailingCostsNoOtherAndCanBeMended(t *testing.T) {
+	for _, takes := range []time.Duration{0, 13 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &ailingStore{takes: takes, err: syscall.EIO}
+			c, began := readerOf(t, s), time.Now()
+			require.Equal(t, []byte{1, 1, 0, 0, 1, 1}, keepReading(c, ailing))
+			require.GreaterOrEqual(t, time.Since(began), damagedAfter)
+
+			s.mended.Store(true)
+			time.Sleep(keptFor + time.Second)
+			require.Equal(t, []byte{1, 1, 1, 1, 1, 1}, keepReading(c, ailing))
+		})
+	}
+}
+
+func TestAnOutageIsNotDamage(t *testing.T) {
+	for name, s := range map[string]*ailingStore{
+		"the store takes no writes either": {err: syscall.EIO, putErr: syscall.EIO},
+		"it asks for fewer reads":          {err: errors.New("slow down")},
+		"it does not answer":               {takes: time.Hour},
+	} {
+		synctest.Test(t, func(t *testing.T) { require.Nil(t, keepReading(readerOf(t, s), ailing), name) })
+	}
+}
+
+func TestARecordThatFailsBrieflyIsNotGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &ailingStore{err: syscall.EIO}
+		time.AfterFunc(damagedAfter-time.Second, func() { s.mended.Store(true) })
+		require.Equal(t, []byte{1, 1, 1, 1, 1, 1}, keepReading(readerOf(t, s), ailing))
+	})
+}
+
+func TestAReadThatOutlastsItsReaderIsNotBegunAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &ailingStore{takes: 2*readerPatience + time.Second}
+		require.Len(t, keepReading(readerOf(t, s), ailing), int(ailing.Length))
+		require.EqualValues(t, 1, s.touched.Load())
+	})
+}
+
+func TestAnObjectThatHangsLeavesRoomForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := readerOf(t, &ailingStore{takes: time.Hour})
+		for i := range uint32(4 * maxReads) {
+			go keepReading(c, &nodev1.Extent{Segment: ailing.Segment, Length: 13 + i})
+		}
+		synctest.Wait()
+		began := time.Now()
+		require.NotNil(t, keepReading(c, &nodev1.Extent{Segment: &nodev1.Segment{Nonce: 2}, Length: 1}))
+		require.Zero(t, time.Since(began))
+	})
+}
