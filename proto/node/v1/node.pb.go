@@ -3499,7 +3499,7 @@ func (x *Extent) GetSize() uint32 {
 
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Shorter than the extent, or empty, if the store is up and has no more of it.
+	// Shorter than the extent, or empty, if the store is up and has no more of it. Records that it keeps failing to read are zeros.
 	Data          []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
