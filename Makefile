@@ -68,8 +68,8 @@ test-upgrade: build fault-deps
 # The independent check takes a quarter of an hour, and is not part of make test. See test/independent/README.md.
 .PHONY: independent
 CHECK ?= all
-independent: build
-	@scripts/need nft:nftables ip:iproute2 nsenter:util-linux /usr/bin/python3:python3
+independent: build $(CURDIR)/.venv/installed
+	@scripts/need nft:nftables mkfs.ext4:e2fsprogs busybox:busybox-static ip:iproute2 nsenter:util-linux /usr/bin/python3:python3
 	python3 test/independent/run.py self-test
 	python3 test/independent/run.py $(CHECK)
 
