@@ -65,7 +65,7 @@ test-upgrade: build fault-deps
 	mv out/upgrade/bin/swarmbox bin/swarmbox-old && rm -rf out/upgrade
 	bin/swarmbox bench test/faults/scenarios/rolling-restart.json --tls --binary bin/swarmbox-old
 
-# The independent check takes a quarter of an hour, and is not part of make test. See test/independent/README.md.
+# The independent check takes about 20 minutes, and is not part of make test. See test/independent/README.md.
 .PHONY: independent
 CHECK ?= all
 independent: build $(CURDIR)/.venv/installed

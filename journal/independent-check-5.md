@@ -27,3 +27,22 @@ One run of the 23 plans, with seed 1, took 14.5 minutes and made 138,121 sandbox
 
 While the harness was being written, its author loosened eight rules. A second person checked each, found five too wide, and tightened those and eight other allowances.
 Each tightening has a planted violation in the self-test.
+
+## The SDK, input, files and images
+
+A second person who wrote none of the mends added a client that uses the Python SDK, nine rules, 29 planted violations and four plans. The 23 earlier plans and their rules' limits did not change.
+With the binary and the SDK of 8b3fe9f and seed 1, all four plans and all nine rules broke.
+
+| rule | plan | what was seen |
+|---|---|---|
+| `stdin-once` | agents | 45 of 181 commands missed input that had been confirmed. |
+| `file-stays` | agents | 34 files went back to an earlier write. |
+| `sdk-outcomes` | agents | 200 good jobs got a bad job's `BadRequest`. |
+| `sdk-leaves-nothing` | agents | 22 starts that were cancelled ran on after their client had closed. |
+| `sdk-answers` | agents, agents-rebuild | 2 commands read `timeout` because their worker was paused. After a rebuild, 42 calls failed in ways that do not say `lost`, such as `NotFound`. |
+| `sdk-runs-once` | agents-rebuild | 5 jobs ran in two sandboxes at once. |
+| `image-true` | images | `tar -x` failed 25 times. |
+| `tag-follows` | images | After a registry's outage, 72 creates and pulls got the image from before a push. |
+| `image-stays` | images | 43 creates and pulls of an image that had been pulled failed, with 400, while its registry answered 404. |
+
+Still not checked from outside: the Go client, the command line, a trainer's resume, the adapters (E2B, Inspect, Harbor, `/run_code`), ports and the network.
