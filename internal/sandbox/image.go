@@ -3,8 +3,10 @@ package sandbox
 import (
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
+	"strconv"
 	"strings"
 	"time"
 
@@ -14,6 +16,9 @@ import (
 
 // The scratch disk of a sandbox that has an image.
 const MinDiskMiB, DefaultDiskMiB, MaxDiskMiB = 16, 4 << 10, 64 << 10
+
+// MaxID is the last user or group that a sandbox with an image has.
+const MaxID = 65535
 
 const maxImageNameBytes, maxUserBytes, maxPasswordBytes = 512, 256, 16 << 10
 
@@ -47,7 +52,18 @@ func CheckUser(user string) error {
 	if len(user) > maxUserBytes || !isText(user) {
 		return BadRequest("user must be text of at most %d bytes", maxUserBytes)
 	}
+	for id := range strings.SplitSeq(user, ":") {
+		if IsTooHighAnID(id) {
+			return BadRequest("a sandbox has no user or group above %d", MaxID)
+		}
+	}
 	return nil
+}
+
+// IsTooHighAnID reports whether some text is the number of a user or group that no sandbox has.
+func IsTooHighAnID(text string) bool {
+	id, err := strconv.ParseUint(text, 10, 64)
+	return id > MaxID && !errors.Is(err, strconv.ErrSyntax)
 }
 
 // normalizeImage is the part of Normalize for the fields that go with an image.

@@ -254,3 +254,38 @@ print(libc.inotify_add_watch(libc.inotify_init(), b"/mnt", IN_OPEN))'`)
 	req.Root = "data"
 	require.Equal(t, "-1\n", l.output(t, req))
 }
+
+func TestAWorkingDirectoryIsEnteredAsDockerDoes(t *testing.T) {
+	l := start(t, workers(1, 4))
+	own := imagetest.Dir("root/app", 0o755)
+	own.Uid = 1000
+	layer := imagetest.Layer(imagetest.Dir("root", 0o700), own, imagetest.File("root/secret", 0o644, "root's"))
+	for i, config := range []v1.Config{{WorkingDir: "/root/app", User: "1000"}, {WorkingDir: "/dev/shm/my/work"}} {
+		image := l.push(t, fmt.Sprint("task:v", i), config, busybox(t), layer)
+		req := shell(image, `cp in/put out; test $(id -u) = 0 || ! cat ../secret`)
+		req.Files, req.OutputFiles = []*apiv1.File{{Path: "in/put", Content: []byte("x")}}, []string{"out"}
+		result := l.run(t, req)
+		require.Zero(t, result.ExitCode, "%s", result.Stderr)
+		require.Len(t, result.Files, 1)
+
+		s := l.open(t, &apiv1.CreateRequest{Image: image})
+		require.NoError(t, s.WriteFile(t.Context(), s.id, &apiv1.File{Path: "later/file", Content: []byte("y")}))
+		require.Equal(t, "y", s.sh("cat later/file"))
+	}
+}
+
+func TestAUserThatNoSandboxHasIsRefusedAtTheCreate(t *testing.T) {
+	l := start(t, workers(1, 4))
+	layer := imagetest.Layer(imagetest.File("etc/passwd", 0o644, "ldap:x:200001:1::/:/bin/sh\nstaff:x:1:200001::/:/bin/sh\n"),
+		imagetest.File("etc/group", 0o644, "high:x:200001:\n"))
+	for i, user := range []string{"1000660000", "ldap", "staff", "1:high"} {
+		req := shell(l.push(t, fmt.Sprint("task:v", i), v1.Config{User: user}, busybox(t), layer), "true")
+		for _, req.User = range []string{"", "70000"} {
+			_, err := l.Create(t.Context(), req)
+			require.ErrorIs(t, err, client.ErrBadRequest, user)
+			require.ErrorContains(t, err, "above 65535")
+		}
+		req.User = "root"
+		l.output(t, req)
+	}
+}

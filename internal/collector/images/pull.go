@@ -161,6 +161,10 @@ func (l *Library) convert(ctx context.Context, source *registry.Source, p *pull,
 
 	p.begin("storing", filesystem.Bytes())
 	image := &nodev1.Image{Digest: p.digest, Config: remote.Config}
+	image.BadUser, err = tree.WhyNotUser(remote.Config.User)
+	if err != nil {
+		return nil, err
+	}
 	return image, l.shelf.put(ctx, p.record, image, filesystem, p)
 }
 

@@ -118,6 +118,8 @@ func (a answer) pin(spec *sandbox.Spec) *apiv1.Error {
 		return sandbox.ImageOnItsWay(a.statusOf(spec.Image), time.Since(a.waitingSince))
 	case len(spec.Command)+len(a.status.Config.GetCommand()) == 0 && !spec.Idle:
 		return sandbox.BadRequest("command must name a program, since image %s has none of its own", spec.Image)
+	case spec.User == "" && a.image.BadUser != "":
+		return sandbox.BadRequest("user must name another user than that of image %s: %s", spec.Image, a.image.BadUser)
 	}
 	spec.PinnedImage = a.pinned
 	return nil

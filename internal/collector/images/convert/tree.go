@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
 // Limits on an image, besides its bytes. The first three are those of Linux.
@@ -28,7 +30,7 @@ const (
 	// largeTreeBytes is where a tree calls its BeforeGrowingLarge.
 	largeTreeBytes = maxTreeBytes / 8
 	// maxID is the last user or group that a sandbox has. Files of higher ones go to root.
-	maxID = 65535
+	maxID = sandbox.MaxID
 )
 
 // A Spool keeps the bytes of an image's files while it is converted.

@@ -193,6 +193,7 @@ func (q *request) container(c *container, showsRoot bool) error {
 	}
 	q.text(c.disk.directory())
 	q.flag(showsRoot)
+	q.text(c.workingDir)
 	return nil
 }
 

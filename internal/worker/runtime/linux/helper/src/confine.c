@@ -110,6 +110,7 @@ static const char *become_containers_user(char *user) {
         if (!((uint64_t)OVER_CONTAINER >> capability & 1)) prctl(PR_CAPBSET_DROP, capability);
     keep_only(OVER_CONTAINER);
     sandbox_decides = true;
+    enter_working_dir();
     find_account(user, FAIL, &account);
     // It must own its pipes or its terminal, to open /dev/stdout. This fails for what is the host's.
     for (int fd = 0; account.uid != 0 && fd <= STDERR_FILENO; fd++) syscall(SYS_fchown, fd, account.uid, -1);
@@ -138,6 +139,7 @@ static uint32_t become_containers_clerk(char *user, enum if_unknown what) {
     struct account account;
     enter_users(sandbox.clerk_users);
     sandbox_decides = true;
+    enter_working_dir();
     find_account(user, what, &account);
     must(syscall(SYS_setgroups, account.group_count, account.groups), "setgroups");
     syscall(SYS_setfsgid, account.gid);

@@ -2,6 +2,7 @@
 // namespace of its own. It is put together in a copy of a template, and then covers that.
 // ../../container.go is the other side.
 #include "helper.h"
+#include <limits.h>
 #include <linux/mount.h>
 #include <linux/securebits.h>
 #include <sys/resource.h>
@@ -87,10 +88,24 @@ static void make_devices(void) {
     must(mkdir("pts", 0755), "/dev/pts");
 }
 
+// /dev covers what the converter has made there. The path is clean, and nothing has run that could put a link in it.
+static void make_working_dir_in_memory(void) {
+    char path[PATH_MAX];
+    if (strncmp(sandbox.working_dir, "/dev/shm/", strlen("/dev/shm/"))) return;
+    snprintf(path, sizeof path, "%s/", sandbox.working_dir + strlen("/dev/"));
+    for (char *slash = strchr(path + strlen("shm/"), '/'); slash; slash = strchr(slash + 1, '/')) {
+        *slash = '\0';
+        must(mkdir(path, 0755), "make the working directory");
+        must(chown(path, sandbox.uid, sandbox.uid), "make the working directory");
+        *slash = '/';
+    }
+}
+
 void enter_container(struct request *request) {
     int image = take_fd(request), scratch = take_fd(request);
     const char *scratch_directory = take_string(request);
     sandbox.shows_template = take_number(request);
+    sandbox.working_dir = take_string(request);
     int template = -1;
     if (sandbox.shows_template)
         template = must(syscall(SYS_open_tree, AT_FDCWD, "/", OPEN_TREE_CLONE | AT_RECURSIVE), "/");
@@ -109,6 +124,7 @@ void enter_container(struct request *request) {
     mount_overlay(image, scratch, scratch_directory);
     if (sandbox.shows_template) attach(template, ROOT "/mnt");
     make_devices();
+    make_working_dir_in_memory();
     must(mount_on(ROOT "/proc", "/proc", NULL, MS_MOVE, NULL), "move /proc");
     // pivot_root would look at every thread of the host. What is covered here cannot be reached even by
     // leaving a chroot, and is only what any other sandbox sees.

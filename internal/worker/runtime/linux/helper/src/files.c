@@ -7,12 +7,35 @@
 #include <sys/socket.h>
 #include <sys/vfs.h>
 
+static bool in_working_dir;
+
+// As in Docker, a container's root enters the working directory, so its user needs no right to those above it.
+// No link is followed, or the user could have itself taken anywhere.
+void enter_working_dir(void) {
+    struct open_how how = {.flags = O_PATH | O_DIRECTORY | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
+    int dir = syscall(SYS_openat2, AT_FDCWD, sandbox.working_dir, &how, sizeof how);
+    in_working_dir = dir >= 0 && fchdir(dir) == 0;
+    close(dir);
+}
+
+// Returns the end of the path, if that leads to the same place from the working directory.
+char *from_working_dir(const char *path) {
+    size_t length = in_working_dir ? strlen(sandbox.working_dir) : 0;
+    if (length <= 1 || strncmp(path, sandbox.working_dir, length) || (path[length] && path[length] != '/'))
+        return (char *)path;
+    path += length + strspn(path + length, "/");
+    return *path ? (char *)path : ".";
+}
+
 // Refuses what could block, such as a FIFO, and the links of /proc that lead to our own files.
 int open_regular_file(const char *path, int flags, uint64_t resolve, struct stat *status) {
     struct open_how how = {.flags = flags | O_CLOEXEC | O_NONBLOCK | O_NOCTTY,
                            .mode = flags & O_CREAT ? 0644 : 0,
                            .resolve = resolve | RESOLVE_NO_MAGICLINKS};
+    // The whole path comes first: from a relative one, RESOLVE_NO_XDEV follows no absolute link.
     int fd = syscall(SYS_openat2, AT_FDCWD, path, &how, sizeof how);
+    if (fd < 0 && (errno == EACCES || errno == EXDEV) && from_working_dir(path) != path)
+        fd = syscall(SYS_openat2, AT_FDCWD, from_working_dir(path), &how, sizeof how);
     if (fd < 0 || (fstat(fd, status) == 0 && S_ISREG(status->st_mode))) return fd;
     close(fd);
     errno = S_ISDIR(status->st_mode) ? EISDIR : ENXIO;
@@ -36,7 +59,7 @@ static void make_parents(char *path) {
 }
 
 static int create_file(char *path, int access, bool executable) {
-    make_parents(path);
+    make_parents(from_working_dir(path));
     struct stat status;
     int fd = must(open_regular_file(path, access | O_CREAT | O_TRUNC, 0, &status), path);
     if (executable) must(fchmod(fd, status.st_mode | 0111), path);

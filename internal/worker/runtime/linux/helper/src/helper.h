@@ -127,6 +127,7 @@ extern struct sandbox {
     uid_t uid; // on the host; in a container, that of its root
     int64_t max_processes, scratch_bytes, cpu_millis;
     int proc;         // its /proc, or -1
+    const char *working_dir; // a container's
     bool shows_template; // a container has a shared root at /mnt
     bool shares_root; // other sandboxes see the same inodes
     // A container is a sandbox that has an image. It has two user namespaces with the same users, so
@@ -145,6 +146,8 @@ void install_seal(void);
 
 // ---- files.c ----
 
+void enter_working_dir(void);
+char *from_working_dir(const char *path);
 void write_file(struct request *);
 void copy_to_file(struct request *, int source);
 int open_regular_file(const char *path, int flags, uint64_t resolve, struct stat *);

@@ -31,7 +31,7 @@ static void execute(struct request *request) {
     const char *home = become_program(take_string(request));
     for (int64_t files = take_number(request); files > 0; files--) write_file(request);
     const char *directory = take_string(request);
-    must(chdir(directory), directory);
+    must(chdir(from_working_dir(directory)), directory);
     char **command = take_strings(request);
     if (!command[0]) return; // an idle sandbox has only files
     environ = take_strings(request);
