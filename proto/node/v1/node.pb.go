@@ -4420,7 +4420,9 @@ type Image struct {
 	// When the registry last said that the name stands for this, in milliseconds since 1970. Of two, the later is kept.
 	ConfirmedMs int64 `protobuf:"varint,6,opt,name=confirmed_ms,json=confirmedMs,proto3" json:"confirmed_ms,omitempty"`
 	// The store has had the name's record of this.
-	Recorded      bool `protobuf:"varint,7,opt,name=recorded,proto3" json:"recorded,omitempty"`
+	Recorded bool `protobuf:"varint,7,opt,name=recorded,proto3" json:"recorded,omitempty"`
+	// Why no sandbox can run as the image's own user, if that is so.
+	BadUser       string `protobuf:"bytes,8,opt,name=bad_user,json=badUser,proto3" json:"bad_user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4502,6 +4504,13 @@ func (x *Image) GetRecorded() bool {
 		return x.Recorded
 	}
 	return false
+}
+
+func (x *Image) GetBadUser() string {
+	if x != nil {
+		return x.BadUser
+	}
+	return ""
 }
 
 // ImageFile is an image's whole filesystem, as one EROFS file.
@@ -5594,7 +5603,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04runs\x18\x04 \x03(\aR\x04runs\x12\x1b\n" +
 	"\tlast_runs\x18\x05 \x03(\aR\blastRuns\x12%\n" +
 	"\x0elast_positions\x18\x06 \x03(\x04R\rlastPositions\x12\x12\n" +
-	"\x04ends\x18\a \x03(\rR\x04ends\"\xf5\x01\n" +
+	"\x04ends\x18\a \x03(\rR\x04ends\"\x90\x02\n" +
 	"\x05Image\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x120\n" +
 	"\x06config\x18\x02 \x01(\v2\x18.swarmbox.v1.ImageConfigR\x06config\x12/\n" +
@@ -5604,7 +5613,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"collectors\x18\x05 \x03(\tR\n" +
 	"collectors\x12!\n" +
 	"\fconfirmed_ms\x18\x06 \x01(\x03R\vconfirmedMs\x12\x1a\n" +
-	"\brecorded\x18\a \x01(\bR\brecorded\"f\n" +
+	"\brecorded\x18\a \x01(\bR\brecorded\x12\x19\n" +
+	"\bbad_user\x18\b \x01(\tR\abadUser\"f\n" +
 	"\tImageFile\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x15\n" +
