@@ -45,6 +45,8 @@ found before the simulation was first published, and its seeds have since been d
 
 ## What is left of S13 and S14
 
+S13 has [since been mended](bug-held-publish-reads-running.md).
+
 Both were reproduced by hand-made schedules at `815af5a`, in simulated time. Neither is mended, and [limits.md](../docs/limits.md) states both. Neither loses a committed entry.
 
 **S13: a publish that is held up across a restart of the whole ledger.** The ledger takes a worker's first publish to show that it was in touch 10 s ago. That is its lease, and 1.6 s for the way.

@@ -1,0 +1,13 @@
+# On a slow link, a renewal waited behind its own changes
+
+**How it showed.** `big_publish_fences_on_slow_link`. 400 exits with long labels fenced their worker.
+
+**Cause.** The lease was renewed only when up to 256 KiB had arrived, and each later publish repeated them.
+
+**Mend.** A publish with over 8 KiB of changes is *bulk*, and goes on connections of its own. Until it is answered the others are *bare*: they only renew, and statuses read `stale`.
+The ledger takes the changes of a publish that has been overtaken. A worker fences itself if a bulk publish has no answer for 60 s.
+Small publishes are as they were, so a cell's usual traffic did not double.
+
+**Test.** `TestRenewalsOvertakeALargePublishWhoseChangesStillCount`. In `TestPromisesHoldWhenPublishesAreFull` many publishes are bulk, and some are slow.
+
+**Cost.** A busy worker has a second connection to the ledger. A witness's audits still share the first.
