@@ -11,4 +11,4 @@ A kill does not abandon one at once: with no fault, that would turn a killed san
 
 **Cost.** An outage of the witnesses of over 15 s loses the sandboxes that would have started late, if a witness holds them. `KillRun` can take 15 s during one. With a retention under 15 s, keys are freed later.
 
-**What is left.** With a retention of under about 20 s, a retry that is sent just before its key expires can still win the key afterwards. An incarnation keeps only its latest 1,024 spans beyond the retention.
+**What is left.** With a retention of under about 20 s, a retry that is sent just before its key expires can still win the key afterwards. An incarnation keeps only its latest 8,192 abandoned numbers beyond the retention.

@@ -4,7 +4,7 @@
 
 **Cause.** An incarnation's records were one sorted slice, so each insertion at the front moved them all.
 
-**Mend.** They are in chunks of at most 512 (`state/table.go`). An adoption is charged to its caller's share as a change is.
+**Mend.** They are in chunks of at most 512 (`state/table.go`), and so are its abandoned numbers. An adoption is charged to its caller's share as a change is.
 
 **Test.** `TestATableIsASortedListWhoseChunksStaySmallInAnyOrder`, and an attack in `internal/lab/hostile`.
 

@@ -51,12 +51,12 @@ func TestAnAbandonedCandidateReadsLostAndReachesTheFeedOnlyIfItWon(t *testing.T)
 func TestOnlySoManyOldAbandonedCandidatesAreKept(t *testing.T) {
 	c := newCell()
 	w := c.join("a")
-	for seq := uint64(1); seq < 4*keptSpans; seq += 2 {
+	for seq := uint64(1); seq < 4*keptAbandoned; seq += 2 {
 		w.publish(abandoned(seq), change(seq+1, apiv1.State_running))
 	}
 	inc := c.incarnations[w.next.Incarnation]
 	c.pass(testConfig.Retention - time.Second)
-	require.Len(t, inc.Abandoned, 2*keptSpans)
+	require.EqualValues(t, 2*keptAbandoned, inc.abandoned.between(0, 4*keptAbandoned))
 	c.pass(testConfig.Retention)
-	require.Len(t, inc.Abandoned, keptSpans)
+	require.EqualValues(t, keptAbandoned, inc.abandoned.between(0, 4*keptAbandoned))
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -23,12 +22,9 @@ func (s *State) Checkpoint() []byte {
 	c := &ledgerv1.Checkpoint{Header: s.head, Logged: s.sortedLogged(), Tail: encodeTail(s.tail)}
 	for _, number := range s.Incarnations() {
 		inc := s.incarnations[number]
-		records := make([]byte, 0, inc.records.between(0, math.MaxUint64)*recordBytes)
-		for r := range inc.records.all() {
-			records = r.appendTo(records)
-		}
 		c.Incarnations = append(c.Incarnations, &ledgerv1.IncarnationCheckpoint{
-			Incarnation: inc.Incarnation, Records: records, Labels: inc.labels, Adoptions: inc.sortedAdoptions(),
+			Incarnation: inc.Incarnation, Records: inc.records.encode(), Abandoned: inc.abandoned.encode(),
+			Labels: inc.labels, Adoptions: inc.sortedAdoptions(),
 		})
 	}
 	s.runNames.Scan(func(name string) bool { // in the order that is quickest to restore
@@ -67,21 +63,17 @@ func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
 		s.logged[sandbox.KeyFrom(b.Key)] = b
 	}
 	for _, saved := range c.Incarnations {
+		records, recordsOK := decodeTable(saved.Records)
+		abandoned, abandonedOK := decodeTable(saved.Abandoned)
 		if saved.Incarnation.GetWorker() == nil || saved.Incarnation.Last == nil || len(saved.Incarnation.Arrivals) == 0 ||
-			len(saved.Records)%recordBytes != 0 ||
+			!recordsOK || !abandonedOK ||
 			s.incarnations[saved.Incarnation.Worker.Incarnation] != nil {
 			return nil, errors.New("reading a checkpoint: an incarnation is incomplete or repeated")
 		}
 		inc := &incarnation{Incarnation: saved.Incarnation, labels: saved.Labels}
 		inc.renewedAt = now.Add(-inc.loggedSilence())
 		inc.appliedAt = slices.Repeat([]time.Time{now}, len(inc.Arrivals))
-		for encoded := range slices.Chunk(saved.Records, chunkRecords*recordBytes) {
-			chunk := make([]record, 0, len(encoded)/recordBytes)
-			for b := range slices.Chunk(encoded, recordBytes) {
-				chunk = append(chunk, decodeRecord(b))
-			}
-			inc.records = append(inc.records, chunk)
-		}
+		inc.records, inc.abandoned = records, abandoned
 		for _, a := range saved.Adoptions {
 			inc.noteAdoption(adoption{a.Seq, a.Run})
 		}
@@ -112,12 +104,7 @@ func (s *State) KeepClock(replaced *State) {
 func (s *State) check(runs []*ledgerv1.Run) error {
 	records := map[uint32]uint64{}
 	for _, inc := range s.incarnations {
-		var last *record
 		for r := range inc.records.all() {
-			if last != nil && last.seq >= r.seq {
-				return errors.New("its sandboxes are out of order")
-			}
-			last = r
 			if s.runsByNumber[r.run] == nil || uint64(r.segment) > uint64(s.head.SegmentsDropped)+uint64(len(s.head.Segments)) {
 				return errors.New("a sandbox's run or segment is missing")
 			}

@@ -27,7 +27,9 @@ const (
 type incarnation struct {
 	*ledgerv1.Incarnation
 	records table
-	labels  map[uint64][]byte // encoded, since a Go map takes several times their size
+	// abandoned has the abandoned candidates that have no record. Only their numbers and times are set.
+	abandoned table
+	labels    map[uint64][]byte // encoded, since a Go map takes several times their size
 	// adoptions has the runs that were told of a loss, other than the one that its record names.
 	adoptions map[adoption]bool
 
@@ -221,7 +223,7 @@ func (s *State) accountedFor(inc *incarnation, from, to *nodev1.PublishRequest) 
 	if to.Settled < first || to.Voided < from.Voided {
 		return false
 	}
-	return inc.records.between(first, to.Settled)+inc.abandonedBetween(first, to.Settled)+to.Voided-from.Voided >= to.Settled-first
+	return inc.records.between(first, to.Settled)+inc.abandoned.between(first, to.Settled)+to.Voided-from.Voided >= to.Settled-first
 }
 
 // Published answers a publish that has been applied.

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 	"sort"
 )
@@ -27,16 +28,21 @@ func (t table) locate(seq uint64) (chunk, i int, found bool) {
 	return chunk, i, found
 }
 
-// search finds the record of a sequence number.
-func (inc *incarnation) search(seq uint64) (*record, bool) {
-	if len(inc.records) == 0 {
-		return nil, false
+// get returns the record of a sequence number, or nil.
+func (t table) get(seq uint64) *record {
+	if len(t) == 0 {
+		return nil
 	}
-	chunk, i, found := inc.records.locate(seq)
+	chunk, i, found := t.locate(seq)
 	if !found {
-		return nil, false
+		return nil
 	}
-	return &inc.records[chunk][i], true
+	return &t[chunk][i]
+}
+
+func (inc *incarnation) search(seq uint64) (*record, bool) {
+	r := inc.records.get(seq)
+	return r, r != nil
 }
 
 // insert adds a record whose number the table does not have.
@@ -92,6 +98,19 @@ func (t table) between(first, end uint64) uint64 {
 	return uint64(n - before)
 }
 
+// delete reports whether the table had the number.
+func (t *table) delete(seq uint64) bool {
+	if t.get(seq) == nil {
+		return false
+	}
+	chunk, i, _ := t.locate(seq)
+	(*t)[chunk] = slices.Delete((*t)[chunk], i, i+1)
+	if len((*t)[chunk]) == 0 {
+		*t = slices.Delete(*t, chunk, chunk+1)
+	}
+	return true
+}
+
 func (t *table) deleteFunc(doomed func(record) bool) {
 	for i, records := range *t {
 		records = slices.DeleteFunc(records, doomed)
@@ -101,4 +120,33 @@ func (t *table) deleteFunc(doomed func(record) bool) {
 		(*t)[i] = records
 	}
 	*t = slices.DeleteFunc(*t, func(records []record) bool { return len(records) == 0 })
+}
+
+func (t table) encode() []byte {
+	encoded := make([]byte, 0, t.between(0, math.MaxUint64)*recordBytes)
+	for r := range t.all() {
+		encoded = r.appendTo(encoded)
+	}
+	return encoded
+}
+
+// decodeTable is the inverse of encode, and reports whether the records are whole and in order.
+func decodeTable(encoded []byte) (t table, ok bool) {
+	if len(encoded)%recordBytes != 0 {
+		return nil, false
+	}
+	var last *record
+	for some := range slices.Chunk(encoded, chunkRecords*recordBytes) {
+		chunk := make([]record, 0, len(some)/recordBytes)
+		for b := range slices.Chunk(some, recordBytes) {
+			chunk = append(chunk, decodeRecord(b))
+			r := &chunk[len(chunk)-1]
+			if last != nil && last.seq >= r.seq {
+				return nil, false
+			}
+			last = r
+		}
+		t = append(t, chunk)
+	}
+	return t, true
 }

@@ -1558,11 +1558,9 @@ type Incarnation struct {
 	// The longest silence that has been logged since its last renewal.
 	SilentMs int64 `protobuf:"varint,70,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
 	// As in the command that it joined with.
-	Certificate string `protobuf:"bytes,71,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	Ended       bool   `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
-	EndedMs     int64  `protobuf:"varint,7,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
-	// Its abandoned candidates that have no record, in order.
-	Abandoned     []*Abandoned `protobuf:"bytes,80,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
+	Certificate   string `protobuf:"bytes,71,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Ended         bool   `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
+	EndedMs       int64  `protobuf:"varint,7,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1681,75 +1679,6 @@ func (x *Incarnation) GetEndedMs() int64 {
 	return 0
 }
 
-func (x *Incarnation) GetAbandoned() []*Abandoned {
-	if x != nil {
-		return x.Abandoned
-	}
-	return nil
-}
-
-// Abandoned is the sequence numbers from first up to, but not including, end.
-type Abandoned struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	End   uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
-	// When the latest of them was published.
-	AtMs          int64 `protobuf:"varint,3,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Abandoned) Reset() {
-	*x = Abandoned{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Abandoned) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Abandoned) ProtoMessage() {}
-
-func (x *Abandoned) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
-func (*Abandoned) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *Abandoned) GetFirst() uint64 {
-	if x != nil {
-		return x.First
-	}
-	return 0
-}
-
-func (x *Abandoned) GetEnd() uint64 {
-	if x != nil {
-		return x.End
-	}
-	return 0
-}
-
-func (x *Abandoned) GetAtMs() int64 {
-	if x != nil {
-		return x.AtMs
-	}
-	return 0
-}
-
 type Arrival struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -1760,7 +1689,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1701,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1714,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Arrival) GetNumber() uint64 {
@@ -1811,7 +1740,7 @@ type Labels struct {
 
 func (x *Labels) Reset() {
 	*x = Labels{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1752,7 @@ func (x *Labels) String() string {
 func (*Labels) ProtoMessage() {}
 
 func (x *Labels) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1765,7 @@ func (x *Labels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Labels.ProtoReflect.Descriptor instead.
 func (*Labels) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Labels) GetLabels() map[string]string {
@@ -1852,15 +1781,17 @@ type IncarnationCheckpoint struct {
 	// Fixed-size records, back to back.
 	Records []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
 	// Encoded Labels, by sequence number.
-	Labels        map[uint64][]byte `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Adoptions     []*Adoption       `protobuf:"bytes,70,rep,name=adoptions,proto3" json:"adoptions,omitempty"`
+	Labels    map[uint64][]byte `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Adoptions []*Adoption       `protobuf:"bytes,70,rep,name=adoptions,proto3" json:"adoptions,omitempty"`
+	// Its abandoned candidates that have no record, in the form of records.
+	Abandoned     []byte `protobuf:"bytes,71,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IncarnationCheckpoint) Reset() {
 	*x = IncarnationCheckpoint{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1803,7 @@ func (x *IncarnationCheckpoint) String() string {
 func (*IncarnationCheckpoint) ProtoMessage() {}
 
 func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1816,7 @@ func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationCheckpoint.ProtoReflect.Descriptor instead.
 func (*IncarnationCheckpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IncarnationCheckpoint) GetIncarnation() *Incarnation {
@@ -1916,6 +1847,13 @@ func (x *IncarnationCheckpoint) GetAdoptions() []*Adoption {
 	return nil
 }
 
+func (x *IncarnationCheckpoint) GetAbandoned() []byte {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
+}
+
 // Adoption says that a run was told of a sandbox's loss, though the sandbox's record names another run.
 type Adoption struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1927,7 +1865,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +1877,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +1890,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Adoption) GetSeq() uint64 {
@@ -1986,7 +1924,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +1936,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +1949,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Run) GetNumber() uint32 {
@@ -2202,7 +2140,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"b\n" +
 	"\rStoredSegment\x12-\n" +
 	"\x04name\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\x04name\x12\x1c\n" +
-	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xfa\x03\n" +
+	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xbd\x03\n" +
 	"\vIncarnation\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x1d\n" +
 	"\n" +
@@ -2216,12 +2154,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\tsilent_ms\x18F \x01(\x03R\bsilentMs\x12 \n" +
 	"\vcertificate\x18G \x01(\tR\vcertificate\x12\x14\n" +
 	"\x05ended\x18\x06 \x01(\bR\x05ended\x12\x19\n" +
-	"\bended_ms\x18\a \x01(\x03R\aendedMs\x12;\n" +
-	"\tabandoned\x18P \x03(\v2\x1d.swarmbox.ledger.v1.AbandonedR\tabandonedJ\x04\b\x05\x10\x06J\x04\b\b\x10\t\"H\n" +
-	"\tAbandoned\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x13\n" +
-	"\x05at_ms\x18\x03 \x01(\x03R\x04atMs\"6\n" +
+	"\bended_ms\x18\a \x01(\x03R\aendedMsJ\x04\b\x05\x10\x06J\x04\b\b\x10\t\"6\n" +
 	"\aArrival\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\"\x83\x01\n" +
@@ -2229,12 +2162,13 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06labels\x18\x01 \x03(\v2&.swarmbox.ledger.v1.Labels.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xba\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd8\x02\n" +
 	"\x15IncarnationCheckpoint\x12A\n" +
 	"\vincarnation\x18\x01 \x01(\v2\x1f.swarmbox.ledger.v1.IncarnationR\vincarnation\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12M\n" +
 	"\x06labels\x18\x03 \x03(\v25.swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntryR\x06labels\x12:\n" +
-	"\tadoptions\x18F \x03(\v2\x1c.swarmbox.ledger.v1.AdoptionR\tadoptions\x1a9\n" +
+	"\tadoptions\x18F \x03(\v2\x1c.swarmbox.ledger.v1.AdoptionR\tadoptions\x12\x1c\n" +
+	"\tabandoned\x18G \x01(\fR\tabandoned\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\".\n" +
@@ -2261,7 +2195,7 @@ func file_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_v1_ledger_proto_rawDescData
 }
 
-var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*Batch)(nil),                 // 0: swarmbox.ledger.v1.Batch
 	(*Command)(nil),               // 1: swarmbox.ledger.v1.Command
@@ -2282,81 +2216,79 @@ var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*Cancel)(nil),                // 16: swarmbox.ledger.v1.Cancel
 	(*StoredSegment)(nil),         // 17: swarmbox.ledger.v1.StoredSegment
 	(*Incarnation)(nil),           // 18: swarmbox.ledger.v1.Incarnation
-	(*Abandoned)(nil),             // 19: swarmbox.ledger.v1.Abandoned
-	(*Arrival)(nil),               // 20: swarmbox.ledger.v1.Arrival
-	(*Labels)(nil),                // 21: swarmbox.ledger.v1.Labels
-	(*IncarnationCheckpoint)(nil), // 22: swarmbox.ledger.v1.IncarnationCheckpoint
-	(*Adoption)(nil),              // 23: swarmbox.ledger.v1.Adoption
-	(*Run)(nil),                   // 24: swarmbox.ledger.v1.Run
-	nil,                           // 25: swarmbox.ledger.v1.Labels.LabelsEntry
-	nil,                           // 26: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	(*v1.JoinRequest)(nil),        // 27: swarmbox.node.v1.JoinRequest
-	(*v1.DecideRequest)(nil),      // 28: swarmbox.node.v1.DecideRequest
-	(*v1.AdoptRequest)(nil),       // 29: swarmbox.node.v1.AdoptRequest
-	(*v1.CommitRequest)(nil),      // 30: swarmbox.node.v1.CommitRequest
-	(*v1.CancelRunRequest)(nil),   // 31: swarmbox.node.v1.CancelRunRequest
-	(*v1.Binding)(nil),            // 32: swarmbox.node.v1.Binding
-	(*v1.IndexFile)(nil),          // 33: swarmbox.node.v1.IndexFile
-	(*v1.Damage)(nil),             // 34: swarmbox.node.v1.Damage
-	(*v1.PublishRequest)(nil),     // 35: swarmbox.node.v1.PublishRequest
-	(*v1.Seat)(nil),               // 36: swarmbox.node.v1.Seat
-	(*v11.Counts)(nil),            // 37: swarmbox.v1.Counts
-	(*v1.Panel)(nil),              // 38: swarmbox.node.v1.Panel
-	(*v1.Segment)(nil),            // 39: swarmbox.node.v1.Segment
-	(*v1.WorkerInfo)(nil),         // 40: swarmbox.node.v1.WorkerInfo
+	(*Arrival)(nil),               // 19: swarmbox.ledger.v1.Arrival
+	(*Labels)(nil),                // 20: swarmbox.ledger.v1.Labels
+	(*IncarnationCheckpoint)(nil), // 21: swarmbox.ledger.v1.IncarnationCheckpoint
+	(*Adoption)(nil),              // 22: swarmbox.ledger.v1.Adoption
+	(*Run)(nil),                   // 23: swarmbox.ledger.v1.Run
+	nil,                           // 24: swarmbox.ledger.v1.Labels.LabelsEntry
+	nil,                           // 25: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	(*v1.JoinRequest)(nil),        // 26: swarmbox.node.v1.JoinRequest
+	(*v1.DecideRequest)(nil),      // 27: swarmbox.node.v1.DecideRequest
+	(*v1.AdoptRequest)(nil),       // 28: swarmbox.node.v1.AdoptRequest
+	(*v1.CommitRequest)(nil),      // 29: swarmbox.node.v1.CommitRequest
+	(*v1.CancelRunRequest)(nil),   // 30: swarmbox.node.v1.CancelRunRequest
+	(*v1.Binding)(nil),            // 31: swarmbox.node.v1.Binding
+	(*v1.IndexFile)(nil),          // 32: swarmbox.node.v1.IndexFile
+	(*v1.Damage)(nil),             // 33: swarmbox.node.v1.Damage
+	(*v1.PublishRequest)(nil),     // 34: swarmbox.node.v1.PublishRequest
+	(*v1.Seat)(nil),               // 35: swarmbox.node.v1.Seat
+	(*v11.Counts)(nil),            // 36: swarmbox.v1.Counts
+	(*v1.Panel)(nil),              // 37: swarmbox.node.v1.Panel
+	(*v1.Segment)(nil),            // 38: swarmbox.node.v1.Segment
+	(*v1.WorkerInfo)(nil),         // 39: swarmbox.node.v1.WorkerInfo
 }
 var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: swarmbox.ledger.v1.Batch.commands:type_name -> swarmbox.ledger.v1.Command
 	2,  // 1: swarmbox.ledger.v1.Command.founding:type_name -> swarmbox.ledger.v1.Founding
 	5,  // 2: swarmbox.ledger.v1.Command.retain:type_name -> swarmbox.ledger.v1.Retain
 	3,  // 3: swarmbox.ledger.v1.Command.accept_rollback:type_name -> swarmbox.ledger.v1.AcceptRollback
-	27, // 4: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
+	26, // 4: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
 	6,  // 5: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
 	7,  // 6: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
 	9,  // 7: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
-	28, // 8: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
-	29, // 9: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
-	30, // 10: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
-	31, // 11: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
-	32, // 12: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
+	27, // 8: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
+	28, // 9: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
+	29, // 10: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
+	30, // 11: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
+	31, // 12: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
 	10, // 13: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
-	33, // 14: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
-	34, // 15: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
+	32, // 14: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
+	33, // 15: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
 	8,  // 16: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
 	5,  // 17: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
 	4,  // 18: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
 	4,  // 19: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
-	35, // 20: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
-	36, // 21: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
+	34, // 20: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
+	35, // 21: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
 	12, // 22: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
-	22, // 23: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
-	24, // 24: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
-	32, // 25: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
+	21, // 23: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
+	23, // 24: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
+	31, // 25: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
 	4,  // 26: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
 	14, // 27: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
-	37, // 28: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
-	38, // 29: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
+	36, // 28: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
+	37, // 29: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
 	16, // 30: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
 	17, // 31: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
-	33, // 32: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
+	32, // 32: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
 	15, // 33: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
 	13, // 34: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
-	31, // 35: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
-	39, // 36: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
-	40, // 37: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	35, // 38: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
-	20, // 39: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
-	19, // 40: swarmbox.ledger.v1.Incarnation.abandoned:type_name -> swarmbox.ledger.v1.Abandoned
-	25, // 41: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	18, // 42: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	26, // 43: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	23, // 44: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
-	37, // 45: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	30, // 35: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
+	38, // 36: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
+	39, // 37: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	34, // 38: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
+	19, // 39: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
+	24, // 40: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	18, // 41: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	25, // 42: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	22, // 43: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	36, // 44: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }
@@ -2370,7 +2302,7 @@ func file_ledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_v1_ledger_proto_rawDesc), len(file_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
