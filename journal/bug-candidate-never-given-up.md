@@ -4,7 +4,7 @@
 
 **Cause.** A worker claimed for as long as its incarnation lived, and started whatever won. `KillRun` did not wait for undecided candidates.
 
-**Mend.** A worker abandons a candidate after `timing.DecideWithin` (15 s), and `Desk.Decide` checks that again before a start. The ledger keeps abandoned numbers as spans, with no key or run (`ledger/state/abandon.go`). They read `lost` and audit as orphans, so only one that won is adopted and reaches the feed. A witness keeps a key for at least 15 s, whatever the retention. `KillRun` waits for undecided candidates.
+**Mend.** A worker abandons a candidate after `timing.DecideWithin` (15 s), and `Desk.Decide` checks that again before a start. The ledger keeps abandoned numbers apart, with no key or run (`ledger/state/abandon.go`). They read `lost` and audit as orphans, so only one that won is adopted and reaches the feed. A witness keeps a key for at least 15 s, whatever the retention. `KillRun` waits for undecided candidates.
 A kill does not abandon one at once: with no fault, that would turn a killed sandbox into a lost one.
 
 **Test.** `TestACandidateIsAbandonedUnlessItIsKnownInTimeToHaveWonOrLost`, `TestAnAbandonedCandidateReadsLostAndReachesTheFeedOnlyIfItWon`, `TestTheKillOfARunWaitsForItsUndecidedCandidates`. The simulation has a new promise, that one call starts one sandbox, and finds the planted bug `EndlessClaim`. The model fails with `HEDGED NEVER_ABANDON`.

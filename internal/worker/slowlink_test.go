@@ -29,7 +29,7 @@ func (l *lateLedger) Publish(ctx context.Context, req *nodev1.PublishRequest) (*
 	for req.Draining && !req.Leaving && l.latest.Load() == req.Number && ctx.Err() == nil {
 		time.Sleep(time.Millisecond)
 	}
-	return l.yesLedger.Publish(ctx, req)
+	return &nodev1.PublishResponse{Number: req.Number, Renewed: true, Panel: &nodev1.Panel{Epoch: 1, Base: 1}}, nil
 }
 
 func TestADrainEndsThoughALaterPublishIsOnItsWay(t *testing.T) {
