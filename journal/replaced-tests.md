@@ -304,3 +304,6 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | `TestASegmentOfAnotherFolderIsNotCalledMissing` | All of a cell's lives now share one folder. | `TestACollectorOnAnotherStoreConfirmsNothingAndCallsNothingLost` demands the same 503 of another store. |
 | `TestStartsWithTheStoreDownAndFollowsItDownAndUp`, `TestAStoreThatIsBackIsSeenWhileAnEarlierProbeStillHangs` | A collector first has to draw a cell ID. | The first waits for the same message. In the second an earlier collector has drawn the ID. |
 | The set-up of the state's, the ledger's, the collector's and the simulation's tests, and the bench's impostor | A ledger serves nothing without a cell ID. | Each gives it one. `newBusyFeed` sets its retentions through the log. No assertion changed. |
+| `TestAVerdictDoesNotWaitForACostlyDeath` | It had 3 s in which to look, and failed by chance. | The death lasts until the test ends it. The verdict must come while the sandbox is not yet gone, and sooner than `DeathWait`. |
+| `TestASandboxWhoseInitTheHostKillsHasNoResult` | Its command got `unavailable`. | It must get `lost`. |
+| `TestAnImageThatIsSlowToStartIsTimedLikeAnyProgram`, "its timeout is kept" | A program that never ran must not read `timeout`. | `TestAnImageThatIsSlowToStartIsTheProgramsFault`: the same start is given up after 10 s, and must read `failed_to_start`. |

@@ -1,0 +1,16 @@
+# The host's want of memory was the program's
+
+**How it showed.** A program within its limit read `out_of_memory` when its pod ran out, and a script whose child was killed printed `fail` and exited with 0 (`host_out_of_memory_blames_program`).
+A worker with no descriptor to spare missed a kill, and the next sandbox was blamed for it (`uncounted_memory_kill_blames_next_sandbox`).
+
+**Cause.** A cgroup's `oom_kill` counts the kills of any OOM killer. And an error in reading it was taken for 0.
+
+**Mend.** Kills are compared with the times that the cgroup itself ran out (`memory.go`). Under v2 that is `oom` in `memory.events`. Under v1 it is the count of an eventfd, less that of one on the dock, which hears only of the cgroups above.
+`memory.max_usage_in_bytes` would not do, since page cache takes it to the limit. If a kill was the host's, the sandbox is lost whatever its exit code. A count that cannot be read is tried for 10 s, and then the sandbox is lost.
+A sandbox whose init the host kills was lost already, and still is: all its processes die with the init, so none outlives its timeout.
+
+**Test.** `TestASandboxInWhichTheHostKillsForMemoryIsLost`, which has the converse too, and `TestAKillForMemoryIsCountedThoughTheWorkerIsShortOfDescriptors`.
+
+**Cost.** A descriptor for each berth, so a worker asks for a higher `ulimit -n`.
+
+**Left.** Under v1, a kill by the whole host's OOM killer is missed in a sandbox that has also met its own limit. A kill by a program such as `earlyoom` reads as exit code 137.

@@ -1,0 +1,14 @@
+# A program failed for its host's want of processes
+
+**How it showed.** A pod's `pids` limit refused a sound program its one child, and it read `completed`, 1 (`host_without_pids_blames_program`).
+
+**Cause.** Nobody looked.
+
+**Mend.** The worker reads `pids.events` of its sandboxes' cgroup at each start and each verdict (`forks.go`). A sandbox is lost if the count rose while it lived, by more than the refusals that helpers have reported.
+A sandbox's own limit is an rlimit, which is not counted. A first attempt lost bystanders when an init's reaper could not be started, which nobody reported. It is now started before the first visitor.
+
+**Test.** `TestASandboxWhoseForkTheHostRefusesIsLost`, which has the converse too.
+
+**Cost.** The kernel does not say whose fork it refused, so one refusal loses every live sandbox in that cgroup. Under a limit below 520 for each slot, a sandbox can cause that.
+
+**Left.** `kernel.threads-max` has no such count. Nor, since Linux 6.11 under v2, has the worker's cgroup for a limit that is on one above it.
