@@ -16,10 +16,10 @@ const (
 
 // resolve answers for the plan's names, and says that no other exists.
 func (s *server) resolve(file *os.File) {
-	socket, err := net.FilePacketConn(file)
+	socket, err := despiteShortage(s.box.Live, func() (net.PacketConn, error) { return net.FilePacketConn(file) })
 	file.Close()
 	if err != nil {
-		return // as in accept
+		return
 	}
 	context.AfterFunc(s.box.Live, func() { socket.Close() })
 	query := make([]byte, maxQueryBytes)

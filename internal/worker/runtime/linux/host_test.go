@@ -3,6 +3,7 @@ package linux_test
 import (
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"strings"
@@ -304,6 +305,34 @@ func TestAKillForMemoryIsCountedThoughTheWorkerIsShortOfDescriptors(t *testing.T
 	runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_out_of_memory, runtime.KilledExitCode)
 	spec.Command = []string{"false"}
 	runtimetest.RequireEnding(t, h.Run(spec), apiv1.Reason_completed, 1)
+}
+
+func TestAConnectionWaitsForTheWorkersDescriptors(t *testing.T) {
+	if !inOwnProcess(t) {
+		return
+	}
+	server, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer server.Close()
+	spec := &sandbox.Spec{Idle: true, AllowNetwork: []string{server.Addr().String()}}
+	s := enclose(t, linux.Config{}).Begin(spec)
+	port := server.Addr().(*net.TCPAddr).Port
+	req := &apiv1.ExecRequest{OpenStdin: true, Command: []string{"python3", "-c", fmt.Sprintf(`
+import socket
+print("ready", flush=True), input()
+print(socket.create_connection(("127.0.0.1", %d)).recv(2))`, port)}}
+	d := converse(t, s, req)
+	d.hear("ready")
+	restore := leaveDescriptors(t, 1) // enough to accept, and not to dial
+	d.say("go\n")
+	time.Sleep(time.Second)
+	restore()
+	require.NoError(t, server.(*net.TCPListener).SetDeadline(time.Now().Add(runtimetest.Patience/4)))
+	conn, err := server.Accept()
+	require.NoError(t, err)
+	defer conn.Close()
+	fmt.Fprint(conn, "hi")
+	d.hear("b'hi'")
 }
 
 func TestCallsLeaveDescriptorsForStarts(t *testing.T) {

@@ -43,6 +43,14 @@ func (p *process) Dial(ctx context.Context, port uint16) (tunnel.End, error) {
 		release()
 		return nil, sandbox.Refused("the sandbox has %d connections open", maxDialled)
 	}
+	if !p.enclosure.calls.TryAcquire(1) {
+		release()
+		return nil, errTooManyCalls
+	}
+	release = func() {
+		p.enclosure.calls.Release(1)
+		p.dialled.Add(-1)
+	}
 	conn, err := p.connect(ctx, port)
 	if err != nil {
 		release()
