@@ -42,7 +42,7 @@ With the binary and the SDK of 8b3fe9f and seed 1, all four plans and all nine r
 | `sdk-answers` | agents, agents-rebuild | 2 commands read `timeout` because their worker was paused. After a rebuild, 42 calls failed in ways that do not say `lost`, such as `NotFound`. |
 | `sdk-runs-once` | agents-rebuild | 5 jobs ran in two sandboxes at once. |
 | `image-true` | images | `tar -x` failed 25 times. |
-| `tag-follows` | images | After a registry's outage, 72 creates and pulls got the image from before a push. |
+| `tag-follows` | images | After a registry's outage, 72 creates and pulls got the image from before a push. Once the slow registry's delay had been raised from 0.7 to 1.5 s, so did 3 pulls from it. |
 | `image-stays` | images | 43 creates and pulls of an image that had been pulled failed, with 400, while its registry answered 404. |
 
 Still not checked from outside: the Go client, the command line, a trainer's resume, the adapters (E2B, Inspect, Harbor, `/run_code`), ports and the network.
