@@ -83,6 +83,9 @@ func (l *ledger) admit(next grpc.UnaryServerInterceptor) grpc.UnaryServerInterce
 			return nil, err
 		}
 		if !renewals[info.FullMethod] {
+			if info.FullMethod != nodev1.Ledger_Announce_FullMethodName && peek(l, func(s *state.State) bool { return s.AwaitsReceipt(l.env.Now()) }) {
+				return nil, errStarting
+			}
 			waiting, cancel := l.env.WithTimeout(ctx, maxAdmissionWait)
 			_, err := inTurn(waiting, l, func(*state.State) any { return nil })
 			cancel()

@@ -95,11 +95,16 @@ func (l loneLedger) join(req *nodev1.JoinRequest) (*nodev1.JoinResponse, error) 
 	return joined, err
 }
 
+func (l loneLedger) read() error {
+	_, err := l.call(nodev1.Ledger_Feed_FullMethodName, nil, func(context.Context, any) (any, error) { return nil, nil })
+	return err
+}
+
 // requireServes waits for the replica's chores, and then tries a read. If why is not empty, that must be refused for this reason.
 func (l loneLedger) requireServes(why string) {
 	l.t.Helper()
 	time.Sleep(time.Second)
-	_, err := l.call(nodev1.Ledger_Feed_FullMethodName, nil, func(context.Context, any) (any, error) { return nil, nil })
+	err := l.read()
 	if why == "" {
 		require.NoError(l.t, err)
 		require.NoError(l.t, l.ready())
@@ -190,6 +195,25 @@ func TestARestoredLedgerStopsForAWorkersReceiptUntilAnOperatorConsents(t *testin
 			require.NoError(t, show(l, joined), name)
 		})
 	}
+}
+
+func TestARestartedLedgerLetsItsWorkersSpeakBeforeItAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old := startLoneLedger(t, Config{}, nil)
+		old.offer("c", newID)
+		old.requireServes("")
+		joined, err := old.join(&nodev1.JoinRequest{})
+		require.NoError(t, err)
+
+		heard, unheard := startLoneLedger(t, Config{}, old.Snapshot()), startLoneLedger(t, Config{}, old.Snapshot())
+		time.Sleep(time.Second)
+		require.Error(t, heard.read())
+		_, err = heard.join(&nodev1.JoinRequest{Receipt: joined.Receipt})
+		require.NoError(t, err)
+		require.NoError(t, heard.read())
+		time.Sleep(2 * time.Second)
+		require.NoError(t, unheard.read(), "a cell may have no workers left")
+	})
 }
 
 func TestOnlyAReplicaThatNamesTheRetentionChangesIt(t *testing.T) {

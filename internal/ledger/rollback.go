@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"context"
 	"fmt"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/raftlog"
@@ -13,14 +12,17 @@ import (
 var errRolledBack = sandbox.Unavailable("this cell's ledger has been rolled back, as by a backup: stop all its replicas and bring their latest disks back, " +
 	"or rename loss-found to accept-loss in a replica's directory")
 
-// exchangeReceipt returns a new receipt for a worker whose call has been applied, unless its last one shows a rollback.
-// Only the log decides that, so a replica that is merely behind stops nothing.
-func (l *ledger) exchangeReceipt(ctx context.Context, last []byte) ([]byte, error) {
-	if peek(l, func(s *state.State) bool { return s.Lacks(last) }) {
-		if err := l.leases.Do(ctx, &ledgerv1.Command{CheckReceipt: last}); err != nil {
-			return nil, err
-		}
+// receiptToLog returns a worker's receipt, or nothing if this replica can tell that it shows no rollback. Only the log decides
+// that one does, so a replica that is merely behind stops nothing.
+func (l *ledger) receiptToLog(receipt []byte) []byte {
+	if peek(l, func(s *state.State) bool { return s.Lacks(receipt) }) {
+		return receipt
 	}
+	return nil
+}
+
+// nextReceipt is for a worker whose call has been applied.
+func (l *ledger) nextReceipt() ([]byte, error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	if l.state.RolledBack() {

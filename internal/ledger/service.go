@@ -29,10 +29,11 @@ func (l *ledger) Join(ctx context.Context, req *nodev1.JoinRequest) (*nodev1.Joi
 	if !l.shares.take(wire.PeerOf(ctx), joinCost) {
 		return nil, errOverShare
 	}
+	req.Receipt = l.receiptToLog(req.Receipt)
 	if err := l.leases.Do(ctx, &ledgerv1.Command{Join: req, Certificate: wire.PeerOf(ctx)}); err != nil {
 		return nil, err
 	}
-	receipt, err := l.exchangeReceipt(ctx, req.Receipt)
+	receipt, err := l.nextReceipt()
 	if err != nil {
 		return nil, err
 	}
@@ -52,13 +53,12 @@ func (l *ledger) Publish(ctx context.Context, req *nodev1.PublishRequest) (*node
 	if l.log.Generation() == 0 {
 		return nil, errStarting
 	}
-	lastReceipt := req.Receipt
-	req.Receipt = nil
+	req.Receipt = l.receiptToLog(req.Receipt)
 	command := peek(l, func(s *state.State) *ledgerv1.Command { return s.Publish(req, l.env.Now()) })
 	if err := l.renew(ctx, command); err != nil {
 		return nil, err
 	}
-	receipt, err := l.exchangeReceipt(ctx, lastReceipt)
+	receipt, err := l.nextReceipt()
 	if err != nil {
 		return nil, err
 	}

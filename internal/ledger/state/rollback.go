@@ -4,7 +4,9 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"slices"
+	"time"
 
+	"github.com/swarmbox/swarmbox/internal/timing"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 )
 
@@ -19,6 +21,8 @@ const (
 	receiptBodyBytes, signatureBytes = 4 * 8, 16
 	// maxFirstEntries bounds the header. A receipt from before the oldest that is kept proves nothing.
 	maxFirstEntries = 256
+	// receiptsComeWithin is how long a worker that is running takes to reach a ledger that is back.
+	receiptsComeWithin = 2 * timing.PublishEvery
 )
 
 func (s *State) countEntry(boot uint64) {
@@ -73,6 +77,12 @@ func (s *State) Lacks(receipt []byte) bool {
 
 // RolledBack reports whether the cell has stopped, until an operator accepts that its log has lost entries.
 func (s *State) RolledBack() bool { return s.head.RolledBack }
+
+// AwaitsReceipt reports whether a replica that has just started should not believe its state yet, since no worker has had the time
+// to show a rollback.
+func (s *State) AwaitsReceipt(now time.Time) bool {
+	return s.HasHadWorkers() && (!s.HasCaughtUp() || s.heardWorkerAt.Before(s.caughtUpAt) && now.Sub(s.caughtUpAt) < receiptsComeWithin)
+}
 
 func (s *State) acceptRollback(a *ledgerv1.AcceptRollback) {
 	if s.RolledBack() && a.Life == s.Life() && a.NextLife != 0 {

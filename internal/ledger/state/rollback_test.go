@@ -20,6 +20,10 @@ func (c *testCell) restartOn(t *testing.T, checkpoint []byte, boot uint64) *test
 	return &testCell{State: restored, now: c.now}
 }
 
+func showing(receipt []byte) *ledgerv1.Command {
+	return &ledgerv1.Command{Publish: &ledgerv1.Publish{Request: &nodev1.PublishRequest{Receipt: receipt}}}
+}
+
 func TestAReceiptShowsARollbackHoweverLateItComes(t *testing.T) {
 	old := newCell()
 	early, backup := old.Receipt(), old.Checkpoint()
@@ -30,9 +34,9 @@ func TestAReceiptShowsARollbackHoweverLateItComes(t *testing.T) {
 		restarted, restored := old.restartOn(t, old.Checkpoint(), 1), old.restartOn(t, backup, 1)
 		for _, c := range []*testCell{restarted, restored} {
 			c.pass(since)
-			c.apply(&ledgerv1.Command{CheckReceipt: early})
+			c.apply(showing(early))
 			require.False(t, c.RolledBack())
-			c.apply(&ledgerv1.Command{CheckReceipt: late})
+			c.apply(showing(late))
 			require.Equal(t, c == restored, c.RolledBack())
 		}
 	}
@@ -49,7 +53,7 @@ func TestAForgedReceiptStopsNothing(t *testing.T) {
 	for i := range c.Receipt() {
 		forged := c.Receipt()
 		forged[i] ^= 0x40
-		c.apply(&ledgerv1.Command{CheckReceipt: forged}, &ledgerv1.Command{CheckReceipt: forged[:i]})
+		c.apply(showing(forged), showing(forged[:i]))
 	}
 	require.False(t, c.RolledBack())
 }
@@ -59,14 +63,14 @@ func TestARolledBackCellDoesNothingUntilOneNewLifeBegins(t *testing.T) {
 	backup := old.Checkpoint()
 	old.pass(3 * time.Second)
 	c, join := old.restartOn(t, backup, 1), &nodev1.JoinRequest{Worker: &nodev1.WorkerInfo{Name: "a"}}
-	c.apply(&ledgerv1.Command{CheckReceipt: old.Receipt()}, &ledgerv1.Command{Join: join})
+	c.apply(showing(old.Receipt()), &ledgerv1.Command{Join: join})
 	require.Nil(t, c.Joined(join))
 
 	for _, next := range []uint64{5, 7} { // two replicas have the consent
 		c.apply(&ledgerv1.Command{AcceptRollback: &ledgerv1.AcceptRollback{Life: old.Life(), NextLife: next}})
 	}
 	require.EqualValues(t, 5, c.Life())
-	c.apply(&ledgerv1.Command{CheckReceipt: old.Receipt()}, &ledgerv1.Command{Join: join})
+	c.apply(showing(old.Receipt()), &ledgerv1.Command{Join: join})
 	require.NotNil(t, c.Joined(join))
 }
 

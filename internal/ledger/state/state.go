@@ -54,6 +54,8 @@ type State struct {
 	appliedAt  time.Time
 	resumedAt  time.Time // the end of the last pause in the log
 	expiredAt  time.Time
+	// When a join or a publish was last applied, whose receipt therefore showed no rollback.
+	heardWorkerAt time.Time
 	// The latest renewal of any worker, and the end of the last silence that they all shared.
 	lastRenewedAt, heardAgainAt time.Time
 }
@@ -110,14 +112,16 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 		case c.AcceptRollback != nil:
 			s.acceptRollback(c.AcceptRollback)
 		case s.RolledBack():
-		case c.CheckReceipt != nil:
-			s.head.RolledBack = s.Lacks(c.CheckReceipt)
+		case s.Lacks(c.Join.GetReceipt()) || s.Lacks(c.Publish.GetRequest().GetReceipt()):
+			s.head.RolledBack = true
 		case c.Retain != nil:
 			s.retain(c.Retain)
 		case c.Join != nil:
 			s.join(c.Join, c.Certificate, now)
+			s.heardWorkerAt = now
 		case c.Publish != nil:
 			s.publish(c.Publish, now)
+			s.heardWorkerAt = now
 		case c.Verdict != nil:
 			s.verdict(c.Verdict)
 		case c.Silence != nil:
