@@ -39,6 +39,7 @@ type host struct {
 	backup    *waltest.Disk
 	slowUntil time.Duration
 	previous  uint32 // the last incarnation, if the disk has it
+	receipt   []byte // no fault here rolls a ledger back unasked, so showing it must never stop one
 }
 
 func (w *world) addHost(c *cell) {
@@ -160,7 +161,10 @@ func (w *worker) openDisk(disk wal.FS) (err error) {
 func (w *worker) tell() { w.news = true }
 
 func (w *worker) join() *incarnation {
-	req := &nodev1.JoinRequest{Worker: w.info, Nonce: w.random.Uint64(), Previous: w.host.previous}
+	req := &nodev1.JoinRequest{Worker: w.info, Nonce: w.random.Uint64(), Previous: w.host.previous, Receipt: w.host.receipt}
+	if w.Plant == SameLife { // receipts, and first sequence numbers that come from the nonce, would each hide that bug
+		req.Nonce, req.Receipt = req.Nonce%(1<<30), nil
+	}
 	for {
 		ctx, cancel := w.env.WithTimeout(forever, timing.FenceWithin)
 		joined, err := ledgerclient.Insist(ctx, w.ledger, 0, nodev1.LedgerClient.Join, req)
@@ -207,7 +211,7 @@ func (w *worker) hear(inc *incarnation, resp *nodev1.PublishResponse) bool {
 	if !inc.lease.Acknowledged(resp, w.clock()) || w.current == inc && !inc.enclosed() {
 		return false
 	}
-	inc.heardAt = w.now
+	inc.heardAt, w.host.receipt = w.now, resp.Receipt
 	if len(resp.Collectors) > 0 {
 		w.collectors = resp.Collectors
 	}
@@ -230,6 +234,9 @@ func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.Publ
 	req.Draining, req.Stalled = w.draining, w.spool.Stalled()
 	w.keeper.Report(req)
 	req.HeardClockMs, inc.published, w.news = inc.heardClockMs, req.Number, false
+	if w.Plant != SameLife {
+		req.Receipt = w.host.receipt
+	}
 	return req
 }
 
