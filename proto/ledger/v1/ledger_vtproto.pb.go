@@ -67,11 +67,6 @@ func (m *Command) CloneVT() *Command {
 	r.Silence = m.Silence.CloneVT()
 	r.ExpireMore = m.ExpireMore
 	r.Certificate = m.Certificate
-	if rhs := m.CheckReceipt; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.CheckReceipt = tmpBytes
-	}
 	if rhs := m.Join; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.JoinRequest }); ok {
 			r.Join = vtpb.CloneVT()
@@ -906,15 +901,6 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xaa
-	}
-	if len(m.CheckReceipt) > 0 {
-		i -= len(m.CheckReceipt)
-		copy(dAtA[i:], m.CheckReceipt)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CheckReceipt)))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xa2
 	}
 	if m.Retain != nil {
 		size, err := m.Retain.MarshalToSizedBufferVT(dAtA[:i])
@@ -3003,10 +2989,6 @@ func (m *Command) SizeVT() (n int) {
 		l = m.Retain.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.CheckReceipt)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.AcceptRollback != nil {
 		l = m.AcceptRollback.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4470,40 +4452,6 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Retain.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
-			}
-			iNdEx = postIndex
-		case 52:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CheckReceipt", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.CheckReceipt = append(m.CheckReceipt[:0], dAtA[iNdEx:postIndex]...)
-			if m.CheckReceipt == nil {
-				m.CheckReceipt = []byte{}
 			}
 			iNdEx = postIndex
 		case 53:
@@ -9364,37 +9312,6 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Retain.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
-			iNdEx = postIndex
-		case 52:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CheckReceipt", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.CheckReceipt = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 53:
 			if wireType != 2 {

@@ -1783,7 +1783,7 @@ func (x *Change) GetAbandoned() bool {
 
 type PublishRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The latest that the worker has had; see JoinResponse. It is not logged.
+	// The latest that the worker has had; see JoinResponse.
 	Receipt     []byte `protobuf:"bytes,50,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Incarnation uint32 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The worker's name, which its certificate must bear out.
