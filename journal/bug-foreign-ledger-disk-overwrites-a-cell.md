@@ -12,5 +12,4 @@ Directories and replicas of 0.3.0 are refused. `fleet` refuses a list of ledgers
 **Test.** `TestADiskOfAnotherFoundingNeitherWinsNorIsChanged`, `TestAForeignDiskCountsAsEmpty`, `TestADirectoryOfAnEarlierVersionIsRefusedAndKept`,
 `TestDiskOfAnEarlierGroup`, `TestFleetNeverStrandsALedgersDisk`, and foreign disks in `TestFaults`.
 
-**Cost.** A new format and protocol, and 9 bytes a record. After a rebuild, an operator must empty a leftover directory. If a replica loses its disk before another
-has had the founding's entry, the group asks for a consent.
+**Cost.** A new format and protocol, and 9 bytes a record. After a rebuild, an operator must empty a leftover directory.

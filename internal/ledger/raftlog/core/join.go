@@ -163,7 +163,7 @@ func boundFoundings(all []*ledgerv1.Pulse) (ids []uint64) {
 	return ids
 }
 
-// chooseWithin counts a disk whose log lacks the founding as empty.
+// chooseWithin takes no log that lacks the founding, and counts a disk that had no part in it as empty.
 func chooseWithin(f founding, all []*ledgerv1.Pulse, self int) (source, error) {
 	best, blanks, damaged := source{replica: self}, 0, false
 	var foreign []int
@@ -179,9 +179,10 @@ func chooseWithin(f founding, all []*ledgerv1.Pulse, self int) (source, error) {
 			return source{}, fmt.Errorf("replica %d has yet to show that it still leads", replica)
 		}
 		last, usable := positionOf(p.Last), !p.Blank && f.follows(foundingOf(p))
-		if !usable {
+		if !usable && !awaitsFounding(f, p, all) {
 			blanks++
-		} else if order := last.compare(best.atLeast); order > 0 || order == 0 && replica == self {
+		}
+		if order := last.compare(best.atLeast); usable && (order > 0 || order == 0 && replica == self) {
 			best.replica, best.atLeast, best.founding = replica, last, p.Founding
 		}
 		openedS, best.term, damaged = max(openedS, p.OpenedS), max(best.term, p.Term), damaged || p.Damaged
@@ -209,6 +210,13 @@ func chooseWithin(f founding, all []*ledgerv1.Pulse, self int) (source, error) {
 		best.term = clock<<clockShift + losses<<lossesShift
 	}
 	return best, nil
+}
+
+// awaitsFounding reports whether a sound disk began with a founding, and has yet to get that entry. Its term shows it.
+func awaitsFounding(f founding, p *ledgerv1.Pulse, all []*ledgerv1.Pulse) bool {
+	return !p.Blank && slices.ContainsFunc(all, func(other *ledgerv1.Pulse) bool {
+		return other.Founding == f.id && other.Term>>clockShift == p.Term>>clockShift
+	})
 }
 
 // lossOfDisks is named for the log that would be kept.
