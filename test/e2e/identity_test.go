@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -23,4 +25,45 @@ func TestANodeWithAnotherListOfLedgersIsKeptOutAndSaysWhy(t *testing.T) {
 	require.NoError(t, stranger.Start())
 	defer stranger.Kill()
 	require.Eventually(t, func() bool { return strings.Contains(stranger.LogTail(), "another list of --ledgers") }, patience, 50*time.Millisecond)
+}
+
+// It follows "A worker of another cell" in docs/operations.md.
+func TestACellThatHasLostItsLedgerAndItsStoreIsRebuiltUnderItsWorkersID(t *testing.T) {
+	c, a := start(t, cluster.Plan{Workers: workers(1, 4), Runtime: "simulated"})
+	a.result(a.create(echo("r", 0)).ID)
+	ledgers, worker := c.Role(cluster.Ledger), c.Role(cluster.Worker)[0]
+	restartOnEmptyDisks := func(nodes []*cluster.Node, meanwhile func()) {
+		cluster.Each(nodes, (*cluster.Node).Kill)
+		for _, n := range ledgers {
+			require.NoError(t, os.RemoveAll(n.Dir))
+		}
+		meanwhile()
+		for _, n := range nodes {
+			require.NoError(t, n.Start())
+		}
+	}
+	awaitStatus := func(why string) {
+		within(t, patience, "status to say: "+why, func() bool {
+			return strings.Contains(fmt.Sprint(ok[object](a, "GET", "/v1/fleet", nil)), why)
+		})
+	}
+
+	restartOnEmptyDisks(slices.Concat(ledgers, c.Role(cluster.Collector), []*cluster.Node{worker}), func() {
+		require.NoError(t, os.RemoveAll(c.DefaultStore()))
+	})
+	awaitStatus("may both be missing")
+
+	identity, err := os.ReadFile(filepath.Join(worker.Dir, "identity"))
+	require.NoError(t, err)
+	cellID := strings.TrimSpace(strings.Split(string(identity), "\n")[1])
+	restartOnEmptyDisks(ledgers, func() {
+		require.NoError(t, os.WriteFile(filepath.Join(c.DefaultStore(), "cell-0", "id-"+cellID), nil, 0o600))
+	})
+	awaitStatus("its store belongs to the cell " + cellID)
+	found, accepted := filepath.Join(ledgers[0].Dir, "loss-found"), filepath.Join(ledgers[0].Dir, "accept-loss")
+	within(t, patience, "a loss-found that names the workers' ID", func() bool {
+		loss, _ := os.ReadFile(found)
+		return strings.Contains(string(loss), cellID) && os.Rename(found, accepted) == nil
+	})
+	within(t, patience, "the worker to join", func() bool { return len(ok[struct{ Workers []object }](a, "GET", "/v1/fleet", nil).Workers) == 1 })
 }
