@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -20,6 +21,8 @@ const (
 	// A witness that has not found the base map by this time answers from published state meanwhile.
 	publishedAfter   = 2 * time.Second
 	publishedRefresh = 10 * time.Second
+	// everyEarlierMapWait is how long a life's first witness waits for all the maps of earlier lives, before it makes do with some.
+	everyEarlierMapWait = 10 * time.Second
 )
 
 // A catchUp settles a witness in one epoch, over as many tries as that takes.
@@ -27,6 +30,9 @@ type catchUp struct {
 	keeper      *Keeper
 	began       time.Time
 	publishedAt time.Time
+	// The maps of earlier lives that it has read so far, and the boots of their holders.
+	inherited     *witness.Merge
+	inheritedFrom []uint64
 }
 
 func (c *catchUp) try(ctx context.Context, seatedIn *nodev1.Panel) error {
@@ -51,22 +57,67 @@ func (c *catchUp) try(ctx context.Context, seatedIn *nodev1.Panel) error {
 }
 
 func (c *catchUp) findBase(ctx context.Context, panel *nodev1.Panel) (*witness.Merge, error) {
-	if panel.Rebuild {
-		return c.readPublished(ctx, panel)
+	if panel.Inherits() {
+		return c.inherit(ctx, panel)
 	}
 	merge := witness.NewMerge(panel)
+	if panel.Rebuild {
+		return merge, c.readPublished(ctx, panel, merge)
+	}
 	c.copySources(ctx, panel, merge)
-	if merge.Complete() {
+	switch {
+	case merge.Complete() && merge.FromDisks():
+		return merge, c.readPublished(ctx, panel, merge)
+	case merge.Complete():
 		return merge, nil
 	}
 	if c.keeper.env.Since(c.began) > publishedAfter && c.keeper.env.Since(c.publishedAt) > publishedRefresh {
-		if published, err := c.readPublished(ctx, panel); err == nil {
+		if published := witness.NewMerge(panel); c.readPublished(ctx, panel, published) == nil {
 			c.keeper.witness.AnswerFrom(published)
 			c.publishedAt = c.keeper.env.Now()
 		}
 	}
 	return nil, fmt.Errorf("neither a running witness of epoch %d nor enough of their disks can be reached; "+
 		"if they are gone for good, wait for the retention to pass or run: swarmbox accept-key-loss %d", panel.Base, panel.Cell)
+}
+
+// inherit makes a life's first map, from those of earlier lives and from what the cells have published.
+func (c *catchUp) inherit(ctx context.Context, panel *nodev1.Panel) (*witness.Merge, error) {
+	if c.inherited == nil {
+		c.inherited = witness.NewMerge(panel)
+	}
+	var unread []string
+	for _, holder := range panel.EarlierMaps {
+		switch {
+		case slices.Contains(c.inheritedFrom, holder.Boot):
+		case c.copyEarlierMap(ctx, panel, holder):
+			c.inheritedFrom = append(c.inheritedFrom, holder.Boot)
+		default:
+			unread = append(unread, holder.Name)
+		}
+	}
+	if len(unread) > 0 && (len(c.inheritedFrom) == 0 || c.keeper.env.Since(c.began) < everyEarlierMapWait) {
+		return nil, fmt.Errorf("cannot read the keys that %v hold from the cell's last life", unread)
+	}
+	return c.inherited, c.readPublished(ctx, panel, c.inherited)
+}
+
+func (c *catchUp) copyEarlierMap(ctx context.Context, panel *nodev1.Panel, holder *nodev1.Seat) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// With no base, a witness gives whatever map it has.
+	header, rest := c.openCopy(ctx, panel, holder, &nodev1.CopyRequest{Life: panel.Life, Epoch: panel.Epoch})
+	return header.GetName() == holder.Name && rest.each(c.inherited.Add) == nil
+}
+
+// openCopy returns no header if the source fails, or has nothing to offer. Its connection lasts until ctx ends.
+func (c *catchUp) openCopy(ctx context.Context, panel *nodev1.Panel, source *nodev1.Seat, req *nodev1.CopyRequest) (header *nodev1.CopyChunk, rest *chunkStream) {
+	// A connection of its own, so that a large copy does not hold up votes.
+	conn := c.keeper.claimant.peers.Network().DialNode(targetOf(panel, source))
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	rest = openChunks(ctx, c.keeper.env, nodev1.NewWitnessClient(conn).Copy, req)
+	header, _ = rest.next()
+	return header, rest
 }
 
 // copySources asks every source at once what it has, and reads their maps until it has enough.
@@ -85,11 +136,7 @@ func (c *catchUp) copySources(ctx context.Context, panel *nodev1.Panel, merge *w
 	req := merge.Request()
 	for _, source := range sources {
 		c.keeper.env.Go(func() {
-			// A connection of its own, so that a large copy does not hold up votes.
-			conn := c.keeper.claimant.peers.Network().DialNode(targetOf(panel, source))
-			context.AfterFunc(ctx, func() { _ = conn.Close() })
-			stream := openChunks(ctx, c.keeper.env, nodev1.NewWitnessClient(conn).Copy, req)
-			header, _ := stream.next() // a source that fails has nothing to offer
+			header, stream := c.openCopy(ctx, panel, source, req)
 			offers <- offer{header, stream}
 		})
 	}
@@ -107,14 +154,13 @@ func (c *catchUp) copySources(ctx context.Context, panel *nodev1.Panel, merge *w
 	}
 }
 
-func (c *catchUp) readPublished(ctx context.Context, panel *nodev1.Panel) (*witness.Merge, error) {
-	merge := witness.NewMerge(panel)
+func (c *catchUp) readPublished(ctx context.Context, panel *nodev1.Panel, merge *witness.Merge) error {
 	for cell := range c.keeper.claimant.ledgers {
-		if err := c.readLedger(ctx, uint32(cell), &nodev1.BindingsRequest{Published: true, Home: panel.Cell}, merge.Add); err != nil {
-			return nil, err
+		if err := c.readLedger(ctx, uint32(cell), &nodev1.BindingsRequest{Published: true, Home: panel.Cell}, merge.AddPublished); err != nil {
+			return err
 		}
 	}
-	return merge, nil
+	return nil
 }
 
 // readLedger tries each replica in turn. A replica that fails partway may have given some bindings,

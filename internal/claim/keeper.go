@@ -20,9 +20,10 @@ import (
 )
 
 const (
-	auditEvery   = 2 * time.Second
-	auditTimeout = 3 * time.Second
-	retryAfter   = 200 * time.Millisecond
+	auditEvery       = 2 * time.Second
+	auditTimeout     = 3 * time.Second
+	followLivesEvery = 10 * time.Second
+	retryAfter       = 200 * time.Millisecond
 )
 
 // A Keeper serves a worker's Witness, and does the chores that come with a seat.
@@ -36,8 +37,12 @@ type Keeper struct {
 	logger   *slog.Logger
 	news     func() // asks for a publish
 
-	panel   atomic.Pointer[nodev1.Panel] // as the ledger last gave it
-	changed chan struct{}
+	panel      atomic.Pointer[nodev1.Panel] // as the ledger last gave it
+	changed    chan struct{}
+	lastSeated atomic.Pointer[nodev1.Panel] // the last that had any seats
+	// lives has each cell's life, as of livesAt. Only the audits use them.
+	lives   []uint64
+	livesAt time.Time
 	// The last panels in which it has done these.
 	settled, handedOver atomic.Pointer[nodev1.Panel]
 }
@@ -107,6 +112,9 @@ func (k *Keeper) Hear(panel *nodev1.Panel) {
 	}
 	k.witness.Hear(panel, k.env.Now())
 	k.panel.Store(panel)
+	if len(panel.Seats) > 0 {
+		k.lastSeated.Store(panel)
+	}
 	k.claimant.LearnFromLedger(panel)
 	if round.Replaces(panel, old) {
 		k.connect(panel)
@@ -120,6 +128,14 @@ func (k *Keeper) connect(panel *nodev1.Panel) {
 		if !k.witness.Holds(seat) {
 			k.claimant.peers.Conn(targetOf(panel, seat)).Connect()
 		}
+	}
+}
+
+// Introduce fills in the witness's part of a join: what a new life needs to know of the last one.
+func (k *Keeper) Introduce(req *nodev1.JoinRequest) {
+	req.MapLife = k.witness.MapLife()
+	if p := k.lastSeated.Load(); p != nil {
+		req.LastPanel = &nodev1.Panel{Life: p.Life, Epoch: p.Epoch, Base: p.Base, Seats: p.Seats, Sources: p.Sources}
 	}
 }
 
@@ -222,11 +238,32 @@ func (k *Keeper) handOver(ctx context.Context, panel *nodev1.Panel) error {
 
 func (k *Keeper) audit(ctx context.Context) {
 	auditor := k.claimant.ledgers.Auditor(auditTimeout)
+	k.followLives(ctx, auditor)
 	next := k.witness.Due(k.env.Now())
 	for audit := next(); audit != nil; audit = next() {
 		fates, retention := auditor.Fates(ctx, audit.Bindings)
 		k.adopt(ctx, auditor, audit.Bindings, fates)
 		k.witness.Audited(audit, fates, retention, k.env.Now())
+	}
+}
+
+// followLives has a cell's sandboxes audited again when it begins a new life, which may not know those that the last one did.
+func (k *Keeper) followLives(ctx context.Context, auditor *ledgerclient.Auditor) {
+	if k.lives == nil {
+		k.lives = make([]uint64, len(k.claimant.ledgers))
+	}
+	if k.env.Since(k.livesAt) < followLivesEvery && !slices.Contains(k.lives, 0) {
+		return
+	}
+	k.livesAt = k.env.Now()
+	for cell, life := range auditor.Lives(ctx) {
+		if life == 0 {
+			continue
+		}
+		if k.lives[cell] != 0 && k.lives[cell] != life {
+			k.witness.AuditAgain(uint32(cell))
+		}
+		k.lives[cell] = life
 	}
 }
 

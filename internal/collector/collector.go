@@ -108,6 +108,7 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 	go c.searchLoop()
 	go c.sweepLoop()
 	go c.fileLoop()
+	go c.reindexLoop()
 	return rpc.Serve(ctx, c.server, config.Listener)
 }
 

@@ -92,6 +92,9 @@ func (l *ledger) List(ctx context.Context, req *nodev1.ListRequest) (*nodev1.Lis
 	if err := l.barrier(ctx); err != nil {
 		return nil, err
 	}
+	if peek(l, (*state.State).Recovering) {
+		return nil, sandbox.Unavailable("cell %d has been repaired, and has yet to learn what became of its earlier sandboxes", l.cfg.Cell)
+	}
 	var stale, overdue bool
 	waits, err := inTurn(ctx, l, func(s *state.State) bool {
 		stale = s.AnyStale(l.env.Now())
@@ -131,6 +134,7 @@ func (l *ledger) Audit(ctx context.Context, req *nodev1.AuditRequest) (*nodev1.A
 		return nil, err
 	}
 	resp := &nodev1.AuditResponse{RetentionMs: peek(l, (*state.State).Retention).Milliseconds()}
+	resp.Life = peek(l, (*state.State).Life)
 	return resp, l.inTurns(ctx, req.Ids, func(s *state.State, ids []*nodev1.ID) {
 		runs := req.Runs[min(len(resp.Fates), len(req.Runs)):]
 		resp.Fates = append(resp.Fates, s.Audit(&nodev1.AuditRequest{Ids: ids, Runs: runs}).Fates...)

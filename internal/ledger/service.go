@@ -124,6 +124,7 @@ func (l *ledger) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*node
 	resp := peek(l, func(s *state.State) *nodev1.AnnounceResponse {
 		resp := &nodev1.AnnounceResponse{ClockMs: s.ClockMs(l.env.Now()), Folder: s.Folder(), Life: s.Life(), CellId: s.CellID()}
 		resp.FileAfter, resp.FileThrough = s.DueForFiling()
+		resp.Reindex = s.NeedsReindex()
 		return resp
 	})
 	resp.Founding = l.log.Founding()
@@ -139,4 +140,20 @@ func (l *ledger) Commit(ctx context.Context, req *nodev1.CommitRequest) (*nodev1
 
 func (l *ledger) Garbage(ctx context.Context, req *nodev1.Segments) (*nodev1.Segments, error) {
 	return read(ctx, l, func(s *state.State) *nodev1.Segments { return s.Garbage(req) })
+}
+
+func (l *ledger) Reindex(ctx context.Context, req *nodev1.ReindexRequest) (*nodev1.Segments, error) {
+	if req.Done {
+		return &nodev1.Segments{}, l.submit(ctx, &ledgerv1.Command{Reindexed: req.Life})
+	}
+	unindexed, err := read(ctx, l, func(s *state.State) *nodev1.Segments {
+		if s.Life() != req.Life {
+			return nil
+		}
+		return s.Unindexed(req.Segments)
+	})
+	if err == nil && unindexed == nil {
+		return nil, sandbox.Conflict("cell %d has begun another life", l.cfg.Cell)
+	}
+	return unindexed, err
 }

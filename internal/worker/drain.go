@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/spool"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -36,10 +38,10 @@ func (w *worker) beginDrain() {
 	w.tell()
 }
 
-// drained reports whether nothing would be lost with this worker and its disk.
+// drained reports whether the worker has handed over all that it can.
 func (w *worker) drained(inc *incarnation) bool {
 	w.mu.Lock()
-	empty := w.desk.Used().Slots == 0 && inc.lease.AllTaken()
+	empty := w.desk.Used().Slots == 0 && inc.lease.AllTaken() && !w.hasEarlierNews(inc)
 	w.mu.Unlock()
 	return empty && w.spool.Bytes() == 0 && !w.keeper.Needed()
 }
@@ -51,6 +53,9 @@ func (w *worker) liveUntilDrained(ctx context.Context) error {
 	go func() { end(w.drainWhenTerminated(living)) }()
 	err := w.live(living)
 	switch {
+	case errors.Is(err, errDrained) && w.spool.HasRefused():
+		return fmt.Errorf("drained, but the ledger has refused some results. Keep %s, which has their only copy",
+			filepath.Join(w.cfg.Dir, "spool"+spool.RefusedSuffix))
 	case errors.Is(err, errDrained):
 		w.cfg.Logger.Info("drained")
 		return nil

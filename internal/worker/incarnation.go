@@ -37,6 +37,7 @@ var (
 // An incarnation is one unbroken lease, and the sandboxes that live under it.
 type incarnation struct {
 	number     uint32
+	life       uint64          // of the cell that it joined
 	ctx        context.Context // ends with it
 	lease      *lease.Lease
 	enclosure  runtime.Enclosure // nil until the first renewal
@@ -61,11 +62,14 @@ func (w *worker) live(ctx context.Context) error {
 		w.disk.keepReceipt(joined.Receipt)
 		go w.disk.saveIncarnation(previous) // a slow disk must not cost the lease
 		w.keeper.Hear(joined.Panel)
+		w.spool.Joined(joined.Incarnation)
 		w.server.Life.Store(joined.Panel.GetLife())
 		w.cfg.Logger.Info("joined", "incarnation", previous)
 
 		incCtx, end := context.WithCancel(ctx)
 		inc := &incarnation{number: previous, ctx: incCtx, lease: lease.New(w.cfg.Name, joined), boxes: map[uint64]*box{}, lost: map[uint64]bool{}, kills: newKills()}
+		inc.life = joined.Panel.GetLife()
+		go w.reportLosses(inc)
 		err = w.keepLease(inc)
 		end()
 		if closeErr := w.fence(inc); closeErr != nil {
@@ -90,6 +94,7 @@ func (w *worker) live(ctx context.Context) error {
 // join returns nothing if ctx ends first.
 func (w *worker) join(ctx context.Context, previous uint32, mayLive bool) (*nodev1.JoinResponse, error) {
 	req := &nodev1.JoinRequest{Worker: w.info, Nonce: rand.Uint64(), Previous: previous, PreviousMayLive: mayLive, CellId: w.disk.cellID, Receipt: w.disk.receipt()}
+	w.keeper.Introduce(req)
 	for {
 		tryCtx, cancel := context.WithTimeout(ctx, joinTimeout)
 		// It asks every replica, so that none has yet to be dialled when the lease depends on it.
@@ -174,6 +179,7 @@ func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.Publ
 		req.KillingRuns = inc.kills.runs()
 	}
 	stalled = stalled || inc.kills.stuck()
+	req.EarlierNews = w.hasEarlierNews(inc)
 	w.desk.Report(w.conditions(), req)
 	if inc.lease.Waiting() {
 		w.tell()

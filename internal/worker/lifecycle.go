@@ -170,6 +170,7 @@ func (w *worker) start(inc *incarnation, b *box) {
 	switch {
 	case errors.Is(err, runtime.ErrFenced):
 		w.noteEnd(inc, b)
+		w.noteLoss(inc, b)
 		w.release(inc, b, nil)
 	case process == nil && killed:
 		w.finish(inc, b, &apiv1.Result{Reason: apiv1.Reason_killed, ExitCode: runtime.KilledExitCode, EndedUs: time.Now().UnixMicro()})
@@ -191,6 +192,7 @@ func (w *worker) start(inc *incarnation, b *box) {
 func (w *worker) finish(inc *incarnation, b *box, result *apiv1.Result) {
 	w.noteEnd(inc, b)
 	if result == nil {
+		w.noteLoss(inc, b)
 		w.release(inc, b, b.change(apiv1.State_lost))
 		return
 	}

@@ -101,6 +101,7 @@ type worker struct {
 	startFailedAt time.Time   // when the host last failed a start
 	newsFrom      time.Time   // until when news of sandboxes lingers
 	newsTimer     *time.Timer // set while some does
+	losses        []loss      // oldest first
 }
 
 // Run serves until ctx ends, which loses the live sandboxes, or until the worker has drained.

@@ -107,3 +107,19 @@ func (w *Witness) Audited(audit *Audit, fates []nodev1.AuditResponse_Fate, reten
 		a.expiries, a.lastExpiry = append(a.expiries, expired), expired.number
 	}
 }
+
+// AuditAgain makes the keys of one cell's sandboxes due at once.
+func (w *Witness) AuditAgain(cell uint32) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	a := &w.audits
+	for i := range a.aging {
+		a.aging[i].keys = slices.DeleteFunc(a.aging[i].keys, func(key sandbox.Key) bool {
+			again := w.held[key].id.Cell == cell
+			if again {
+				a.fresh = append(a.fresh, key)
+			}
+			return again
+		})
+	}
+}

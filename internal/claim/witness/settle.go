@@ -16,15 +16,16 @@ var ErrOvertaken = errors.New("a later epoch has begun")
 // A Merge gathers the map of a panel's base epoch. One live witness is enough. Failing that it takes
 // two disks, since any one may be old.
 type Merge struct {
-	panel *nodev1.Panel
-	held  map[sandbox.Key]entry
-	live  bool
-	disks []string
+	panel     *nodev1.Panel
+	held      map[sandbox.Key]entry
+	published map[sandbox.Key]entry
+	live      bool
+	disks     []string
 }
 
 // NewMerge starts with nothing.
 func NewMerge(panel *nodev1.Panel) *Merge {
-	return &Merge{panel: panel, held: map[sandbox.Key]entry{}}
+	return &Merge{panel: panel, held: map[sandbox.Key]entry{}, published: map[sandbox.Key]entry{}}
 }
 
 // Sources lists whom to ask, once each.
@@ -56,6 +57,39 @@ func (m *Merge) Add(bindings []*nodev1.Binding) {
 	}
 }
 
+// AddPublished takes the bindings of published sandboxes, after every copy. They win, since a copy may be old or hold a loser.
+// If a key has been published twice, it had expired in between, and a copy tells which sandbox is the later.
+func (m *Merge) AddPublished(bindings []*nodev1.Binding) {
+	for _, b := range bindings {
+		key := sandbox.KeyFrom(b.Key)
+		if _, ok := m.published[key]; !ok || m.held[key].id == sandbox.IDOf(b.Id) {
+			m.published[key] = entryOf(b, 0)
+		}
+	}
+}
+
+// merged lays the published bindings over the copies.
+func (m *Merge) merged() map[sandbox.Key]entry {
+	if len(m.held) == 0 {
+		return m.published
+	}
+	for key, e := range m.published {
+		if m.held[key].id != e.id {
+			m.held[key] = e
+		}
+	}
+	if m.panel.Inherits() {
+		for key, e := range m.held {
+			e.term = 0 // it counted in another life
+			m.held[key] = e
+		}
+	}
+	return m.held
+}
+
+// FromDisks reports whether the map was read only from disks, all of which may be old.
+func (m *Merge) FromDisks() bool { return !m.live && len(m.panel.Sources) > 0 }
+
 // Finish says that a source's copy has arrived whole.
 func (m *Merge) Finish(header *nodev1.CopyChunk) {
 	m.live = m.live || m.Useful(header) && header.Live
@@ -78,22 +112,37 @@ func (w *Witness) Has(panel *nodev1.Panel) bool {
 func (w *Witness) Needed(panel *nodev1.Panel) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.stampIn(panel.Life) >= panel.Base
+	return w.needed(panel)
+}
+
+func (w *Witness) needed(panel *nodev1.Panel) bool {
+	return w.stampIn(panel.Life) >= panel.Base || panel.Inherits() && len(w.held) > 0
+}
+
+// MapLife returns the life that the witness's map belongs to, or zero if it holds no key.
+func (w *Witness) MapLife() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.held) == 0 {
+		return 0
+	}
+	return w.mapLife
 }
 
 // AnswerFrom gives a witness that cannot vote the published bindings to answer from meanwhile.
 func (w *Witness) AnswerFrom(published *Merge) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.published = published.held
+	w.published = published.published
 }
 
 // Install replaces the map with a complete Merge. From here on the witness votes.
 func (w *Witness) Install(m *Merge) {
-	audits := auditsOf(m.held)
+	held := m.merged()
+	audits := auditsOf(held)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.held, w.audits, w.published = m.held, audits, nil
+	w.held, w.audits, w.published = held, audits, nil
 	w.mapLife, w.stamp, w.live = m.panel.Life, m.panel.Base, true
 	w.logged = unwritten
 }
@@ -179,7 +228,7 @@ func (w *Witness) rewrite(epoch uint32) (err error) {
 // Retire frees the map of a witness that is not seated, once nobody can need it.
 func (w *Witness) Retire(panel *nodev1.Panel) error {
 	w.mu.Lock()
-	if w.stampIn(panel.Life) >= panel.Base || w.stamp == 0 && len(w.held) == 0 && w.published == nil {
+	if w.needed(panel) || w.stamp == 0 && len(w.held) == 0 && w.published == nil {
 		w.mu.Unlock()
 		return nil
 	}

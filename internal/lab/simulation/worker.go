@@ -165,6 +165,7 @@ func (w *worker) join() *incarnation {
 	if w.Plant == SameLife { // receipts, and first sequence numbers that come from the nonce, would each hide that bug
 		req.Nonce, req.Receipt = req.Nonce%(1<<30), nil
 	}
+	w.keeper.Introduce(req)
 	for {
 		ctx, cancel := w.env.WithTimeout(forever, timing.FenceWithin)
 		joined, err := ledgerclient.Insist(ctx, w.ledger, 0, nodev1.LedgerClient.Join, req)
@@ -172,6 +173,7 @@ func (w *worker) join() *incarnation {
 		if err == nil {
 			w.host.previous, w.life = joined.Incarnation, joined.Panel.Life
 			w.keeper.Hear(joined.Panel)
+			w.spool.Joined(joined.Incarnation)
 			inc := &incarnation{worker: w, number: joined.Incarnation, life: w.life, lease: lease.New(w.name, joined), heardAt: w.now}
 			if w.FullPublishes {
 				// One change nearly fills a publish. An exit is a little larger than a start, and may fill it.
@@ -232,6 +234,7 @@ func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.Publ
 	req := next(w.clock())
 	w.desk.Report(w.conditions(), req)
 	req.Draining, req.Stalled = w.draining, w.spool.Stalled()
+	req.EarlierNews = w.spool.HasEarlier()
 	w.keeper.Report(req)
 	req.HeardClockMs, inc.published, w.news = inc.heardClockMs, req.Number, false
 	if w.Plant != SameLife {

@@ -46,6 +46,20 @@ func (a *Auditor) Fates(ctx context.Context, bindings []*nodev1.Binding) ([]node
 	return fates, time.Duration(retentionMs) * time.Millisecond
 }
 
+// Lives returns each cell's life, or zero if it did not answer.
+func (a *Auditor) Lives(ctx context.Context) []uint64 {
+	lives, oneOfEach := make([]uint64, len(a.cells)), make([]*nodev1.Binding, len(a.cells))
+	for cell := range a.cells {
+		oneOfEach[cell] = &nodev1.Binding{Id: &nodev1.ID{Cell: uint32(cell)}}
+	}
+	a.byCell(ctx, oneOfEach, func(ctx context.Context, cell *Cell, indexes []int) error {
+		resp, err := Call(ctx, cell, nodev1.LedgerClient.Audit, &nodev1.AuditRequest{})
+		lives[indexes[0]] = resp.GetLife()
+		return err
+	})
+	return lives
+}
+
 // Adopt asks their cells to record orphaned winners as lost. A later audit shows whether they did.
 func (a *Auditor) Adopt(ctx context.Context, winners []*nodev1.Binding) {
 	a.byCell(ctx, winners, func(ctx context.Context, cell *Cell, indexes []int) error {

@@ -21,18 +21,24 @@ type adoption struct {
 
 func (s *State) adopt(req *nodev1.AdoptRequest) {
 	for _, b := range req.Winners {
+		s.recall(b.Id.GetIncarnation(), b.Worker)
 		inc := s.incarnations[b.Id.GetIncarnation()]
 		if inc == nil || !inc.Ended && !inc.isAbandoned(b.Id.GetSeq()) && !s.adoptedElsewhere(inc, adoption{b.Id.GetSeq(), b.Run}) {
 			continue
 		}
 		if claim := (adoption{b.Id.GetSeq(), b.Run}); s.adoptedElsewhere(inc, claim) {
-			s.adoptAgain(inc, claim)
+			if !inc.Recovering { // or else it is audited again
+				s.adoptAgain(inc, claim)
+			}
 			continue
 		}
 		_, known := inc.search(b.Id.GetSeq())
 		r := s.recordFor(inc, &nodev1.Change{Seq: b.Id.GetSeq(), Key: b.Key, SpecHash: b.SpecHash, Run: b.Run})
-		if r != nil {
-			r.adopted = r.adopted || !known
+		if r == nil {
+			continue
+		}
+		r.adopted = r.adopted || !known
+		if !inc.Recovering { // or else its result may yet come
 			s.lose(inc, r)
 		}
 	}

@@ -105,6 +105,9 @@ type KillProgress struct {
 // accepting sandboxes.
 func (s *State) KillProgress() KillProgress {
 	p := KillProgress{s.cancelsHeardByAll(), s.killing}
+	if s.lastLifeMayRun() {
+		p.heardByAll = 0 // the last life's workers hear of nothing, and only their fences kill their sandboxes
+	}
 	return p
 }
 

@@ -50,6 +50,9 @@ func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
 	for _, segment := range s.head.Segments {
 		s.segments[nameOf(segment.Name)] = true
 	}
+	for _, segment := range s.head.Spent {
+		s.spent[nameOf(segment)] = true
+	}
 	for _, run := range c.Runs {
 		s.addRun(run)
 	}
@@ -77,7 +80,7 @@ func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
 		for _, a := range saved.Adoptions {
 			inc.noteAdoption(adoption{a.Seq, a.Run})
 		}
-		s.incarnations[inc.number()] = inc
+		s.addIncarnation(inc)
 		if !inc.Ended {
 			s.live = append(s.live, inc)
 			s.countKilling(inc, 1)
@@ -115,6 +118,9 @@ func (s *State) check(runs []*ledgerv1.Run) error {
 		if run.Counts == nil || run.Records != records[run.Number] || s.runs[run.Name].Run != run || s.runsByNumber[run.Number].Run != run {
 			return fmt.Errorf("run %.64q is inconsistent", run.Name)
 		}
+	}
+	if slices.ContainsFunc(s.head.Recovery.GetRecovering(), func(number uint32) bool { return s.incarnations[number] == nil }) {
+		return errors.New("a recovering incarnation is missing")
 	}
 	if slices.ContainsFunc(s.head.Cancels, func(c *ledgerv1.Cancel) bool { return c.Request == nil }) {
 		return errors.New("a cancellation is blank")

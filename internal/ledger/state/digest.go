@@ -31,7 +31,7 @@ func (s *State) Digest() *nodev1.Digest {
 func (s *State) Absent() (kinds []*nodev1.WorkerInfo) {
 	seen, byCertificate := map[string]bool{}, map[string]int{}
 	for _, number := range slices.Backward(s.Incarnations()) {
-		if inc := s.incarnations[number]; inc.Ended {
+		if inc := s.incarnations[number]; inc.Ended && inc.Worker.Capacity != nil {
 			if inc.Certificate != "" && byCertificate[inc.Certificate] == maxAbsentKinds {
 				continue
 			}

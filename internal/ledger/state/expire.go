@@ -22,6 +22,7 @@ const (
 // expire drops all that has outlived its retention, which is what makes memory and disk level off.
 func (s *State) expire() {
 	s.expireResults(s.ResultRetention() + maxClockStep) // as clockS allows for records
+	s.expireSpent()
 	s.expireCancels(s.Retention())
 	s.expireRecordsAndRuns()
 }
@@ -38,7 +39,7 @@ func (s *State) expireRecords() (dropped int) {
 	retention, surplus := s.Retention(), s.surplus()
 	for _, number := range s.Incarnations() {
 		inc := s.incarnations[number]
-		forgotten := inc.Ended && s.age(inc.EndedMs) > max(lateResultWindow, retention) || surplus[inc]
+		forgotten := !inc.Recovering && (inc.Ended && s.age(inc.EndedMs) > max(lateResultWindow, retention) || surplus[inc])
 		for r := range inc.records.all() {
 			if r.closed() && !r.expired && s.age(int64(r.closedS)*1000) > retention {
 				r.expired = true
@@ -51,8 +52,10 @@ func (s *State) expireRecords() (dropped int) {
 				return false
 			}
 			resultMayCome := r.segment == 0 && (inc.Ended || r.resultLost)
-			// Only below the settled mark does a missing record read as expired.
-			if !forgotten && (!r.expired || resultMayCome || r.seq >= inc.Last.Settled) {
+			if inc.Earlier && r.expired && r.segment != 0 {
+				inc.noteCounted(r.seq)
+			}
+			if !forgotten && (!r.expired || resultMayCome || !inc.gone(r.seq)) {
 				return false
 			}
 			s.releaseRun(r.run)
@@ -62,6 +65,7 @@ func (s *State) expireRecords() (dropped int) {
 		s.expireAbandoned(inc, retention)
 		if forgotten && len(inc.records) == 0 {
 			delete(s.incarnations, number)
+			s.numbers.Delete(number)
 		}
 	}
 	return dropped
@@ -81,7 +85,8 @@ func (s *State) expireResults(retention time.Duration) {
 	}
 	// A segment outlives its commit window, or a repeat of its commit could bring it back.
 	old := s.markOlderThan(retention + segmentGrace)
-	for h.SegmentsDropped < old.GetSegments() && len(h.Segments) > 0 && s.tooOld(h.Segments[0].Name) {
+	for h.SegmentsDropped < old.GetSegments() && len(h.Segments) > 0 && s.uncommittable(h.Segments[0].Name) {
+		s.noteSpent(h.Segments[0].Name)
 		delete(s.segments, nameOf(h.Segments[0].Name))
 		h.Segments = h.Segments[1:]
 		h.SegmentsDropped++

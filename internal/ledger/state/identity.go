@@ -23,7 +23,7 @@ func (s *State) found(f *ledgerv1.Founding) {
 	s.retain(f.Retain)
 	s.beginLife(f.Life, f.Generation)
 	if f.Rebuilt {
-		s.outwaitLastLife()
+		s.beginRecovery()
 	}
 }
 

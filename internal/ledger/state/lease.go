@@ -83,11 +83,10 @@ func (s *State) liveIncarnation(number uint32) *incarnation {
 	return nil
 }
 
-// publisher returns the incarnation that a publish renews, or nil if it may not. An incarnation of an earlier life may
-// not, since some of its publishes are lost. It gets its verdict as a silent one does, once its sandboxes must be dead.
+// publisher returns the incarnation that a publish renews, or nil if it may not.
 func (s *State) publisher(req *nodev1.PublishRequest) *incarnation {
 	inc := s.liveIncarnation(req.GetIncarnation())
-	if inc == nil || inc.Worker.Name != req.Name || inc.number() < s.head.LifeFirstIncarnation {
+	if inc == nil || inc.Worker.Name != req.Name {
 		return nil
 	}
 	return inc
@@ -103,7 +102,9 @@ func (s *State) join(req *nodev1.JoinRequest, certificate string, now time.Time)
 	if s.HasTooManyWorkers(certificate) {
 		return
 	}
-	s.noticeLastLife(req)
+	for s.incarnations[s.head.NextIncarnation] != nil { // an earlier life's
+		s.head.NextIncarnation++
+	}
 	worker := req.Worker.CloneVT()
 	worker.Incarnation = s.head.NextIncarnation
 	s.head.NextIncarnation++
@@ -118,9 +119,15 @@ func (s *State) join(req *nodev1.JoinRequest, certificate string, now time.Time)
 		renewedAt: now,
 		appliedAt: []time.Time{now},
 	}
-	s.incarnations[inc.number()] = inc
+	s.addIncarnation(inc)
 	s.live = append(s.live, inc)
 	s.readdress(worker)
+	s.hearOfLastLife(inc, req)
+}
+
+func (s *State) addIncarnation(inc *incarnation) {
+	s.incarnations[inc.number()] = inc
+	s.numbers.Insert(inc.number())
 }
 
 // Joined answers a join that has been applied, and returns nil if it has no live incarnation.
@@ -314,9 +321,13 @@ func (s *State) end(inc *incarnation) {
 	s.countKilling(inc, -1)
 	inc.Last.KillingRuns = nil
 	s.live = slices.DeleteFunc(s.live, func(other *incarnation) bool { return other == inc })
+	s.closeRecords(inc)
+}
+
+func (s *State) closeRecords(inc *incarnation) {
 	for r := range inc.records.all() {
 		switch r.state() {
-		case apiv1.State_running:
+		case apiv1.State_accepted, apiv1.State_running:
 			s.lose(inc, r)
 		case apiv1.State_exited:
 			s.loseResult(inc, r)

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -35,13 +34,16 @@ type record struct {
 
 func (r *record) state() apiv1.State { return apiv1.State(r.stateByte) }
 
+// gone reports whether a sandbox with no record has had one, or never will.
+func (inc *incarnation) gone(seq uint64) bool { return seq < inc.Last.Settled || inc.counted(seq) }
+
 // recordFor finds or adds a sandbox's record. It returns nil if the record has been and gone.
 func (s *State) recordFor(inc *incarnation, c *nodev1.Change) *record {
 	if r, found := inc.search(c.Seq); found {
 		return r
 	}
 	wasAbandoned := inc.takeAbandoned(c.Seq)
-	if !wasAbandoned && c.Seq < inc.Last.Settled {
+	if !wasAbandoned && inc.gone(c.Seq) {
 		return nil
 	}
 	run := s.runNamed(c.Run)
@@ -108,7 +110,7 @@ func (s *State) step(inc *incarnation, c *nodev1.Change) *record {
 	r := s.recordFor(inc, c)
 	switch {
 	case r == nil:
-	case inc.Ended:
+	case inc.Ended && !inc.Recovering:
 		s.move(r, apiv1.State_lost)
 	case c.State == apiv1.State_lost:
 		s.lose(inc, r)
@@ -151,6 +153,9 @@ func (s *State) clockS() uint32 { return uint32((s.steadyMs()+maxClockStep.Milli
 
 // find returns what became of a sandbox, with its incarnation and record if they are still kept.
 func (s *State) find(id sandbox.ID) (nodev1.AuditResponse_Fate, *incarnation, *record) {
+	if s.forgotten(id.Incarnation) {
+		return nodev1.AuditResponse_ORPHANED, nil, nil
+	}
 	inc := s.incarnations[id.Incarnation]
 	if inc == nil {
 		return nodev1.AuditResponse_EXPIRED, nil, nil
@@ -162,7 +167,7 @@ func (s *State) find(id sandbox.ID) (nodev1.AuditResponse_Fate, *incarnation, *r
 		return nodev1.AuditResponse_KEPT, inc, r
 	case inc.isAbandoned(id.Seq):
 		return nodev1.AuditResponse_ORPHANED, inc, nil
-	case id.Seq < inc.Last.Settled:
+	case inc.gone(id.Seq):
 		return nodev1.AuditResponse_EXPIRED, inc, nil
 	case inc.Ended:
 		return nodev1.AuditResponse_ORPHANED, inc, nil
@@ -185,10 +190,15 @@ func (s *State) Audit(req *nodev1.AuditRequest) *nodev1.AuditResponse {
 
 // Status reads one sandbox.
 func (s *State) Status(id sandbox.ID, now time.Time) *nodev1.Status {
-	if id.Incarnation < s.head.FirstIncarnation || id.Incarnation >= s.head.NextIncarnation {
+	fate, inc, r := s.find(id)
+	switch {
+	case s.awaitsNews(fate, inc, r):
+		return &nodev1.Status{Error: sandbox.Unavailable("cell %d has been repaired, and has yet to learn what became of %s", id.Cell, id)}
+	case s.forgotten(id.Incarnation):
+		return &nodev1.Status{Sandbox: &apiv1.Sandbox{Id: id.String(), State: apiv1.State_lost}}
+	case inc == nil && (id.Incarnation < s.head.FirstIncarnation || id.Incarnation >= s.head.NextIncarnation):
 		return &nodev1.Status{Error: sandbox.NotFound("there is no sandbox %s", id)}
 	}
-	fate, inc, r := s.find(id)
 	switch fate {
 	case nodev1.AuditResponse_EXPIRED:
 		return &nodev1.Status{Error: sandbox.Expired("sandbox %s finished more than %s ago", id, s.Retention())}
@@ -217,11 +227,11 @@ func (s *State) Statuses(req *nodev1.StatusRequest, now time.Time) *nodev1.Statu
 	resp := &nodev1.StatusResponse{}
 	for _, id := range req.Ids {
 		status := s.Status(sandbox.IDOf(id), now)
-		if status.Error.GetRetryable() {
+		if inc := s.liveIncarnation(id.Incarnation); inc != nil && status.Error.GetRetryable() {
 			if !s.warm(now) {
 				return nil
 			}
-			resp.VerdictNear = resp.VerdictNear || now.Sub(s.incarnations[id.Incarnation].renewedAt) > timing.VerdictNearAfter
+			resp.VerdictNear = resp.VerdictNear || now.Sub(inc.renewedAt) > timing.VerdictNearAfter
 		}
 		resp.Statuses = append(resp.Statuses, status)
 	}
@@ -248,4 +258,4 @@ func (s *State) describe(inc *incarnation, r *record, now time.Time) *apiv1.Sand
 }
 
 // Incarnations lists the numbers of all that are kept, in order.
-func (s *State) Incarnations() []uint32 { return slices.Sorted(maps.Keys(s.incarnations)) }
+func (s *State) Incarnations() []uint32 { return s.numbers.Keys() }

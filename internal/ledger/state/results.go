@@ -28,12 +28,19 @@ func nameOf(s *nodev1.Segment) segmentName {
 // commit makes a segment's results visible. A sandbox's result counts only if no earlier commit
 // has one for it: that is the exactly-once.
 func (s *State) commit(req *nodev1.CommitRequest) {
-	if !s.keepSegment(req.Segment, req.Collector) {
-		return
+	if s.keepSegment(req.Segment, req.Collector) {
+		s.feedResults(req.Entries, s.store)
 	}
+}
+
+// feedResults appends those of the latest segment's results that store counts.
+func (s *State) feedResults(entries []*nodev1.CommitRequest_Entry, store func(*nodev1.CommitRequest_Entry, uint32) *record) {
 	var size uint32 // of the last feed entry, which adjacent results of its run extend
-	for _, e := range req.Entries {
-		r := s.store(e, s.segmentCount())
+	for _, e := range entries {
+		if e.Exit.GetState() == apiv1.State_exited {
+			s.recall(e.Incarnation, e.Worker)
+		}
+		r := store(e, s.segmentCount())
 		if r == nil {
 			continue
 		}
@@ -70,7 +77,11 @@ func (s *State) uncommittable(segment *nodev1.Segment) bool {
 // shipper returns the incarnation that recorded an entry, or nil if the ledger does not know it as its worker's.
 func (s *State) shipper(e *nodev1.CommitRequest_Entry) *incarnation {
 	inc := s.incarnations[e.Incarnation]
-	if inc == nil || inc.Worker.Name != e.Worker || e.Exit.GetState() != apiv1.State_exited {
+	if inc == nil || e.Exit.GetState() != apiv1.State_exited {
+		return nil
+	}
+	salvaged := e.Worker == "" && inc.Earlier // its segment's index was damaged
+	if inc.Worker.Name != e.Worker && !salvaged {
 		return nil
 	}
 	return inc
@@ -83,7 +94,7 @@ func (s *State) store(e *nodev1.CommitRequest_Entry, segment uint32) *record {
 		return nil
 	}
 	r := s.step(inc, e.Exit) // a result can outrun the publish of its exit
-	if r == nil || r.segment != 0 {
+	if r == nil || r.segment != 0 || e.Damaged {
 		return nil
 	}
 	if r.adopted {
@@ -124,11 +135,13 @@ func (s *State) extent(items []item) *nodev1.Extent {
 	return e
 }
 
-// Garbage returns the segments that nothing refers to, nor ever will. It never returns one from another folder.
+// Garbage returns the segments that nothing refers to, nor ever will. It returns an earlier life's only once
+// that has been indexed in this life, and has expired.
 func (s *State) Garbage(req *nodev1.Segments) *nodev1.Segments {
 	garbage := &nodev1.Segments{}
 	for _, segment := range req.Segments {
-		if segment.GetFolder() == s.head.Folder && !s.segments[nameOf(segment)] && s.tooOld(segment) {
+		name := nameOf(segment)
+		if s.spent[name] || name.folder == s.head.Folder && !s.segments[name] && s.tooOld(segment) {
 			garbage.Segments = append(garbage.Segments, segment)
 		}
 	}

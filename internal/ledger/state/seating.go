@@ -28,7 +28,7 @@ func (s *State) panelChore(now time.Time, random uint64) *ledgerv1.Command {
 	if now.Sub(s.appliedAt) > timing.LogPause {
 		return nil // nobody has been heard, so there is nothing to choose by
 	}
-	if s.steadyMs() < s.head.SeatFromMs {
+	if s.lastLifeMayDecide() {
 		return nil
 	}
 	panel := s.head.Panel

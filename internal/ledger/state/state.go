@@ -37,7 +37,8 @@ type State struct {
 
 	head          *ledgerv1.Header
 	incarnations  map[uint32]*incarnation
-	live          []*incarnation // in order of number
+	numbers       btree.Set[uint32] // of the incarnations
+	live          []*incarnation    // in order of number
 	runs          map[string]*run
 	runsByNumber  map[uint32]*run
 	runNames      btree.Set[string]
@@ -48,6 +49,7 @@ type State struct {
 	killing       map[uint32]int    // by a run's fingerprint, how many live workers are killing it
 	logged        map[sandbox.Key]*nodev1.Binding
 	segments      map[segmentName]bool
+	spent         map[segmentName]bool // see Header.Spent
 
 	clockZero  time.Time // when the cell's clock read zero, by this replica's own
 	caughtUpAt time.Time // entries applied before this are a replay, and say nothing of the present
@@ -77,6 +79,7 @@ func New(cfg Config) *State {
 		killing:       map[uint32]int{},
 		logged:        map[sandbox.Key]*nodev1.Binding{},
 		segments:      map[segmentName]bool{},
+		spent:         map[segmentName]bool{},
 	}
 }
 
@@ -132,8 +135,12 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 			s.decide(c.Decide)
 		case c.Adopt != nil:
 			s.adopt(c.Adopt)
+		case c.Commit.GetReindex():
+			s.reindex(c.Commit)
 		case c.Commit != nil:
 			s.commit(c.Commit)
+		case c.Reindexed != 0:
+			s.noteReindexed(c.Reindexed)
 		case c.File != nil:
 			s.file(c.File)
 		case c.Damage != nil:
@@ -152,6 +159,7 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 			s.expiredAt = now
 		}
 	}
+	s.advanceRecovery()
 }
 
 // CaughtUp says that the replica has finished replaying the log. Only the first call counts.

@@ -29,22 +29,20 @@ type Walk struct {
 // walk takes one step, and yields the records that it picks.
 func (s *State) walk(w *Walk, pick func(*incarnation, *record) bool) iter.Seq2[*incarnation, *record] {
 	return func(yield func(*incarnation, *record) bool) {
-		if w.After.Incarnation < s.head.FirstIncarnation {
-			w.After = sandbox.ID{Incarnation: s.head.FirstIncarnation}
-		}
 		passed, picked := 0, 0
-		for ; w.After.Incarnation < s.head.NextIncarnation; w.After = (sandbox.ID{Incarnation: w.After.Incarnation + 1}) {
+		numbers := s.numbers.Iter()
+		for more := numbers.Seek(w.After.Incarnation); more; more = numbers.Next() {
+			if numbers.Key() != w.After.Incarnation {
+				w.After = sandbox.ID{Incarnation: numbers.Key()}
+			}
 			passed++
-			inc := s.incarnations[w.After.Incarnation]
 			if passed > recordsPerStep {
-				if inc == nil { // an accepted loss skips millions
-					w.After = sandbox.ID{Incarnation: s.keptAfter(w.After.Incarnation)}
-				}
 				return
 			}
-			if inc == nil || w.After.Seq == math.MaxUint64 {
+			if w.After.Seq == math.MaxUint64 {
 				continue
 			}
+			inc := s.incarnations[numbers.Key()]
 			for r := range inc.records.from(w.After.Seq + 1) {
 				passed++
 				if passed > recordsPerStep || picked == picksPerStep {
@@ -61,17 +59,6 @@ func (s *State) walk(w *Walk, pick func(*incarnation, *record) bool) iter.Seq2[*
 		}
 		w.Done = true
 	}
-}
-
-// keptAfter returns the number of the next incarnation that is kept, or of the next to come.
-func (s *State) keptAfter(number uint32) uint32 {
-	next := s.head.NextIncarnation
-	for kept := range s.incarnations {
-		if kept > number {
-			next = min(next, kept)
-		}
-	}
-	return next
 }
 
 // List returns those of a run's sandboxes that the walk's next step finds.

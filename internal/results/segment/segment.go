@@ -2,7 +2,7 @@
 //
 // A segment is a line of text that names the format, and then records, sorted by run. A record is
 // a length, a CRC-32C of the length and the result, and a swarmbox.v1.Result (see Encode), which names
-// its own sandbox and run. So any range of whole records can be read and checked alone.
+// its own sandbox and run. So any range of whole records can be read and checked alone. Its index comes last.
 package segment
 
 import (
@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	magic       = "swarmbox segment 1\n"
+	magic       = "swarmbox segment 2\n"
 	headerBytes = 8
 	nameFormat  = "%012x-%016x-%016x.%s"
 )
@@ -64,13 +64,17 @@ func Pack(requests []*nodev1.ShipRequest) ([]byte, []*nodev1.CommitRequest_Entry
 	entries := make([]*nodev1.CommitRequest_Entry, len(items))
 	for i, it := range items {
 		pieces = append(pieces, Header(it.Result), it.Result)
-		entries[i] = &nodev1.CommitRequest_Entry{
-			Incarnation: it.Incarnation, Exit: it.Exit, Worker: it.worker,
-			Offset: offset, Length: uint32(headerBytes + len(it.Result)), Size: max(ExpandedSize(it.Result), uint32(len(it.Result))) + it.ObjectBytes,
-		}
+		entries[i] = entryOf(it.worker, it.Shipment, offset)
 		offset += entries[i].Length
 	}
-	return bytes.Join(pieces, nil), entries
+	return bytes.Join(append(pieces, packIndex(entries, offset)...), nil), entries
+}
+
+func entryOf(worker string, sh *nodev1.Shipment, offset uint32) *nodev1.CommitRequest_Entry {
+	return &nodev1.CommitRequest_Entry{
+		Incarnation: sh.Incarnation, Exit: sh.Exit, Worker: worker,
+		Offset: offset, Length: uint32(headerBytes + len(sh.Result)), Size: max(ExpandedSize(sh.Result), uint32(len(sh.Result))) + sh.ObjectBytes,
+	}
 }
 
 // Header returns what makes a record of the body that follows it.

@@ -29,9 +29,15 @@ func sample() ([]byte, []*nodev1.CommitRequest_Entry) {
 	})
 }
 
+// resultsOf returns a segment without its first line and its index.
+func resultsOf(data []byte, entries []*nodev1.CommitRequest_Entry) []byte {
+	last := entries[len(entries)-1]
+	return data[len(magic) : last.Offset+last.Length]
+}
+
 func TestEachRunIsOneRangeAndEachResultStandsAlone(t *testing.T) {
 	data, entries := sample()
-	all, err := Results(data[len(magic):])
+	all, err := Results(resultsOf(data, entries))
 	require.NoError(t, err)
 	for i, id := range []string{"w1 a", "w2 a", "w1 b", "w2 b"} {
 		e := entries[i]
@@ -63,7 +69,7 @@ func TestAResultIsCompressedOnlyIfThatPaysAndTheIndexHasItsFullSize(t *testing.T
 		data, entries := Pack([]*nodev1.ShipRequest{{Shipments: []*nodev1.Shipment{{Result: Encode(want)}}}})
 		require.Equal(t, shrinks, len(data) < len(stdout))
 		require.EqualValues(t, want.SizeVT(), entries[0].Size)
-		got, err := Results(data[entries[0].Offset:])
+		got, err := Results(resultsOf(data, entries))
 		require.NoError(t, err)
 		require.True(t, proto.Equal(want, got[0]))
 	}
@@ -90,9 +96,9 @@ func FuzzResults(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = Results(data)
 		// Again behind a good checksum, to reach the decoder of results.
-		packed, _ := Pack([]*nodev1.ShipRequest{{Shipments: []*nodev1.Shipment{{Result: data}}}})
+		packed, entries := Pack([]*nodev1.ShipRequest{{Shipments: []*nodev1.Shipment{{Result: data}}}})
 		var err error
-		protofuzz.AllocatesAtMost(t, 4*(int64(ExpandedSize(data))+int64(len(data))+maxObjectBytes), func() { _, err = Results(packed[len(magic):]) })
+		protofuzz.AllocatesAtMost(t, 4*(int64(ExpandedSize(data))+int64(len(data))+maxObjectBytes), func() { _, err = Results(resultsOf(packed, entries)) })
 		if !isSqueezed(data) {
 			count, malformed := decodecost.Proto(data, new(apiv1.Result))
 			sound := malformed == nil && !count.BadText && count.Bytes <= maxObjectBytes && new(apiv1.Result).UnmarshalVT(data) == nil

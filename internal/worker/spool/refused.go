@@ -3,22 +3,44 @@ package spool
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"slices"
 
+	"github.com/swarmbox/swarmbox/internal/async/env"
 	"github.com/swarmbox/swarmbox/internal/wal"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // RefusedSuffix names the directory, beside a spool's own, that keeps the results which its ledger refused.
-// That is a spool too, so an operator can put it in the other's place to have them shipped again.
+// They are offered again after each join.
 const RefusedSuffix = "-refused"
+
+// Joined tells the spool of its worker's new incarnation. All that it has so far is an earlier one's.
+func (s *Spool) Joined(incarnation uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.incarnation, s.offerRefused = incarnation, true
+	_, _, s.earlierEnd = s.log.Bounds()
+	env.Wake(s.recorded)
+}
+
+// HasEarlier reports whether some result of an earlier incarnation has yet to be shipped.
+func (s *Spool) HasEarlier() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.offerRefused || s.offering || s.shipped.Load() < int64(s.earlierEnd)
+}
+
+// HasRefused reports whether any result is set aside. It knows that once HasEarlier is false.
+func (s *Spool) HasRefused() bool { return s.hasRefused.Load() }
 
 // setAside keeps the results of incarnations that the ledger does not know, so that later ones can be shipped.
 func (s *Spool) setAside(shipments []*nodev1.Shipment, refused []uint32) error {
 	if len(refused) == 0 {
 		return nil
 	}
+	s.hasRefused.Store(true)
 	dir := s.dir + RefusedSuffix
 	log, err := wal.OpenQueue(s.fs, dir)
 	if err != nil {
@@ -30,7 +52,64 @@ func (s *Spool) setAside(shipments []*nodev1.Shipment, refused []uint32) error {
 			log.Append(record)
 		}
 	}
-	slog.Error("the ledger does not know the incarnations that recorded some results, so they are in no feed: the cell has been "+
-		"rebuilt or has accepted a loss, or this disk is another cluster's or was away too long", "incarnations", refused, "kept_in", dir)
+	slog.Error("the ledger does not know the incarnations that recorded some results as this worker's, so they are in no feed: "+
+		"this disk may have been away for over 7 days. They are offered again after each join", "incarnations", refused, "kept_in", dir)
 	return errors.Join(log.Sync(), log.Close())
+}
+
+// offerRefusedAgain acts on a join, if there has been one. Only the shipper calls it, so nothing is set aside meanwhile.
+func (s *Spool) offerRefusedAgain() {
+	s.mu.Lock()
+	due := s.offerRefused
+	s.offerRefused, s.offering = false, due
+	s.mu.Unlock()
+	if !due {
+		return
+	}
+	moved, err := s.takeBackRefused()
+	if err != nil {
+		slog.Error("cannot offer refused results again", "kept_in", s.dir+RefusedSuffix, "error", err)
+	}
+	s.hasRefused.Store(err != nil)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.offering = false
+	if moved {
+		_, _, s.earlierEnd = s.log.Bounds()
+		env.Wake(s.appended)
+	}
+}
+
+// takeBackRefused moves what was set aside to the end of the spool. It deletes nothing until that is durable.
+func (s *Spool) takeBackRefused() (moved bool, err error) {
+	dir := s.dir + RefusedSuffix
+	names, err := s.fs.List(dir)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 {
+		return false, nil
+	}
+	var unsynced int
+	var syncErr error
+	takeBack := func(record []byte) {
+		if syncErr != nil {
+			return
+		}
+		s.log.Append(record)
+		moved, unsynced = true, unsynced+len(record)
+		if unsynced > fullBatchBytes { // a record is in memory until it is synced
+			unsynced, syncErr = 0, s.log.Sync()
+		}
+	}
+	refused, err := wal.Open(s.fs, dir, takeBack)
+	if err != nil {
+		return moved, err
+	}
+	defer refused.Close()
+	for _, record := range refused.Salvaged() {
+		takeBack(record)
+	}
+	end := refused.Rotate()
+	if err := errors.Join(syncErr, s.log.Sync(), refused.Sync()); err != nil {
+		return moved, err
+	}
+	return moved, refused.Trim(end)
 }

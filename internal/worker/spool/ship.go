@@ -89,6 +89,7 @@ func (s *Spool) Ship(ctx context.Context, to Shipping) {
 // awaitWork returns true when there is something to ship, and false when ctx ends.
 func (sh *shipper) awaitWork(ctx context.Context) bool {
 	for ctx.Err() == nil {
+		sh.spool.offerRefusedAgain()
 		if _, durable, _ := sh.spool.log.Bounds(); int64(durable) > sh.spool.shipped.Load() {
 			return true
 		}

@@ -42,6 +42,7 @@ type Spool struct {
 	shipped      atomic.Int64 // the position before which everything is acknowledged
 	writeFailing atomic.Bool
 	nearlyFull   atomic.Bool
+	hasRefused   atomic.Bool
 
 	mu sync.Mutex
 	// waiting has the results that are not yet durable. Each still holds a slot of the worker, which bounds them.
@@ -51,6 +52,11 @@ type Spool struct {
 	unshipped     []exit
 	freeCheckedAt time.Time
 	checkingFree  bool
+	// The worker's present incarnation, and the position before which the results of its earlier ones are.
+	incarnation uint32
+	earlierEnd  wal.Pos
+	// The results that were set aside are to be offered again, or are being.
+	offerRefused, offering bool
 }
 
 type waiter struct {
@@ -95,6 +101,9 @@ func (s *Spool) Record(sh *nodev1.Shipment, recorded func()) {
 	s.mu.Lock()
 	s.unshipped = append(s.unshipped, exit{s.log.Append(*record), sh.Incarnation, change})
 	s.waiting = append(s.waiting, waiter{s.env.Now(), recorded})
+	if sh.Incarnation != s.incarnation {
+		_, _, s.earlierEnd = s.log.Bounds()
+	}
 	s.mu.Unlock()
 	env.Wake(s.appended)
 }

@@ -351,3 +351,31 @@ func TestResultsThatTheLedgerRefusesAreKeptAndCanBeShippedAgain(t *testing.T) {
 	awaitShipped(t, refused)
 	require.Equal(t, []uint64{1}, again.got())
 }
+
+func TestRefusedResultsAreOfferedAgainAfterEachJoin(t *testing.T) {
+	disk, c := waltest.NewDisk(1), newCollector(t)
+	c.disowns.Store(7)
+	s := open(t, disk)
+	<-record(s, 1, 10)
+	joinAndShip := func(s *Spool, c *collector) {
+		s.Joined(8)
+		require.True(t, s.HasEarlier())
+		defer ship(t, s, c.address)()
+		require.Eventually(t, func() bool { return !s.HasEarlier() }, patience, poll)
+	}
+	joinAndShip(s, c)
+	require.True(t, s.HasRefused())
+
+	disk = disk.PowerLoss()
+	s = open(t, disk)
+	joinAndShip(s, c)
+	require.True(t, s.HasRefused(), "it is still refused")
+
+	taker := newCollector(t)
+	joinAndShip(s, taker)
+	require.Contains(t, taker.got(), uint64(1))
+	require.False(t, s.HasRefused())
+	left, err := disk.List(dir + RefusedSuffix)
+	require.NoError(t, err)
+	require.Empty(t, left)
+}

@@ -128,7 +128,9 @@ type Command struct {
 	// Goes on dropping what has expired, since one entry drops only so much.
 	ExpireMore bool `protobuf:"varint,72,opt,name=expire_more,json=expireMore,proto3" json:"expire_more,omitempty"`
 	// Goes with join: the name on the worker's certificate, if the cluster has credentials.
-	Certificate   string `protobuf:"bytes,71,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Certificate string `protobuf:"bytes,71,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// The store has been indexed again in this life.
+	Reindexed     uint64 `protobuf:"fixed64,60,opt,name=reindexed,proto3" json:"reindexed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +310,13 @@ func (x *Command) GetCertificate() string {
 		return x.Certificate
 	}
 	return ""
+}
+
+func (x *Command) GetReindexed() uint64 {
+	if x != nil {
+		return x.Reindexed
+	}
+	return 0
 }
 
 type Founding struct {
@@ -943,9 +952,7 @@ type Header struct {
 	// The present life is in the panel. It began in this generation of the log, and with this incarnation.
 	Generation           uint64 `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
 	LifeFirstIncarnation uint32 `protobuf:"varint,41,opt,name=life_first_incarnation,json=lifeFirstIncarnation,proto3" json:"life_first_incarnation,omitempty"`
-	// No witness is seated before this, while those of the last life may still be voting.
-	SeatFromMs int64 `protobuf:"varint,42,opt,name=seat_from_ms,json=seatFromMs,proto3" json:"seat_from_ms,omitempty"`
-	ClockMs    int64 `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	ClockMs              int64  `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// How much of clock_ms came in leaps. Other times in a checkpoint leave that out, except for
 	// those of publishes and a segment's birth.
 	LeaptMs          int64       `protobuf:"varint,17,opt,name=leapt_ms,json=leaptMs,proto3" json:"leapt_ms,omitempty"`
@@ -976,7 +983,12 @@ type Header struct {
 	// The latest, oldest first.
 	Expiries []*Expiry `protobuf:"bytes,70,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	// The latest expiry left records or runs that are due to be dropped.
-	MoreToExpire  bool `protobuf:"varint,71,opt,name=more_to_expire,json=moreToExpire,proto3" json:"more_to_expire,omitempty"`
+	MoreToExpire bool `protobuf:"varint,71,opt,name=more_to_expire,json=moreToExpire,proto3" json:"more_to_expire,omitempty"`
+	// Set while results of an earlier life may still come.
+	Recovery *Recovery `protobuf:"bytes,60,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// The segments of earlier lives that have expired in this one, and when the last of them did.
+	Spent         []*v1.Segment `protobuf:"bytes,61,rep,name=spent,proto3" json:"spent,omitempty"`
+	SpentMs       int64         `protobuf:"varint,62,opt,name=spent_ms,json=spentMs,proto3" json:"spent_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1084,13 +1096,6 @@ func (x *Header) GetGeneration() uint64 {
 func (x *Header) GetLifeFirstIncarnation() uint32 {
 	if x != nil {
 		return x.LifeFirstIncarnation
-	}
-	return 0
-}
-
-func (x *Header) GetSeatFromMs() int64 {
-	if x != nil {
-		return x.SeatFromMs
 	}
 	return 0
 }
@@ -1249,6 +1254,125 @@ func (x *Header) GetMoreToExpire() bool {
 	return false
 }
 
+func (x *Header) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+func (x *Header) GetSpent() []*v1.Segment {
+	if x != nil {
+		return x.Spent
+	}
+	return nil
+}
+
+func (x *Header) GetSpentMs() int64 {
+	if x != nil {
+		return x.SpentMs
+	}
+	return 0
+}
+
+// Recovery is how far a new life has got with learning what the earlier ones knew.
+type Recovery struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	BeganMs int64                  `protobuf:"varint,1,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`
+	// The latest panel that workers have reported of each earlier life.
+	LastPanels []*v1.Panel `protobuf:"bytes,2,rep,name=last_panels,json=lastPanels,proto3" json:"last_panels,omitempty"`
+	// All of those witnesses have published in this life, and since when.
+	WitnessesBack   bool  `protobuf:"varint,3,opt,name=witnesses_back,json=witnessesBack,proto3" json:"witnesses_back,omitempty"`
+	WitnessesBackMs int64 `protobuf:"varint,4,opt,name=witnesses_back_ms,json=witnessesBackMs,proto3" json:"witnesses_back_ms,omitempty"`
+	// The store has been indexed again.
+	Indexed bool `protobuf:"varint,5,opt,name=indexed,proto3" json:"indexed,omitempty"`
+	// The incarnations that are recovering.
+	Recovering []uint32 `protobuf:"varint,6,rep,packed,name=recovering,proto3" json:"recovering,omitempty"`
+	// Nobody is waited for any more, so a sandbox that is still unknown reads lost.
+	Over          bool `protobuf:"varint,7,opt,name=over,proto3" json:"over,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Recovery) GetBeganMs() int64 {
+	if x != nil {
+		return x.BeganMs
+	}
+	return 0
+}
+
+func (x *Recovery) GetLastPanels() []*v1.Panel {
+	if x != nil {
+		return x.LastPanels
+	}
+	return nil
+}
+
+func (x *Recovery) GetWitnessesBack() bool {
+	if x != nil {
+		return x.WitnessesBack
+	}
+	return false
+}
+
+func (x *Recovery) GetWitnessesBackMs() int64 {
+	if x != nil {
+		return x.WitnessesBackMs
+	}
+	return 0
+}
+
+func (x *Recovery) GetIndexed() bool {
+	if x != nil {
+		return x.Indexed
+	}
+	return false
+}
+
+func (x *Recovery) GetRecovering() []uint32 {
+	if x != nil {
+		return x.Recovering
+	}
+	return nil
+}
+
+func (x *Recovery) GetOver() bool {
+	if x != nil {
+		return x.Over
+	}
+	return false
+}
+
 // Expiry says whose entries of the feed passed their retention at one time.
 type Expiry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1261,7 +1385,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1397,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[13]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1410,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Expiry) GetAtMs() int64 {
@@ -1314,7 +1438,7 @@ type FirstEntry struct {
 
 func (x *FirstEntry) Reset() {
 	*x = FirstEntry{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1450,7 @@ func (x *FirstEntry) String() string {
 func (*FirstEntry) ProtoMessage() {}
 
 func (x *FirstEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[14]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1463,7 @@ func (x *FirstEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstEntry.ProtoReflect.Descriptor instead.
 func (*FirstEntry) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FirstEntry) GetBoot() uint64 {
@@ -1368,7 +1492,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1504,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[15]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1517,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Mark) GetAtMs() int64 {
@@ -1429,7 +1553,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1565,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1578,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Cancel) GetRequest() *v1.CancelRunRequest {
@@ -1488,7 +1612,7 @@ type StoredSegment struct {
 
 func (x *StoredSegment) Reset() {
 	*x = StoredSegment{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1624,7 @@ func (x *StoredSegment) String() string {
 func (*StoredSegment) ProtoMessage() {}
 
 func (x *StoredSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1637,7 @@ func (x *StoredSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSegment.ProtoReflect.Descriptor instead.
 func (*StoredSegment) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoredSegment) GetName() *v1.Segment {
@@ -1549,16 +1673,23 @@ type Incarnation struct {
 	// The longest silence that has been logged since its last renewal.
 	SilentMs int64 `protobuf:"varint,70,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
 	// As in the command that it joined with.
-	Certificate   string `protobuf:"bytes,71,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	Ended         bool   `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
-	EndedMs       int64  `protobuf:"varint,7,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
+	Certificate string `protobuf:"bytes,71,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Ended       bool   `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
+	EndedMs     int64  `protobuf:"varint,7,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
+	// It is of an earlier life. While it is recovering, news of its sandboxes is awaited, and none is called lost.
+	Earlier    bool `protobuf:"varint,60,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	Recovering bool `protobuf:"varint,61,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	// For one of an earlier life: a bit for each result that was counted and whose record has gone, 64 to a word.
+	Counted map[uint64]uint64 `protobuf:"bytes,62,rep,name=counted,proto3" json:"counted,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// Its worker joined with a witness's map of an earlier life.
+	HasEarlierMap bool `protobuf:"varint,63,opt,name=has_earlier_map,json=hasEarlierMap,proto3" json:"has_earlier_map,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1701,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1714,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Incarnation) GetWorker() *v1.WorkerInfo {
@@ -1670,6 +1801,34 @@ func (x *Incarnation) GetEndedMs() int64 {
 	return 0
 }
 
+func (x *Incarnation) GetEarlier() bool {
+	if x != nil {
+		return x.Earlier
+	}
+	return false
+}
+
+func (x *Incarnation) GetRecovering() bool {
+	if x != nil {
+		return x.Recovering
+	}
+	return false
+}
+
+func (x *Incarnation) GetCounted() map[uint64]uint64 {
+	if x != nil {
+		return x.Counted
+	}
+	return nil
+}
+
+func (x *Incarnation) GetHasEarlierMap() bool {
+	if x != nil {
+		return x.HasEarlierMap
+	}
+	return false
+}
+
 type Arrival struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -1680,7 +1839,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1851,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1864,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Arrival) GetNumber() uint64 {
@@ -1731,7 +1890,7 @@ type Labels struct {
 
 func (x *Labels) Reset() {
 	*x = Labels{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1902,7 @@ func (x *Labels) String() string {
 func (*Labels) ProtoMessage() {}
 
 func (x *Labels) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1915,7 @@ func (x *Labels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Labels.ProtoReflect.Descriptor instead.
 func (*Labels) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Labels) GetLabels() map[string]string {
@@ -1782,7 +1941,7 @@ type IncarnationCheckpoint struct {
 
 func (x *IncarnationCheckpoint) Reset() {
 	*x = IncarnationCheckpoint{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1953,7 @@ func (x *IncarnationCheckpoint) String() string {
 func (*IncarnationCheckpoint) ProtoMessage() {}
 
 func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1966,7 @@ func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationCheckpoint.ProtoReflect.Descriptor instead.
 func (*IncarnationCheckpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *IncarnationCheckpoint) GetIncarnation() *Incarnation {
@@ -1856,7 +2015,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +2027,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +2040,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Adoption) GetSeq() uint64 {
@@ -1915,7 +2074,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2086,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2099,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Run) GetNumber() uint32 {
@@ -1994,7 +2153,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\x12&\n" +
 	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\x12\x12\n" +
-	"\x04boot\x182 \x01(\x06R\x04boot\"\xa1\b\n" +
+	"\x04boot\x182 \x01(\x06R\x04boot\"\xbf\b\n" +
 	"\aCommand\x128\n" +
 	"\bfounding\x182 \x01(\v2\x1c.swarmbox.ledger.v1.FoundingR\bfounding\x122\n" +
 	"\x06retain\x183 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12K\n" +
@@ -2021,7 +2180,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\asilence\x18F \x01(\v2\x1b.swarmbox.ledger.v1.SilenceR\asilence\x12\x1f\n" +
 	"\vexpire_more\x18H \x01(\bR\n" +
 	"expireMore\x12 \n" +
-	"\vcertificate\x18G \x01(\tR\vcertificate\"\xbd\x01\n" +
+	"\vcertificate\x18G \x01(\tR\vcertificate\x12\x1c\n" +
+	"\treindexed\x18< \x01(\x06R\treindexed\"\xbd\x01\n" +
 	"\bFounding\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\tR\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x1e\n" +
@@ -2067,8 +2227,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
 	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xd7\n" +
-	"\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xc1\v\n" +
 	"\x06Header\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12>\n" +
 	"\n" +
@@ -2086,9 +2245,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18( \x01(\x04R\n" +
 	"generation\x124\n" +
-	"\x16life_first_incarnation\x18) \x01(\rR\x14lifeFirstIncarnation\x12 \n" +
-	"\fseat_from_ms\x18* \x01(\x03R\n" +
-	"seatFromMs\x12\x19\n" +
+	"\x16life_first_incarnation\x18) \x01(\rR\x14lifeFirstIncarnation\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x19\n" +
 	"\bleapt_ms\x18\x11 \x01(\x03R\aleaptMs\x12+\n" +
 	"\x11first_incarnation\x18\x03 \x01(\rR\x10firstIncarnation\x12)\n" +
@@ -2112,7 +2269,21 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"indexFiles\x12.\n" +
 	"\x05marks\x18\x16 \x03(\v2\x18.swarmbox.ledger.v1.MarkR\x05marks\x126\n" +
 	"\bexpiries\x18F \x03(\v2\x1a.swarmbox.ledger.v1.ExpiryR\bexpiries\x12$\n" +
-	"\x0emore_to_expire\x18G \x01(\bR\fmoreToExpire\"1\n" +
+	"\x0emore_to_expire\x18G \x01(\bR\fmoreToExpire\x128\n" +
+	"\brecovery\x18< \x01(\v2\x1c.swarmbox.ledger.v1.RecoveryR\brecovery\x12/\n" +
+	"\x05spent\x18= \x03(\v2\x19.swarmbox.node.v1.SegmentR\x05spent\x12\x19\n" +
+	"\bspent_ms\x18> \x01(\x03R\aspentMsJ\x04\b*\x10+\"\x80\x02\n" +
+	"\bRecovery\x12\x19\n" +
+	"\bbegan_ms\x18\x01 \x01(\x03R\abeganMs\x128\n" +
+	"\vlast_panels\x18\x02 \x03(\v2\x17.swarmbox.node.v1.PanelR\n" +
+	"lastPanels\x12%\n" +
+	"\x0ewitnesses_back\x18\x03 \x01(\bR\rwitnessesBack\x12*\n" +
+	"\x11witnesses_back_ms\x18\x04 \x01(\x03R\x0fwitnessesBackMs\x12\x18\n" +
+	"\aindexed\x18\x05 \x01(\bR\aindexed\x12\x1e\n" +
+	"\n" +
+	"recovering\x18\x06 \x03(\rR\n" +
+	"recovering\x12\x12\n" +
+	"\x04over\x18\a \x01(\bR\x04over\"1\n" +
 	"\x06Expiry\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\aR\x04runs\"6\n" +
@@ -2130,7 +2301,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"b\n" +
 	"\rStoredSegment\x12-\n" +
 	"\x04name\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\x04name\x12\x1c\n" +
-	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xbd\x03\n" +
+	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xa3\x05\n" +
 	"\vIncarnation\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x1d\n" +
 	"\n" +
@@ -2144,7 +2315,16 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\tsilent_ms\x18F \x01(\x03R\bsilentMs\x12 \n" +
 	"\vcertificate\x18G \x01(\tR\vcertificate\x12\x14\n" +
 	"\x05ended\x18\x06 \x01(\bR\x05ended\x12\x19\n" +
-	"\bended_ms\x18\a \x01(\x03R\aendedMsJ\x04\b\x05\x10\x06J\x04\b\b\x10\t\"6\n" +
+	"\bended_ms\x18\a \x01(\x03R\aendedMs\x12\x18\n" +
+	"\aearlier\x18< \x01(\bR\aearlier\x12\x1e\n" +
+	"\n" +
+	"recovering\x18= \x01(\bR\n" +
+	"recovering\x12F\n" +
+	"\acounted\x18> \x03(\v2,.swarmbox.ledger.v1.Incarnation.CountedEntryR\acounted\x12&\n" +
+	"\x0fhas_earlier_map\x18? \x01(\bR\rhasEarlierMap\x1a:\n" +
+	"\fCountedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x05\x10\x06J\x04\b\b\x10\t\"6\n" +
 	"\aArrival\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\"\x83\x01\n" +
@@ -2185,7 +2365,7 @@ func file_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_v1_ledger_proto_rawDescData
 }
 
-var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*Batch)(nil),                 // 0: swarmbox.ledger.v1.Batch
 	(*Command)(nil),               // 1: swarmbox.ledger.v1.Command
@@ -2200,85 +2380,91 @@ var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*Expire)(nil),                // 10: swarmbox.ledger.v1.Expire
 	(*Checkpoint)(nil),            // 11: swarmbox.ledger.v1.Checkpoint
 	(*Header)(nil),                // 12: swarmbox.ledger.v1.Header
-	(*Expiry)(nil),                // 13: swarmbox.ledger.v1.Expiry
-	(*FirstEntry)(nil),            // 14: swarmbox.ledger.v1.FirstEntry
-	(*Mark)(nil),                  // 15: swarmbox.ledger.v1.Mark
-	(*Cancel)(nil),                // 16: swarmbox.ledger.v1.Cancel
-	(*StoredSegment)(nil),         // 17: swarmbox.ledger.v1.StoredSegment
-	(*Incarnation)(nil),           // 18: swarmbox.ledger.v1.Incarnation
-	(*Arrival)(nil),               // 19: swarmbox.ledger.v1.Arrival
-	(*Labels)(nil),                // 20: swarmbox.ledger.v1.Labels
-	(*IncarnationCheckpoint)(nil), // 21: swarmbox.ledger.v1.IncarnationCheckpoint
-	(*Adoption)(nil),              // 22: swarmbox.ledger.v1.Adoption
-	(*Run)(nil),                   // 23: swarmbox.ledger.v1.Run
-	nil,                           // 24: swarmbox.ledger.v1.Labels.LabelsEntry
-	nil,                           // 25: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	(*v1.JoinRequest)(nil),        // 26: swarmbox.node.v1.JoinRequest
-	(*v1.DecideRequest)(nil),      // 27: swarmbox.node.v1.DecideRequest
-	(*v1.AdoptRequest)(nil),       // 28: swarmbox.node.v1.AdoptRequest
-	(*v1.CommitRequest)(nil),      // 29: swarmbox.node.v1.CommitRequest
-	(*v1.CancelRunRequest)(nil),   // 30: swarmbox.node.v1.CancelRunRequest
-	(*v1.Binding)(nil),            // 31: swarmbox.node.v1.Binding
-	(*v1.IndexFile)(nil),          // 32: swarmbox.node.v1.IndexFile
-	(*v1.Damage)(nil),             // 33: swarmbox.node.v1.Damage
-	(*v1.PublishRequest)(nil),     // 34: swarmbox.node.v1.PublishRequest
-	(*v1.Seat)(nil),               // 35: swarmbox.node.v1.Seat
-	(*v11.Counts)(nil),            // 36: swarmbox.v1.Counts
-	(*v1.Panel)(nil),              // 37: swarmbox.node.v1.Panel
-	(*v1.Segment)(nil),            // 38: swarmbox.node.v1.Segment
-	(*v1.WorkerInfo)(nil),         // 39: swarmbox.node.v1.WorkerInfo
+	(*Recovery)(nil),              // 13: swarmbox.ledger.v1.Recovery
+	(*Expiry)(nil),                // 14: swarmbox.ledger.v1.Expiry
+	(*FirstEntry)(nil),            // 15: swarmbox.ledger.v1.FirstEntry
+	(*Mark)(nil),                  // 16: swarmbox.ledger.v1.Mark
+	(*Cancel)(nil),                // 17: swarmbox.ledger.v1.Cancel
+	(*StoredSegment)(nil),         // 18: swarmbox.ledger.v1.StoredSegment
+	(*Incarnation)(nil),           // 19: swarmbox.ledger.v1.Incarnation
+	(*Arrival)(nil),               // 20: swarmbox.ledger.v1.Arrival
+	(*Labels)(nil),                // 21: swarmbox.ledger.v1.Labels
+	(*IncarnationCheckpoint)(nil), // 22: swarmbox.ledger.v1.IncarnationCheckpoint
+	(*Adoption)(nil),              // 23: swarmbox.ledger.v1.Adoption
+	(*Run)(nil),                   // 24: swarmbox.ledger.v1.Run
+	nil,                           // 25: swarmbox.ledger.v1.Incarnation.CountedEntry
+	nil,                           // 26: swarmbox.ledger.v1.Labels.LabelsEntry
+	nil,                           // 27: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	(*v1.JoinRequest)(nil),        // 28: swarmbox.node.v1.JoinRequest
+	(*v1.DecideRequest)(nil),      // 29: swarmbox.node.v1.DecideRequest
+	(*v1.AdoptRequest)(nil),       // 30: swarmbox.node.v1.AdoptRequest
+	(*v1.CommitRequest)(nil),      // 31: swarmbox.node.v1.CommitRequest
+	(*v1.CancelRunRequest)(nil),   // 32: swarmbox.node.v1.CancelRunRequest
+	(*v1.Binding)(nil),            // 33: swarmbox.node.v1.Binding
+	(*v1.IndexFile)(nil),          // 34: swarmbox.node.v1.IndexFile
+	(*v1.Damage)(nil),             // 35: swarmbox.node.v1.Damage
+	(*v1.PublishRequest)(nil),     // 36: swarmbox.node.v1.PublishRequest
+	(*v1.Seat)(nil),               // 37: swarmbox.node.v1.Seat
+	(*v11.Counts)(nil),            // 38: swarmbox.v1.Counts
+	(*v1.Panel)(nil),              // 39: swarmbox.node.v1.Panel
+	(*v1.Segment)(nil),            // 40: swarmbox.node.v1.Segment
+	(*v1.WorkerInfo)(nil),         // 41: swarmbox.node.v1.WorkerInfo
 }
 var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: swarmbox.ledger.v1.Batch.commands:type_name -> swarmbox.ledger.v1.Command
 	2,  // 1: swarmbox.ledger.v1.Command.founding:type_name -> swarmbox.ledger.v1.Founding
 	5,  // 2: swarmbox.ledger.v1.Command.retain:type_name -> swarmbox.ledger.v1.Retain
 	3,  // 3: swarmbox.ledger.v1.Command.accept_rollback:type_name -> swarmbox.ledger.v1.AcceptRollback
-	26, // 4: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
+	28, // 4: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
 	6,  // 5: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
 	7,  // 6: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
 	9,  // 7: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
-	27, // 8: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
-	28, // 9: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
-	29, // 10: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
-	30, // 11: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
-	31, // 12: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
+	29, // 8: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
+	30, // 9: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
+	31, // 10: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
+	32, // 11: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
+	33, // 12: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
 	10, // 13: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
-	32, // 14: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
-	33, // 15: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
+	34, // 14: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
+	35, // 15: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
 	8,  // 16: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
 	5,  // 17: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
 	4,  // 18: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
 	4,  // 19: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
-	34, // 20: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
-	35, // 21: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
+	36, // 20: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
+	37, // 21: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
 	12, // 22: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
-	21, // 23: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
-	23, // 24: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
-	31, // 25: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
+	22, // 23: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
+	24, // 24: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
+	33, // 25: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
 	4,  // 26: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
-	14, // 27: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
-	36, // 28: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
-	37, // 29: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
-	16, // 30: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
-	17, // 31: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
-	32, // 32: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
-	15, // 33: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
-	13, // 34: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
-	30, // 35: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
-	38, // 36: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
-	39, // 37: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	34, // 38: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
-	19, // 39: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
-	24, // 40: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	18, // 41: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	25, // 42: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	22, // 43: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
-	36, // 44: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	15, // 27: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
+	38, // 28: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
+	39, // 29: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
+	17, // 30: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
+	18, // 31: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
+	34, // 32: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
+	16, // 33: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
+	14, // 34: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
+	13, // 35: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
+	40, // 36: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
+	39, // 37: swarmbox.ledger.v1.Recovery.last_panels:type_name -> swarmbox.node.v1.Panel
+	32, // 38: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
+	40, // 39: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
+	41, // 40: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	36, // 41: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
+	20, // 42: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
+	25, // 43: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.ledger.v1.Incarnation.CountedEntry
+	26, // 44: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	19, // 45: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	27, // 46: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	23, // 47: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	38, // 48: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }
@@ -2292,7 +2478,7 @@ func file_ledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_v1_ledger_proto_rawDesc), len(file_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -767,7 +767,9 @@ type Panel struct {
 	// and terms count within one life.
 	Life uint64 `protobuf:"fixed64,9,opt,name=life,proto3" json:"life,omitempty"`
 	// Counts up as time passes, whatever the epoch. A ballot is good in its own term and the next.
-	Term          uint32 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint32 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
+	// The live workers that have a map of an earlier life. A life's first witnesses merge those.
+	EarlierMaps   []*Seat `protobuf:"bytes,60,rep,name=earlier_maps,json=earlierMaps,proto3" json:"earlier_maps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,6 +872,13 @@ func (x *Panel) GetTerm() uint32 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Panel) GetEarlierMaps() []*Seat {
+	if x != nil {
+		return x.EarlierMaps
+	}
+	return nil
 }
 
 type RelayRequest struct {
@@ -1497,7 +1506,11 @@ type JoinRequest struct {
 	// The cell ID that the worker's directory names, if it has ever joined. Any other cell refuses it.
 	CellId string `protobuf:"bytes,50,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
 	// The latest that the worker has had, in any incarnation.
-	Receipt       []byte `protobuf:"bytes,52,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt []byte `protobuf:"bytes,52,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// The last panel with seats that the worker has heard of. A new life waits for those witnesses.
+	LastPanel *Panel `protobuf:"bytes,60,opt,name=last_panel,json=lastPanel,proto3" json:"last_panel,omitempty"`
+	// The life of the witness's map that the worker holds, if it holds one.
+	MapLife       uint64 `protobuf:"fixed64,61,opt,name=map_life,json=mapLife,proto3" json:"map_life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1572,6 +1585,20 @@ func (x *JoinRequest) GetReceipt() []byte {
 		return x.Receipt
 	}
 	return nil
+}
+
+func (x *JoinRequest) GetLastPanel() *Panel {
+	if x != nil {
+		return x.LastPanel
+	}
+	return nil
+}
+
+func (x *JoinRequest) GetMapLife() uint64 {
+	if x != nil {
+		return x.MapLife
+	}
+	return 0
 }
 
 type JoinResponse struct {
@@ -1819,7 +1846,9 @@ type PublishRequest struct {
 	Cancels     uint64   `protobuf:"varint,14,opt,name=cancels,proto3" json:"cancels,omitempty"`
 	KillingRuns []uint32 `protobuf:"fixed32,22,rep,packed,name=killing_runs,json=killingRuns,proto3" json:"killing_runs,omitempty"`
 	// The large shapes that it has lately been offered, whether or not they fitted.
-	Wanted        []*v1.Resources `protobuf:"bytes,16,rep,name=wanted,proto3" json:"wanted,omitempty"`
+	Wanted []*v1.Resources `protobuf:"bytes,16,rep,name=wanted,proto3" json:"wanted,omitempty"`
+	// It has yet to hand in some results or losses of its earlier incarnations.
+	EarlierNews   bool `protobuf:"varint,60,opt,name=earlier_news,json=earlierNews,proto3" json:"earlier_news,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1999,6 +2028,13 @@ func (x *PublishRequest) GetWanted() []*v1.Resources {
 		return x.Wanted
 	}
 	return nil
+}
+
+func (x *PublishRequest) GetEarlierNews() bool {
+	if x != nil {
+		return x.EarlierNews
+	}
+	return false
 }
 
 type PublishResponse struct {
@@ -2989,7 +3025,9 @@ type AuditResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Fates []AuditResponse_Fate   `protobuf:"varint,1,rep,packed,name=fates,proto3,enum=swarmbox.node.v1.AuditResponse_Fate" json:"fates,omitempty"`
 	// How long the ledger keeps a finished sandbox.
-	RetentionMs   int64 `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	RetentionMs int64 `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	// The cell's life. What an earlier one said of a sandbox may have been forgotten.
+	Life          uint64 `protobuf:"fixed64,60,opt,name=life,proto3" json:"life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3034,6 +3072,13 @@ func (x *AuditResponse) GetFates() []AuditResponse_Fate {
 func (x *AuditResponse) GetRetentionMs() int64 {
 	if x != nil {
 		return x.RetentionMs
+	}
+	return 0
+}
+
+func (x *AuditResponse) GetLife() uint64 {
+	if x != nil {
+		return x.Life
 	}
 	return 0
 }
@@ -3393,6 +3438,68 @@ func (x *Segments) GetSegments() []*Segment {
 	return nil
 }
 
+type ReindexRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The life in which the collector listed the store.
+	Life     uint64     `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
+	Segments []*Segment `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
+	// Every segment that it listed has been committed.
+	Done          bool `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReindexRequest) Reset() {
+	*x = ReindexRequest{}
+	mi := &file_node_v1_node_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReindexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReindexRequest) ProtoMessage() {}
+
+func (x *ReindexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_node_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReindexRequest.ProtoReflect.Descriptor instead.
+func (*ReindexRequest) Descriptor() ([]byte, []int) {
+	return file_node_v1_node_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *ReindexRequest) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *ReindexRequest) GetSegments() []*Segment {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+func (x *ReindexRequest) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
 // Extent is a range of a segment that holds whole records, back to back.
 type Extent struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3413,7 +3520,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_node_v1_node_proto_msgTypes[42]
+	mi := &file_node_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3532,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[42]
+	mi := &file_node_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3545,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Extent) GetSegment() *Segment {
@@ -3507,7 +3614,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[43]
+	mi := &file_node_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3519,7 +3626,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[43]
+	mi := &file_node_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3532,7 +3639,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReadResponse) GetData() []byte {
@@ -3551,7 +3658,7 @@ type RecallRequest struct {
 
 func (x *RecallRequest) Reset() {
 	*x = RecallRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[44]
+	mi := &file_node_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3563,7 +3670,7 @@ func (x *RecallRequest) String() string {
 func (*RecallRequest) ProtoMessage() {}
 
 func (x *RecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[44]
+	mi := &file_node_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3576,7 +3683,7 @@ func (x *RecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
 func (*RecallRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RecallRequest) GetExtents() []*Extent {
@@ -3596,7 +3703,7 @@ type RecallResponse struct {
 
 func (x *RecallResponse) Reset() {
 	*x = RecallResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[45]
+	mi := &file_node_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3608,7 +3715,7 @@ func (x *RecallResponse) String() string {
 func (*RecallResponse) ProtoMessage() {}
 
 func (x *RecallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[45]
+	mi := &file_node_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3621,7 +3728,7 @@ func (x *RecallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallResponse.ProtoReflect.Descriptor instead.
 func (*RecallResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{45}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RecallResponse) GetData() [][]byte {
@@ -3642,7 +3749,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_node_v1_node_proto_msgTypes[46]
+	mi := &file_node_v1_node_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3654,7 +3761,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[46]
+	mi := &file_node_v1_node_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3667,7 +3774,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{46}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Damage) GetIds() []*ID {
@@ -3695,7 +3802,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[47]
+	mi := &file_node_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3707,7 +3814,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[47]
+	mi := &file_node_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3720,7 +3827,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{47}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AnnounceRequest) GetAddress() string {
@@ -3749,15 +3856,17 @@ type AnnounceResponse struct {
 	Folder uint64 `protobuf:"fixed64,2,opt,name=folder,proto3" json:"folder,omitempty"`
 	Life   uint64 `protobuf:"fixed64,6,opt,name=life,proto3" json:"life,omitempty"`
 	// The entries of the feed after one position and through another are due to be filed in an index file.
-	FileAfter     uint64 `protobuf:"varint,4,opt,name=file_after,json=fileAfter,proto3" json:"file_after,omitempty"`
-	FileThrough   uint64 `protobuf:"varint,5,opt,name=file_through,json=fileThrough,proto3" json:"file_through,omitempty"`
+	FileAfter   uint64 `protobuf:"varint,4,opt,name=file_after,json=fileAfter,proto3" json:"file_after,omitempty"`
+	FileThrough uint64 `protobuf:"varint,5,opt,name=file_through,json=fileThrough,proto3" json:"file_through,omitempty"`
+	// The segments of earlier lives have yet to be indexed again.
+	Reindex       bool `protobuf:"varint,60,opt,name=reindex,proto3" json:"reindex,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[48]
+	mi := &file_node_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +3878,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[48]
+	mi := &file_node_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3782,7 +3891,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{48}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AnnounceResponse) GetCellId() string {
@@ -3834,19 +3943,30 @@ func (x *AnnounceResponse) GetFileThrough() uint64 {
 	return 0
 }
 
+func (x *AnnounceResponse) GetReindex() bool {
+	if x != nil {
+		return x.Reindex
+	}
+	return false
+}
+
 type CommitRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Segment   *Segment               `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
 	Collector string                 `protobuf:"bytes,2,opt,name=collector,proto3" json:"collector,omitempty"`
 	// In order of offset, sorted by run.
-	Entries       []*CommitRequest_Entry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*CommitRequest_Entry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The segment is an earlier life's, and is being indexed again.
+	Reindex bool `protobuf:"varint,60,opt,name=reindex,proto3" json:"reindex,omitempty"`
+	// If so, how long before that life's last segment it was born.
+	AgeMs         int64 `protobuf:"varint,61,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[49]
+	mi := &file_node_v1_node_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3858,7 +3978,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[49]
+	mi := &file_node_v1_node_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3871,7 +3991,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{49}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CommitRequest) GetSegment() *Segment {
@@ -3895,6 +4015,20 @@ func (x *CommitRequest) GetEntries() []*CommitRequest_Entry {
 	return nil
 }
 
+func (x *CommitRequest) GetReindex() bool {
+	if x != nil {
+		return x.Reindex
+	}
+	return false
+}
+
+func (x *CommitRequest) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 type CommitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The segment is too old, or in another folder, and will never be committed. Its results must be shipped again.
@@ -3907,7 +4041,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[50]
+	mi := &file_node_v1_node_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3919,7 +4053,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[50]
+	mi := &file_node_v1_node_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3932,7 +4066,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{50}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CommitResponse) GetTooOld() bool {
@@ -3972,7 +4106,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[51]
+	mi := &file_node_v1_node_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3984,7 +4118,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[51]
+	mi := &file_node_v1_node_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3997,7 +4131,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{51}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *FeedRequest) GetRun() string {
@@ -4071,7 +4205,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[52]
+	mi := &file_node_v1_node_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +4217,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[52]
+	mi := &file_node_v1_node_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +4230,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{52}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *TailRequest) GetAfter() uint64 {
@@ -4142,7 +4276,7 @@ type FeedEntry struct {
 
 func (x *FeedEntry) Reset() {
 	*x = FeedEntry{}
-	mi := &file_node_v1_node_proto_msgTypes[53]
+	mi := &file_node_v1_node_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4154,7 +4288,7 @@ func (x *FeedEntry) String() string {
 func (*FeedEntry) ProtoMessage() {}
 
 func (x *FeedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[53]
+	mi := &file_node_v1_node_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4167,7 +4301,7 @@ func (x *FeedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEntry.ProtoReflect.Descriptor instead.
 func (*FeedEntry) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{53}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *FeedEntry) GetPosition() uint64 {
@@ -4228,7 +4362,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[54]
+	mi := &file_node_v1_node_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4240,7 +4374,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[54]
+	mi := &file_node_v1_node_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4253,7 +4387,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{54}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *FeedResponse) GetEntries() []*FeedEntry {
@@ -4330,7 +4464,7 @@ type IndexFile struct {
 
 func (x *IndexFile) Reset() {
 	*x = IndexFile{}
-	mi := &file_node_v1_node_proto_msgTypes[55]
+	mi := &file_node_v1_node_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4342,7 +4476,7 @@ func (x *IndexFile) String() string {
 func (*IndexFile) ProtoMessage() {}
 
 func (x *IndexFile) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[55]
+	mi := &file_node_v1_node_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4355,7 +4489,7 @@ func (x *IndexFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexFile.ProtoReflect.Descriptor instead.
 func (*IndexFile) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{55}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *IndexFile) GetAfter() uint64 {
@@ -4429,7 +4563,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_node_v1_node_proto_msgTypes[56]
+	mi := &file_node_v1_node_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4441,7 +4575,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[56]
+	mi := &file_node_v1_node_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4454,7 +4588,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{56}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Image) GetDigest() string {
@@ -4527,7 +4661,7 @@ type ImageFile struct {
 
 func (x *ImageFile) Reset() {
 	*x = ImageFile{}
-	mi := &file_node_v1_node_proto_msgTypes[57]
+	mi := &file_node_v1_node_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4539,7 +4673,7 @@ func (x *ImageFile) String() string {
 func (*ImageFile) ProtoMessage() {}
 
 func (x *ImageFile) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[57]
+	mi := &file_node_v1_node_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4552,7 +4686,7 @@ func (x *ImageFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImageFile.ProtoReflect.Descriptor instead.
 func (*ImageFile) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{57}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ImageFile) GetSha256() []byte {
@@ -4597,7 +4731,7 @@ type PrepareImageRequest struct {
 
 func (x *PrepareImageRequest) Reset() {
 	*x = PrepareImageRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[58]
+	mi := &file_node_v1_node_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4609,7 +4743,7 @@ func (x *PrepareImageRequest) String() string {
 func (*PrepareImageRequest) ProtoMessage() {}
 
 func (x *PrepareImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[58]
+	mi := &file_node_v1_node_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4622,7 +4756,7 @@ func (x *PrepareImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareImageRequest.ProtoReflect.Descriptor instead.
 func (*PrepareImageRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{58}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *PrepareImageRequest) GetImage() string {
@@ -4669,7 +4803,7 @@ type PrepareImageResponse struct {
 
 func (x *PrepareImageResponse) Reset() {
 	*x = PrepareImageResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[59]
+	mi := &file_node_v1_node_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4681,7 +4815,7 @@ func (x *PrepareImageResponse) String() string {
 func (*PrepareImageResponse) ProtoMessage() {}
 
 func (x *PrepareImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[59]
+	mi := &file_node_v1_node_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4694,7 +4828,7 @@ func (x *PrepareImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareImageResponse.ProtoReflect.Descriptor instead.
 func (*PrepareImageResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{59}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *PrepareImageResponse) GetStatus() *v1.Image {
@@ -4736,7 +4870,7 @@ type FindImageRequest struct {
 
 func (x *FindImageRequest) Reset() {
 	*x = FindImageRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[60]
+	mi := &file_node_v1_node_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4748,7 +4882,7 @@ func (x *FindImageRequest) String() string {
 func (*FindImageRequest) ProtoMessage() {}
 
 func (x *FindImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[60]
+	mi := &file_node_v1_node_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4761,7 +4895,7 @@ func (x *FindImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindImageRequest.ProtoReflect.Descriptor instead.
 func (*FindImageRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{60}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *FindImageRequest) GetSha256() []byte {
@@ -4787,7 +4921,7 @@ type FindImageResponse struct {
 
 func (x *FindImageResponse) Reset() {
 	*x = FindImageResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[61]
+	mi := &file_node_v1_node_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4799,7 +4933,7 @@ func (x *FindImageResponse) String() string {
 func (*FindImageResponse) ProtoMessage() {}
 
 func (x *FindImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[61]
+	mi := &file_node_v1_node_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4812,7 +4946,7 @@ func (x *FindImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindImageResponse.ProtoReflect.Descriptor instead.
 func (*FindImageResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{61}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *FindImageResponse) GetHolders() []*Peer {
@@ -4833,7 +4967,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_node_v1_node_proto_msgTypes[62]
+	mi := &file_node_v1_node_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4845,7 +4979,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[62]
+	mi := &file_node_v1_node_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4858,7 +4992,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{62}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Peer) GetCell() uint32 {
@@ -4885,7 +5019,7 @@ type ReadImageRequest struct {
 
 func (x *ReadImageRequest) Reset() {
 	*x = ReadImageRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[63]
+	mi := &file_node_v1_node_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4897,7 +5031,7 @@ func (x *ReadImageRequest) String() string {
 func (*ReadImageRequest) ProtoMessage() {}
 
 func (x *ReadImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[63]
+	mi := &file_node_v1_node_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4910,7 +5044,7 @@ func (x *ReadImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadImageRequest.ProtoReflect.Descriptor instead.
 func (*ReadImageRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{63}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ReadImageRequest) GetFile() *ImageFile {
@@ -4940,7 +5074,7 @@ type ImageRecord struct {
 
 func (x *ImageRecord) Reset() {
 	*x = ImageRecord{}
-	mi := &file_node_v1_node_proto_msgTypes[64]
+	mi := &file_node_v1_node_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4952,7 +5086,7 @@ func (x *ImageRecord) String() string {
 func (*ImageRecord) ProtoMessage() {}
 
 func (x *ImageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[64]
+	mi := &file_node_v1_node_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4965,7 +5099,7 @@ func (x *ImageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImageRecord.ProtoReflect.Descriptor instead.
 func (*ImageRecord) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{64}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ImageRecord) GetImage() *Image {
@@ -4993,7 +5127,7 @@ type Digest_Column struct {
 
 func (x *Digest_Column) Reset() {
 	*x = Digest_Column{}
-	mi := &file_node_v1_node_proto_msgTypes[66]
+	mi := &file_node_v1_node_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5005,7 +5139,7 @@ func (x *Digest_Column) String() string {
 func (*Digest_Column) ProtoMessage() {}
 
 func (x *Digest_Column) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[66]
+	mi := &file_node_v1_node_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5046,7 +5180,7 @@ type Digest_Want struct {
 
 func (x *Digest_Want) Reset() {
 	*x = Digest_Want{}
-	mi := &file_node_v1_node_proto_msgTypes[67]
+	mi := &file_node_v1_node_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5058,7 +5192,7 @@ func (x *Digest_Want) String() string {
 func (*Digest_Want) ProtoMessage() {}
 
 func (x *Digest_Want) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[67]
+	mi := &file_node_v1_node_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5097,14 +5231,16 @@ type CommitRequest_Entry struct {
 	// The worker that shipped it, which must own the incarnation.
 	Worker string `protobuf:"bytes,5,opt,name=worker,proto3" json:"worker,omitempty"`
 	// What the result takes in a page, which is more than its length if it is compressed.
-	Size          uint32 `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
+	Size uint32 `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
+	// The result fails its checksum, so only its exit counts.
+	Damaged       bool `protobuf:"varint,60,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRequest_Entry) Reset() {
 	*x = CommitRequest_Entry{}
-	mi := &file_node_v1_node_proto_msgTypes[68]
+	mi := &file_node_v1_node_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5116,7 +5252,7 @@ func (x *CommitRequest_Entry) String() string {
 func (*CommitRequest_Entry) ProtoMessage() {}
 
 func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[68]
+	mi := &file_node_v1_node_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5129,7 +5265,7 @@ func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Entry.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Entry) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{49, 0}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{50, 0}
 }
 
 func (x *CommitRequest_Entry) GetIncarnation() uint32 {
@@ -5174,6 +5310,13 @@ func (x *CommitRequest_Entry) GetSize() uint32 {
 	return 0
 }
 
+func (x *CommitRequest_Entry) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
+}
+
 // Chunk is the part of an index file that has a run's next entries, if it has any.
 type FeedResponse_Chunk struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -5186,7 +5329,7 @@ type FeedResponse_Chunk struct {
 
 func (x *FeedResponse_Chunk) Reset() {
 	*x = FeedResponse_Chunk{}
-	mi := &file_node_v1_node_proto_msgTypes[69]
+	mi := &file_node_v1_node_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5198,7 +5341,7 @@ func (x *FeedResponse_Chunk) String() string {
 func (*FeedResponse_Chunk) ProtoMessage() {}
 
 func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[69]
+	mi := &file_node_v1_node_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5211,7 +5354,7 @@ func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse_Chunk.ProtoReflect.Descriptor instead.
 func (*FeedResponse_Chunk) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{54, 0}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{55, 0}
 }
 
 func (x *FeedResponse_Chunk) GetCopies() []*Extent {
@@ -5284,7 +5427,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04Seat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\x95\x02\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xd0\x02\n" +
 	"\x05Panel\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12,\n" +
@@ -5296,7 +5439,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04fast\x18\b \x01(\bR\x04fast\x12\x12\n" +
 	"\x04life\x18\t \x01(\x06R\x04life\x12\x12\n" +
 	"\x04term\x18\n" +
-	" \x01(\rR\x04term\"\x84\x01\n" +
+	" \x01(\rR\x04term\x129\n" +
+	"\fearlier_maps\x18< \x03(\v2\x16.swarmbox.node.v1.SeatR\vearlierMaps\"\x84\x01\n" +
 	"\fRelayRequest\x12-\n" +
 	"\x05panel\x18\x01 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x121\n" +
@@ -5348,14 +5492,17 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x03pid\x18\n" +
 	" \x01(\rR\x03pid\x12\x16\n" +
 	"\x06images\x18\x1e \x01(\bR\x06images\x12\x12\n" +
-	"\x04lean\x18P \x01(\bR\x04lean\"\xe0\x01\n" +
+	"\x04lean\x18P \x01(\bR\x04lean\"\xb3\x02\n" +
 	"\vJoinRequest\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bprevious\x18\x05 \x01(\rR\bprevious\x12*\n" +
 	"\x11previous_may_live\x183 \x01(\bR\x0fpreviousMayLive\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12\x18\n" +
-	"\areceipt\x184 \x01(\fR\areceiptJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xc9\x01\n" +
+	"\areceipt\x184 \x01(\fR\areceipt\x126\n" +
+	"\n" +
+	"last_panel\x18< \x01(\v2\x17.swarmbox.node.v1.PanelR\tlastPanel\x12\x19\n" +
+	"\bmap_life\x18= \x01(\x06R\amapLifeJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xc9\x01\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12\x18\n" +
 	"\areceipt\x183 \x01(\fR\areceipt\x12 \n" +
@@ -5377,7 +5524,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\tabandoned\x18P \x01(\bR\tabandoned\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xab\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xce\x05\n" +
 	"\x0ePublishRequest\x12\x18\n" +
 	"\areceipt\x182 \x01(\fR\areceipt\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x12\n" +
@@ -5401,7 +5548,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x11handed_over_epoch\x18\f \x01(\rR\x0fhandedOverEpoch\x12\x18\n" +
 	"\acancels\x18\x0e \x01(\x04R\acancels\x12!\n" +
 	"\fkilling_runs\x18\x16 \x03(\aR\vkillingRuns\x12.\n" +
-	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wantedJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\xbe\x03\n" +
+	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wanted\x12!\n" +
+	"\fearlier_news\x18< \x01(\bR\vearlierNewsJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\xbe\x03\n" +
 	"\x0fPublishResponse\x12\x18\n" +
 	"\areceipt\x182 \x01(\fR\areceipt\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x16\n" +
@@ -5487,10 +5635,11 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04home\x18\x02 \x01(\rR\x04home\"J\n" +
 	"\fAuditRequest\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\x12\x12\n" +
-	"\x04runs\x18F \x03(\tR\x04runs\"\xa8\x01\n" +
+	"\x04runs\x18F \x03(\tR\x04runs\"\xbc\x01\n" +
 	"\rAuditResponse\x12:\n" +
 	"\x05fates\x18\x01 \x03(\x0e2$.swarmbox.node.v1.AuditResponse.FateR\x05fates\x12!\n" +
-	"\fretention_ms\x18\x02 \x01(\x03R\vretentionMs\"8\n" +
+	"\fretention_ms\x18\x02 \x01(\x03R\vretentionMs\x12\x12\n" +
+	"\x04life\x18< \x01(\x06R\x04life\"8\n" +
 	"\x04Fate\x12\v\n" +
 	"\aPENDING\x10\x00\x12\b\n" +
 	"\x04KEPT\x10\x01\x12\v\n" +
@@ -5518,7 +5667,11 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\bR\x05index\x12\x16\n" +
 	"\x06folder\x18\x04 \x01(\x06R\x06folder\"A\n" +
 	"\bSegments\x125\n" +
-	"\bsegments\x18\x01 \x03(\v2\x19.swarmbox.node.v1.SegmentR\bsegments\"\xf1\x01\n" +
+	"\bsegments\x18\x01 \x03(\v2\x19.swarmbox.node.v1.SegmentR\bsegments\"o\n" +
+	"\x0eReindexRequest\x12\x12\n" +
+	"\x04life\x18\x01 \x01(\x06R\x04life\x125\n" +
+	"\bsegments\x18\x02 \x03(\v2\x19.swarmbox.node.v1.SegmentR\bsegments\x12\x12\n" +
+	"\x04done\x18\x03 \x01(\bR\x04done\"\xf1\x01\n" +
 	"\x06Extent\x123\n" +
 	"\asegment\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\asegment\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
@@ -5539,7 +5692,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x05sound\x18F \x03(\v2\x14.swarmbox.node.v1.IDR\x05sound\"_\n" +
 	"\x0fAnnounceRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12&\n" +
-	"\x0fstored_cell_ids\x182 \x03(\tR\rstoredCellIdsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xd6\x01\n" +
+	"\x0fstored_cell_ids\x182 \x03(\tR\rstoredCellIdsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xf0\x01\n" +
 	"\x10AnnounceResponse\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12\x1a\n" +
 	"\bfounding\x183 \x01(\x06R\bfounding\x12\x19\n" +
@@ -5548,18 +5701,22 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04life\x18\x06 \x01(\x06R\x04life\x12\x1d\n" +
 	"\n" +
 	"file_after\x18\x04 \x01(\x04R\tfileAfter\x12!\n" +
-	"\ffile_through\x18\x05 \x01(\x04R\vfileThroughJ\x04\b\x03\x10\x04\"\xd9\x02\n" +
+	"\ffile_through\x18\x05 \x01(\x04R\vfileThrough\x12\x18\n" +
+	"\areindex\x18< \x01(\bR\areindexJ\x04\b\x03\x10\x04\"\xa4\x03\n" +
 	"\rCommitRequest\x123\n" +
 	"\asegment\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\asegment\x12\x1c\n" +
 	"\tcollector\x18\x02 \x01(\tR\tcollector\x12?\n" +
-	"\aentries\x18\x03 \x03(\v2%.swarmbox.node.v1.CommitRequest.EntryR\aentries\x1a\xb3\x01\n" +
+	"\aentries\x18\x03 \x03(\v2%.swarmbox.node.v1.CommitRequest.EntryR\aentries\x12\x18\n" +
+	"\areindex\x18< \x01(\bR\areindex\x12\x15\n" +
+	"\x06age_ms\x18= \x01(\x03R\x05ageMs\x1a\xcd\x01\n" +
 	"\x05Entry\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12,\n" +
 	"\x04exit\x18\x02 \x01(\v2\x18.swarmbox.node.v1.ChangeR\x04exit\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\rR\x06length\x12\x16\n" +
 	"\x06worker\x18\x05 \x01(\tR\x06worker\x12\x12\n" +
-	"\x04size\x18\x06 \x01(\rR\x04size\"C\n" +
+	"\x04size\x18\x06 \x01(\rR\x04size\x12\x18\n" +
+	"\adamaged\x18< \x01(\bR\adamaged\"C\n" +
 	"\x0eCommitResponse\x12\x17\n" +
 	"\atoo_old\x18\x01 \x01(\bR\x06tooOld\x12\x18\n" +
 	"\arefused\x18\x02 \x03(\rR\arefused\"\xdb\x01\n" +
@@ -5667,7 +5824,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\aWitness\x12H\n" +
 	"\x05Relay\x12\x1e.swarmbox.node.v1.RelayRequest\x1a\x1f.swarmbox.node.v1.RelayResponse\x12H\n" +
 	"\x05Claim\x12\x1e.swarmbox.node.v1.ClaimRequest\x1a\x1f.swarmbox.node.v1.ClaimResponse\x12D\n" +
-	"\x04Copy\x12\x1d.swarmbox.node.v1.CopyRequest\x1a\x1b.swarmbox.node.v1.CopyChunk0\x012\xb3\v\n" +
+	"\x04Copy\x12\x1d.swarmbox.node.v1.CopyRequest\x1a\x1b.swarmbox.node.v1.CopyChunk0\x012\xfc\v\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
 	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x125\n" +
@@ -5690,7 +5847,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04File\x12\x1b.swarmbox.node.v1.IndexFile\x1a\x12.swarmbox.v1.Empty\x12:\n" +
 	"\n" +
 	"NoteDamage\x12\x18.swarmbox.node.v1.Damage\x1a\x12.swarmbox.v1.Empty\x12A\n" +
-	"\aGarbage\x12\x1a.swarmbox.node.v1.Segments\x1a\x1a.swarmbox.node.v1.Segments2\xe9\x03\n" +
+	"\aGarbage\x12\x1a.swarmbox.node.v1.Segments\x1a\x1a.swarmbox.node.v1.Segments\x12G\n" +
+	"\aReindex\x12 .swarmbox.node.v1.ReindexRequest\x1a\x1a.swarmbox.node.v1.Segments2\xe9\x03\n" +
 	"\tCollector\x12E\n" +
 	"\x04Ship\x12\x1d.swarmbox.node.v1.ShipRequest\x1a\x1e.swarmbox.node.v1.ShipResponse\x12@\n" +
 	"\x04Read\x12\x18.swarmbox.node.v1.Extent\x1a\x1e.swarmbox.node.v1.ReadResponse\x12K\n" +
@@ -5712,7 +5870,7 @@ func file_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_node_v1_node_proto_goTypes = []any{
 	(PlaceResponse_Behind)(0),        // 0: swarmbox.node.v1.PlaceResponse.Behind
 	(ClaimResponse_Standing)(0),      // 1: swarmbox.node.v1.ClaimResponse.Standing
@@ -5759,240 +5917,246 @@ var file_node_v1_node_proto_goTypes = []any{
 	(*ShipResponse)(nil),             // 42: swarmbox.node.v1.ShipResponse
 	(*Segment)(nil),                  // 43: swarmbox.node.v1.Segment
 	(*Segments)(nil),                 // 44: swarmbox.node.v1.Segments
-	(*Extent)(nil),                   // 45: swarmbox.node.v1.Extent
-	(*ReadResponse)(nil),             // 46: swarmbox.node.v1.ReadResponse
-	(*RecallRequest)(nil),            // 47: swarmbox.node.v1.RecallRequest
-	(*RecallResponse)(nil),           // 48: swarmbox.node.v1.RecallResponse
-	(*Damage)(nil),                   // 49: swarmbox.node.v1.Damage
-	(*AnnounceRequest)(nil),          // 50: swarmbox.node.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),         // 51: swarmbox.node.v1.AnnounceResponse
-	(*CommitRequest)(nil),            // 52: swarmbox.node.v1.CommitRequest
-	(*CommitResponse)(nil),           // 53: swarmbox.node.v1.CommitResponse
-	(*FeedRequest)(nil),              // 54: swarmbox.node.v1.FeedRequest
-	(*TailRequest)(nil),              // 55: swarmbox.node.v1.TailRequest
-	(*FeedEntry)(nil),                // 56: swarmbox.node.v1.FeedEntry
-	(*FeedResponse)(nil),             // 57: swarmbox.node.v1.FeedResponse
-	(*IndexFile)(nil),                // 58: swarmbox.node.v1.IndexFile
-	(*Image)(nil),                    // 59: swarmbox.node.v1.Image
-	(*ImageFile)(nil),                // 60: swarmbox.node.v1.ImageFile
-	(*PrepareImageRequest)(nil),      // 61: swarmbox.node.v1.PrepareImageRequest
-	(*PrepareImageResponse)(nil),     // 62: swarmbox.node.v1.PrepareImageResponse
-	(*FindImageRequest)(nil),         // 63: swarmbox.node.v1.FindImageRequest
-	(*FindImageResponse)(nil),        // 64: swarmbox.node.v1.FindImageResponse
-	(*Peer)(nil),                     // 65: swarmbox.node.v1.Peer
-	(*ReadImageRequest)(nil),         // 66: swarmbox.node.v1.ReadImageRequest
-	(*ImageRecord)(nil),              // 67: swarmbox.node.v1.ImageRecord
-	nil,                              // 68: swarmbox.node.v1.Change.LabelsEntry
-	(*Digest_Column)(nil),            // 69: swarmbox.node.v1.Digest.Column
-	(*Digest_Want)(nil),              // 70: swarmbox.node.v1.Digest.Want
-	(*CommitRequest_Entry)(nil),      // 71: swarmbox.node.v1.CommitRequest.Entry
-	(*FeedResponse_Chunk)(nil),       // 72: swarmbox.node.v1.FeedResponse.Chunk
-	(*v1.CreateRequest)(nil),         // 73: swarmbox.v1.CreateRequest
-	(*v1.Error)(nil),                 // 74: swarmbox.v1.Error
-	(*v1.Resources)(nil),             // 75: swarmbox.v1.Resources
-	(v1.State)(0),                    // 76: swarmbox.v1.State
-	(v1.Reason)(0),                   // 77: swarmbox.v1.Reason
-	(*v1.Counts)(nil),                // 78: swarmbox.v1.Counts
-	(*v1.Sandbox)(nil),               // 79: swarmbox.v1.Sandbox
-	(*v1.ImageConfig)(nil),           // 80: swarmbox.v1.ImageConfig
-	(*v1.RegistryAuth)(nil),          // 81: swarmbox.v1.RegistryAuth
-	(*v1.Image)(nil),                 // 82: swarmbox.v1.Image
-	(*v1.SandboxRequest)(nil),        // 83: swarmbox.v1.SandboxRequest
-	(*v1.ExecRequest)(nil),           // 84: swarmbox.v1.ExecRequest
-	(*v1.AttachExecRequest)(nil),     // 85: swarmbox.v1.AttachExecRequest
-	(*v1.WriteStdinRequest)(nil),     // 86: swarmbox.v1.WriteStdinRequest
-	(*v1.SignalExecRequest)(nil),     // 87: swarmbox.v1.SignalExecRequest
-	(*v1.ResizeTerminalRequest)(nil), // 88: swarmbox.v1.ResizeTerminalRequest
-	(*v1.AbandonCallRequest)(nil),    // 89: swarmbox.v1.AbandonCallRequest
-	(*v1.SetTimeoutRequest)(nil),     // 90: swarmbox.v1.SetTimeoutRequest
-	(*v1.ReadFileRequest)(nil),       // 91: swarmbox.v1.ReadFileRequest
-	(*v1.WriteFileRequest)(nil),      // 92: swarmbox.v1.WriteFileRequest
-	(*v1.DrainRequest)(nil),          // 93: swarmbox.v1.DrainRequest
-	(*v1.Empty)(nil),                 // 94: swarmbox.v1.Empty
-	(*v1.ListRunsRequest)(nil),       // 95: swarmbox.v1.ListRunsRequest
-	(*v1.ExecEvent)(nil),             // 96: swarmbox.v1.ExecEvent
-	(*v1.WriteStdinResponse)(nil),    // 97: swarmbox.v1.WriteStdinResponse
-	(*v1.Details)(nil),               // 98: swarmbox.v1.Details
-	(*v1.ListRunsResponse)(nil),      // 99: swarmbox.v1.ListRunsResponse
+	(*ReindexRequest)(nil),           // 45: swarmbox.node.v1.ReindexRequest
+	(*Extent)(nil),                   // 46: swarmbox.node.v1.Extent
+	(*ReadResponse)(nil),             // 47: swarmbox.node.v1.ReadResponse
+	(*RecallRequest)(nil),            // 48: swarmbox.node.v1.RecallRequest
+	(*RecallResponse)(nil),           // 49: swarmbox.node.v1.RecallResponse
+	(*Damage)(nil),                   // 50: swarmbox.node.v1.Damage
+	(*AnnounceRequest)(nil),          // 51: swarmbox.node.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),         // 52: swarmbox.node.v1.AnnounceResponse
+	(*CommitRequest)(nil),            // 53: swarmbox.node.v1.CommitRequest
+	(*CommitResponse)(nil),           // 54: swarmbox.node.v1.CommitResponse
+	(*FeedRequest)(nil),              // 55: swarmbox.node.v1.FeedRequest
+	(*TailRequest)(nil),              // 56: swarmbox.node.v1.TailRequest
+	(*FeedEntry)(nil),                // 57: swarmbox.node.v1.FeedEntry
+	(*FeedResponse)(nil),             // 58: swarmbox.node.v1.FeedResponse
+	(*IndexFile)(nil),                // 59: swarmbox.node.v1.IndexFile
+	(*Image)(nil),                    // 60: swarmbox.node.v1.Image
+	(*ImageFile)(nil),                // 61: swarmbox.node.v1.ImageFile
+	(*PrepareImageRequest)(nil),      // 62: swarmbox.node.v1.PrepareImageRequest
+	(*PrepareImageResponse)(nil),     // 63: swarmbox.node.v1.PrepareImageResponse
+	(*FindImageRequest)(nil),         // 64: swarmbox.node.v1.FindImageRequest
+	(*FindImageResponse)(nil),        // 65: swarmbox.node.v1.FindImageResponse
+	(*Peer)(nil),                     // 66: swarmbox.node.v1.Peer
+	(*ReadImageRequest)(nil),         // 67: swarmbox.node.v1.ReadImageRequest
+	(*ImageRecord)(nil),              // 68: swarmbox.node.v1.ImageRecord
+	nil,                              // 69: swarmbox.node.v1.Change.LabelsEntry
+	(*Digest_Column)(nil),            // 70: swarmbox.node.v1.Digest.Column
+	(*Digest_Want)(nil),              // 71: swarmbox.node.v1.Digest.Want
+	(*CommitRequest_Entry)(nil),      // 72: swarmbox.node.v1.CommitRequest.Entry
+	(*FeedResponse_Chunk)(nil),       // 73: swarmbox.node.v1.FeedResponse.Chunk
+	(*v1.CreateRequest)(nil),         // 74: swarmbox.v1.CreateRequest
+	(*v1.Error)(nil),                 // 75: swarmbox.v1.Error
+	(*v1.Resources)(nil),             // 76: swarmbox.v1.Resources
+	(v1.State)(0),                    // 77: swarmbox.v1.State
+	(v1.Reason)(0),                   // 78: swarmbox.v1.Reason
+	(*v1.Counts)(nil),                // 79: swarmbox.v1.Counts
+	(*v1.Sandbox)(nil),               // 80: swarmbox.v1.Sandbox
+	(*v1.ImageConfig)(nil),           // 81: swarmbox.v1.ImageConfig
+	(*v1.RegistryAuth)(nil),          // 82: swarmbox.v1.RegistryAuth
+	(*v1.Image)(nil),                 // 83: swarmbox.v1.Image
+	(*v1.SandboxRequest)(nil),        // 84: swarmbox.v1.SandboxRequest
+	(*v1.ExecRequest)(nil),           // 85: swarmbox.v1.ExecRequest
+	(*v1.AttachExecRequest)(nil),     // 86: swarmbox.v1.AttachExecRequest
+	(*v1.WriteStdinRequest)(nil),     // 87: swarmbox.v1.WriteStdinRequest
+	(*v1.SignalExecRequest)(nil),     // 88: swarmbox.v1.SignalExecRequest
+	(*v1.ResizeTerminalRequest)(nil), // 89: swarmbox.v1.ResizeTerminalRequest
+	(*v1.AbandonCallRequest)(nil),    // 90: swarmbox.v1.AbandonCallRequest
+	(*v1.SetTimeoutRequest)(nil),     // 91: swarmbox.v1.SetTimeoutRequest
+	(*v1.ReadFileRequest)(nil),       // 92: swarmbox.v1.ReadFileRequest
+	(*v1.WriteFileRequest)(nil),      // 93: swarmbox.v1.WriteFileRequest
+	(*v1.DrainRequest)(nil),          // 94: swarmbox.v1.DrainRequest
+	(*v1.Empty)(nil),                 // 95: swarmbox.v1.Empty
+	(*v1.ListRunsRequest)(nil),       // 96: swarmbox.v1.ListRunsRequest
+	(*v1.ExecEvent)(nil),             // 97: swarmbox.v1.ExecEvent
+	(*v1.WriteStdinResponse)(nil),    // 98: swarmbox.v1.WriteStdinResponse
+	(*v1.Details)(nil),               // 99: swarmbox.v1.Details
+	(*v1.ListRunsResponse)(nil),      // 100: swarmbox.v1.ListRunsResponse
 }
 var file_node_v1_node_proto_depIdxs = []int32{
-	73,  // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
+	74,  // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
 	11,  // 1: swarmbox.node.v1.PlaceRequest.panel:type_name -> swarmbox.node.v1.Panel
 	9,   // 2: swarmbox.node.v1.Placement.winner:type_name -> swarmbox.node.v1.Binding
-	74,  // 3: swarmbox.node.v1.Placement.fetching_image:type_name -> swarmbox.v1.Error
+	75,  // 3: swarmbox.node.v1.Placement.fetching_image:type_name -> swarmbox.v1.Error
 	5,   // 4: swarmbox.node.v1.PlaceResponse.placements:type_name -> swarmbox.node.v1.Placement
-	75,  // 5: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
+	76,  // 5: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
 	0,   // 6: swarmbox.node.v1.PlaceResponse.behind:type_name -> swarmbox.node.v1.PlaceResponse.Behind
 	3,   // 7: swarmbox.node.v1.Binding.id:type_name -> swarmbox.node.v1.ID
 	10,  // 8: swarmbox.node.v1.Panel.seats:type_name -> swarmbox.node.v1.Seat
 	10,  // 9: swarmbox.node.v1.Panel.sources:type_name -> swarmbox.node.v1.Seat
-	11,  // 10: swarmbox.node.v1.RelayRequest.panel:type_name -> swarmbox.node.v1.Panel
-	9,   // 11: swarmbox.node.v1.RelayRequest.claims:type_name -> swarmbox.node.v1.Binding
-	9,   // 12: swarmbox.node.v1.Outcome.other:type_name -> swarmbox.node.v1.Binding
-	13,  // 13: swarmbox.node.v1.RelayResponse.outcomes:type_name -> swarmbox.node.v1.Outcome
-	11,  // 14: swarmbox.node.v1.RelayResponse.panel:type_name -> swarmbox.node.v1.Panel
-	9,   // 15: swarmbox.node.v1.ClaimRequest.claims:type_name -> swarmbox.node.v1.Binding
-	1,   // 16: swarmbox.node.v1.ClaimResponse.standing:type_name -> swarmbox.node.v1.ClaimResponse.Standing
-	9,   // 17: swarmbox.node.v1.ClaimResponse.held:type_name -> swarmbox.node.v1.Binding
-	11,  // 18: swarmbox.node.v1.ClaimResponse.panel:type_name -> swarmbox.node.v1.Panel
-	9,   // 19: swarmbox.node.v1.CopyChunk.bindings:type_name -> swarmbox.node.v1.Binding
-	75,  // 20: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
-	19,  // 21: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	11,  // 22: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
-	76,  // 23: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
-	77,  // 24: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
-	68,  // 25: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
-	22,  // 26: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	75,  // 27: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	75,  // 28: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
-	11,  // 29: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
-	19,  // 30: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	69,  // 31: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	69,  // 32: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	69,  // 33: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
-	11,  // 34: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	78,  // 35: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	70,  // 36: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
-	19,  // 37: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
-	3,   // 38: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	79,  // 39: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	74,  // 40: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	45,  // 41: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
-	28,  // 42: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	76,  // 43: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	3,   // 44: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	79,  // 45: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	32,  // 46: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
-	9,   // 47: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	9,   // 48: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	11,  // 49: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	3,   // 50: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
-	2,   // 51: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	9,   // 52: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	22,  // 53: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
-	40,  // 54: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
-	43,  // 55: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
-	43,  // 56: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
-	45,  // 57: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
-	3,   // 58: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	3,   // 59: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
-	43,  // 60: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	71,  // 61: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	45,  // 62: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	3,   // 63: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	3,   // 64: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	56,  // 65: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	72,  // 66: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	43,  // 67: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
-	80,  // 68: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
-	60,  // 69: swarmbox.node.v1.Image.file:type_name -> swarmbox.node.v1.ImageFile
-	81,  // 70: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	59,  // 71: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
-	82,  // 72: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
-	59,  // 73: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
-	74,  // 74: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
-	65,  // 75: swarmbox.node.v1.FindImageRequest.holder:type_name -> swarmbox.node.v1.Peer
-	65,  // 76: swarmbox.node.v1.FindImageResponse.holders:type_name -> swarmbox.node.v1.Peer
-	60,  // 77: swarmbox.node.v1.ReadImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
-	59,  // 78: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
-	75,  // 79: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	22,  // 80: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	45,  // 81: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	4,   // 82: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
-	83,  // 83: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	84,  // 84: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	85,  // 85: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	86,  // 86: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	87,  // 87: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	88,  // 88: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	89,  // 89: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	83,  // 90: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	90,  // 91: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	91,  // 92: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	92,  // 93: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	7,   // 94: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
-	93,  // 95: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	66,  // 96: swarmbox.node.v1.Worker.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	12,  // 97: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
-	15,  // 98: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
-	17,  // 99: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
-	20,  // 100: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	23,  // 101: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	94,  // 102: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	25,  // 103: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	27,  // 104: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	30,  // 105: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	95,  // 106: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	94,  // 107: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	33,  // 108: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	34,  // 109: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	36,  // 110: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	37,  // 111: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	39,  // 112: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	94,  // 113: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	50,  // 114: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	52,  // 115: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	54,  // 116: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	55,  // 117: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	58,  // 118: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	49,  // 119: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	44,  // 120: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	41,  // 121: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	45,  // 122: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	47,  // 123: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
-	61,  // 124: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
-	63,  // 125: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
-	66,  // 126: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	6,   // 127: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	94,  // 128: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	96,  // 129: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	96,  // 130: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	97,  // 131: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	94,  // 132: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
-	94,  // 133: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	94,  // 134: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
-	98,  // 135: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
-	98,  // 136: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
-	8,   // 137: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
-	94,  // 138: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	7,   // 139: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
-	94,  // 140: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	46,  // 141: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	14,  // 142: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
-	16,  // 143: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	18,  // 144: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	21,  // 145: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	24,  // 146: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	32,  // 147: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	26,  // 148: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	29,  // 149: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	31,  // 150: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	99,  // 151: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	32,  // 152: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	94,  // 153: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	35,  // 154: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	18,  // 155: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	38,  // 156: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	94,  // 157: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	94,  // 158: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	51,  // 159: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	53,  // 160: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	57,  // 161: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	57,  // 162: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	94,  // 163: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	94,  // 164: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	44,  // 165: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	42,  // 166: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
-	46,  // 167: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	48,  // 168: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
-	62,  // 169: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
-	64,  // 170: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
-	46,  // 171: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	127, // [127:172] is the sub-list for method output_type
-	82,  // [82:127] is the sub-list for method input_type
-	82,  // [82:82] is the sub-list for extension type_name
-	82,  // [82:82] is the sub-list for extension extendee
-	0,   // [0:82] is the sub-list for field type_name
+	10,  // 10: swarmbox.node.v1.Panel.earlier_maps:type_name -> swarmbox.node.v1.Seat
+	11,  // 11: swarmbox.node.v1.RelayRequest.panel:type_name -> swarmbox.node.v1.Panel
+	9,   // 12: swarmbox.node.v1.RelayRequest.claims:type_name -> swarmbox.node.v1.Binding
+	9,   // 13: swarmbox.node.v1.Outcome.other:type_name -> swarmbox.node.v1.Binding
+	13,  // 14: swarmbox.node.v1.RelayResponse.outcomes:type_name -> swarmbox.node.v1.Outcome
+	11,  // 15: swarmbox.node.v1.RelayResponse.panel:type_name -> swarmbox.node.v1.Panel
+	9,   // 16: swarmbox.node.v1.ClaimRequest.claims:type_name -> swarmbox.node.v1.Binding
+	1,   // 17: swarmbox.node.v1.ClaimResponse.standing:type_name -> swarmbox.node.v1.ClaimResponse.Standing
+	9,   // 18: swarmbox.node.v1.ClaimResponse.held:type_name -> swarmbox.node.v1.Binding
+	11,  // 19: swarmbox.node.v1.ClaimResponse.panel:type_name -> swarmbox.node.v1.Panel
+	9,   // 20: swarmbox.node.v1.CopyChunk.bindings:type_name -> swarmbox.node.v1.Binding
+	76,  // 21: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	19,  // 22: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	11,  // 23: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
+	11,  // 24: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
+	77,  // 25: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
+	78,  // 26: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
+	69,  // 27: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
+	22,  // 28: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
+	76,  // 29: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	76,  // 30: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	11,  // 31: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
+	19,  // 32: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
+	70,  // 33: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	70,  // 34: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	70,  // 35: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	11,  // 36: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
+	79,  // 37: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	71,  // 38: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	19,  // 39: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
+	3,   // 40: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	80,  // 41: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	75,  // 42: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	46,  // 43: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	28,  // 44: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
+	77,  // 45: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	3,   // 46: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	80,  // 47: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	32,  // 48: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
+	9,   // 49: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	9,   // 50: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	11,  // 51: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	3,   // 52: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	2,   // 53: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
+	9,   // 54: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	22,  // 55: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
+	40,  // 56: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
+	43,  // 57: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
+	43,  // 58: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
+	43,  // 59: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
+	46,  // 60: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
+	3,   // 61: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
+	3,   // 62: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
+	43,  // 63: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	72,  // 64: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	46,  // 65: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	3,   // 66: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	3,   // 67: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	57,  // 68: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	73,  // 69: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	43,  // 70: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
+	81,  // 71: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
+	61,  // 72: swarmbox.node.v1.Image.file:type_name -> swarmbox.node.v1.ImageFile
+	82,  // 73: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	60,  // 74: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
+	83,  // 75: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
+	60,  // 76: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
+	75,  // 77: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
+	66,  // 78: swarmbox.node.v1.FindImageRequest.holder:type_name -> swarmbox.node.v1.Peer
+	66,  // 79: swarmbox.node.v1.FindImageResponse.holders:type_name -> swarmbox.node.v1.Peer
+	61,  // 80: swarmbox.node.v1.ReadImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
+	60,  // 81: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
+	76,  // 82: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	22,  // 83: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	46,  // 84: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	4,   // 85: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
+	84,  // 86: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
+	85,  // 87: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	86,  // 88: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	87,  // 89: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	88,  // 90: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	89,  // 91: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	90,  // 92: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	84,  // 93: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	91,  // 94: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	92,  // 95: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	93,  // 96: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	7,   // 97: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
+	94,  // 98: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	67,  // 99: swarmbox.node.v1.Worker.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	12,  // 100: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
+	15,  // 101: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
+	17,  // 102: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
+	20,  // 103: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	23,  // 104: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	95,  // 105: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	25,  // 106: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	27,  // 107: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	30,  // 108: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	96,  // 109: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	95,  // 110: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	33,  // 111: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	34,  // 112: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	36,  // 113: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	37,  // 114: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	39,  // 115: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	95,  // 116: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	51,  // 117: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	53,  // 118: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	55,  // 119: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	56,  // 120: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	59,  // 121: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	50,  // 122: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	44,  // 123: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	45,  // 124: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	41,  // 125: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	46,  // 126: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	48,  // 127: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
+	62,  // 128: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
+	64,  // 129: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
+	67,  // 130: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	6,   // 131: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	95,  // 132: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	97,  // 133: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	97,  // 134: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	98,  // 135: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	95,  // 136: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
+	95,  // 137: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	95,  // 138: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
+	99,  // 139: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
+	99,  // 140: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
+	8,   // 141: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
+	95,  // 142: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	7,   // 143: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
+	95,  // 144: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	47,  // 145: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	14,  // 146: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
+	16,  // 147: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	18,  // 148: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	21,  // 149: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	24,  // 150: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	32,  // 151: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	26,  // 152: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	29,  // 153: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	31,  // 154: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	100, // 155: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	32,  // 156: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	95,  // 157: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	35,  // 158: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	18,  // 159: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	38,  // 160: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	95,  // 161: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	95,  // 162: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	52,  // 163: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	54,  // 164: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	58,  // 165: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	58,  // 166: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	95,  // 167: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	95,  // 168: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	44,  // 169: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	44,  // 170: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	42,  // 171: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	47,  // 172: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	49,  // 173: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	63,  // 174: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
+	65,  // 175: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
+	47,  // 176: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	131, // [131:177] is the sub-list for method output_type
+	85,  // [85:131] is the sub-list for method input_type
+	85,  // [85:85] is the sub-list for extension type_name
+	85,  // [85:85] is the sub-list for extension extendee
+	0,   // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_node_proto_init() }
@@ -6006,7 +6170,7 @@ func file_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_node_proto_rawDesc), len(file_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   70,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

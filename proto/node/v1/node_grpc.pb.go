@@ -883,6 +883,7 @@ const (
 	Ledger_File_FullMethodName          = "/swarmbox.node.v1.Ledger/File"
 	Ledger_NoteDamage_FullMethodName    = "/swarmbox.node.v1.Ledger/NoteDamage"
 	Ledger_Garbage_FullMethodName       = "/swarmbox.node.v1.Ledger/Garbage"
+	Ledger_Reindex_FullMethodName       = "/swarmbox.node.v1.Ledger/Reindex"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -928,6 +929,8 @@ type LedgerClient interface {
 	NoteDamage(ctx context.Context, in *Damage, opts ...grpc.CallOption) (*v1.Empty, error)
 	// Garbage picks out the segments that are not committed and never will be, or have expired.
 	Garbage(ctx context.Context, in *Segments, opts ...grpc.CallOption) (*Segments, error)
+	// Reindex picks out the segments of earlier lives that have yet to be committed in this one.
+	Reindex(ctx context.Context, in *ReindexRequest, opts ...grpc.CallOption) (*Segments, error)
 }
 
 type ledgerClient struct {
@@ -1166,6 +1169,16 @@ func (c *ledgerClient) Garbage(ctx context.Context, in *Segments, opts ...grpc.C
 	return out, nil
 }
 
+func (c *ledgerClient) Reindex(ctx context.Context, in *ReindexRequest, opts ...grpc.CallOption) (*Segments, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Segments)
+	err := c.cc.Invoke(ctx, Ledger_Reindex_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LedgerServer is the server API for Ledger service.
 // All implementations must embed UnimplementedLedgerServer
 // for forward compatibility.
@@ -1209,6 +1222,8 @@ type LedgerServer interface {
 	NoteDamage(context.Context, *Damage) (*v1.Empty, error)
 	// Garbage picks out the segments that are not committed and never will be, or have expired.
 	Garbage(context.Context, *Segments) (*Segments, error)
+	// Reindex picks out the segments of earlier lives that have yet to be committed in this one.
+	Reindex(context.Context, *ReindexRequest) (*Segments, error)
 	mustEmbedUnimplementedLedgerServer()
 }
 
@@ -1281,6 +1296,9 @@ func (UnimplementedLedgerServer) NoteDamage(context.Context, *Damage) (*v1.Empty
 }
 func (UnimplementedLedgerServer) Garbage(context.Context, *Segments) (*Segments, error) {
 	return nil, status.Error(codes.Unimplemented, "method Garbage not implemented")
+}
+func (UnimplementedLedgerServer) Reindex(context.Context, *ReindexRequest) (*Segments, error) {
+	return nil, status.Error(codes.Unimplemented, "method Reindex not implemented")
 }
 func (UnimplementedLedgerServer) mustEmbedUnimplementedLedgerServer() {}
 func (UnimplementedLedgerServer) testEmbeddedByValue()                {}
@@ -1667,6 +1685,24 @@ func _Ledger_Garbage_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_Reindex_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReindexRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Reindex(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Reindex_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Reindex(ctx, req.(*ReindexRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Ledger_ServiceDesc is the grpc.ServiceDesc for Ledger service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1749,6 +1785,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Garbage",
 			Handler:    _Ledger_Garbage_Handler,
+		},
+		{
+			MethodName: "Reindex",
+			Handler:    _Ledger_Reindex_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

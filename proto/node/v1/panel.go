@@ -16,3 +16,6 @@ func (p *Panel) EpochIn(life uint64) uint32 {
 	}
 	return p.GetEpoch()
 }
+
+// Inherits reports whether the witnesses have yet to settle for the first time in this life. Until then they need the maps of earlier lives.
+func (p *Panel) Inherits() bool { return p.GetRebuild() && p.GetBase() == 1 }

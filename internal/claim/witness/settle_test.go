@@ -1,0 +1,69 @@
+package witness
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/wal/waltest"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// holder returns the sequence number that a witness holds for the key, or zero.
+func holder(w *Witness, panel *nodev1.Panel) uint64 {
+	req := &nodev1.ClaimRequest{Life: panel.Life, Epoch: panel.Epoch, Base: panel.Base, Boot: w.boot, Claims: []*nodev1.Binding{candidate(0)}}
+	return w.Claim(req, now).Held[0].Id.GetSeq()
+}
+
+func TestAMapIsKeptUntilANewLifesWitnessesHaveSettled(t *testing.T) {
+	ws, _, panel := seatThree(t)
+	vote(t, panel, 5, ws...)
+	heir := open(t, waltest.NewDisk(9), 9)
+	first := panelOf(2, nil, heir)
+	first.Life, first.Rebuild = 8, true
+	ws[0].Hear(first, now)
+	require.NoError(t, ws[0].Retire(first))
+	require.True(t, ws[0].Needed(first))
+
+	m := NewMerge(first)
+	for chunk := range ws[0].Copy(&nodev1.CopyRequest{Life: first.Life, Epoch: first.Epoch}) {
+		m.Add(chunk.Bindings)
+	}
+	heir.Hear(first, now)
+	heir.Install(m)
+	require.EqualValues(t, 5, holder(heir, first))
+
+	require.NoError(t, ws[0].Retire(fast(first)))
+	require.Empty(t, ws[0].held)
+}
+
+func TestAPublishedSandboxWinsOverWhatOldDisksHold(t *testing.T) {
+	for _, published := range [][]uint64{{7}, {5, 7}, {7, 5}} {
+		ws, disks, panel := seatThree(t)
+		vote(t, panel, 5, ws...)
+		a, b := open(t, disks[0].PowerLoss(), 10), open(t, disks[1].PowerLoss(), 11)
+		next := panelOf(3, panel, a, b)
+		m := merge(next, a, b)
+		require.True(t, m.Complete() && m.FromDisks())
+		for _, seq := range published {
+			m.AddPublished([]*nodev1.Binding{candidate(seq)})
+		}
+		a.Install(m)
+		if len(published) == 1 {
+			require.EqualValues(t, 7, holder(a, next))
+		} else {
+			require.EqualValues(t, 5, holder(a, next), "of two that are published, the map tells which is the key's now")
+		}
+	}
+}
+
+func TestACellsNewLifeHasItsSandboxesAuditedAgain(t *testing.T) {
+	ws, _, panel := seatThree(t)
+	vote(t, panel, 5, ws...)
+	w := ws[0]
+	w.Audited(w.Due(now)(), []nodev1.AuditResponse_Fate{nodev1.AuditResponse_KEPT}, deafAfter, now)
+	w.AuditAgain(1)
+	require.Nil(t, w.Due(now)())
+	w.AuditAgain(0)
+	require.Len(t, w.Due(now)().Bindings, 1)
+}

@@ -1,0 +1,197 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/swarmbox/swarmbox/internal/timing"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// A life that follows another asks everyone before it answers for the earlier one. That is its recovery:
+//
+//  1. It seats no witness until the last life's can decide nothing more. The new ones merge the old ones' maps.
+//  2. Collectors index the store again (reindex.go), and workers hand in their spools and the sandboxes that they lost.
+//  3. Only then does it call anything lost. Until then an earlier incarnation is recovering, and its sandboxes get 503.
+//
+// Every step follows from the log alone, so all replicas take it together, and a restart goes on from where it was.
+
+const (
+	// lastLifeEndsWithin is how long the last life's sandboxes take to be fenced. It is also time enough to publish
+	// those that its witnesses decided before they stopped.
+	lastLifeEndsWithin = timing.FenceWithin
+	// absentWorkerWait is how long a new life waits for a worker before it gives that worker's sandboxes up.
+	absentWorkerWait = deafWitnessGrace
+	// maxLastPanels bounds the earlier lives whose witnesses are waited for by name.
+	maxLastPanels = 8
+)
+
+// beginRecovery is called when a life begins that is not the cell's first.
+func (s *State) beginRecovery() {
+	s.head.Recovery = &ledgerv1.Recovery{BeganMs: s.steadyMs()}
+	for _, number := range s.Incarnations() {
+		inc := s.incarnations[number]
+		inc.Earlier, inc.Last.KillingRuns = true, nil
+		if !inc.Ended || inc.Recovering {
+			s.awaitNews(inc)
+		}
+	}
+	s.live = nil
+	clear(s.killing)
+}
+
+// awaitNews ends an earlier life's incarnation, and leaves it open what became of its sandboxes.
+func (s *State) awaitNews(inc *incarnation) {
+	inc.Ended, inc.EndedMs = true, s.steadyMs()
+	if r := s.head.Recovery; !r.Over {
+		inc.Recovering, r.Recovering = true, append(r.Recovering, inc.number())
+	}
+}
+
+// forgotten reports whether an incarnation may be an earlier life's, of which this one has yet to hear.
+func (s *State) forgotten(number uint32) bool {
+	ofThisLife := number >= s.head.LifeFirstIncarnation && number < s.head.NextIncarnation
+	return s.head.Recovery != nil && number != 0 && !ofThisLife && s.incarnations[number] == nil
+}
+
+// recall records a forgotten incarnation as a worker's. The first to be named keeps it, so no other can forge its results later.
+func (s *State) recall(number uint32, worker string) {
+	if inc := s.incarnations[number]; inc != nil && inc.Earlier && inc.Worker.Name == "" {
+		inc.Worker = &nodev1.WorkerInfo{Name: worker, Incarnation: number}
+	}
+	if !s.forgotten(number) {
+		return
+	}
+	inc := &incarnation{Incarnation: &ledgerv1.Incarnation{
+		Worker: &nodev1.WorkerInfo{Name: worker, Incarnation: number}, Earlier: true,
+		Last: &nodev1.PublishRequest{}, Arrivals: []*ledgerv1.Arrival{{}},
+	}}
+	s.addIncarnation(inc)
+	s.awaitNews(inc)
+}
+
+// hearOfLastLife takes what a worker that has just joined remembers.
+func (s *State) hearOfLastLife(inc *incarnation, req *nodev1.JoinRequest) {
+	r := s.head.Recovery
+	if r == nil {
+		return
+	}
+	s.recall(req.Previous, req.Worker.Name)
+	inc.HasEarlierMap = req.MapLife != 0 && req.MapLife != s.Life()
+	panel := req.LastPanel
+	if !s.awaitsFirstPanel() || len(panel.GetSeats()) == 0 || panel.Life == s.Life() {
+		return
+	}
+	switch i := slices.IndexFunc(r.LastPanels, func(known *nodev1.Panel) bool { return known.Life == panel.Life }); {
+	case i < 0 && len(r.LastPanels) < maxLastPanels:
+		r.LastPanels = append(r.LastPanels, panel)
+	case i >= 0 && (panel.Epoch > r.LastPanels[i].Epoch || panel.Base > r.LastPanels[i].Base):
+		r.LastPanels[i] = panel
+	}
+}
+
+// advanceRecovery takes whatever steps have become possible. It follows each entry of the log.
+func (s *State) advanceRecovery() {
+	r := s.head.Recovery
+	if r == nil {
+		return
+	}
+	if s.head.Panel.Inherits() {
+		s.followLastWitnesses()
+		s.listEarlierMaps()
+	}
+	if !r.Over && r.Indexed && !s.lastLifeMayRun() {
+		s.closeRecovered()
+	}
+	if r.Over && s.age(r.BeganMs) > lateResultWindow {
+		s.head.Recovery = nil
+	}
+}
+
+// lastLifeMayRun reports whether a sandbox of an earlier life may still be alive.
+func (s *State) lastLifeMayRun() bool {
+	return s.head.Recovery != nil && s.age(s.head.Recovery.BeganMs) < lastLifeEndsWithin
+}
+
+// lastLifeMayDecide reports whether an earlier life's witnesses may still be deciding keys, or have decided some that are
+// not yet published.
+func (s *State) lastLifeMayDecide() bool {
+	r := s.head.Recovery
+	if r == nil || !s.awaitsFirstPanel() || s.age(r.BeganMs) >= deafWitnessGrace {
+		return false
+	}
+	return !r.WitnessesBack || s.age(r.WitnessesBackMs) < lastLifeEndsWithin
+}
+
+// followLastWitnesses notes when the last life's witnesses have all published in this one, and so have stopped voting in that.
+func (s *State) followLastWitnesses() {
+	r := s.head.Recovery
+	back := len(r.LastPanels) > 0
+	for _, panel := range r.LastPanels {
+		for _, seat := range slices.Concat(panel.Seats, panel.Sources) {
+			isBack := func(inc *incarnation) bool { return inc.Worker.Name == seat.Name && inc.Last.Number > 0 }
+			back = back && slices.ContainsFunc(s.live, isBack)
+		}
+	}
+	if back && !r.WitnessesBack {
+		r.WitnessesBackMs = s.steadyMs()
+	}
+	r.WitnessesBack = back
+}
+
+// listEarlierMaps tells the first witnesses which live workers have a map of an earlier life.
+func (s *State) listEarlierMaps() {
+	var holders []*nodev1.Seat
+	for _, inc := range s.live {
+		if inc.HasEarlierMap {
+			holders = append(holders, &nodev1.Seat{Name: inc.Worker.Name, Address: inc.Worker.Address, Boot: inc.Worker.Boot})
+		}
+	}
+	if !slices.EqualFunc(holders, s.head.Panel.EarlierMaps, func(a, b *nodev1.Seat) bool { return a.Boot == b.Boot }) {
+		s.head.Panel = s.head.Panel.CloneVT()
+		s.head.Panel.EarlierMaps = holders
+	}
+}
+
+// closeRecovered gives up the sandboxes of each recovering incarnation of which no more news can be expected.
+func (s *State) closeRecovered() {
+	r := s.head.Recovery
+	waitedOut := s.age(r.BeganMs) >= absentWorkerWait
+	hasNews, anyHasNews := map[string]bool{}, false // by the name of each live worker
+	for _, inc := range s.live {
+		hasNews[inc.Worker.Name] = inc.Last.Number == 0 || inc.Last.EarlierNews
+		anyHasNews = anyHasNews || hasNews[inc.Worker.Name]
+	}
+	r.Recovering = slices.DeleteFunc(r.Recovering, func(number uint32) bool {
+		inc := s.incarnations[number]
+		news, back := hasNews[inc.Worker.Name]
+		if news || !back && !waitedOut {
+			return false
+		}
+		inc.Recovering, inc.EndedMs = false, s.steadyMs()
+		s.closeRecords(inc)
+		return true
+	})
+	r.Over = waitedOut && !anyHasNews && len(r.Recovering) == 0
+}
+
+// Recovering reports whether some sandbox of an earlier life may be missing from a list, or be listed as live.
+func (s *State) Recovering() bool {
+	r := s.head.Recovery
+	return r != nil && (!r.Indexed || len(r.Recovering) > 0)
+}
+
+// awaitsNews reports whether what find has returned may be contradicted by news of an earlier life.
+func (s *State) awaitsNews(fate nodev1.AuditResponse_Fate, inc *incarnation, r *record) bool {
+	recovery := s.head.Recovery
+	switch {
+	case recovery == nil || recovery.Over || fate == nodev1.AuditResponse_EXPIRED:
+		return false
+	case inc == nil:
+		return true
+	case r != nil && r.segment != 0 && r.state() >= apiv1.State_exited:
+		return false
+	}
+	return inc.Recovering || inc.Earlier && !recovery.Indexed
+}

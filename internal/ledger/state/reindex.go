@@ -1,0 +1,106 @@
+package state
+
+import (
+	"time"
+
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// Each life writes its segments under a folder of its own. A new life has collectors read those of the other folders, and commit
+// them again. It may delete such a segment only after that, and after a whole result retention of its own.
+
+// spentMemory is how long collectors have to delete an earlier life's expired segments. Any that are left then stay in the store.
+const spentMemory = 24 * time.Hour
+
+// NeedsReindex reports whether the store has yet to be indexed again in this life.
+func (s *State) NeedsReindex() bool { return s.head.Recovery != nil && !s.head.Recovery.Indexed }
+
+// Unindexed returns those of the segments that are an earlier life's, and that this one has not been told of.
+func (s *State) Unindexed(segments []*nodev1.Segment) *nodev1.Segments {
+	unindexed := &nodev1.Segments{}
+	for _, segment := range segments {
+		if s.unindexed(segment) {
+			unindexed.Segments = append(unindexed.Segments, segment)
+		}
+	}
+	return unindexed
+}
+
+func (s *State) unindexed(segment *nodev1.Segment) bool {
+	name := nameOf(segment)
+	return s.NeedsReindex() && segment != nil && name.folder != s.head.Folder && !s.segments[name] && !s.spent[name]
+}
+
+func (s *State) noteReindexed(life uint64) {
+	if life == s.Life() && s.NeedsReindex() {
+		s.head.Recovery.Indexed = true
+	}
+}
+
+// reindex is commit for a segment of an earlier life. That may have repeats, and results that were refused.
+func (s *State) reindex(req *nodev1.CommitRequest) {
+	if !s.unindexed(req.Segment) {
+		return
+	}
+	s.segments[nameOf(req.Segment)] = true
+	s.head.Segments = append(s.head.Segments, &ledgerv1.StoredSegment{Name: req.Segment})
+	store := s.store
+	if s.outlived(req) {
+		store = s.storeOutlived
+	}
+	s.feedResults(req.Entries, store)
+}
+
+// storeOutlived is store for a result that is only to be in the feed. A day of records would not fit a ledger's memory.
+func (s *State) storeOutlived(e *nodev1.CommitRequest_Entry, segment uint32) *record {
+	inc := s.shipper(e)
+	if inc == nil {
+		return nil
+	}
+	if _, found := inc.search(e.Exit.Seq); found || e.Damaged || inc.gone(e.Exit.Seq) {
+		return s.store(e, segment)
+	}
+	inc.noteCounted(e.Exit.Seq)
+	run := s.runNamed(e.Exit.Run)
+	s.head.Counts.Exited++
+	s.head.Counts.Stored++
+	run.Counts.Exited++
+	run.Counts.Stored++
+	return &record{seq: e.Exit.Seq, run: run.Number, segment: segment, offset: e.Offset, length: e.Length, size: max(e.Size, e.Length)}
+}
+
+// noteSpent lets an expired segment be deleted, if it is an earlier life's.
+func (s *State) noteSpent(segment *nodev1.Segment) {
+	if segment.GetFolder() != s.head.Folder {
+		s.spent[nameOf(segment)] = true
+		s.head.Spent, s.head.SpentMs = append(s.head.Spent, segment), s.steadyMs()
+	}
+}
+
+func (s *State) expireSpent() {
+	if s.age(s.head.SpentMs) > spentMemory {
+		s.head.Spent = nil
+		clear(s.spent)
+	}
+}
+
+// An earlier life's incarnation has lost its settled mark. So it keeps a bit for each result that was counted and whose record
+// has expired, or a repeat from a spool or a segment would count again.
+const seqsPerWord = 64
+
+func (inc *incarnation) noteCounted(seq uint64) {
+	if inc.Counted == nil {
+		inc.Counted = map[uint64]uint64{}
+	}
+	inc.Counted[seq/seqsPerWord] |= 1 << (seq % seqsPerWord)
+}
+
+func (inc *incarnation) counted(seq uint64) bool {
+	return inc.Counted[seq/seqsPerWord]&(1<<(seq%seqsPerWord)) != 0
+}
+
+// outlived reports whether a stored segment's results must have passed the retention of their records before the last life ended.
+func (s *State) outlived(req *nodev1.CommitRequest) bool {
+	return time.Duration(req.AgeMs)*time.Millisecond > s.Retention()+commitWindow
+}

@@ -1,0 +1,77 @@
+package worker
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// A repair fences a cell's workers, and its new life may never have heard of the sandboxes that this kills. So a worker
+// remembers the last that it lost, and reports them to a new life. They then reach their feeds, and keep their keys.
+
+const (
+	maxLosses         = 64 << 10
+	lossesPerReport   = 1024
+	reportLossesEvery = time.Second
+)
+
+// A loss is a sandbox that won its key and has no result.
+type loss struct {
+	life    uint64
+	binding *nodev1.Binding
+}
+
+func (w *worker) noteLoss(inc *incarnation, b *box) {
+	binding := &nodev1.Binding{Key: slices.Clone(b.key[:]), Id: b.id.Proto(), SpecHash: b.specHash, Run: b.run, Worker: w.cfg.Name}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.losses = append(w.losses[max(0, len(w.losses)+1-maxLosses):], loss{inc.life, binding})
+}
+
+// unreportedLosses returns some of those that an incarnation's life has yet to be told of. It is called with mu held.
+func (w *worker) unreportedLosses(inc *incarnation) (bindings []*nodev1.Binding) {
+	for _, l := range w.losses {
+		if l.life == inc.life || len(bindings) == lossesPerReport { // they are in order of time
+			break
+		}
+		bindings = append(bindings, l.binding)
+	}
+	return bindings
+}
+
+// reportLosses runs for as long as the incarnation does.
+func (w *worker) reportLosses(inc *incarnation) {
+	for inc.ctx.Err() == nil {
+		if !w.reportSomeLosses(inc) {
+			ctxtime.Sleep(inc.ctx, reportLossesEvery)
+		}
+	}
+}
+
+func (w *worker) reportSomeLosses(inc *incarnation) bool {
+	w.mu.Lock()
+	bindings := w.unreportedLosses(inc)
+	w.mu.Unlock()
+	if len(bindings) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(inc.ctx, joinTimeout)
+	defer cancel()
+	if _, err := ledgerclient.Call(ctx, w.ledger, nodev1.LedgerClient.Adopt, &nodev1.AdoptRequest{Winners: bindings}); err != nil {
+		return false
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	last := slices.IndexFunc(w.losses, func(l loss) bool { return l.binding == bindings[len(bindings)-1] })
+	w.losses = w.losses[last+1:]
+	return true
+}
+
+// hasEarlierNews reports whether the ledger has yet to get some result or loss of an earlier incarnation. It is called with mu held.
+func (w *worker) hasEarlierNews(inc *incarnation) bool {
+	return len(w.losses) > 0 && w.losses[0].life != inc.life || w.spool.HasEarlier()
+}

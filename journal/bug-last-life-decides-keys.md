@@ -1,0 +1,12 @@
+# The last life's witnesses went on deciding keys
+
+**How it showed.** `new_life_gives_a_key_two_sandboxes`: keys that were sent once had two programs alive at once.
+
+**Cause.** A new life waited 10 s, and a witness votes for 60 s without its ledger.
+
+**Mend.** A new life seats nobody for 90 s. Each worker's join names the last panel that it knew. The wait ends 10 s after the seats and sources of the latest such panel have all
+published in the new life, since they have then stopped voting and their winners have been published.
+
+**Test.** `TestANewLifeSeatsNobodyWhileTheLastWitnessesMayVote`.
+
+**Cost.** The cell takes no key for 90 s if one of its last witnesses is away, or if every worker has restarted.

@@ -1,0 +1,13 @@
+# A new life turned `exited` into `lost`
+
+**How it showed.** `accepted_loss_turns_exited_into_lost`, and the check's plan *accept-loss*: statuses went back to `running`, or on to `lost`, 404 or 410.
+
+**Cause.** The old disk's records were served as they were, and their incarnations got the usual verdict.
+
+**Mend.** An earlier incarnation is *recovering* until the store has been indexed, the fence has passed, and its worker has published that it has no earlier news left. A worker that stays away
+is waited for 90 s. Until then only a stored result is answered for, and the rest get 503.
+
+**Test.** `TestANewLifeCallsNothingLostUntilItHasAskedEveryone`, and `TestANewLifeGivesUpAWorkerThatStaysAway`.
+
+**Cost.** Those reads, and lists, get 503 for 10 s or more. Two answers can still change, because only the lost disks knew them. A sandbox that read `lost` and whose result came late
+reads `exited`. One that read `exited` reads `lost` if its result is only on a worker that stays away for 90 s, or has expired from the store.

@@ -1,0 +1,11 @@
+# Old witness disks forgot published keys
+
+**How it showed.** `old_witness_disks_forget_published_keys`: all three witnesses restarted, two on old disks, and finished keys ran again.
+
+**Cause.** Two disks were enough for a map, or one in a cell of one worker, and what the ledgers had published was not read.
+
+**Mend.** If no source of a map was live, the witness lays every cell's published keys over it before it votes.
+
+**Test.** `TestAPublishedSandboxWinsOverWhatOldDisksHold`, and `TestOldWitnessDisksForgetNoPublishedKey`.
+
+**Cost.** A scan of every cell after all of a cell's witnesses restart. Its new keys wait while any cell's ledger is down. A key that was never published can still be forgotten by two old disks.
