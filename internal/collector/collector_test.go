@@ -34,7 +34,7 @@ type cell struct {
 	objects                store.Store
 	ledger, dir            string
 	announces              atomic.Int32
-	tooOld                 atomic.Bool
+	tooOld, needsReindex   atomic.Bool
 	windowShut             atomic.Bool // segments that are not committed never will be
 	putHangs               atomic.Bool // after it has written the object
 	hungPuts, timedOutPuts atomic.Int32
@@ -59,7 +59,7 @@ func (c *cell) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*nodev1
 	if c.cellID == "" && len(req.StoredCellIds) > 0 {
 		c.cellID = req.StoredCellIds[0]
 	}
-	return &nodev1.AnnounceResponse{ClockMs: 1234, Folder: 0xabc, Life: 0xabc, CellId: c.cellID, Founding: testFounding}, nil
+	return &nodev1.AnnounceResponse{ClockMs: 1234, Folder: 0xabc, Life: 0xabc, CellId: c.cellID, Founding: testFounding, Reindex: c.needsReindex.Load()}, nil
 }
 
 func (c *cell) Commit(_ context.Context, req *nodev1.CommitRequest) (*nodev1.CommitResponse, error) {

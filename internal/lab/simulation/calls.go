@@ -265,6 +265,8 @@ func (c *call) noteResponse(response any) {
 		for _, sh := range req.Shipments {
 			if slices.Contains(response.(*nodev1.ShipResponse).RefusedIncarnations, sh.Incarnation) {
 				p.wasSetAside(sandbox.ID{Cell: c.target.Cell, Incarnation: sh.Incarnation, Seq: sh.Exit.Seq})
+				w := p.serves.(*worker)
+				w.spool.Joined(w.host.previous) // as its next join would, whenever that came
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/results/feedindex"
 	"github.com/swarmbox/swarmbox/internal/results/segment"
 	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -37,6 +38,7 @@ func (c *cell) runCollector(p *process) {
 	for _, replica := range p.ledgers[c.number].ByPreference() {
 		p.Go(func() { collector.announce(replica) })
 	}
+	p.Go(collector.reindexWhenAsked)
 	collector.doChores()
 }
 
@@ -100,24 +102,74 @@ func (c *collector) write() {
 	}
 	data, entries := segment.Pack(requests)
 	req := &nodev1.CommitRequest{Segment: c.put(data, false, c.latest.GetFolder()), Entries: entries}
+	if c.cell.disowns && !c.healed {
+		c.disown(entries)
+	}
 	resp := query(c.process, c.cell.number, nodev1.LedgerClient.Commit, req)
 	for _, ship := range ships {
 		ship.done, ship.stored = true, resp != nil && !resp.TooOld
 		if c.Plant != AckIgnored {
-			ship.refused = req.RefusedBy(resp)[ship.request.Worker]
+			refused := req.RefusedBy(resp)
+			ship.refused = slices.Concat(refused[ship.request.Worker], refused[disowned+ship.request.Worker])
 		}
 	}
+}
+
+// disowned goes before a worker's name, to make the ledger refuse its results.
+const disowned = "not "
+
+// disown is the fault of that name.
+func (c *collector) disown(entries []*nodev1.CommitRequest_Entry) {
+	c.cell.disowns = false
+	for _, e := range entries {
+		b := c.truth.boxes[sandbox.ID{Cell: c.cell.number, Incarnation: e.Incarnation, Seq: e.Exit.Seq}]
+		if b.forgotten {
+			continue // a new life would believe the name
+		}
+		e.Worker = disowned + e.Worker
+		for _, other := range c.truth.minted { // a refusal names a whole incarnation
+			other.disowned = other.disowned || other.inc == b.inc
+		}
+	}
+}
+
+func (c *collector) reindexWhenAsked() {
+	for ; ; c.sleep(time.Second) {
+		if due := c.latest; due.GetReindex() && c.reindex(due) {
+			c.note("indexed again", "cell %d", c.cell.number)
+			query(c.process, c.cell.number, nodev1.LedgerClient.Reindex, &nodev1.ReindexRequest{Life: due.Life, Done: true})
+		}
+	}
+}
+
+// reindex reports whether it has committed every segment of the earlier lives.
+func (c *collector) reindex(due *nodev1.AnnounceResponse) bool {
+	unindexed := query(c.process, c.cell.number, nodev1.LedgerClient.Reindex, &nodev1.ReindexRequest{Life: due.Life, Segments: c.list().Segments})
+	for _, req := range segment.Recommits(unindexed.GetSegments()) {
+		if !req.Segment.Index {
+			req.Entries = segment.Index(c.cell.store[segment.Name(req.Segment)])
+		}
+		if query(c.process, c.cell.number, nodev1.LedgerClient.Commit, req) == nil {
+			return false
+		}
+	}
+	return unindexed != nil
+}
+
+func (c *collector) list() *nodev1.Segments {
+	found := &nodev1.Segments{}
+	for _, name := range slices.Sorted(maps.Keys(c.cell.store)) {
+		id, _ := segment.ParseName(name)
+		found.Segments = append(found.Segments, id)
+	}
+	return found
 }
 
 // doChores files the feed's older entries and sweeps the store, as a collector does.
 func (c *collector) doChores() {
 	for ; ; c.sleep(c.between(0, 20*time.Second)) {
 		c.file()
-		found := &nodev1.Segments{}
-		for _, name := range slices.Sorted(maps.Keys(c.cell.store)) {
-			id, _ := segment.ParseName(name)
-			found.Segments = append(found.Segments, id)
-		}
+		found := c.list()
 		garbage := query(c.process, c.cell.number, nodev1.LedgerClient.Garbage, found)
 		if c.Plant == EagerSweep && len(found.Segments) > 0 {
 			garbage = &nodev1.Segments{Segments: found.Segments[:len(found.Segments)/2]}

@@ -29,7 +29,7 @@ func (w *world) scheduleFaults() {
 		w.faults.kinds, w.faults.longest = []func(){w.strandForLong}, shortRun
 	}
 	if w.Losses {
-		w.faults.kinds = append(w.faults.kinds, w.swapCollectors, w.impersonate)
+		w.faults.kinds = append(w.faults.kinds, w.swapCollectors, w.impersonate, w.disown)
 		for range 1 + w.random.IntN(2) {
 			w.schedule(w.between(10*time.Second, w.faultsFor), pick(w, []func(){w.rebuild, w.acceptLoss}))
 		}

@@ -44,10 +44,10 @@ type cell struct {
 
 	disturbedUntil time.Duration // when the last fault on a replica ended
 	oldDiskAtBase  uint32
+	disowns        bool // the results of the next commit are to be refused
 
-	// life is zero from a loss of the ledger's disks, the last of which was at lostAt, until a new life begins.
+	// life is zero from a loss of the ledger's disks until a new life begins.
 	life        uint64
-	lostAt      time.Duration
 	lastOrigins []uint32
 	backups     []*waltest.Disk // of the first replica, oldest first, without those whose entries were lost
 	losses      int

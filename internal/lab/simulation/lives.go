@@ -13,9 +13,6 @@ import (
 
 // This file has the faults of Config.Losses: an address passes to a stranger, a cell is rebuilt, and a loss is accepted.
 
-// deafVotesFor is how long a witness that cannot reach its ledger may go on deciding keys in the last life.
-const deafVotesFor = 65 * time.Second
-
 // consentEvery is how often the operator looks for a loss to accept.
 const consentEvery = 100 * time.Millisecond
 
@@ -41,7 +38,6 @@ func (w *world) rebuild() {
 	c := pick(w, w.cells)
 	c.loseDisks("rebuilt")
 	c.backups = nil
-	clear(c.store) // it has a new folder
 }
 
 func (c *cell) backUpLedger() {
@@ -84,7 +80,9 @@ func (c *cell) loseDisks(how string) {
 		c.kill(m, c.lasting()/4)
 		m.disk = waltest.NewDisk(c.random.Uint64())
 	}
-	c.forgetBoxes()
+	for _, b := range c.truth.minted {
+		b.forgotten = b.forgotten || b.id.Cell == c.number
+	}
 	c.lastOrigins = append(c.lastOrigins, nodev1.OriginOf(c.latest.Life()))
 	c.endReplay()
 	c.life, c.oldDiskAtBase, c.replaying, c.kept = 0, 0, true, 0
@@ -122,29 +120,52 @@ func (c *cell) truncate(kept int) {
 	for _, entry := range c.log {
 		c.applyToLatest(entry)
 	}
+	for _, e := range c.fedAfter(c.latest.FeedHead()) {
+		c.unfeed(e)
+	}
 	c.fed = slices.DeleteFunc(c.fed, func(e fedEntry) bool { return e.Position > c.latest.FeedHead() })
 }
 
-// forgetBoxes notes what the loss of a cell's log excuses: its own sandboxes so far, and the keys whose home
-// it is that no other cell has published.
-func (c *cell) forgetBoxes() {
-	c.lostAt = c.now
+// unfeed takes back an entry that went with the log. The new life owes its results again, unless they have expired.
+func (c *cell) unfeed(e fedEntry) {
+	for _, id := range slices.Concat(e.Lost, e.ResultLost) {
+		c.truth.boxes[sandbox.IDOf(id)].losses--
+	}
+	for i, seq := range e.Results.GetSeqs() {
+		b := c.truth.boxes[sandbox.ID{Cell: c.number, Incarnation: e.Results.Incarnations[i], Seq: seq}]
+		b.results--
+		b.diskLost = c.outlived(e)
+	}
+}
+
+// forgetUnknownKeys excuses the keys that nobody can tell a life's first witnesses of: no cell has published them,
+// and one of the maps that they may copy lacks them.
+func (c *cell) forgetUnknownKeys(panel *nodev1.Panel) {
+	holders := map[sandbox.ID]int{}
+	for _, h := range c.hosts {
+		k := h.worker()
+		if k == nil || !slices.ContainsFunc(panel.EarlierMaps, func(s *nodev1.Seat) bool { return s.Boot == k.info.Boot }) {
+			continue
+		}
+		for chunk := range k.witness.Copy(&nodev1.CopyRequest{Life: k.life}) {
+			for _, b := range chunk.Bindings {
+				holders[sandbox.IDOf(b.Id)]++
+			}
+		}
+	}
 	for _, b := range c.truth.minted {
-		fate := c.cells[b.id.Cell].latest.Audit(&nodev1.AuditRequest{Ids: []*nodev1.ID{b.id.Proto()}}).Fates[0]
-		b.forgotten = b.forgotten || b.id.Cell == c.number
-		if b.forgotten || b.key.Home(len(c.cells)) == c.number && fate != nodev1.AuditResponse_KEPT && b.exitedAt == 0 {
+		held := holders[b.id] >= max(1, len(panel.EarlierMaps))
+		if b.key.Home(len(c.cells)) == c.number && !held && !c.published(b) {
 			c.truth.forgottenKeys[b.key] = true
 		}
 	}
 }
 
-// mintedAfterLoss is forgetBoxes for a candidate that the last life's worker or witnesses may have a part in.
-func (w *world) mintedAfterLoss(b *box) {
-	home := w.cells[b.key.Home(len(w.cells))]
-	b.forgotten = b.inc.life != w.cells[b.id.Cell].life
-	if b.forgotten || home.lostAt != 0 && w.now < home.lostAt+deafVotesFor && w.holder(b.key) == nil {
-		w.truth.forgottenKeys[b.key] = true
-	}
+func (w *world) published(b *box) bool {
+	return w.cells[b.id.Cell].latest.Audit(&nodev1.AuditRequest{Ids: []*nodev1.ID{b.id.Proto()}}).Fates[0] == nodev1.AuditResponse_KEPT
 }
 
 func (w *world) keptKey(key sandbox.Key) bool { return !w.truth.forgottenKeys[key] }
+
+// disown has a cell's ledger refuse the results of its next commit.
+func (w *world) disown() { pick(w, w.cells).disowns = true }

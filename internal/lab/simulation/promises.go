@@ -53,8 +53,8 @@ type box struct {
 	// Beyond the promises: its witnesses' maps were given up on before it was published; its
 	// worker's disk was replaced.
 	keyLost, diskLost bool
-	// forgotten is set if it is of an earlier life of its cell, and setAside if its result was refused.
-	forgotten, setAside bool
+	// forgotten is set if it is of an earlier life of its cell, and disowned if a fault had its result refused.
+	forgotten, disowned bool
 
 	read            apiv1.State // the latest that a read has returned
 	readExpired     bool
@@ -70,7 +70,7 @@ func (w *world) minted(id sandbox.ID, spec *sandbox.Spec, inc *incarnation) *box
 	w.require(w.truth.boxes[id] == nil, "P2", "%s was minted twice", id)
 	b := &box{id: id, spec: spec, key: key, run: run, inc: inc, mintedAt: w.now, exitCode: w.random.Int32N(256)}
 	w.truth.boxes[id], w.truth.minted = b, append(w.truth.minted, b)
-	w.mintedAfterLoss(b)
+	b.forgotten = inc.life != w.cells[id.Cell].life
 	w.note("minted", "%s for key %x on %s", id, key[:4], inc.worker.name)
 	return b
 }
@@ -173,13 +173,15 @@ func (w *world) told(key sandbox.Key, id sandbox.ID, sentAt time.Duration) {
 func (c *cell) panelChanged(old, panel *nodev1.Panel) {
 	c.note("panel", "cell %d, epoch %d, base %d, fast %v, closing %v: %v", c.number, panel.Epoch, panel.Base, panel.Fast, panel.Closing, panel.SeatNames())
 	c.ambush()
-	if !panel.Rebuild || panel.Base == old.Base {
+	if panel.Inherits() && len(panel.Seats) > 0 {
+		c.forgetUnknownKeys(panel)
+	}
+	if !panel.Rebuild || panel.Base == old.Base || panel.Inherits() {
 		return
 	}
 	c.note("maps given up on", "cell %d", c.number)
 	for _, b := range c.truth.minted {
-		audit := c.cells[b.id.Cell].latest.Audit(&nodev1.AuditRequest{Ids: []*nodev1.ID{b.id.Proto()}})
-		if b.key.Home(len(c.cells)) == c.number && audit.Fates[0] != nodev1.AuditResponse_KEPT {
+		if b.key.Home(len(c.cells)) == c.number && !c.published(b) {
 			b.keyLost = true
 		}
 	}
@@ -242,7 +244,7 @@ func (w *world) fedLoss(id sandbox.ID, run string) {
 	w.note("fed a loss", "%s", id)
 	b := w.truth.boxes[id]
 	b.losses, b.lostAt = b.losses+1, w.now
-	w.require(b.run == run && (b.losses == 1 && b.results == 0 || b.forgotten), "P10", "the loss of %s came twice, after its result, or to another run", id)
+	w.require(b.run == run && b.losses == 1 && b.results == 0, "P10", "the loss of %s came twice, after its result, or to another run", id)
 	w.require(!b.mayRun(), "P9", "%s was fed as lost before its fence", id)
 }
 
@@ -252,15 +254,14 @@ func (w *world) fedResult(result *apiv1.Result, run string) {
 	w.note("fed a result", "%s", id)
 	b := w.truth.boxes[id]
 	b.results++
-	w.require(b.run == run && (b.results == 1 || b.forgotten), "P10", "the result of %s came twice, or to another run", id)
+	w.require(b.run == run && b.results == 1, "P10", "the result of %s came twice, or to another run", id)
 	w.require(b.exitedAt != 0 && result.ExitCode == b.exitCode, "P10", "%s did not exit as its result says", id)
 }
 
 func (w *world) wasSetAside(id sandbox.ID) {
 	w.note("set aside", "%s", id)
 	b := w.truth.boxes[id]
-	b.setAside = true
-	w.require(b.forgotten, "P10", "the result of %s was refused, and its ledger knows its incarnation", id)
+	w.require(b.disowned, "P10", "the result of %s was refused, and its ledger knows its incarnation", id)
 }
 
 // demandProgress runs once every fault has healed.
@@ -334,7 +335,7 @@ func (w *world) retry(req request, mustStart bool) func() string {
 func (w *world) undelivered() string {
 	for _, b := range w.truth.minted {
 		switch {
-		case b.recordedAt != 0 && !b.diskLost && b.results == 0 && !b.setAside:
+		case b.recordedAt != 0 && !b.diskLost && b.results == 0:
 			return fmt.Sprintf("the result of %s has not come", b.id)
 		case b.told && !b.void && !b.keyLost && w.keptKey(b.key) && b.results+b.losses == 0:
 			return fmt.Sprintf("%s is not in its feed", b.id)

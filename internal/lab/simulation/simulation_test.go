@@ -79,7 +79,7 @@ func TestPromisesOutliveManyRetentions(t *testing.T) {
 }
 
 func TestPromisesOutliveACellsLives(t *testing.T) {
-	holds(t, Config{Losses: true}, max(1, *seeds/2), "rebuilt", "loss accepted", "collectors swapped", "impostor", "set aside", "cursor of an earlier life",
+	holds(t, Config{Losses: true}, max(1, *seeds/2), "rebuilt", "loss accepted", "collectors swapped", "impostor", "set aside", "indexed again", "cursor of an earlier life",
 		"page asked for before a new life")
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/swarmbox/swarmbox/internal/timing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -34,7 +33,7 @@ func TestALifeAfterAnAcceptedLossSharesNothingWithTheLostEntries(t *testing.T) {
 	cursor := old.Feed(&nodev1.FeedRequest{Run: "run"})
 
 	c := old.acceptLoss(t, checkpoint, 77<<seqBits|5)
-	require.Equal(t, old.Folder(), c.Folder(), "the results that it knows of are still read")
+	require.NotEqual(t, old.Folder(), c.Folder(), "or a segment that only the lost entries knew would be swept")
 	known.cell = c
 	known.publish()
 	require.True(t, c.Published(&known.next).Ended, "some of its publishes are lost")
@@ -49,7 +48,8 @@ func TestALifeAfterAnAcceptedLossSharesNothingWithTheLostEntries(t *testing.T) {
 
 	c.pass(lastLifeEndsWithin - time.Second)
 	require.Empty(t, c.Panel().Seats, "the last life's witnesses may still be voting")
-	c.pass(timing.LostAfter)
+	c.reindexAll()
+	c.pass(deafWitnessGrace)
 	require.True(t, c.Panel().Fast)
 	require.Equal(t, apiv1.State_lost, known.status(1).Sandbox.GetState())
 
@@ -57,7 +57,7 @@ func TestALifeAfterAnAcceptedLossSharesNothingWithTheLostEntries(t *testing.T) {
 	for walk := new(Walk); !walk.Done; steps++ {
 		listed += len(c.List(&nodev1.ListRequest{Run: "run"}, walk, c.now))
 	}
-	require.Equal(t, []int{2, 3}, []int{steps, listed})
+	require.Equal(t, []int{1, 3}, []int{steps, listed})
 }
 
 func TestNoKeyIsDecidedInAnotherLifeOrBeforeTheFirstPanel(t *testing.T) {
@@ -74,16 +74,6 @@ func TestNoKeyIsDecidedInAnotherLifeOrBeforeTheFirstPanel(t *testing.T) {
 	require.True(t, c.Panel().Rebuild)
 	require.Empty(t, decide(c.Life()+1))
 	require.Len(t, decide(c.Life()), 1)
-}
-
-func TestARebuiltCellWaitsForItsLastWitnesses(t *testing.T) {
-	c := newCell()
-	c.apply(&ledgerv1.Command{Join: &nodev1.JoinRequest{Worker: &nodev1.WorkerInfo{Name: "survivor"}, Previous: 9}})
-	c.join("a")
-	c.pass(lastLifeEndsWithin - time.Second)
-	require.Empty(t, c.Panel().Seats)
-	c.pass(2 * time.Second)
-	require.NotEmpty(t, c.Panel().Seats)
 }
 
 func TestACommitAcknowledgesNothingThatItIgnored(t *testing.T) {
