@@ -69,7 +69,7 @@ func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
 		records, recordsOK := decodeTable(saved.Records)
 		abandoned, abandonedOK := decodeTable(saved.Abandoned)
 		if saved.Incarnation.GetWorker() == nil || saved.Incarnation.Last == nil || len(saved.Incarnation.Arrivals) == 0 ||
-			!recordsOK || !abandonedOK ||
+			!recordsOK || !abandonedOK || len(saved.Incarnation.CountedWords) != len(saved.Incarnation.CountedBits) ||
 			s.incarnations[saved.Incarnation.Worker.Incarnation] != nil {
 			return nil, errors.New("reading a checkpoint: an incarnation is incomplete or repeated")
 		}

@@ -46,18 +46,18 @@ func TestALifeAfterAnAcceptedLossSharesNothingWithTheLostEntries(t *testing.T) {
 	w.ship(2, 1, 2)
 	require.True(t, c.Feed(&nodev1.FeedRequest{Run: "run", After: cursor.Position, Origin: cursor.Origin}).Foreign, "or it would skip a result")
 
+	steps, listed := 0, 0
+	for walk := new(Walk); !walk.Done; steps++ {
+		listed += len(c.List(&nodev1.ListRequest{Run: "run"}, walk, c.now))
+	}
+	require.Equal(t, []int{1, 3}, []int{steps, listed})
+
 	c.pass(lastLifeEndsWithin - time.Second)
 	require.Empty(t, c.Panel().Seats, "the last life's witnesses may still be voting")
 	c.reindexAll()
 	c.pass(deafWitnessGrace)
 	require.True(t, c.Panel().Fast)
 	require.Equal(t, apiv1.State_lost, known.status(1).Sandbox.GetState())
-
-	steps, listed := 0, 0
-	for walk := new(Walk); !walk.Done; steps++ {
-		listed += len(c.List(&nodev1.ListRequest{Run: "run"}, walk, c.now))
-	}
-	require.Equal(t, []int{1, 3}, []int{steps, listed})
 }
 
 func TestNoKeyIsDecidedInAnotherLifeOrBeforeTheFirstPanel(t *testing.T) {

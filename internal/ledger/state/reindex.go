@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"time"
 
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
@@ -90,14 +91,16 @@ func (s *State) expireSpent() {
 const seqsPerWord = 64
 
 func (inc *incarnation) noteCounted(seq uint64) {
-	if inc.Counted == nil {
-		inc.Counted = map[uint64]uint64{}
+	i, found := slices.BinarySearch(inc.CountedWords, seq/seqsPerWord)
+	if !found {
+		inc.CountedWords, inc.CountedBits = slices.Insert(inc.CountedWords, i, seq/seqsPerWord), slices.Insert(inc.CountedBits, i, 0)
 	}
-	inc.Counted[seq/seqsPerWord] |= 1 << (seq % seqsPerWord)
+	inc.CountedBits[i] |= 1 << (seq % seqsPerWord)
 }
 
 func (inc *incarnation) counted(seq uint64) bool {
-	return inc.Counted[seq/seqsPerWord]&(1<<(seq%seqsPerWord)) != 0
+	i, found := slices.BinarySearch(inc.CountedWords, seq/seqsPerWord)
+	return found && inc.CountedBits[i]&(1<<(seq%seqsPerWord)) != 0
 }
 
 // outlived reports whether a stored segment's results must have passed the retention of their records before the last life ended.

@@ -1680,7 +1680,9 @@ type Incarnation struct {
 	Earlier    bool `protobuf:"varint,60,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	Recovering bool `protobuf:"varint,61,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	// For one of an earlier life: a bit for each result that was counted and whose record has gone, 64 to a word.
-	Counted map[uint64]uint64 `protobuf:"bytes,62,rep,name=counted,proto3" json:"counted,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The words that are not zero are listed by number, in order.
+	CountedWords []uint64 `protobuf:"varint,62,rep,packed,name=counted_words,json=countedWords,proto3" json:"counted_words,omitempty"`
+	CountedBits  []uint64 `protobuf:"fixed64,64,rep,packed,name=counted_bits,json=countedBits,proto3" json:"counted_bits,omitempty"`
 	// Its worker joined with a witness's map of an earlier life.
 	HasEarlierMap bool `protobuf:"varint,63,opt,name=has_earlier_map,json=hasEarlierMap,proto3" json:"has_earlier_map,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1815,9 +1817,16 @@ func (x *Incarnation) GetRecovering() bool {
 	return false
 }
 
-func (x *Incarnation) GetCounted() map[uint64]uint64 {
+func (x *Incarnation) GetCountedWords() []uint64 {
 	if x != nil {
-		return x.Counted
+		return x.CountedWords
+	}
+	return nil
+}
+
+func (x *Incarnation) GetCountedBits() []uint64 {
+	if x != nil {
+		return x.CountedBits
 	}
 	return nil
 }
@@ -2301,7 +2310,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"b\n" +
 	"\rStoredSegment\x12-\n" +
 	"\x04name\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\x04name\x12\x1c\n" +
-	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xa3\x05\n" +
+	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xe7\x04\n" +
 	"\vIncarnation\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x1d\n" +
 	"\n" +
@@ -2319,12 +2328,10 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\aearlier\x18< \x01(\bR\aearlier\x12\x1e\n" +
 	"\n" +
 	"recovering\x18= \x01(\bR\n" +
-	"recovering\x12F\n" +
-	"\acounted\x18> \x03(\v2,.swarmbox.ledger.v1.Incarnation.CountedEntryR\acounted\x12&\n" +
-	"\x0fhas_earlier_map\x18? \x01(\bR\rhasEarlierMap\x1a:\n" +
-	"\fCountedEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x05\x10\x06J\x04\b\b\x10\t\"6\n" +
+	"recovering\x12#\n" +
+	"\rcounted_words\x18> \x03(\x04R\fcountedWords\x12!\n" +
+	"\fcounted_bits\x18@ \x03(\x06R\vcountedBits\x12&\n" +
+	"\x0fhas_earlier_map\x18? \x01(\bR\rhasEarlierMapJ\x04\b\x05\x10\x06J\x04\b\b\x10\t\"6\n" +
 	"\aArrival\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\"\x83\x01\n" +
@@ -2365,7 +2372,7 @@ func file_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_v1_ledger_proto_rawDescData
 }
 
-var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*Batch)(nil),                 // 0: swarmbox.ledger.v1.Batch
 	(*Command)(nil),               // 1: swarmbox.ledger.v1.Command
@@ -2392,79 +2399,77 @@ var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*IncarnationCheckpoint)(nil), // 22: swarmbox.ledger.v1.IncarnationCheckpoint
 	(*Adoption)(nil),              // 23: swarmbox.ledger.v1.Adoption
 	(*Run)(nil),                   // 24: swarmbox.ledger.v1.Run
-	nil,                           // 25: swarmbox.ledger.v1.Incarnation.CountedEntry
-	nil,                           // 26: swarmbox.ledger.v1.Labels.LabelsEntry
-	nil,                           // 27: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	(*v1.JoinRequest)(nil),        // 28: swarmbox.node.v1.JoinRequest
-	(*v1.DecideRequest)(nil),      // 29: swarmbox.node.v1.DecideRequest
-	(*v1.AdoptRequest)(nil),       // 30: swarmbox.node.v1.AdoptRequest
-	(*v1.CommitRequest)(nil),      // 31: swarmbox.node.v1.CommitRequest
-	(*v1.CancelRunRequest)(nil),   // 32: swarmbox.node.v1.CancelRunRequest
-	(*v1.Binding)(nil),            // 33: swarmbox.node.v1.Binding
-	(*v1.IndexFile)(nil),          // 34: swarmbox.node.v1.IndexFile
-	(*v1.Damage)(nil),             // 35: swarmbox.node.v1.Damage
-	(*v1.PublishRequest)(nil),     // 36: swarmbox.node.v1.PublishRequest
-	(*v1.Seat)(nil),               // 37: swarmbox.node.v1.Seat
-	(*v11.Counts)(nil),            // 38: swarmbox.v1.Counts
-	(*v1.Panel)(nil),              // 39: swarmbox.node.v1.Panel
-	(*v1.Segment)(nil),            // 40: swarmbox.node.v1.Segment
-	(*v1.WorkerInfo)(nil),         // 41: swarmbox.node.v1.WorkerInfo
+	nil,                           // 25: swarmbox.ledger.v1.Labels.LabelsEntry
+	nil,                           // 26: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	(*v1.JoinRequest)(nil),        // 27: swarmbox.node.v1.JoinRequest
+	(*v1.DecideRequest)(nil),      // 28: swarmbox.node.v1.DecideRequest
+	(*v1.AdoptRequest)(nil),       // 29: swarmbox.node.v1.AdoptRequest
+	(*v1.CommitRequest)(nil),      // 30: swarmbox.node.v1.CommitRequest
+	(*v1.CancelRunRequest)(nil),   // 31: swarmbox.node.v1.CancelRunRequest
+	(*v1.Binding)(nil),            // 32: swarmbox.node.v1.Binding
+	(*v1.IndexFile)(nil),          // 33: swarmbox.node.v1.IndexFile
+	(*v1.Damage)(nil),             // 34: swarmbox.node.v1.Damage
+	(*v1.PublishRequest)(nil),     // 35: swarmbox.node.v1.PublishRequest
+	(*v1.Seat)(nil),               // 36: swarmbox.node.v1.Seat
+	(*v11.Counts)(nil),            // 37: swarmbox.v1.Counts
+	(*v1.Panel)(nil),              // 38: swarmbox.node.v1.Panel
+	(*v1.Segment)(nil),            // 39: swarmbox.node.v1.Segment
+	(*v1.WorkerInfo)(nil),         // 40: swarmbox.node.v1.WorkerInfo
 }
 var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: swarmbox.ledger.v1.Batch.commands:type_name -> swarmbox.ledger.v1.Command
 	2,  // 1: swarmbox.ledger.v1.Command.founding:type_name -> swarmbox.ledger.v1.Founding
 	5,  // 2: swarmbox.ledger.v1.Command.retain:type_name -> swarmbox.ledger.v1.Retain
 	3,  // 3: swarmbox.ledger.v1.Command.accept_rollback:type_name -> swarmbox.ledger.v1.AcceptRollback
-	28, // 4: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
+	27, // 4: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
 	6,  // 5: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
 	7,  // 6: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
 	9,  // 7: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
-	29, // 8: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
-	30, // 9: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
-	31, // 10: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
-	32, // 11: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
-	33, // 12: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
+	28, // 8: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
+	29, // 9: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
+	30, // 10: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
+	31, // 11: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
+	32, // 12: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
 	10, // 13: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
-	34, // 14: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
-	35, // 15: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
+	33, // 14: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
+	34, // 15: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
 	8,  // 16: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
 	5,  // 17: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
 	4,  // 18: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
 	4,  // 19: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
-	36, // 20: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
-	37, // 21: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
+	35, // 20: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
+	36, // 21: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
 	12, // 22: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
 	22, // 23: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
 	24, // 24: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
-	33, // 25: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
+	32, // 25: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
 	4,  // 26: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
 	15, // 27: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
-	38, // 28: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
-	39, // 29: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
+	37, // 28: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
+	38, // 29: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
 	17, // 30: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
 	18, // 31: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
-	34, // 32: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
+	33, // 32: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
 	16, // 33: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
 	14, // 34: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
 	13, // 35: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
-	40, // 36: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
-	39, // 37: swarmbox.ledger.v1.Recovery.last_panels:type_name -> swarmbox.node.v1.Panel
-	32, // 38: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
-	40, // 39: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
-	41, // 40: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	36, // 41: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
+	39, // 36: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
+	38, // 37: swarmbox.ledger.v1.Recovery.last_panels:type_name -> swarmbox.node.v1.Panel
+	31, // 38: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
+	39, // 39: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
+	40, // 40: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	35, // 41: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
 	20, // 42: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
-	25, // 43: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.ledger.v1.Incarnation.CountedEntry
-	26, // 44: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	19, // 45: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	27, // 46: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	23, // 47: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
-	38, // 48: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	25, // 43: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	19, // 44: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	26, // 45: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	23, // 46: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	37, // 47: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }
@@ -2478,7 +2483,7 @@ func file_ledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_v1_ledger_proto_rawDesc), len(file_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
