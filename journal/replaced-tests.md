@@ -307,3 +307,7 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | `TestAVerdictDoesNotWaitForACostlyDeath` | It had 3 s in which to look, and failed by chance. | The death lasts until the test ends it. The verdict must come while the sandbox is not yet gone, and sooner than `DeathWait`. |
 | `TestASandboxWhoseInitTheHostKillsHasNoResult` | Its command got `unavailable`. | It must get `lost`. |
 | `TestAnImageThatIsSlowToStartIsTimedLikeAnyProgram`, "its timeout is kept" | A program that never ran must not read `timeout`. | `TestAnImageThatIsSlowToStartIsTheProgramsFault`: the same start is given up after 10 s, and must read `failed_to_start`. |
+| `TestARebuiltCellWaitsForItsLastWitnesses` | A rebuild is known from the store, and waits for longer. | `TestANewLifeSeatsNobodyWhileTheLastWitnessesMayVote`: seats 10 s after the last witnesses are back, and otherwise at 90 s, after either repair. None sooner. |
+| `TestALifeAfterAnAcceptedLossSharesNothingWithTheLostEntries` | Each life has its own folder, a verdict waits for the store and the worker, and a walk no longer steps over skipped numbers. | It wants another folder, `lost` after the indexing and 90 s, and one step. |
+| Three tests of `results/segment` | A segment ends with its index. | They decode up to the last result's end. |
+| `TestPromisesOutliveACellsLives` | A new life refuses no result, so no run reached "set aside", or found the planted `AckIgnored`. | A new fault has results refused, and they must still arrive. A rebuild keeps the store. Results that went with a log must return, once. A key is excused only if it is unpublished and some map lacks it. |

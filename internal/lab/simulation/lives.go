@@ -126,10 +126,12 @@ func (c *cell) truncate(kept int) {
 	c.fed = slices.DeleteFunc(c.fed, func(e fedEntry) bool { return e.Position > c.latest.FeedHead() })
 }
 
-// unfeed takes back an entry that went with the log. The new life owes its results again, unless they have expired.
+// unfeed takes back an entry that went with the log. The new life owes it again, unless it has expired.
 func (c *cell) unfeed(e fedEntry) {
 	for _, id := range slices.Concat(e.Lost, e.ResultLost) {
-		c.truth.boxes[sandbox.IDOf(id)].losses--
+		b := c.truth.boxes[sandbox.IDOf(id)]
+		b.losses--
+		b.lossExpired = c.expired(b)
 	}
 	for i, seq := range e.Results.GetSeqs() {
 		b := c.truth.boxes[sandbox.ID{Cell: c.number, Incarnation: e.Results.Incarnations[i], Seq: seq}]
