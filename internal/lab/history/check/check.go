@@ -197,6 +197,7 @@ func (j *judge) sandbox(s *sandbox) {
 	j.delivery(s)
 	j.resumed(s)
 	j.spared(s)
+	j.outlivesRepair(s)
 }
 
 // holds counts one case of a rule, and returns ok. Its caller reports a case that is not.

@@ -9,8 +9,8 @@ import (
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// This file is what still holds once an operator has rebuilt a cell, or accepted a loss. Only what was lost
-// with the disks is excused. Every other sandbox keeps every promise, whichever cell its key belongs to.
+// This file is what still holds once an operator has rebuilt a cell, or accepted a loss. A new life keeps every promise,
+// once it has had time to ask. Only a key that went with its witnesses and its worker may be forgotten.
 
 // firstLoss returns when the first such loss may have begun, or forever.
 func (j *judge) firstLoss() history.Time {
@@ -23,7 +23,7 @@ func (j *judge) firstLoss() history.Time {
 	return at
 }
 
-// forgotten says whether such a loss may have taken the record of a key's first sandbox.
+// forgotten says whether a loss of keys may have taken the record of a key's first sandbox.
 func (j *judge) forgotten(key *sandbox) bool {
 	if j.firstLoss() == forever {
 		return false
@@ -43,19 +43,37 @@ func (j *judge) forgotten(key *sandbox) bool {
 	}
 	w := j.workers[worker]
 	return w != nil && slices.ContainsFunc(j.faults, func(f *history.Fault) bool {
-		inCell := len(f.Nodes) > 0 && j.nodes[f.Nodes[0]].Cell == w.Cell
-		// A worker accepts more until it hears from the new ledger.
-		inLastLife := inCell && sent < orForever(f.Until).Add(ledgerRecovery)
-		switch f.Do {
-		case "rebuild":
-			return inLastLife
-		case "accept_loss", "roll_back":
-			r := first(key.delivered)
-			return inLastLife && (r == nil || r.At.Add(recordWithin+j.e) > f.From.Add(-time.Duration(f.Amount*float64(time.Second))))
-		case "accept_key_loss": // Its worker went with the witnesses, and may not have published it.
-			return slices.Contains(f.Nodes, w.Name) && sent <= f.InForce.Add(j.e) && bound.Add(maxStatusLag+j.e) > f.From
+		// Its worker went with the witnesses, and may not have published it.
+		return f.Do == "accept_key_loss" && slices.Contains(f.Nodes, w.Name) && sent <= f.InForce.Add(j.e) && bound.Add(maxStatusLag+j.e) > f.From
+	})
+}
+
+// recovering says when a new life of a sandbox's cell may not yet have known what became of it.
+func (j *judge) recovering(s *sandbox) (is intervals) {
+	if s.worker.Node == nil {
+		return nil
+	}
+	for _, repair := range union(j.each(cellRole{s.worker.Cell, history.Ledger}, forgets)...) {
+		if s.sent < repair.until.Add(ledgerRecovery) { // a worker accepts more until it hears from the new ledger
+			is = append(is, repair)
 		}
-		return false
+	}
+	return is.lingering(func(interval) time.Duration { return newLifeWithin })
+}
+
+// outlivesRepair requires that a new life knows a sandbox of the last one. The other rules say what it may answer.
+func (j *judge) outlivesRepair(s *sandbox) {
+	if is := j.recovering(s); len(is) > 0 {
+		for _, r := range s.reads {
+			j.require(afterLoss, r.Sent < is[0].from || r.Code != apiv1.Error_not_found, "a new life forgot a sandbox", s.accepted, r)
+		}
+	}
+}
+
+// foundLate says whether a repair came between a loss and an exit. Only the lost disks knew that the result had come too late.
+func (j *judge) foundLate(s *sandbox, earlier, later claim) bool {
+	return earlier.state == apiv1.State_lost && len(s.delivered) > 0 && slices.ContainsFunc(j.recovering(s), func(repair interval) bool {
+		return earlier.sent <= repair.from.Add(ledgerRecovery) && repair.from <= later.returned
 	})
 }
 

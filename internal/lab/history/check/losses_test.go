@@ -7,27 +7,31 @@ import (
 
 func acceptedLoss(s *story) bugs {
 	s.fault("accept_loss", 50, 52, "l0", "l1", "l2").Amount = 20
-	kept, forgotten, later := s.run("w0", 5, 10), s.run("w0", 40, 100).dies(53), s.run("w0", 70, 80)
-	s.drop(forgotten.result)
-	forgotten.read(60, 0).Code = expired
-	second := forgotten.reuse(65, 75)
+	kept, unknown, fenced, later := s.run("w0", 5, 10), s.run("w0", 40, 45), s.run("w0", 40, 100).dies(53), s.run("w0", 70, 80)
+	s.drop(fenced.result)
+	loss := add(s, &history.Loss{Run: "r", ID: fenced.create.ID, At: at(63)})
+	waits := fenced.read(60, 0)
+	waits.Code = apiv1.Error_unavailable
+	unknown.read(48, apiv1.State_exited)
 	refusal := add(s, &history.Visit{Run: "r", CaughtUp: at(49), At: at(54), Code: apiv1.Error_bad_request})
 	reread := again(s, kept.result)
 	reread.At = at(55)
 	return bugs{
 		"P3.distinct-ids: an ID is given twice": func() {
-			later.create.ID, later.proc.ID, later.result.ID = forgotten.proc.ID, forgotten.proc.ID, forgotten.proc.ID
+			later.create.ID, later.proc.ID, later.result.ID = fenced.proc.ID, fenced.proc.ID, fenced.proc.ID
 		},
-		"P2.one-process: a forgotten ID starts again":  func() { second.proc.ID = forgotten.proc.ID },
-		"after-loss: both of a key's sandboxes run":    func() { second.proc.Started = at(52) },
-		"after-loss: it gets another process's result": func() { second.result.ID = forgotten.proc.ID },
-		"P3.one-id: it ran twice before the loss":      func() { s.run("w0", 41, 43).reuse(45, 47) },
-		"P10.once: it came twice before the loss":      func() { again(s, s.run("w0", 41, 43).result).At = at(48) },
-		"P3.one-id: the disk that was kept had it":     func() { kept.reuse(65, 75) },
-		"P6.forward: the new life forgets too":         func() { later.read(90, 0).Code = apiv1.Error_not_found },
-		"P10.once: the reader was not told":            func() { s.drop(refusal) },
-		"P10.once: it is another result":               func() { reread.Nonce++ },
-		"expiry.cursor: long after the loss":           func() { add(s, &history.Visit{Run: "r", CaughtUp: at(90), At: at(91), Code: refusal.Code}) },
+		"P3.one-id: only the lost disks had it":    func() { unknown.reuse(65, 75) },
+		"P3.one-id: the repair killed it":          func() { fenced.reuse(65, 75) },
+		"P3.one-id: the disk that was kept had it": func() { kept.reuse(65, 75) },
+		"P6.forward: an exit turns lost":           func() { unknown.read(65, apiv1.State_lost) },
+		"P6.forward: it expires at the repair":     func() { waits.Code = expired },
+		"after-loss: it is not found":              func() { waits.Code = apiv1.Error_not_found },
+		"P10.reaches-feed: its loss is forgotten":  func() { s.drop(loss) },
+		"P6.forward: the new life forgets too":     func() { later.read(90, 0).Code = apiv1.Error_not_found },
+		"P10.once: it came twice before the loss":  func() { again(s, s.run("w0", 41, 43).result).At = at(48) },
+		"P10.once: the reader was not told":        func() { s.drop(refusal) },
+		"P10.once: it is another result":           func() { reread.Nonce++ },
+		"expiry.cursor: long after the loss":       func() { add(s, &history.Visit{Run: "r", CaughtUp: at(90), At: at(91), Code: refusal.Code}) },
 	}
 }
 
@@ -35,11 +39,15 @@ func acceptedKeyLoss(s *story) bugs {
 	s.fault("accept_key_loss", 50, 56, "w0", "w1", "w2")
 	unpublished := s.run("w0", 49.5, 100).dies(50)
 	s.drop(unpublished.result)
-	unpublished.reuse(60, 70)
+	second := unpublished.reuse(60, 70)
 	published, elsewhere := s.run("w0", 30, 35), s.run("w3", 49.5, 55)
 	return bugs{
-		"P3.one-id: it had been published": func() { published.reuse(60, 70) },
-		"P3.one-id: its worker lived":      func() { elsewhere.reuse(60, 70) },
+		"P2.one-process: a forgotten ID starts again":  func() { second.proc.ID = unpublished.proc.ID },
+		"after-loss: both of a key's sandboxes run":    func() { unpublished.proc.Alive = at(61) },
+		"after-loss: it gets another process's result": func() { second.result.ID = unpublished.proc.ID },
+		"P3.one-id: it ran twice before the loss":      func() { s.run("w0", 46, 47).reuse(48, 49) },
+		"P3.one-id: it had been published":             func() { published.reuse(60, 70) },
+		"P3.one-id: its worker lived":                  func() { elsewhere.reuse(60, 70) },
 	}
 }
 

@@ -106,7 +106,7 @@ func (s *setting) schedulerCalled(name string) string {
 
 // mayFailRead says whether a fault excuses a read's being unavailable.
 func (j *judge) mayFailRead(s *sandbox, r *history.Read) bool {
-	return s.worker.Node != nil && j.during(r.Sent, r.Returned, j.toLedger[route{j.schedulerCalled(r.Scheduler), s.worker.Cell}])
+	return s.worker.Node != nil && j.during(r.Sent, r.Returned, j.toLedger[route{j.schedulerCalled(r.Scheduler), s.worker.Cell}], j.recovering(s))
 }
 
 // mayFailCreate says whether a fault excuses a create's outcome being unknown. A key that has its

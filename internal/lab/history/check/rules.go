@@ -164,7 +164,7 @@ var rules = [ruleCount]struct{ name, promise string }{
 	reachesFeed:          {"P10.reaches-feed", "every accepted ID reaches its run's feed as a result or a loss"},
 	resumes:              {"P10.resumes", "a reader that comes back to its cursor gets every entry once, or is told that some expired"},
 	damageIsLocal:        {"P10.damage", "damaged bytes cost only the results that they touch"},
-	afterLoss:            {"after-loss", "a key that an accepted loss took has one process at a time, and nothing false is said of it"},
+	afterLoss:            {"after-loss", "a new life forgets no sandbox; a key that was given up has one process at a time, and nothing false is said of it"},
 	storeOutage:          {"P11.store-down", "creates succeed while the store is down and catching up"},
 	noCentralStore:       {"P12.no-central-store", "creates go on while ledgers or collectors are frozen"},
 	noStall:              {"P12.no-stall", "every second that the fleet can hold meets worst_second_fraction"},
