@@ -6,6 +6,6 @@
 
 **Mend.** After each join the spool takes back what it had set aside, and offers it again. A drain waits for that, and exits with code 1 and the directory's name if any is refused again.
 
-**Test.** `TestRefusedResultsAreOfferedAgainAfterEachJoin`.
+**Test.** `TestRefusedResultsAreOfferedAgainAfterEachJoin`, and `TestADrainFailsWhileItsDiskHasARefusedResult`.
 
 **Cost.** Results that will never count are shipped once for each join.

@@ -133,7 +133,7 @@ func (k *Keeper) connect(panel *nodev1.Panel) {
 
 // Introduce fills in the witness's part of a join: what a new life needs to know of the last one.
 func (k *Keeper) Introduce(req *nodev1.JoinRequest) {
-	req.MapLife = k.witness.MapLife()
+	req.HasMap = k.witness.HasMap()
 	if p := k.lastSeated.Load(); p != nil {
 		req.LastPanel = &nodev1.Panel{Life: p.Life, Epoch: p.Epoch, Base: p.Base, Seats: p.Seats, Sources: p.Sources}
 	}

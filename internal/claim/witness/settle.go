@@ -119,14 +119,11 @@ func (w *Witness) needed(panel *nodev1.Panel) bool {
 	return w.stampIn(panel.Life) >= panel.Base || panel.Inherits() && len(w.held) > 0
 }
 
-// MapLife returns the life that the witness's map belongs to, or zero if it holds no key.
-func (w *Witness) MapLife() uint64 {
+// HasMap reports whether the witness holds any key, of whatever life.
+func (w *Witness) HasMap() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.held) == 0 {
-		return 0
-	}
-	return w.mapLife
+	return len(w.held) > 0
 }
 
 // AnswerFrom gives a witness that cannot vote the published bindings to answer from meanwhile.

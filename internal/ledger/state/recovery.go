@@ -78,7 +78,7 @@ func (s *State) hearOfLastLife(inc *incarnation, req *nodev1.JoinRequest) {
 		return
 	}
 	s.recall(req.Previous, req.Worker.Name)
-	inc.HasEarlierMap = req.MapLife != 0 && req.MapLife != s.Life()
+	inc.HasEarlierMap = req.HasMap && s.head.Panel.Inherits()
 	panel := req.LastPanel
 	if !s.awaitsFirstPanel() || len(panel.GetSeats()) == 0 || panel.Life == s.Life() {
 		return

@@ -45,7 +45,7 @@ func (c *testCell) rebuild(life uint64) *testCell {
 // rejoin brings a worker of an earlier life to this one, with all that it remembers. It has yet to hand its news in.
 func (c *testCell) rejoin(old *testWorker) *testWorker {
 	w := &testWorker{cell: c, info: old.info}
-	req := &nodev1.JoinRequest{Worker: w.info, Nonce: 9, Previous: old.next.Incarnation, LastPanel: old.cell.Panel(), MapLife: old.cell.Life()}
+	req := &nodev1.JoinRequest{Worker: w.info, Nonce: 9, Previous: old.next.Incarnation, LastPanel: old.cell.Panel(), HasMap: true}
 	c.apply(&ledgerv1.Command{Join: req})
 	w.next.Incarnation, w.next.Name, w.next.EarlierNews = c.Joined(req).Incarnation, w.info.Name, true
 	c.workers = append(c.workers, w)

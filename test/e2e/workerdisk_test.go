@@ -1,0 +1,51 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/wal"
+	"github.com/swarmbox/swarmbox/internal/worker/spool"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+func TestOldWitnessDisksForgetNoPublishedKey(t *testing.T) {
+	c, a := start(t, cluster.Plan{Workers: workers(1, 16)})
+	worker := c.Role(cluster.Worker)[0]
+	keys, backup := filepath.Join(worker.Dir, "witness"), filepath.Join(t.TempDir(), "witness")
+	require.NoError(t, os.CopyFS(backup, os.DirFS(keys)))
+	ids := a.createAll(echo, "r", 0, 10)
+	a.feed("r", "", len(ids))
+
+	worker.Kill()
+	require.NoError(t, os.RemoveAll(keys))
+	require.NoError(t, os.CopyFS(keys, os.DirFS(backup)))
+	require.NoError(t, worker.Start())
+	require.Equal(t, ids, a.createAll(echo, "r", 0, len(ids)))
+}
+
+func TestADrainFailsWhileItsDiskHasARefusedResult(t *testing.T) {
+	c, a := start(t, cluster.Plan{Workers: workers(2, 4)})
+	worker := c.Role(cluster.Worker)[0]
+	worker.Kill()
+	refused, err := spool.Open(wal.OS, filepath.Join(worker.Dir, "spool"+spool.RefusedSuffix))
+	require.NoError(t, err)
+	unknown := &nodev1.Shipment{Exit: &nodev1.Change{Seq: 1, Run: "r", State: apiv1.State_exited}, Result: []byte{}}
+	refused.Record(unknown, func() {})
+	refused.Close()
+	require.NoError(t, worker.Start())
+
+	within(t, patience, "the worker to exit", func() bool {
+		a.send("POST", "/v1/workers/"+worker.Name+"/drain", nil)
+		return !worker.Running()
+	})
+	require.Error(t, worker.Wait())
+	left, err := os.ReadDir(filepath.Join(worker.Dir, "spool"+spool.RefusedSuffix))
+	require.NoError(t, err)
+	require.NotEmpty(t, left)
+}
