@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/timing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -63,7 +64,7 @@ func (s *State) recall(number uint32, worker string) {
 	if !s.forgotten(number) {
 		return
 	}
-	inc := &incarnation{Incarnation: &ledgerv1.Incarnation{
+	inc := &incarnation{appliedAt: []time.Time{s.appliedAt}, Incarnation: &ledgerv1.Incarnation{
 		Worker: &nodev1.WorkerInfo{Name: worker, Incarnation: number}, Earlier: true,
 		Last: &nodev1.PublishRequest{}, Arrivals: []*ledgerv1.Arrival{{}},
 	}}

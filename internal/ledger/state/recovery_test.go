@@ -156,6 +156,9 @@ func TestANewLifeCallsNothingLostUntilItHasAskedEveryone(t *testing.T) {
 		require.Equal(t, []string{wait, wait, wait, wait}, reads())
 
 		back := c.rejoin(w)
+		late := &nodev1.PublishRequest{Incarnation: w.next.Incarnation, Name: w.info.Name, Number: 1}
+		c.apply(c.Publish(late, c.now))
+		require.True(t, c.Published(late).Ended)
 		running := &nodev1.Binding{Id: &nodev1.ID{Incarnation: w.next.Incarnation, Seq: 4}, Run: "run", Worker: w.info.Name}
 		exited := &nodev1.Binding{Id: &nodev1.ID{Incarnation: w.next.Incarnation, Seq: 3}, Run: "run", Worker: w.info.Name}
 		c.apply(&ledgerv1.Command{Adopt: &nodev1.AdoptRequest{Winners: []*nodev1.Binding{running, exited}}})
