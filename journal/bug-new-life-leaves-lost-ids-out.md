@@ -9,4 +9,4 @@ A witness asks every cell for its life each 10 s, and audits a cell's IDs again 
 
 **Test.** `TestANewLifeCallsNothingLostUntilItHasAskedEveryone`, `TestACellsNewLifeHasItsSandboxesAuditedAgain`, and `TestPromisesOutliveACellsLives`.
 
-**Cost.** One small read of each ledger by each witness every 10 s. A worker remembers its last 65,536 losses.
+**Cost.** One small read of each ledger by each witness every 10 s.

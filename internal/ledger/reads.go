@@ -26,8 +26,18 @@ const (
 	barriersPerS = 200
 )
 
-// barrier returns once the state has all that was committed before the call.
-func (l *ledger) barrier(ctx context.Context) error { return l.barriers.Do(ctx, struct{}{}) }
+// barrier returns once the state has all that was committed before the call. Between an accepted loss and the first entry of
+// the new life, the state is the old disk's and does not know that, so nothing may be read from it.
+func (l *ledger) barrier(ctx context.Context) error {
+	if err := l.barriers.Do(ctx, struct{}{}); err != nil {
+		return err
+	}
+	generation := l.log.Generation()
+	if generation == 0 || peek(l, func(s *state.State) bool { return s.Life() != 0 && s.Generation() < generation }) {
+		return errStarting
+	}
+	return nil
+}
 
 // peek looks at the state as this replica has it, which may be behind.
 func peek[T any](l *ledger, look func(*state.State) T) T {

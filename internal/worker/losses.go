@@ -11,15 +11,14 @@ import (
 )
 
 // A repair fences a cell's workers, and its new life may never have heard of the sandboxes that this kills. So a worker
-// remembers the last that it lost, and reports them to a new life. They then reach their feeds, and keep their keys.
+// remembers those until it has joined again, and reports them if that is in a new life. They then reach their feeds, and keep their keys.
 
 const (
-	maxLosses         = 64 << 10
 	lossesPerReport   = 1024
 	reportLossesEvery = time.Second
 )
 
-// A loss is a sandbox that won its key and has no result.
+// A loss is a sandbox that had won its key, and was fenced.
 type loss struct {
 	life    uint64
 	binding *nodev1.Binding
@@ -29,7 +28,9 @@ func (w *worker) noteLoss(inc *incarnation, b *box) {
 	binding := &nodev1.Binding{Key: slices.Clone(b.key[:]), Id: b.id.Proto(), SpecHash: b.specHash, Run: b.run, Worker: w.cfg.Name}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.losses = append(w.losses[max(0, len(w.losses)+1-maxLosses):], loss{inc.life, binding})
+	if inc.ctx.Err() != nil || !inc.lease.Accepting(time.Now()) { // or else its host lost it, and a publish will say so
+		w.losses = append(w.losses, loss{inc.life, binding})
+	}
 }
 
 // unreportedLosses returns some of those that an incarnation's life has yet to be told of. It is called with mu held.
@@ -45,6 +46,9 @@ func (w *worker) unreportedLosses(inc *incarnation) (bindings []*nodev1.Binding)
 
 // reportLosses runs for as long as the incarnation does.
 func (w *worker) reportLosses(inc *incarnation) {
+	w.mu.Lock()
+	w.losses = slices.DeleteFunc(w.losses, func(l loss) bool { return l.life == inc.life }) // that ledger has its own verdict
+	w.mu.Unlock()
 	for inc.ctx.Err() == nil {
 		if !w.reportSomeLosses(inc) {
 			ctxtime.Sleep(inc.ctx, reportLossesEvery)
