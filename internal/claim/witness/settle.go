@@ -19,13 +19,14 @@ type Merge struct {
 	panel     *nodev1.Panel
 	held      map[sandbox.Key]entry
 	published map[sandbox.Key]entry
+	disputed  map[sandbox.ID]bool // held by one copy, for a key that another gives to another
 	live      bool
 	disks     []string
 }
 
 // NewMerge starts with nothing.
 func NewMerge(panel *nodev1.Panel) *Merge {
-	return &Merge{panel: panel, held: map[sandbox.Key]entry{}, published: map[sandbox.Key]entry{}}
+	return &Merge{panel: panel, held: map[sandbox.Key]entry{}, published: map[sandbox.Key]entry{}, disputed: map[sandbox.ID]bool{}}
 }
 
 // Sources lists whom to ask, once each.
@@ -51,18 +52,27 @@ func (m *Merge) Useful(header *nodev1.CopyChunk) bool { return header.Stamp >= m
 func (m *Merge) Add(bindings []*nodev1.Binding) {
 	for _, b := range bindings {
 		key := sandbox.KeyFrom(b.Key)
-		if e, ok := m.held[key]; !ok || b.Term > e.term {
+		e, ok := m.held[key]
+		if ok && e.id != sandbox.IDOf(b.Id) {
+			m.disputed[e.id], m.disputed[sandbox.IDOf(b.Id)] = true, true
+		}
+		if !ok || b.Term > e.term {
 			m.held[key] = entryOf(b, b.Term)
 		}
 	}
 }
 
 // AddPublished takes the bindings of published sandboxes, after every copy. They win, since a copy may be old or hold a loser.
-// If a key has been published twice, it had expired in between, and a copy tells which sandbox is the later.
+//
+// But a repair can bring back a sandbox that had expired, and whose key has been used again. The copies tell which is the later.
 func (m *Merge) AddPublished(bindings []*nodev1.Binding) {
 	for _, b := range bindings {
-		key := sandbox.KeyFrom(b.Key)
-		if _, ok := m.published[key]; !ok || m.held[key].id == sandbox.IDOf(b.Id) {
+		key, id := sandbox.KeyFrom(b.Key), sandbox.IDOf(b.Id)
+		held, isHeld := m.held[key]
+		other, hasOther := m.published[key]
+		switch {
+		case b.MayHaveExpired && isHeld && held.id != id && !m.disputed[id]: // no copy has it
+		case !hasOther || held.id == id || held.id != other.id && !b.MayHaveExpired:
 			m.published[key] = entryOf(b, 0)
 		}
 	}

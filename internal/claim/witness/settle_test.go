@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/wal/waltest"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -66,4 +67,17 @@ func TestACellsNewLifeHasItsSandboxesAuditedAgain(t *testing.T) {
 	require.Nil(t, w.Due(now)())
 	w.AuditAgain(0)
 	require.Len(t, w.Due(now)().Bindings, 1)
+}
+
+func TestASandboxThatARepairBroughtBackWinsOnlyIfSomeMapHoldsIt(t *testing.T) {
+	for want, copies := range map[uint64][]uint64{5: {5, 5}, 7: {5, 7}} {
+		m := NewMerge(panelOf(2, nil))
+		for _, seq := range copies {
+			m.Add([]*nodev1.Binding{candidate(seq)})
+		}
+		back := candidate(7)
+		back.MayHaveExpired = true
+		m.AddPublished([]*nodev1.Binding{back})
+		require.Equal(t, want, m.merged()[sandbox.KeyFrom(back.Key)].id.Seq)
+	}
 }

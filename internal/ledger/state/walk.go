@@ -89,7 +89,7 @@ func (s *State) PublishedBindings(home uint32, w *Walk) (bindings []*nodev1.Bind
 	for inc, r := range s.walk(w, func(_ *incarnation, r *record) bool { return r.key.Home(s.cfg.Cells) == home }) {
 		bindings = append(bindings, &nodev1.Binding{
 			Key: slices.Clone(r.key[:]), Id: s.id(inc, r).Proto(), SpecHash: r.specHash,
-			Run: s.runName(r.run), Worker: inc.Worker.Name,
+			Run: s.runName(r.run), Worker: inc.Worker.Name, MayHaveExpired: inc.Earlier,
 		})
 	}
 	return bindings

@@ -73,7 +73,7 @@ func (c *cell) add(bytes int) string {
 	}
 	result, _ := (&apiv1.Result{Id: id.String(), Stdout: make([]byte, bytes)}).MarshalVT()
 	data, index := segment.Pack([]*nodev1.ShipRequest{{Shipments: []*nodev1.Shipment{{Result: result}}}})
-	c.segments[entry.Position] = data
+	c.segments[entry.Position] = data[:index[0].Offset+index[0].Length] // without its index
 	entry.Results = &nodev1.Extent{Segment: &nodev1.Segment{Nonce: entry.Position}, Offset: index[0].Offset, Length: index[0].Length, Collector: rpctest.Dead}
 	entry.Results.Incarnations, entry.Results.Seqs, entry.Results.Lengths = []uint32{1}, []uint64{id.Seq}, []uint32{index[0].Length}
 	if c.writerLives {
