@@ -87,29 +87,27 @@ func (s *Spool) takeBackRefused() (moved bool, err error) {
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 {
 		return false, nil
 	}
-	var unsynced int
-	var syncErr error
-	takeBack := func(record []byte) {
-		if syncErr != nil {
-			return
-		}
-		s.log.Append(record)
-		moved, unsynced = true, unsynced+len(record)
-		if unsynced > fullBatchBytes { // a record is in memory until it is synced
-			unsynced, syncErr = 0, s.log.Sync()
-		}
-	}
-	refused, err := wal.Open(s.fs, dir, takeBack)
+	refused, err := wal.OpenQueue(s.fs, dir)
 	if err != nil {
-		return moved, err
+		return false, err
 	}
 	defer refused.Close()
-	for _, record := range refused.Salvaged() {
-		takeBack(record)
+	buffer := make([]byte, bufferBytes)
+	for at, end, _ := refused.Bounds(); at < end; {
+		at, err = refused.Read(at, buffer, func(_ wal.Pos, record []byte) {
+			s.log.Append(record)
+			moved = true
+		})
+		if err := errors.Join(err, s.log.Sync()); err != nil {
+			return moved, err
+		}
 	}
-	end := refused.Rotate()
-	if err := errors.Join(syncErr, s.log.Sync(), refused.Sync()); err != nil {
+	if err := refused.Trim(refused.Rotate()); err != nil {
 		return moved, err
 	}
-	return moved, refused.Trim(end)
+	names, err = s.fs.List(dir)
+	if len(names) > 0 {
+		return moved, fmt.Errorf("%v cannot be read in full", names)
+	}
+	return moved, err
 }
