@@ -1,7 +1,6 @@
 package state
 
 import (
-	"slices"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"

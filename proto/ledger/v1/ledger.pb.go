@@ -1683,7 +1683,7 @@ type Incarnation struct {
 	// The words that are not zero are listed by number, in order.
 	CountedWords []uint64 `protobuf:"varint,62,rep,packed,name=counted_words,json=countedWords,proto3" json:"counted_words,omitempty"`
 	CountedBits  []uint64 `protobuf:"fixed64,64,rep,packed,name=counted_bits,json=countedBits,proto3" json:"counted_bits,omitempty"`
-	// Its worker joined with a witness's map of an earlier life.
+	// Its worker joined with a witness's map, which is an earlier life's or was made from one.
 	HasEarlierMap bool `protobuf:"varint,63,opt,name=has_earlier_map,json=hasEarlierMap,proto3" json:"has_earlier_map,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -602,9 +602,11 @@ type Binding struct {
 	// The latest term in which a witness voted for it.
 	Term uint32 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	// Its sandbox has expired. The witness still holds it, but it may not be proposed to the ledger.
-	Expired       bool `protobuf:"varint,7,opt,name=expired,proto3" json:"expired,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Expired bool `protobuf:"varint,7,opt,name=expired,proto3" json:"expired,omitempty"`
+	// It was published in an earlier life of its cell, which may since have let it expire.
+	MayHaveExpired bool `protobuf:"varint,60,opt,name=may_have_expired,json=mayHaveExpired,proto3" json:"may_have_expired,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Binding) Reset() {
@@ -682,6 +684,13 @@ func (x *Binding) GetTerm() uint32 {
 func (x *Binding) GetExpired() bool {
 	if x != nil {
 		return x.Expired
+	}
+	return false
+}
+
+func (x *Binding) GetMayHaveExpired() bool {
+	if x != nil {
+		return x.MayHaveExpired
 	}
 	return false
 }
@@ -1509,8 +1518,8 @@ type JoinRequest struct {
 	Receipt []byte `protobuf:"bytes,52,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// The last panel with seats that the worker has heard of. A new life waits for those witnesses.
 	LastPanel *Panel `protobuf:"bytes,60,opt,name=last_panel,json=lastPanel,proto3" json:"last_panel,omitempty"`
-	// The life of the witness's map that the worker holds, if it holds one.
-	MapLife       uint64 `protobuf:"fixed64,61,opt,name=map_life,json=mapLife,proto3" json:"map_life,omitempty"`
+	// Its witness holds keys, of whatever life.
+	HasMap        bool `protobuf:"varint,61,opt,name=has_map,json=hasMap,proto3" json:"has_map,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1594,11 +1603,11 @@ func (x *JoinRequest) GetLastPanel() *Panel {
 	return nil
 }
 
-func (x *JoinRequest) GetMapLife() uint64 {
+func (x *JoinRequest) GetHasMap() bool {
 	if x != nil {
-		return x.MapLife
+		return x.HasMap
 	}
-	return 0
+	return false
 }
 
 type JoinResponse struct {
@@ -5415,7 +5424,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"executable\x18\x02 \x01(\bR\n" +
 	"executable\x12\x18\n" +
-	"\acontent\x18\x03 \x01(\fR\acontent\"\xb6\x01\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent\"\xe0\x01\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12$\n" +
 	"\x02id\x18\x02 \x01(\v2\x14.swarmbox.node.v1.IDR\x02id\x12\x1b\n" +
@@ -5423,7 +5432,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x03run\x18\x04 \x01(\tR\x03run\x12\x16\n" +
 	"\x06worker\x18\x05 \x01(\tR\x06worker\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\rR\x04term\x12\x18\n" +
-	"\aexpired\x18\a \x01(\bR\aexpired\"H\n" +
+	"\aexpired\x18\a \x01(\bR\aexpired\x12(\n" +
+	"\x10may_have_expired\x18< \x01(\bR\x0emayHaveExpired\"H\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -5492,7 +5502,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x03pid\x18\n" +
 	" \x01(\rR\x03pid\x12\x16\n" +
 	"\x06images\x18\x1e \x01(\bR\x06images\x12\x12\n" +
-	"\x04lean\x18P \x01(\bR\x04lean\"\xb3\x02\n" +
+	"\x04lean\x18P \x01(\bR\x04lean\"\xb1\x02\n" +
 	"\vJoinRequest\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -5501,8 +5511,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12\x18\n" +
 	"\areceipt\x184 \x01(\fR\areceipt\x126\n" +
 	"\n" +
-	"last_panel\x18< \x01(\v2\x17.swarmbox.node.v1.PanelR\tlastPanel\x12\x19\n" +
-	"\bmap_life\x18= \x01(\x06R\amapLifeJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xc9\x01\n" +
+	"last_panel\x18< \x01(\v2\x17.swarmbox.node.v1.PanelR\tlastPanel\x12\x17\n" +
+	"\ahas_map\x18= \x01(\bR\x06hasMapJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xc9\x01\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12\x18\n" +
 	"\areceipt\x183 \x01(\fR\areceipt\x12 \n" +
