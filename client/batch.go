@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,7 @@ type batch struct {
 	mu        sync.Mutex // guards the creations too
 	attempts  int
 	creations []*creation
+	tooLarge  bool // it is to be sent in halves
 }
 
 type creation struct {
@@ -41,10 +43,15 @@ func (b *batch) settle(ctx context.Context) {
 		how.preferred = b.client.forCell(int(sandbox.KeyOf(b.creations[0].request).Home(cells)), cells)
 	}
 	e := b.client.persist(ctx, how, b.attempt)
-	for _, c := range b.creations {
-		if !c.settled {
-			b.fail(c, cmp.Or(c.failure, e), ctx.Err())
+	open := slices.DeleteFunc(b.creations, func(c *creation) bool { return c.settled })
+	if b.tooLarge && len(open) > 0 {
+		for half := range slices.Chunk(open, (len(open)+1)/2) {
+			(&batch{client: b.client, answered: b.answered, bytes: b.bytes, creations: half}).settle(ctx)
 		}
+		return
+	}
+	for _, c := range open {
+		b.fail(c, cmp.Or(c.failure, e), ctx.Err())
 	}
 }
 
@@ -81,6 +88,10 @@ func (b *batch) attempt(ctx context.Context, s *scheduler, timeout time.Duration
 	}
 
 	err := s.watch(ctx, 0, timeout+timeToSend(b.bytes), func(ctx context.Context) error { return b.send(ctx, s, req, take) })
+	if len(req.Requests) > 1 && apiv1.ErrorOf(err).GetCode() == apiv1.Error_bad_request {
+		b.split(open)
+		return acceptedAny, nil
+	}
 	rest := &apiv1.SomeAnswers{}
 	for i, c := range open {
 		if c != nil {
@@ -92,6 +103,18 @@ func (b *batch) attempt(ctx context.Context, s *scheduler, timeout time.Duration
 		return acceptedAny, err
 	}
 	return acceptedAny, again
+}
+
+// split is for a call that was rejected as a whole, and so started nothing. Only a request that fails alone is at fault.
+func (b *batch) split(open []*creation) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.tooLarge = true
+	for _, c := range open {
+		if c != nil {
+			c.unknown--
+		}
+	}
 }
 
 // begin numbers an attempt, and returns what it is to send.

@@ -61,6 +61,9 @@ func (s *scripted) CreateStream(req *apiv1.CreateBatchRequest, stream apiv1.Swar
 	s.mu.Lock()
 	s.largest = max(s.largest, len(req.Requests))
 	s.mu.Unlock()
+	if slices.ContainsFunc(req.Requests, func(r *apiv1.CreateRequest) bool { return r.Key == "spoils its call" }) {
+		return sandbox.BadRequest("too many values")
+	}
 	for i := range req.Requests {
 		one, _ := s.CreateBatch(stream.Context(), &apiv1.CreateBatchRequest{Requests: req.Requests[i : i+1]})
 		_ = stream.Send(&apiv1.SomeAnswers{Indexes: []uint32{uint32(i)}, Answers: one.Answers})
@@ -410,5 +413,19 @@ func TestASchedulerIsLeftOnlyIfItsWorkersAreSilentAndOthersAreNot(t *testing.T) 
 			}
 			require.Equal(t, given.left, s.seen()["held"] > 0)
 		})
+	}
+}
+
+func TestARequestThatSpoilsItsCallFailsAlone(t *testing.T) {
+	const bad = "spoils its call"
+	s := &scripted{fail: func(_ context.Context, key string, _ int) *apiv1.Error {
+		if key == bad {
+			return sandbox.BadRequest("too many values")
+		}
+		return nil
+	}}
+	requests := []*apiv1.CreateRequest{{Key: "a"}, {Key: "b"}, {Key: bad}, {Key: "c"}, {Key: "d"}}
+	for i, answer := range connect(t, s, client.Config{}).CreateBatch(t.Context(), requests) {
+		require.Equal(t, requests[i].Key == bad, answer.Err != nil, answer.Err)
 	}
 }

@@ -15,6 +15,10 @@ import (
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
+// outputWindowBytes bounds a command's output in flight. What is lost with a scheduler is asked for again, and the smallest
+// sandbox keeps only 2 MiB of what it has sent.
+const outputWindowBytes = 512 << 10
+
 // A Command is one that runs, or has run, under a key in a sandbox. Follow may be called while the
 // other methods are, but not twice at once.
 type Command struct {
@@ -106,21 +110,21 @@ func (c *Command) attach(ctx context.Context) (a *attachment, err error) {
 // open sends start, or attaches if that is nil.
 func (c *Command) open(ctx context.Context, start *apiv1.ExecRequest) (*attachment, error) {
 	again := &apiv1.AttachExecRequest{Id: c.ID, Key: c.Key, Offset: c.Offset}
-	open := func(api apiv1.SwarmboxClient, attempt context.Context, _ struct{}, _ ...grpc.CallOption) (_ *attachment, err error) {
+	open := func(s *scheduler, attempt context.Context, _ struct{}, _ ...grpc.CallOption) (_ *attachment, err error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer context.AfterFunc(attempt, cancel)()
 		a := &attachment{}
 		if start != nil {
-			a.events, err = api.Exec(ctx, start)
+			a.events, err = s.output.Exec(ctx, start)
 		} else {
-			a.events, err = api.AttachExec(ctx, again)
+			a.events, err = s.output.AttachExec(ctx, again)
 		}
 		if err == nil {
 			a.first, err = a.events.Recv()
 		}
 		return a, err
 	}
-	a, err := call(ctx, c.client, bulk(open), struct{}{}, manner{wait: timeToSend(len(start.GetStdin()))})
+	a, err := call(ctx, c.client, open, struct{}{}, manner{wait: timeToSend(len(start.GetStdin()))})
 	if err != nil {
 		return nil, err
 	}

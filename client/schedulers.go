@@ -46,10 +46,12 @@ type pool struct {
 type scheduler struct {
 	apiv1.SwarmboxClient
 	// bulk is a connection of its own, so that no create or probe waits behind megabytes.
-	bulk  apiv1.SwarmboxClient
-	conns []*grpc.ClientConn
-	url   string
-	pool  *pool
+	bulk apiv1.SwarmboxClient
+	// output is for commands' output, and has a small window.
+	output apiv1.SwarmboxClient
+	conns  []*grpc.ClientConn
+	url    string
+	pool   *pool
 
 	heardAt  time.Time
 	probedAt time.Time // zero unless it is being probed
@@ -60,8 +62,10 @@ type scheduler struct {
 }
 
 func (p *pool) dial(network rpc.Network, url, address string) *scheduler {
-	s := &scheduler{url: url, pool: p, conns: []*grpc.ClientConn{network.DialPublic(address), network.DialPublic(address)}}
-	s.SwarmboxClient, s.bulk = apiv1.NewSwarmboxClient(s.conns[0]), apiv1.NewSwarmboxClient(s.conns[1])
+	s := &scheduler{url: url, pool: p, conns: []*grpc.ClientConn{
+		network.DialPublic(address), network.DialPublic(address), network.DialPublic(address, grpc.WithStaticStreamWindowSize(outputWindowBytes)),
+	}}
+	s.SwarmboxClient, s.bulk, s.output = apiv1.NewSwarmboxClient(s.conns[0]), apiv1.NewSwarmboxClient(s.conns[1]), apiv1.NewSwarmboxClient(s.conns[2])
 	s.answering, s.silence = context.WithCancel(context.Background())
 	return s
 }

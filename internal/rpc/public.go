@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -31,8 +32,8 @@ const (
 
 // DialPublic returns a connection to a scheduler. It is made on first use, and made again soon
 // after it breaks.
-func (n Network) DialPublic(address string) *grpc.ClientConn {
-	conn, err := grpc.NewClient("passthrough:///"+address, append(n.dialSecurity(),
+func (n Network) DialPublic(address string, options ...grpc.DialOption) *grpc.ClientConn {
+	conn, err := grpc.NewClient("passthrough:///"+address, slices.Concat(n.dialSecurity(), []grpc.DialOption{
 		grpc.WithContextDialer(redial.Dial),
 		experimental.WithBufferPool(buffers.Pool),
 		grpc.WithWriteBufferSize(writeBufferBytes),
@@ -45,7 +46,7 @@ func (n Network) DialPublic(address string) *grpc.ClientConn {
 			MinConnectTimeout: connectTimeout,
 		}),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
-	)...)
+	}, options)...)
 	if err != nil {
 		// Only a target that is not a URL gets here. Calls to an empty one fail, as they should.
 		return n.DialPublic("invalid")

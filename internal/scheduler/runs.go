@@ -34,13 +34,16 @@ func (s *Scheduler) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*
 	if limit > maxListLimit {
 		return nil, sandbox.BadRequest("limit must be at most %d", maxListLimit)
 	}
+	if req.WithKeysKept && req.Run == "" {
+		return nil, sandbox.BadRequest("with_keys_kept needs run")
+	}
 	if req.Cursor != "" && sandbox.CheckRun(req.Cursor) != nil {
 		return nil, sandbox.BadRequest("%.64q is not a cursor of this list", req.Cursor)
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	// The first names of all cells together are among the first of each. One more says whether there is another page.
-	cells, err := askAll(ctx, s, readPatience, nodev1.LedgerClient.ListRuns, &apiv1.ListRunsRequest{Run: req.Run, Cursor: req.Cursor, Limit: limit + 1})
+	cells, err := askAll(ctx, s, readPatience, nodev1.LedgerClient.ListRuns, &apiv1.ListRunsRequest{Run: req.Run, Cursor: req.Cursor, Limit: limit + 1, WithKeysKept: req.WithKeysKept})
 	if err != nil {
 		return nil, err
 	}
@@ -55,6 +58,11 @@ func (s *Scheduler) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*
 		}
 	}
 	resp := &apiv1.ListRunsResponse{}
+	for _, cell := range cells {
+		if resp.KeysKeptS == nil || cell.GetKeysKeptS() < resp.GetKeysKeptS() {
+			resp.KeysKeptS = cell.KeysKeptS
+		}
+	}
 	if slices.ContainsFunc(cells, (*apiv1.ListRunsResponse).GetStale) {
 		resp.Stale = new(true)
 	}

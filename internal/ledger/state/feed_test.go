@@ -188,6 +188,7 @@ func TestRunsAreListedAPageAtATimeAndIdleOnesAreBounded(t *testing.T) {
 	require.Len(t, f.runs, maxIdleRuns)
 	require.Empty(t, f.ListRuns(&apiv1.ListRunsRequest{Run: "run-000001"}).Runs)
 	require.Equal(t, []uint64{1}, f.read(t, &nodev1.FeedRequest{Run: "run-000001"}), "its feed is still there")
+	require.Zero(t, f.ListRuns(&apiv1.ListRunsRequest{Run: "run-000001", WithKeysKept: true}).GetKeysKeptS(), "so it must not pass for a new run")
 }
 
 // BenchmarkADay gives a cell its share of 25,000 results a second for 25 hours of virtual time, which

@@ -30,6 +30,7 @@ const (
 
 // beginRecovery is called when a life begins that is not the cell's first.
 func (s *State) beginRecovery() {
+	s.noteRunLost()
 	s.head.Recovery = &ledgerv1.Recovery{BeganMs: s.steadyMs()}
 	for _, number := range s.Incarnations() {
 		inc := s.incarnations[number]

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"time"
+
 	"github.com/swarmbox/swarmbox/internal/results/feedindex"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
@@ -26,7 +28,7 @@ func (s *State) runNamed(name string) *run {
 		for s.head.LastRun == 0 || s.runsByNumber[s.head.LastRun] != nil {
 			s.head.LastRun++
 		}
-		s.addRun(&ledgerv1.Run{Number: s.head.LastRun, Name: name, Counts: &apiv1.Counts{}})
+		s.addRun(&ledgerv1.Run{Number: s.head.LastRun, Name: name, Counts: &apiv1.Counts{}, BeganMs: s.steadyMs()})
 	}
 	return s.runs[name]
 }
@@ -79,12 +81,28 @@ func (s *State) expireRuns() (dropped int) {
 			break
 		}
 		s.idleRuns.PopMin()
+		if oldest.last > s.head.FeedExpired {
+			s.noteRunLost()
+		}
 		r := s.runsByNumber[oldest.number]
 		delete(s.runs, r.Name)
 		delete(s.runsByNumber, r.Number)
 		s.runNames.Delete(r.Name)
 	}
 	return dropped
+}
+
+func (s *State) noteRunLost() { s.head.RunLostMs = new(s.steadyMs()) }
+
+// keysKept is for how long no sandbox of a run that has a result in the feed will have expired.
+func (s *State) keysKept(name string) time.Duration {
+	if s.head.RunLostMs != nil && s.age(*s.head.RunLostMs) <= s.ResultRetention() {
+		return 0
+	}
+	if r := s.runs[name]; r != nil {
+		return max(0, s.Retention()-s.age(r.BeganMs))
+	}
+	return s.Retention()
 }
 
 // ListRuns counts the sandboxes of one run, or of the first so many whose names follow the cursor.
@@ -95,6 +113,9 @@ func (s *State) ListRuns(req *apiv1.ListRunsRequest) *apiv1.ListRunsResponse {
 			resp.Runs = append(resp.Runs, &apiv1.Run{Name: name, Counts: r.Counts.CloneVT()})
 		}
 		return len(resp.Runs) < int(req.Limit)
+	}
+	if req.WithKeysKept {
+		resp.KeysKeptS = new(s.keysKept(req.Run).Seconds())
 	}
 	if req.Run != "" {
 		add(req.Run)

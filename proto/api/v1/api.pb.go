@@ -2837,8 +2837,10 @@ type ListRunsRequest struct {
 	// Only this run, if set.
 	Run string `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// Default 1,000, at most 10,000.
-	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Limit  uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Asks for keys_kept_s. It needs run.
+	WithKeysKept  bool `protobuf:"varint,20,opt,name=with_keys_kept,json=withKeysKept,proto3" json:"with_keys_kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2892,6 +2894,13 @@ func (x *ListRunsRequest) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *ListRunsRequest) GetWithKeysKept() bool {
+	if x != nil {
+		return x.WithKeysKept
+	}
+	return false
 }
 
 type Run struct {
@@ -2949,6 +2958,9 @@ func (x *Run) GetCounts() *Counts {
 type ListRunsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Runs  []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	// For at least this long, each key that has a result in the run's feed still finds its sandbox. So a client that resumes
+	// can send its keys without reading the feed first. It is 0 if some may have expired, or if the run's counts may have been dropped.
+	KeysKeptS *float64 `protobuf:"fixed64,20,opt,name=keys_kept_s,json=keysKeptS,proto3,oneof" json:"keys_kept_s,omitempty"`
 	// Left out unless some worker's news is over 5 s late, so that the counts may be too.
 	Stale *bool `protobuf:"varint,10,opt,name=stale,proto3,oneof" json:"stale,omitempty"`
 	// Left out of the last page.
@@ -2992,6 +3004,13 @@ func (x *ListRunsResponse) GetRuns() []*Run {
 		return x.Runs
 	}
 	return nil
+}
+
+func (x *ListRunsResponse) GetKeysKeptS() float64 {
+	if x != nil && x.KeysKeptS != nil {
+		return *x.KeysKeptS
+	}
+	return 0
 }
 
 func (x *ListRunsResponse) GetStale() bool {
@@ -4384,19 +4403,22 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\arunning\x18\x01 \x01(\x04R\arunning\x12\x16\n" +
 	"\x06exited\x18\x02 \x01(\x04R\x06exited\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\x04R\x04lost\x12\x16\n" +
-	"\x06stored\x18\x04 \x01(\x04R\x06stored\"Q\n" +
+	"\x06stored\x18\x04 \x01(\x04R\x06stored\"w\n" +
 	"\x0fListRunsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"F\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12$\n" +
+	"\x0ewith_keys_kept\x18\x14 \x01(\bR\fwithKeysKept\"F\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
-	"\x06counts\x18\x02 \x01(\v2\x13.swarmbox.v1.CountsR\x06counts\"\x85\x01\n" +
+	"\x06counts\x18\x02 \x01(\v2\x13.swarmbox.v1.CountsR\x06counts\"\xba\x01\n" +
 	"\x10ListRunsResponse\x12$\n" +
-	"\x04runs\x18\x01 \x03(\v2\x10.swarmbox.v1.RunR\x04runs\x12\x19\n" +
+	"\x04runs\x18\x01 \x03(\v2\x10.swarmbox.v1.RunR\x04runs\x12#\n" +
+	"\vkeys_kept_s\x18\x14 \x01(\x01H\x00R\tkeysKeptS\x88\x01\x01\x12\x19\n" +
 	"\x05stale\x18\n" +
-	" \x01(\bH\x00R\x05stale\x88\x01\x01\x12\x1b\n" +
-	"\x06cursor\x18\x02 \x01(\tH\x01R\x06cursor\x88\x01\x01B\b\n" +
+	" \x01(\bH\x01R\x05stale\x88\x01\x01\x12\x1b\n" +
+	"\x06cursor\x18\x02 \x01(\tH\x02R\x06cursor\x88\x01\x01B\x0e\n" +
+	"\f_keys_kept_sB\b\n" +
 	"\x06_staleB\t\n" +
 	"\a_cursor\"w\n" +
 	"\vListRequest\x12\x10\n" +

@@ -10,8 +10,9 @@ import pytest
 
 import swarmbox
 
-from .cluster import Cluster
+from .cluster import Cluster, eventually
 from .proxy import Proxy, proxy_to
+from .test_run import counts
 
 pytestmark = pytest.mark.anyio
 
@@ -92,3 +93,26 @@ async def test_a_cancelled_spawn_leaves_no_command(cluster: Cluster) -> None:
         await box.exec(["true"])
         await proxy.release()
         assert not (await box._inspect()).commands
+
+
+async def test_a_cancelled_start_leaves_no_sandbox(cluster: Cluster) -> None:
+    job = swarmbox.Job(["sleep", "600.25"])
+    async with proxy_to(cluster.urls[0]) as proxy:
+        async with swarmbox.AsyncClient(proxy.url) as client:
+            await hold(proxy, b"600.25", client.start(job, run="cancelled"), give_up=True)
+        await proxy.release()
+    await asyncio.to_thread(eventually, lambda: counts(cluster, "cancelled").get("exited") == 1)
+    assert counts(cluster, "cancelled")["running"] == 0
+
+
+async def test_closing_a_client_leaves_the_blocks_that_are_open(cluster: Cluster) -> None:
+    async with contextlib.AsyncExitStack() as blocks:
+        async with swarmbox.AsyncClient(cluster.urls) as client:
+            await blocks.enter_async_context(await client.start(run="closed"))
+            run = await blocks.enter_async_context(client.run("closed-run"))
+            await run.submit([swarmbox.Job(["sleep", "600"])])
+            await run.flush()
+        with pytest.raises(swarmbox.Unavailable):
+            await anext(run.results())
+    await asyncio.to_thread(eventually, lambda: counts(cluster, "closed").get("exited") == 1)
+    await asyncio.to_thread(eventually, lambda: counts(cluster, "closed-run").get("exited") == 1)

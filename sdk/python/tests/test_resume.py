@@ -12,6 +12,9 @@ import pytest
 import swarmbox
 from swarmbox import Job, Lost, Result
 from swarmbox._driver import Driver
+from swarmbox._loop import wait
+from swarmbox._proto import api_pb2 as pb
+from swarmbox._request import RequestMaker
 
 from .cluster import Cluster, eventually, up
 from .test_run import counts, echoes, outputs
@@ -134,3 +137,37 @@ def test_crashes_use_up_no_reruns(client: swarmbox.Client, cluster: Cluster) -> 
         client.attach(spared).write_file("go", "")
         client.attach(killed).kill()
         assert {o.id: type(o) for o in run.results()} == {spared: Result, killed: Lost}
+
+
+def test_a_resumed_job_goes_on_from_its_live_try() -> None:
+    """The first try's key has gone, so sending it would start the job a second time."""
+    job = Job(["sh", "-c", "until [ -e go ]; do sleep 0.05; done"], key="k", labels={"a": "b"})
+    with up("--workers=1", "--schedulers=1") as cluster, swarmbox.Client(cluster.urls) as client:
+        third_try = RequestMaker("step", named=True).make(job).as_try("k", 2)
+        request = pb.CreateRequest.FromString(b"".join(third_try.pieces()))
+        live = client.attach(wait(client._twin._transport.call("Create", request, pb.Sandbox)).id)
+        eventually(lambda: live.state() == "running")
+        with pytest.MonkeyPatch.context() as patch, client.run("step") as run:
+            patch.setattr("swarmbox._driver._GLANCE_S", 3600)  # here the first key was never used
+            run.submit([job])
+            run.flush()
+            assert list(run._twin._state.jobs.by_id) == [live.id]
+            live.write_file("go", "")
+            assert [(o.id, o.labels) for o in run.results()] == [(live.id, {"a": "b"})]
+
+
+def test_a_run_that_is_opened_again_creates_while_its_feed_cannot_be_read(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def never(*_: object) -> None:
+        await asyncio.Event().wait()
+
+    with swarmbox.Client(cluster.urls) as client:
+        with client.run("young") as run:
+            run.submit(echoes(1))
+            list(run.results())
+        monkeypatch.setattr(Driver, "_read_stream", never)
+        monkeypatch.setattr("swarmbox._driver._FEED_PATIENCE_S", 0.1)
+        with client.run("young", cursor=run.cursor) as again:
+            again.submit([Job(["true"], key="new")])
+            eventually(lambda: counts(cluster, "young")["exited"] == 2)

@@ -161,3 +161,13 @@ def test_no_scheduler_is_an_error_not_a_hang() -> None:
         with pytest.raises(swarmbox.Unavailable), client.run() as run:
             run.submit(echoes(1))
             next(run.results())
+
+
+def test_a_job_that_spoils_its_call_fails_alone(client: swarmbox.Client) -> None:
+    with client.run() as run:
+        run.submit([*echoes(5), Job(["true"] + ["x"] * 300_000, key="bad")])
+        run.flush()
+        with pytest.raises(swarmbox.BadRequest) as raised:
+            list(run.results())
+        assert raised.value.key == "bad"
+        assert outputs(run.results()) == list(range(5))

@@ -249,3 +249,32 @@ def test_a_refusal_is_raised_only_once_no_sandbox_of_the_run_can_make_room() -> 
     assert refuse(1000, status(pb.running)) == []
     assert refuse(110, status(pb.exited)) == []
     assert refuse(130, status(pb.exited)) == [Refused]
+
+
+@pytest.mark.parametrize("named", [False, True])
+@pytest.mark.parametrize("accepted_first", [False, True])
+def test_a_result_with_a_jobs_key_and_another_id_is_not_believed(
+    named: bool, accepted_first: bool
+) -> None:
+    story = Story("k", named=named)
+    tag = story.sent[0].tag
+    if accepted_first:
+        story.accept("k", "a")
+    story.page(completed("forged", "k", tag), completed("forged too", "k", tag[:16]))
+    story.accept("k", "a")
+    assert story.outcomes() == ""
+    story.page(completed("a", "k", tag))
+    assert story.outcomes() == "Result a"
+
+
+def test_a_cancel_is_not_over_while_a_create_in_doubt_is_only_refused() -> None:
+    story = Story("k")
+    story.answer("k", pb.Answer(error=pb.Error(code=pb.Error.unavailable, retryable=True)))
+    story.state.cancel(story.now)
+    story.wait(0)
+    story.answer("k", REFUSED)
+    assert story.state.unsettled
+    story.state.send_unsettled()
+    story.wait(0)
+    story.accept("k", "a")
+    assert not story.state.unsettled and not story.state.offers.unanswered

@@ -23,6 +23,7 @@ from ._loop import can_wait, start, wait
 from ._progress import Progress
 from ._run import AsyncRun
 from ._sandbox import AsyncSandbox
+from ._transport import Block
 from ._types import Exit, Job, Outcome, Output
 
 P = ParamSpec("P")
@@ -48,6 +49,8 @@ class _Block(_View[Twin]):
 
     def __enter__(self) -> Self:
         self._left, _ENTERED[self] = False, None
+        if isinstance(self._twin, Block):
+            self._twin._enter()
         return self
 
     def __exit__(self, *_: object) -> None:

@@ -1,5 +1,6 @@
 """The way in to a cluster."""
 
+import asyncio
 import contextlib
 import json
 import os
@@ -8,7 +9,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
 
-from ._errors import describe_progress
+from ._errors import SwarmboxError, Unavailable, describe_progress
 from ._execs import Execs
 from ._inside import Inside
 from ._progress import ImageProgress
@@ -18,7 +19,7 @@ from ._run import AsyncRun
 from ._sandbox import AsyncSandbox
 from ._scheduler import Credentials, Scheduler
 from ._state import Limits
-from ._transport import QUICK, Transport, reading
+from ._transport import QUICK, SETTLE_CREATES_S, Transport, reading
 from ._types import Job, Page, from_result
 
 IDLE = Job([], idle=True)
@@ -84,18 +85,37 @@ class AsyncClient:
         """Start one sandbox. By default it idles for up to an hour, waiting for `exec`.
 
         `progress` says whether to show a wait for its image; by default, only in a terminal.
+        If this fails or is cancelled, any sandbox that it made is killed, unless the job has a key.
         """
         request = Request(job, run, job.key or secrets.token_urlsafe(16))
+        unrefused = 0
 
         async def attempt(scheduler: Scheduler) -> pb.Sandbox:
+            nonlocal unrefused
             encoded, request.first_attempt = b"".join(request.pieces()), False
-            with self._transport.pool.creating(scheduler) as accepted:
-                sandbox = await scheduler.call("Create", encoded, pb.Sandbox, QUICK)
-                accepted()
+            unrefused += 1
+            try:
+                with self._transport.pool.creating(scheduler) as accepted:
+                    sandbox = await scheduler.call("Create", encoded, pb.Sandbox, QUICK)
+                    accepted()
+            except SwarmboxError as error:
+                unrefused -= not isinstance(error, Unavailable)
+                raise
             return sandbox
 
-        with contextlib.closing(ImageProgress(progress)) as line:
-            sandbox = await self._transport.retry(attempt, line.show, creates=True)
+        async def undo() -> None:
+            with contextlib.suppress(SwarmboxError, TimeoutError):  # its own timeout ends it then
+                async with asyncio.timeout(min(SETTLE_CREATES_S, self._transport.patience_s)):
+                    await self.attach((await self._transport.retry(attempt)).id).kill()
+
+        with self._transport.starting(), contextlib.closing(ImageProgress(progress)) as line:
+            try:
+                sandbox = await self._transport.retry(attempt, line.show, creates=True)
+                self._transport.check_not_closing()
+            except BaseException:
+                if unrefused and request.minted:
+                    self._transport.clean_up(undo())
+                raise
         return self.attach(sandbox.id)
 
     async def pull(
@@ -139,6 +159,7 @@ class AsyncClient:
         return Page(results, list(page.lost), list(page.result_lost), page.cursor)
 
     async def close(self) -> None:
+        """Kill the sandboxes and runs whose `with` blocks are still open, and disconnect."""
         await self._transport.close()
 
     async def __aenter__(self) -> Self:

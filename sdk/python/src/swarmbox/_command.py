@@ -14,7 +14,7 @@ from ._scheduler import Manner, Scheduler, Stream
 from ._types import REASONS, ExecResult, Exit, Output, to_bytes
 
 MAX_OUTPUT_BYTES = 16 << 20
-FOLLOWING = Manner(wait_s=math.inf, grace_s=1, bulk=True)
+FOLLOWING = Manner(wait_s=math.inf, grace_s=1, output=True)
 """For a command's output, which may be silent for hours."""
 _MAX_WRITE_BYTES = 1 << 20  # the platform's limit
 _WRITING = Manner(wait_s=5, bulk=True)  # the platform waits so long for a command to read

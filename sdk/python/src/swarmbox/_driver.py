@@ -9,6 +9,7 @@ from collections.abc import Callable, Coroutine
 from ._errors import Expired, SwarmboxError, Unavailable
 from ._offers import Batch
 from ._proto import api_pb2 as pb
+from ._request import labelled_try
 from ._scheduler import Manner, Scheduler
 from ._state import RunState
 from ._transport import Transport, reading
@@ -19,20 +20,24 @@ _FEED_WAIT_S = 1.0
 # A reader stays with one scheduler, which is cheapest for both, and moves on after this long so
 # that a few do not carry all the bytes.
 _STAY_S = 5.0
-# Before a named run's first create, its feed has this long to show that it has results. After that
-# the cluster's counts are enough. They need no store, but may be dropped before the results are.
+# Before a named run's first create, its feed has this long to be read. After that the ledgers are
+# asked whether they keep all its keys, which needs no store.
 _GLANCE_S = 1.0
+# If the run has a past, its feed has this much longer, since it spares finished jobs their calls.
+_FEED_PATIENCE_S = 8.0
 _ERROR_STANDS_S = 1.0
+_LIST_LIMIT = 10_000  # the platform's
 
 
 class Driver:
-    def __init__(self, transport: Transport, state: RunState, run: str, *, resumed: bool) -> None:
+    def __init__(self, transport: Transport, state: RunState, run: str) -> None:
         self.feed_error: SwarmboxError | None = None
         """Reading the feed has just failed for good, or for as long as the client's patience."""
         self._transport = transport
         self._state = state
         self._run = run
-        self._may_glance = not resumed
+        self._may_glance = True
+        state.tries_listed_at = math.inf
         self._tasks: dict[object, asyncio.Task[None]] = {}  # by what each does
         self._fetching = 0
         self._changed = asyncio.Event()
@@ -138,12 +143,30 @@ class Driver:
         state = self._state
         await self.wait(lambda: not state.creates_wait_for_feed, _GLANCE_S)
         with contextlib.suppress(SwarmboxError):
-            request = pb.ListRunsRequest(run=self._run)
-            if not (await self._transport.call("ListRuns", request, pb.ListRunsResponse)).runs:
+            request = pb.ListRunsRequest(run=self._run, with_keys_kept=True)
+            asked_at = time.monotonic()
+            reply = await self._transport.call("ListRuns", request, pb.ListRunsResponse)
+            if reply.keys_kept_s and not reply.runs:
                 state.on_run_unknown()
+            await self.wait(lambda: not state.creates_wait_for_feed, _FEED_PATIENCE_S)
+            state.on_keys_kept(reply.keys_kept_s, asked_at)
+
+    async def _list_live_tries(self) -> None:
+        request = pb.ListRequest(run=self._run, state=pb.running, limit=_LIST_LIMIT)
+        tries: dict[bytes, int] = {}
+        while True:
+            page = await self._transport.call("List", request, pb.ListResponse, reading(0))
+            tries.update(filter(None, (labelled_try(box.labels) for box in page.sandboxes)))
+            if not page.cursor:
+                break
+            request.cursor = page.cursor
+        self._state.on_live_tries(tries, time.monotonic())
 
     async def _read_feed(self) -> None:
+        state = self._state
         try:
+            if state.wants_live_tries:
+                await self._list_live_tries()
             await self._transport.retry(self._read_stream)
         except SwarmboxError as error:
             self.feed_error = error

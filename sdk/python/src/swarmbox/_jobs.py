@@ -1,8 +1,9 @@
 """Gives each of a run's jobs exactly one outcome, from what the cluster says. No I/O, and no clock.
 
 A job is tried under its own key, and then under new ones, since a key stays bound to a sandbox that
-was lost or killed. A result belongs to a job if it has the ID of the job's sandbox, or the job's
-fingerprint. A job with no fingerprint has keys that nobody else uses, so its key is enough.
+was lost or killed. A result belongs to a job if it has an ID that one of the job's creates was
+answered with. Its key and its tag are only its worker's word. They are trusted only where no create
+can give the ID any more, or for what an earlier trainer ran.
 """
 
 from collections.abc import Callable
@@ -16,6 +17,7 @@ from ._types import LossCause, Lost
 
 # Beyond this, a sandbox that ended before its create was answered is found by a look-up instead.
 _MAX_UNCLAIMED_ENDINGS = 200_000
+_MAX_CANDIDATES = 4  # for one job, and likewise
 
 Ready = tuple[pb.Result | Shelved, str] | Lost | SwarmboxError
 """An outcome that waits for the trainer. A result comes with its job's key."""
@@ -34,6 +36,12 @@ class OpenJob:
     """After the first."""
     losses: int = 0
     kills: int = 0
+    earlier_ids: tuple[str, ...] = ()
+    """Of its earlier tries."""
+    key_may_be_gone: bool = False
+    """Its latest try may have had a sandbox, whose ID no create will give."""
+    candidates: dict[str, pb.Result] | None = None
+    """Results that name it, by an ID that it has not been given yet."""
 
 
 class Jobs:
@@ -56,7 +64,8 @@ class Jobs:
         self._unclaimed_endings: dict[str, tuple[LossCause, bytes]] = {}  # with the tag, by ID
         # Results of jobs not submitted yet, by fingerprint. Just IDs, if the shelf is full.
         self._early: dict[bytes, Shelved | str] = {}
-        self._passed: set[OpenJob] = set()  # jobs that were given such an ID
+        self._passed: set[OpenJob] = set()  # jobs with such an ID, or with candidates
+        self._live_tries: dict[bytes, int] = {}  # an earlier trainer's later tries, by fingerprint
 
     @property
     def holds_cursor_back(self) -> bool:
@@ -86,7 +95,24 @@ class Jobs:
             self._close(job, (early, key))
         else:
             self._offer(request)
+            self._skip_to_live_try(job)
         return None
+
+    def found_live_tries(self, tries: dict[bytes, int]) -> None:
+        """Go on from these tries. The keys of earlier ones may be free, and would start again."""
+        self._live_tries = tries
+        for mark in list(tries):
+            if job := self._by_fingerprint.get(mark):
+                self._skip_to_live_try(job)
+
+    def _skip_to_live_try(self, job: OpenJob) -> None:
+        number = self._live_tries.pop(fingerprint(job.request.tag), 0)
+        while job.tries < number and not job.sandbox_id and not job.request.withdrawn:
+            self.try_again(job)
+
+    def key_may_be_gone(self, job: OpenJob) -> None:
+        job.key_may_be_gone = True
+        self._take_candidate(job)
 
     def of_request(self, request: Request) -> OpenJob | None:
         return None if request.withdrawn else self._by_key[request.key]
@@ -95,7 +121,9 @@ class Jobs:
         if request.withdrawn:
             return
         job = self.by_id[sandbox_id] = self._by_key[request.key]
-        job.sandbox_id = sandbox_id
+        job.sandbox_id, job.key_may_be_gone = sandbox_id, False
+        if job.candidates and self._take_candidate(job):
+            return
         if sandbox_id in self._unclaimed_endings:
             self.no_result(sandbox_id, *self._unclaimed_endings.pop(sandbox_id))
 
@@ -108,8 +136,21 @@ class Jobs:
             self.no_result(result.id, "killed", result.tag)
             return
         job = self.by_id.get(result.id) or self._match(result)
-        if job:
+        if not job:
+            return
+        if _belongs(job, result):
             self._close(job, ((to_disk and self._shelf.put(result)) or result, job.key))
+        elif len(job.candidates or ()) < _MAX_CANDIDATES:
+            job.candidates = (job.candidates or {}) | {result.id: result}
+            self._passed.add(job)
+
+    def _take_candidate(self, job: OpenJob) -> bool:
+        """Close a job, if one of its candidates has turned out to be its result."""
+        for result in (job.candidates or {}).values():
+            if _belongs(job, result):
+                self._close(job, (result, job.key))
+                return True
+        return False
 
     def no_result(self, sandbox_id: str, cause: LossCause, tag: bytes = b"") -> None:
         """Run a sandbox's job again, or give up on it. `tag` is that of a killed sandbox."""
@@ -134,11 +175,13 @@ class Jobs:
         self.tried_again = True
         self.by_id.pop(job.sandbox_id, None)
         job.request.withdrawn = True
+        job.earlier_ids += (job.sandbox_id,)
         job.sandbox_id, job.ended = "", False
         job.tries += 1
-        job.request = job.request.with_key(key_of_try(job.key, job.tries))
+        job.request = job.request.as_try(job.key, job.tries)
         self._by_key[job.request.key] = job
         self._offer(job.request)
+        self._take_candidate(job)
 
     def _match(self, result: pb.Result) -> OpenJob | None:
         """Find the job of a result whose ID is not known. Keep it if that job may come later."""
@@ -167,3 +210,12 @@ class Jobs:
         error.key = key
         error.add_note(f"This is about the job with the key {key!r}. The rest of the run goes on.")
         self.ready.append(error)
+
+
+def _belongs(job: OpenJob, result: pb.Result) -> bool:
+    """Whether to believe a result that has a job's ID, key or fingerprint."""
+    if result.id == job.sandbox_id or result.id in job.earlier_ids or job.key_may_be_gone:
+        return True
+    # Sending an earlier trainer's key to learn its ID could start the job again.
+    is_from_the_past = result.tag != job.request.tag
+    return is_from_the_past and (job.tries > 0 or not job.request.sent)

@@ -76,7 +76,7 @@ class Offers:
         """Take up to so many of the upcoming requests. The batch may be empty."""
         requests: list[Request] = []
         fields: list[bytes] = []
-        size_bytes = 0
+        size_bytes, limit = 0, math.inf
         for _ in range(count):
             if self._queue[0].withdrawn:
                 self._queue.popleft()
@@ -85,10 +85,11 @@ class Offers:
             pieces = self._queue[0].pieces()
             length = sum(map(len, pieces))
             size_bytes += length
-            if requests and size_bytes > _MAX_BATCH_BYTES:
+            limit = min(limit, self._queue[0].batch_limit)
+            if requests and (size_bytes > _MAX_BATCH_BYTES or len(requests) >= limit):
                 break
             request = self._queue.popleft()
-            request.first_attempt = False
+            request.first_attempt, request.sent = False, True
             requests.append(request)
             fields.append(field_head(pb.CreateBatchRequest.REQUESTS_FIELD_NUMBER, length))
             fields += pieces
@@ -116,7 +117,7 @@ class Offers:
         heapq.heappush(self._delayed, (retry_at, next(self._tie_breaks), requests))
 
     def moved(self, requests: list[Request]) -> None:
-        """Send requests again at once, since only their scheduler has failed."""
+        """Send requests again at once, since only their scheduler or their call has failed."""
         self._in_flight -= len(requests)
         self._queue.extendleft(requests)
 

@@ -9,15 +9,16 @@ import functools
 import hashlib
 import itertools
 import math
+import re
 import secrets
 from collections.abc import Mapping
 
 from ._proto import api_pb2 as pb
-from ._types import Job, to_argv, to_bytes
+from ._types import TRY_LABEL, Job, to_argv, to_bytes
 
 _FINGERPRINT_BYTES = 16
 _RERUN_MARK = "~rerun"
-_MAX_KEY_BYTES = 512  # the platform's limit
+_MAX_KEY_BYTES, _MAX_LABEL_BYTES = 512, 1024  # the platform's limits
 
 _KEY, _TAG = pb.CreateRequest.KEY_FIELD_NUMBER, pb.CreateRequest.TAG_FIELD_NUMBER
 _STDIN, _FILES = pb.CreateRequest.STDIN_FIELD_NUMBER, pb.CreateRequest.FILES_FIELD_NUMBER
@@ -43,10 +44,13 @@ class Request:
     __slots__ = (
         "_credentials",
         "_pieces",
+        "_try_label",
+        "batch_limit",
         "doubtful_since",
         "first_attempt",
         "key",
         "minted",
+        "sent",
         "tag",
         "withdrawn",
     )
@@ -60,6 +64,9 @@ class Request:
         """Its key is known never to have been sent."""
         self.doubtful_since = math.inf
         """When it was first sent with no word of whether it started."""
+        self.sent = False
+        self.batch_limit = math.inf
+        """How many requests its call may have, since a larger one was rejected as a whole."""
         self.withdrawn = False
         """Its job has an outcome, or a later try."""
         pieces = [_settings(job, run).SerializeToString(deterministic=True)]
@@ -73,6 +80,7 @@ class Request:
             file += field_head(_CONTENT, len(content))
             pieces += field_head(_FILES, len(file) + len(content)), file, content
         self._pieces = tuple(pieces)
+        self._try_label = b""
         # Kept out of the tag, which is stored with the result and must outlast a token.
         self._credentials = _credentials(*job.registry_auth) if job.registry_auth else ()
         key.encode()  # so that a key which is not text fails here, and not in the background
@@ -88,11 +96,16 @@ class Request:
             digest.update(piece)
         self.tag = digest.digest()[:_FINGERPRINT_BYTES] + life
 
-    def with_key(self, key: str) -> "Request":
-        """Return another try of the same job."""
+    def as_try(self, job_key: str, number: int) -> "Request":
+        """Return a later try of the same job."""
         again = copy.copy(self)
-        again.key, again.first_attempt = key, self.minted
-        again.doubtful_since, again.withdrawn = math.inf, False
+        again.key, again.first_attempt = key_of_try(job_key, number), self.minted
+        again.doubtful_since, again.withdrawn, again.sent = math.inf, False, False
+        if self.tag:
+            labels = {TRY_LABEL: f"{fingerprint(self.tag).hex()} {number}"}
+            texts = itertools.chain(*self.labels.items(), *labels.items())
+            fits = sum(len(text.encode()) for text in texts) <= _MAX_LABEL_BYTES
+            again._try_label = pb.CreateRequest(labels=labels).SerializeToString() if fits else b""
         return again
 
     def pieces(self) -> tuple[bytes, ...]:
@@ -103,7 +116,7 @@ class Request:
 
     def _asked(self) -> tuple[bytes, ...]:
         key = self.key.encode()
-        return (*self._pieces, field_head(_KEY, len(key)), key)
+        return (*self._pieces, self._try_label, field_head(_KEY, len(key)), key)
 
 
 class RequestMaker:
@@ -162,6 +175,12 @@ def _settings(job: Job, run: str) -> pb.CreateRequest:
 
 def fingerprint(tag: bytes) -> bytes:
     return tag[:_FINGERPRINT_BYTES]
+
+
+def labelled_try(labels: Mapping[str, str]) -> tuple[bytes, int] | None:
+    """Return the fingerprint of a sandbox's job and the number of its try, if it is a later one."""
+    found = re.fullmatch(r"([0-9a-f]{32}) ([0-9]{1,4})", labels.get(TRY_LABEL, ""))
+    return (bytes.fromhex(found[1]), int(found[2])) if found else None
 
 
 def key_of_try(job_key: str, number: int) -> str:

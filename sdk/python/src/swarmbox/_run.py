@@ -6,9 +6,9 @@ import secrets
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Iterable, Iterator
-from typing import Self
 
 from ._driver import Driver
+from ._errors import Unavailable
 from ._jobs import Ready
 from ._offers import MAX_BATCH_JOBS
 from ._progress import Progress
@@ -17,14 +17,15 @@ from ._request import Request, RequestMaker
 from ._scheduler import Manner
 from ._shelf import Shelf
 from ._state import Limits, RunState
-from ._transport import Transport
+from ._transport import SETTLE_CREATES_S, Block, Transport
 from ._types import Job, Outcome
 
 MAX_UNANSWERED_JOBS = 100_000  # submit waits above this
+_ROOM_HEARD_S = 0.5  # about when schedulers know of the room that a kill has made
 _KILLING = Manner(wait_s=1)  # it waits to hear from every worker
 
 
-class AsyncRun:
+class AsyncRun(Block):
     """Made by `AsyncClient.run`. Leaving its `with` block cancels it."""
 
     def __init__(self, transport: Transport, name: str | None, cursor: str, limits: Limits) -> None:
@@ -35,7 +36,7 @@ class AsyncRun:
         self._transport = transport
         self._maker = RequestMaker(self.name, named=self._named)
         self._state = RunState(cursor, limits, Shelf())
-        self._driver = Driver(transport, self._state, self.name, resumed=bool(cursor))
+        self._driver = Driver(transport, self._state, self.name)
         self._taken: deque[Ready] = deque()  # from the state, and not yet by the trainer
         self._cursor_after_taken = cursor
 
@@ -72,11 +73,8 @@ class AsyncRun:
         """Drop the jobs that have not started, and kill every live sandbox of the run."""
         await self._transport.finish(self._kill())
 
-    async def __aenter__(self) -> Self:
-        return self
-
-    async def __aexit__(self, *_: object) -> None:
-        await self.cancel()
+    async def _leave(self) -> None:
+        await self._kill()
 
     def _requests(self, jobs: Iterable[Job], keys: list[str]) -> Iterator[list[Request]]:
         """Encode jobs a batch at a time, on the caller's thread, appending their keys to `keys`."""
@@ -87,6 +85,7 @@ class AsyncRun:
 
     async def _add(self, requests: list[Request]) -> None:
         await self._transport.connect()
+        self._transport.check_not_closing()
         await self._until_unanswered(MAX_UNANSWERED_JOBS - len(requests))
         if self._state.cancelled:
             raise RuntimeError(f"run {self.name} was cancelled")
@@ -102,6 +101,7 @@ class AsyncRun:
             return False
 
         await self._driver.wait(done)
+        self._transport.check_not_closing()  # which cancels the run, and is no success
 
     async def _advance(self) -> bool:
         """Wait briefly for more outcomes to be ready. Return False if there will be no more."""
@@ -120,6 +120,8 @@ class AsyncRun:
             state.results_wanted = True
             self._driver.step()
         await self._driver.wait(done, Progress.REFRESH_S)
+        if state.cancelled:
+            self._transport.check_not_closing()  # or the results would seem to be complete
         ready, self._cursor_after_taken = state.take_ready()
         self._taken += ready
         self._driver.step()
@@ -141,10 +143,26 @@ class AsyncRun:
         if not state.cancelled:
             state.cancel(time.monotonic())
             self._driver.step()
+        give_up_at = time.monotonic() + min(SETTLE_CREATES_S, self._transport.patience_s)
+        try:
+            await self._kill_once()
+            # Only a sandbox under its key keeps a create that is held up from starting later.
+            while state.unsettled:
+                if time.monotonic() > give_up_at:
+                    count = len(state.unsettled)
+                    raise Unavailable(f"{count} creates of run {self.name} may still start")
+                await asyncio.sleep(_ROOM_HEARD_S)
+                state.send_unsettled()
+                self._driver.step()
+                await self._kill_once()
+        finally:
+            self._driver.stop()
+
+    async def _kill_once(self) -> None:
+        state = self._state
         try:
             await self._driver.wait(lambda: not state.offers.unanswered)
         finally:
-            self._driver.stop()
             # Killing a run waits to hear from every worker, which would add a second to each batch.
             if self._named or state.may_have_sandboxes:
                 request = pb.KillRunRequest(run=self.name, key=secrets.token_hex(16))

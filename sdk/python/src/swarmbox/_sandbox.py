@@ -5,7 +5,7 @@ import math
 import secrets
 import time
 from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
-from typing import Self, TypedDict, Unpack
+from typing import TypedDict, Unpack
 
 from ._command import MAX_OUTPUT_BYTES, AsyncCommand, as_output, follow
 from ._errors import BadRequest, Conflict, Expired, Forbidden, NotFound, SandboxLost, Unavailable
@@ -13,7 +13,7 @@ from ._execs import Execs
 from ._inside import Inside
 from ._proto import api_pb2 as pb
 from ._scheduler import Manner
-from ._transport import reading
+from ._transport import Block, reading
 from ._types import (
     ExecResult,
     Exit,
@@ -46,7 +46,7 @@ class ExecOptions(TypedDict, total=False):
     """In a sandbox that has an image, whom to run as. By default, the sandbox's user."""
 
 
-class AsyncSandbox:
+class AsyncSandbox(Block):
     """Made by `AsyncClient.start` or `attach`. Leaving its `with` block kills it."""
 
     def __init__(self, inside: Inside, execs: Execs, sandbox_id: str) -> None:
@@ -162,11 +162,8 @@ class AsyncSandbox:
         with contextlib.suppress(NotFound, Expired):  # the cluster has forgotten it, so it is dead
             await self._transport.call("Kill", pb.SandboxRequest(id=self.id), pb.Sandbox)
 
-    async def __aenter__(self) -> Self:
-        return self
-
-    async def __aexit__(self, *_: object) -> None:
-        await self._transport.finish(self.kill())
+    async def _leave(self) -> None:
+        await self.kill()
 
     async def _get(self) -> pb.Sandbox:
         try:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, NamedTuple, Protocol, TypeVar
 
@@ -35,6 +35,9 @@ _CHANNEL_OPTIONS = [
     ("grpc.http2.ping_timeout_ms", 20_000),
     ("grpc.http2.max_pings_without_data", 0),
 ]
+# A command's output that is lost with a scheduler is asked for again, and the smallest sandbox
+# keeps only 2 MiB of what it has sent. So gRPC must not grow this window.
+_OUTPUT_OPTIONS = [("grpc.http2.bdp_probe", 0), ("grpc.http2.lookahead_bytes", 512 << 10)]
 
 
 class Manner(NamedTuple):
@@ -46,6 +49,8 @@ class Manner(NamedTuple):
     """How long it stays with a scheduler that is down, if another is up."""
     bulk: bool = False
     """It may carry megabytes, so it takes a connection on which no create or probe waits."""
+    output: bool = False
+    """It carries a command's output, so it takes a connection with a small window."""
 
 
 class Credentials(NamedTuple):
@@ -75,13 +80,15 @@ class Scheduler:
         self._judge = judge
         token = credentials.token
         self._metadata = (("authorization", f"Bearer {token}"),) if token else ()
-        # By Manner.bulk. A channel connects on its first call.
-        self._channels = _channel(self.address, credentials), _channel(self.address, credentials)
+        # A channel connects on its first call.
+        self._quick = _channel(self.address, credentials)
+        self._bulk = _channel(self.address, credentials)
+        self._output = _channel(self.address, credentials, _OUTPUT_OPTIONS)
         self._graces: dict[grpc.aio.Call, float] = {}  # of the calls that are waiting
         self._timers: dict[grpc.aio.Call, asyncio.TimerHandle] = {}
 
     async def call(self, method: str, request: bytes, reply: type[Reply], how: Manner) -> Reply:
-        stub: Any = self._channels[how.bulk].unary_unary(_SERVICE + method, None, reply.FromString)
+        stub: Any = self._channel_for(how).unary_unary(_SERVICE + method, None, reply.FromString)
         call = stub(request, timeout=how.wait_s + CALL_TIMEOUT_S, metadata=self._metadata)
         with self.watching(call, how):
             answer: Reply = await call
@@ -90,12 +97,12 @@ class Scheduler:
     def stream(
         self, method: str, request: bytes, reply: type[Reply], how: Manner
     ) -> "Stream[Reply]":
-        stub: Any = self._channels[how.bulk].unary_stream(_SERVICE + method, None, reply.FromString)
+        stub: Any = self._channel_for(how).unary_stream(_SERVICE + method, None, reply.FromString)
         return Stream(self, stub(request, metadata=self._metadata), how)
 
     async def ping(self, timeout_s: float) -> Unavailable | None:
         """Ask something trivial. Return None if a scheduler answers, even to reject our token."""
-        stub: Any = self._channels[False].unary_unary(_SERVICE + "GetBatch")  # of no IDs
+        stub: Any = self._quick.unary_unary(_SERVICE + "GetBatch")  # of no IDs
         self.workers_silent = False
         try:
             reply = await stub(b"", timeout=timeout_s, metadata=self._metadata)
@@ -139,8 +146,13 @@ class Scheduler:
         return Unavailable(f"scheduler {self.address} gave no answer in {timeout_s:.0f} s")
 
     async def close(self) -> None:
-        for channel in self._channels:
+        for channel in self._quick, self._bulk, self._output:
             await channel.close(None)
+
+    def _channel_for(self, how: Manner) -> grpc.aio.Channel:
+        if how.output:
+            return self._output
+        return self._bulk if how.bulk else self._quick
 
     def _failure(self, error: grpc.aio.AioRpcError) -> SwarmboxError:
         failure = from_grpc(error)
@@ -173,10 +185,13 @@ class Scheduler:
             asyncio.get_running_loop().call_later(self._graces[call], release)
 
 
-def _channel(address: str, credentials: Credentials) -> grpc.aio.Channel:
+def _channel(
+    address: str, credentials: Credentials, more: Sequence[tuple[str, int]] = ()
+) -> grpc.aio.Channel:
+    options: list[tuple[str, int | str]] = [*_CHANNEL_OPTIONS, *more]
     if not credentials.ca:
-        return grpc.aio.insecure_channel(address, _CHANNEL_OPTIONS)
-    options = [*_CHANNEL_OPTIONS, ("grpc.ssl_target_name_override", _CERTIFIED_NAME)]
+        return grpc.aio.insecure_channel(address, options)
+    options.append(("grpc.ssl_target_name_override", _CERTIFIED_NAME))
     return grpc.aio.secure_channel(address, grpc.ssl_channel_credentials(credentials.ca), options)
 
 

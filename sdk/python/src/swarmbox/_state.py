@@ -70,6 +70,10 @@ class RunState:
         self.creates_wait_for_feed = False
         self.may_have_past = True
         """An earlier trainer may have run some of the jobs."""
+        self.tries_listed_at = -math.inf
+        """When an earlier trainer's live tries were listed. While infinite, creates wait for it."""
+        self.unsettled: list[Request] = []
+        """After a cancel, the creates that could still start, and that got no sandbox again."""
         self.image_progress = ""
         """The latest news of an image that some job has waited for."""
         self._cursor = cursor
@@ -78,6 +82,7 @@ class RunState:
         self._pages_ready = 0
         self._feed_had_results = False
         self._caught_up_at = -math.inf  # all that was in the feed at this time has been read
+        self._keys_kept_until = -math.inf  # until then, no earlier trainer's key is forgotten
         self._lookups: list[tuple[float, list[str]]] = []  # a heap of IDs, by when they are due
         self._overdue: deque[_Overdue] = deque()
         self._fetches: deque[str] = deque()
@@ -115,10 +120,16 @@ class RunState:
         """Start nothing more. Kill the run once `offers.unanswered` is 0.
 
         A create whose outcome is unknown is sent once more, or it could start after the kill.
+        If that gives no sandbox either, it is `unsettled`.
         """
         if not self.cancelled:
             self.cancelled, self._cancelled_at = True, now
             self.offers.keep_only_doubtful()
+
+    def send_unsettled(self) -> None:
+        unsettled, self.unsettled = self.unsettled, []
+        for request in unsettled:
+            self.offers.add(request)
 
     @property
     def may_have_sandboxes(self) -> bool:
@@ -137,6 +148,8 @@ class RunState:
             self.creates_wait_for_feed = self._any_key_may_be_forgotten(upcoming, now)
             if self.creates_wait_for_feed:
                 return None
+            if self._any_doubt:
+                self._trust_feed_for_old_doubts(upcoming, now)
             batch = self.offers.take(len(upcoming), now)
             if batch.unanswered:
                 return batch
@@ -184,6 +197,12 @@ class RunState:
         if error.retryable:
             self._send_again(batch, requests, error, now, can_move=can_move)
             return
+        if isinstance(error, BadRequest) and len(requests) > 1:
+            # Only a request that is rejected alone is at fault.
+            for request in requests:
+                request.batch_limit = len(requests) // 2
+            self.offers.moved(requests)
+            return
         self.offers.answered(len(requests))
         for request in requests:
             self._rejected(request, copy.copy(error), now)
@@ -192,6 +211,7 @@ class RunState:
         job = self.jobs.of_request(request)
         if job and isinstance(error, Expired):
             self._overdue.append(_Overdue(now, job, request, expired=True))
+            self.jobs.key_may_be_gone(job)
         elif job:
             self.jobs.rejected(job, error)
 
@@ -212,7 +232,8 @@ class RunState:
         if can_move:
             self.offers.moved(requests)
         elif batch.sent_at >= self._cancelled_at:
-            self.offers.answered(len(requests))  # that was their last try
+            self.offers.answered(len(requests))
+            self.unsettled += (r for r in requests if r.doubtful_since < math.inf)
         elif isinstance(error, ImageOnItsWay):
             self.offers.postponed(requests, now + pause_s(error))
             self.image_progress = error.progress
@@ -226,12 +247,22 @@ class RunState:
     def _any_key_may_be_forgotten(self, requests: list[Request], now: float) -> bool:
         """Whether one may have had a sandbox that ended so long ago that it would get another."""
         horizon = now - self._key_trusted_s
-        if self._caught_up_at > horizon or self.cancelled:  # then what starts will be killed
+        feed_is_old = self._caught_up_at <= horizon
+        past_is_unread = feed_is_old or self._caught_up_at <= self.tries_listed_at
+        if not past_is_unread or self.cancelled:  # then what starts will be killed
             return False
+        past_matters = self.may_have_past and now >= self._keys_kept_until
         return any(
-            not r.withdrawn and (r.doubtful_since <= horizon or (r.tag and self.may_have_past))
+            not r.withdrawn
+            and ((feed_is_old and r.doubtful_since <= horizon) or (r.tag and past_matters))
             for r in requests
         )
+
+    def _trust_feed_for_old_doubts(self, requests: list[Request], now: float) -> None:
+        for request in requests:
+            job = self.jobs.of_request(request)
+            if job and request.doubtful_since <= now - self._key_trusted_s:
+                self.jobs.key_may_be_gone(job)
 
     # The feed.
 
@@ -241,6 +272,12 @@ class RunState:
             return False
         has_room = self.results_wanted and self._pages_ready < _MAX_PAGES_AHEAD
         return has_room or self.creates_wait_for_feed
+
+    @property
+    def wants_live_tries(self) -> bool:
+        return (
+            self.creates_wait_for_feed and self.may_have_past and self.tries_listed_at == math.inf
+        )
 
     def next_read(self) -> pb.ReadFeedRequest:
         catch_up = self.creates_wait_for_feed or bool(self._overdue)
@@ -286,6 +323,15 @@ class RunState:
         """The cluster counts no sandboxes of this run, so creates need not wait for the feed."""
         if not self._feed_had_results:
             self.may_have_past = self.creates_wait_for_feed = False
+
+    def on_keys_kept(self, kept_s: float, asked_at: float) -> None:
+        """While the cluster keeps all the run's keys, creates need not wait for the feed."""
+        self._keys_kept_until = asked_at + kept_s / _KEY_MARGIN
+
+    def on_live_tries(self, tries: dict[bytes, int], now: float) -> None:
+        """The feed is then read once more, for those that ended while they were being listed."""
+        self.jobs.found_live_tries(tries)
+        self.tries_listed_at = now
 
     def _settle_overdue(self, now: float) -> None:
         expired: list[_Overdue] = []

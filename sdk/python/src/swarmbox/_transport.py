@@ -1,11 +1,12 @@
 """gRPC calls to any of several schedulers, with retries and failover."""
 
 import asyncio
+import contextlib
 import copy
 import time
-from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from functools import cached_property
-from typing import TypeVar
+from typing import Self, TypeVar
 
 from google.protobuf.message import Message
 
@@ -17,6 +18,8 @@ from ._scheduler import Credentials, Manner, Reply, Scheduler
 T = TypeVar("T")
 
 QUICK = Manner()
+SETTLE_CREATES_S = 20.0
+"""How long a create that was given up on is sent again, so that its sandbox can be killed."""
 
 
 def reading(wait_s: float) -> Manner:
@@ -31,7 +34,11 @@ class Transport:
         self, addresses: Sequence[str], credentials: Credentials, patience_s: float
     ) -> None:
         self.patience_s = patience_s
+        self.closing = False
         self.closed = False
+        self.blocks: set[Block] = set()
+        """Those that are open."""
+        self._starts: set[asyncio.Future[None]] = set()
         self.budget = Budget()
         self._addresses = addresses
         self._credentials = credentials
@@ -66,6 +73,22 @@ class Transport:
         if self.closed:
             raise Unavailable("the client was closed")
 
+    def check_not_closing(self) -> None:
+        if self.closing:
+            raise Unavailable("the client was closed")
+
+    @contextlib.contextmanager
+    def starting(self) -> Iterator[None]:
+        """Surround the start of a sandbox. Closing the client waits for it to end or give up."""
+        self.check_not_closing()
+        over: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._starts.add(over)
+        try:
+            yield
+        finally:
+            self._starts.remove(over)
+            over.set_result(None)
+
     async def call(
         self, method: str, request: Message | bytes, reply: type[Reply], how: Manner = QUICK
     ) -> Reply:
@@ -97,6 +120,8 @@ class Transport:
                 await self._take_token(refused_create=creates and isinstance(error, Refused))
                 paid = True
             self.check_open()
+            if creates:
+                self.check_not_closing()
             try:
                 answer = await attempt(self.pool.pick())
             except ImageOnItsWay as waiting:
@@ -143,14 +168,18 @@ class Transport:
             raise cancelled
 
     async def close(self) -> None:
-        if self._finishing:
-            await asyncio.wait(self._finishing)
+        """Leave the open blocks first, since after this they could kill nothing."""
+        self.closing = True
+        leaving = [self.clean_up(block._leave()) for block in list(self.blocks)]
+        while self._finishing or self._starts:
+            await asyncio.wait([*self._finishing, *self._starts])
         self.closed = True
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
         if "pool" in vars(self):
             await self.pool.close()
+        await asyncio.gather(*leaving)  # to raise, if one failed
 
     async def _take_token(self, *, refused_create: bool) -> None:
         """Wait for a token. A call that is still in line when its patience is over gives up."""
@@ -159,3 +188,26 @@ class Transport:
                 await (self.budget.take_for_creates() if refused_create else self.budget.take())
         except TimeoutError:
             raise Unavailable("too many of this client's calls are failing to retry them") from None
+
+
+class Block:
+    """Something that is killed when its `with` block is left, or its client is closed first."""
+
+    _transport: Transport
+
+    async def __aenter__(self) -> Self:
+        self._enter()
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        left_by_close = self._transport.closing and self in self._transport.blocks
+        self._transport.blocks.discard(self)
+        if not left_by_close:
+            await self._transport.finish(self._leave())
+
+    def _enter(self) -> None:
+        if not self._transport.closing:
+            self._transport.blocks.add(self)
+
+    async def _leave(self) -> None:
+        raise NotImplementedError

@@ -7,6 +7,9 @@ from typing import Literal
 
 from ._proto import api_pb2 as pb
 
+TRY_LABEL = "swarmbox.try"
+"""On a later try of a job, so that a trainer that resumes can find it in a list of sandboxes."""
+
 
 class State(StrEnum):
     """A sandbox's state, which only moves forward."""
@@ -173,7 +176,7 @@ def from_result(result: pb.Result, key: str) -> Result:
         result.truncated,
         result.id,
         key,
-        {name: labels[name] for name in labels} if labels else {},
+        {name: labels[name] for name in labels if name != TRY_LABEL} if labels else {},
         {file.path: file.content for file in files} if files else {},
         (result.ended_us - started_us) / 1e6 if started_us else 0,
         result.image_digest,

@@ -585,14 +585,16 @@ class Counts(_message.Message):
     def __init__(self, running: _Optional[int] = ..., exited: _Optional[int] = ..., lost: _Optional[int] = ..., stored: _Optional[int] = ...) -> None: ...
 
 class ListRunsRequest(_message.Message):
-    __slots__ = ("run", "limit", "cursor")
+    __slots__ = ("run", "limit", "cursor", "with_keys_kept")
     RUN_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    WITH_KEYS_KEPT_FIELD_NUMBER: _ClassVar[int]
     run: str
     limit: int
     cursor: str
-    def __init__(self, run: _Optional[str] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ...) -> None: ...
+    with_keys_kept: bool
+    def __init__(self, run: _Optional[str] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ..., with_keys_kept: bool = ...) -> None: ...
 
 class Run(_message.Message):
     __slots__ = ("name", "counts")
@@ -603,14 +605,16 @@ class Run(_message.Message):
     def __init__(self, name: _Optional[str] = ..., counts: _Optional[_Union[Counts, _Mapping]] = ...) -> None: ...
 
 class ListRunsResponse(_message.Message):
-    __slots__ = ("runs", "stale", "cursor")
+    __slots__ = ("runs", "keys_kept_s", "stale", "cursor")
     RUNS_FIELD_NUMBER: _ClassVar[int]
+    KEYS_KEPT_S_FIELD_NUMBER: _ClassVar[int]
     STALE_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     runs: _containers.RepeatedCompositeFieldContainer[Run]
+    keys_kept_s: float
     stale: bool
     cursor: str
-    def __init__(self, runs: _Optional[_Iterable[_Union[Run, _Mapping]]] = ..., stale: bool = ..., cursor: _Optional[str] = ...) -> None: ...
+    def __init__(self, runs: _Optional[_Iterable[_Union[Run, _Mapping]]] = ..., keys_kept_s: _Optional[float] = ..., stale: bool = ..., cursor: _Optional[str] = ...) -> None: ...
 
 class ListRequest(_message.Message):
     __slots__ = ("run", "state", "limit", "cursor")

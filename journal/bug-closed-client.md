@@ -1,0 +1,11 @@
+# A closed client, or a cancelled start, left sandboxes running
+
+**How it showed.** `sdk_closed_client_leaves_sandboxes`, `sdk_cancelled_start_leaves_sandbox` and `sdk_late_create_outlives_its_run`.
+
+**Cause.** The client closed before its blocks were left, so their kills failed unseen. A cancelled `start` forgot the key that it had made up. A cancelled run took a refusal as the end of a create that was in doubt.
+
+**Mend.** `close` refuses new starts, waits for those in flight, and leaves the open blocks. A `start` that is given up on sends its key again and kills the answer. A cancelled run sends a create in doubt again after each kill, until it has a sandbox to kill, and raises after 20 s. A `start` that is still refused after 20 s has nobody to tell, so its held create could yet start.
+
+**Test.** `test_closing_a_client_leaves_the_blocks_that_are_open`, `test_a_cancelled_start_leaves_no_sandbox` and `test_a_cancel_is_not_over_while_a_create_in_doubt_is_only_refused`.
+
+**Cost.** Closing takes a round of kills, and up to 20 s more if a create is in doubt on a full fleet.
