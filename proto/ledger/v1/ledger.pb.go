@@ -955,11 +955,13 @@ type Header struct {
 	ClockMs              int64  `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// How much of clock_ms came in leaps. Other times in a checkpoint leave that out, except for
 	// those of publishes and a segment's birth.
-	LeaptMs          int64       `protobuf:"varint,17,opt,name=leapt_ms,json=leaptMs,proto3" json:"leapt_ms,omitempty"`
-	FirstIncarnation uint32      `protobuf:"varint,3,opt,name=first_incarnation,json=firstIncarnation,proto3" json:"first_incarnation,omitempty"`
-	NextIncarnation  uint32      `protobuf:"varint,4,opt,name=next_incarnation,json=nextIncarnation,proto3" json:"next_incarnation,omitempty"`
-	LastRun          uint32      `protobuf:"varint,5,opt,name=last_run,json=lastRun,proto3" json:"last_run,omitempty"`
-	Counts           *v11.Counts `protobuf:"bytes,6,opt,name=counts,proto3" json:"counts,omitempty"`
+	LeaptMs          int64  `protobuf:"varint,17,opt,name=leapt_ms,json=leaptMs,proto3" json:"leapt_ms,omitempty"`
+	FirstIncarnation uint32 `protobuf:"varint,3,opt,name=first_incarnation,json=firstIncarnation,proto3" json:"first_incarnation,omitempty"`
+	NextIncarnation  uint32 `protobuf:"varint,4,opt,name=next_incarnation,json=nextIncarnation,proto3" json:"next_incarnation,omitempty"`
+	LastRun          uint32 `protobuf:"varint,5,opt,name=last_run,json=lastRun,proto3" json:"last_run,omitempty"`
+	// When a run that may have had results in the feed was last dropped, or lost in a repair.
+	RunLostMs *int64      `protobuf:"varint,90,opt,name=run_lost_ms,json=runLostMs,proto3,oneof" json:"run_lost_ms,omitempty"`
+	Counts    *v11.Counts `protobuf:"bytes,6,opt,name=counts,proto3" json:"counts,omitempty"`
 	// Exits that were published, and whose results are neither stored nor given up on.
 	Backlog      uint64    `protobuf:"varint,7,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	Panel        *v1.Panel `protobuf:"bytes,8,opt,name=panel,proto3" json:"panel,omitempty"`
@@ -1131,6 +1133,13 @@ func (x *Header) GetNextIncarnation() uint32 {
 func (x *Header) GetLastRun() uint32 {
 	if x != nil {
 		return x.LastRun
+	}
+	return 0
+}
+
+func (x *Header) GetRunLostMs() int64 {
+	if x != nil && x.RunLostMs != nil {
+		return *x.RunLostMs
 	}
 	return 0
 }
@@ -2073,6 +2082,8 @@ type Run struct {
 	Counts *v11.Counts            `protobuf:"bytes,3,opt,name=counts,proto3" json:"counts,omitempty"`
 	// How many sandbox records refer to it.
 	Records uint64 `protobuf:"varint,4,opt,name=records,proto3" json:"records,omitempty"`
+	// When it was added, which is before any of its sandboxes ended.
+	BeganMs int64 `protobuf:"varint,90,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`
 	// The position of its last entry in the feed.
 	Last uint64 `protobuf:"varint,7,opt,name=last,proto3" json:"last,omitempty"`
 	// How many of its sandboxes read result_lost because the store has spoiled their results.
@@ -2135,6 +2146,13 @@ func (x *Run) GetCounts() *v11.Counts {
 func (x *Run) GetRecords() uint64 {
 	if x != nil {
 		return x.Records
+	}
+	return 0
+}
+
+func (x *Run) GetBeganMs() int64 {
+	if x != nil {
+		return x.BeganMs
 	}
 	return 0
 }
@@ -2236,7 +2254,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
 	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xc1\v\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xf6\v\n" +
 	"\x06Header\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12>\n" +
 	"\n" +
@@ -2259,7 +2277,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bleapt_ms\x18\x11 \x01(\x03R\aleaptMs\x12+\n" +
 	"\x11first_incarnation\x18\x03 \x01(\rR\x10firstIncarnation\x12)\n" +
 	"\x10next_incarnation\x18\x04 \x01(\rR\x0fnextIncarnation\x12\x19\n" +
-	"\blast_run\x18\x05 \x01(\rR\alastRun\x12+\n" +
+	"\blast_run\x18\x05 \x01(\rR\alastRun\x12#\n" +
+	"\vrun_lost_ms\x18Z \x01(\x03H\x00R\trunLostMs\x88\x01\x01\x12+\n" +
 	"\x06counts\x18\x06 \x01(\v2\x13.swarmbox.v1.CountsR\x06counts\x12\x18\n" +
 	"\abacklog\x18\a \x01(\x04R\abacklog\x12-\n" +
 	"\x05panel\x18\b \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12$\n" +
@@ -2281,7 +2300,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x0emore_to_expire\x18G \x01(\bR\fmoreToExpire\x128\n" +
 	"\brecovery\x18< \x01(\v2\x1c.swarmbox.ledger.v1.RecoveryR\brecovery\x12/\n" +
 	"\x05spent\x18= \x03(\v2\x19.swarmbox.node.v1.SegmentR\x05spent\x12\x19\n" +
-	"\bspent_ms\x18> \x01(\x03R\aspentMsJ\x04\b*\x10+\"\x80\x02\n" +
+	"\bspent_ms\x18> \x01(\x03R\aspentMsB\x0e\n" +
+	"\f_run_lost_msJ\x04\b*\x10+\"\x80\x02\n" +
 	"\bRecovery\x12\x19\n" +
 	"\bbegan_ms\x18\x01 \x01(\x03R\abeganMs\x128\n" +
 	"\vlast_panels\x18\x02 \x03(\v2\x17.swarmbox.node.v1.PanelR\n" +
@@ -2351,12 +2371,13 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\".\n" +
 	"\bAdoption\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\tR\x03run\"\xb2\x01\n" +
+	"\x03run\x18\x02 \x01(\tR\x03run\"\xcd\x01\n" +
 	"\x03Run\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
 	"\x06counts\x18\x03 \x01(\v2\x13.swarmbox.v1.CountsR\x06counts\x12\x18\n" +
-	"\arecords\x18\x04 \x01(\x04R\arecords\x12\x12\n" +
+	"\arecords\x18\x04 \x01(\x04R\arecords\x12\x19\n" +
+	"\bbegan_ms\x18Z \x01(\x03R\abeganMs\x12\x12\n" +
 	"\x04last\x18\a \x01(\x04R\x04last\x12\x18\n" +
 	"\adamaged\x18F \x01(\x04R\adamagedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aB7Z5github.com/swarmbox/swarmbox/proto/ledger/v1;ledgerv1b\x06proto3"
 
@@ -2477,6 +2498,7 @@ func file_ledger_v1_ledger_proto_init() {
 	if File_ledger_v1_ledger_proto != nil {
 		return
 	}
+	file_ledger_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

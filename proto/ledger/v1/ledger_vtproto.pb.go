@@ -418,6 +418,10 @@ func (m *Header) CloneVT() *Header {
 		}
 		r.FirstEntries = tmpContainer
 	}
+	if rhs := m.RunLostMs; rhs != nil {
+		tmpVal := *rhs
+		r.RunLostMs = &tmpVal
+	}
 	if rhs := m.Counts; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v11.Counts }); ok {
 			r.Counts = vtpb.CloneVT()
@@ -807,6 +811,7 @@ func (m *Run) CloneVT() *Run {
 	r.Number = m.Number
 	r.Name = m.Name
 	r.Records = m.Records
+	r.BeganMs = m.BeganMs
 	r.Last = m.Last
 	r.Damaged = m.Damaged
 	if rhs := m.Counts; rhs != nil {
@@ -1862,6 +1867,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RunLostMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RunLostMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.MoreToExpire {
 		i--
@@ -3084,6 +3096,13 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BeganMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeganMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Damaged != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Damaged))
 		i--
@@ -3699,6 +3718,9 @@ func (m *Header) SizeVT() (n int) {
 	if m.MoreToExpire {
 		n += 3
 	}
+	if m.RunLostMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RunLostMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4050,6 +4072,9 @@ func (m *Run) SizeVT() (n int) {
 	}
 	if m.Damaged != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Damaged))
+	}
+	if m.BeganMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BeganMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7185,6 +7210,26 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MoreToExpire = bool(v != 0)
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunLostMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RunLostMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9431,6 +9476,25 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Damaged |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeganMs", wireType)
+			}
+			m.BeganMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeganMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12590,6 +12654,26 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MoreToExpire = bool(v != 0)
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunLostMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RunLostMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14853,6 +14937,25 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Damaged |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeganMs", wireType)
+			}
+			m.BeganMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeganMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
