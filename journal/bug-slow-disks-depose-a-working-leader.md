@@ -24,3 +24,8 @@ That is not known, and cannot be, since the nodes' logs of [that run](full-size.
   It does not explain the refusals.
 
 So it is a possible cause. A run at full size that keeps its logs would tell: this bug logged `ledger leader gives way` with `its disk is slow`.
+
+## Still open
+
+Of the first 1,500 seeds of `TestFaults`, seed 616 misses the 2 s (`-first-seed 616 -seeds 1`; `make test` runs the first 32). The leader's packets are 0.7 s late, and a follower
+restarts while both followers are behind. The leader gives way after 1.2 s, and that news takes 0.7 s more. No answer is wrong.

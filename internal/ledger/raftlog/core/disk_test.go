@@ -86,9 +86,9 @@ func TestAFollowerRebootsWhileAnotherDiskHasStopped(t *testing.T) {
 	}
 }
 
-type noRoomForCheckpoints struct{ wal.FS }
+type refusesNewFiles struct{ wal.FS }
 
-func (noRoomForCheckpoints) Create(string) (wal.File, error) { return nil, syscall.ENOSPC }
+func (refusesNewFiles) Create(string) (wal.File, error) { return nil, syscall.ENOSPC }
 
 func TestTheRecordOfTheCheckpointIsNeverTrimmed(t *testing.T) {
 	w := newWorld(1, 1)
@@ -105,7 +105,7 @@ func TestTheRecordOfTheCheckpointIsNeverTrimmed(t *testing.T) {
 	p.Append(make([]byte, entryBytes), func(error) {})
 	w.run(10 * time.Millisecond)
 	m.disk.SetFailing(false)
-	p.cfg.FS = noRoomForCheckpoints{m.disk}
+	p.cfg.FS = refusesNewFiles{m.disk}
 	for i := range byte(5) {
 		w.run(time.Second)
 		p.Append(append([]byte{1 + i}, make([]byte, 1<<20)...), func(error) {})
