@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
@@ -52,24 +53,27 @@ type Config struct {
 type collector struct {
 	nodev1.UnimplementedCollectorServer
 	Config
-	ctx     context.Context
-	ledger  *ledgerclient.Cell
-	server  *wire.Server
-	store   *guardedStore
-	library *images.Library
-	cache   cache
-	turns   *turns
-	reads   *reads
+	ctx       context.Context
+	ledger    *ledgerclient.Cell
+	server    *wire.Server
+	store     *guardedStore
+	library   *images.Library
+	cache     cache
+	turns     *turns
+	committed atomic.Bool // since a receipt was last stored
+	reads     *reads
 
 	mu        sync.Mutex
 	clockMs   int64
 	latest    *nodev1.AnnounceResponse // nil until the ledger has answered with a cell ID
 	heardIDAt time.Time
 	search    search
-	packer    packer
-	due       *time.Timer // calls the packer again
-	storeErr  error       // why the store is taken to be down
-	probing   bool
+	// The latest receipt from the ledger, and the one that was in the store when this collector started.
+	receipt, storedReceipt []byte
+	packer                 packer
+	due                    *time.Timer // calls the packer again
+	storeErr               error       // why the store is taken to be down
+	probing                bool
 }
 
 // Run serves until ctx ends. It starts, and announces itself, whether or not the store is up.
@@ -106,6 +110,7 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 		go c.announceLoop(replica)
 	}
 	go c.searchLoop()
+	go c.receiptLoop()
 	go c.sweepLoop()
 	go c.fileLoop()
 	go c.reindexLoop()
@@ -117,7 +122,7 @@ func (c *collector) announceLoop(replica int) {
 	for pause := announceSooner; c.ctx.Err() == nil; {
 		next := time.Now().Add(pause)
 		ctx, cancel := context.WithTimeout(c.ctx, announceEvery)
-		resp, err := c.ledger.Replica(replica).Announce(ctx, &nodev1.AnnounceRequest{Address: c.Advertise, StoredCellIds: c.storedCellIDs()})
+		resp, err := c.ledger.Replica(replica).Announce(ctx, &nodev1.AnnounceRequest{Address: c.Advertise, StoredCellIds: c.storedCellIDs(), Receipts: c.receipts()})
 		cancel()
 		if err == nil {
 			c.heard(resp)
@@ -141,6 +146,9 @@ func (c *collector) heard(resp *nodev1.AnnounceResponse) {
 		return
 	}
 	c.search = search{}
+	if len(resp.Receipt) > 0 {
+		c.receipt = resp.Receipt
+	}
 	if resp.CellId != c.latest.GetCellId() {
 		c.storeDown(errNotTried)
 	}

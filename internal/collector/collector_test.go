@@ -40,7 +40,8 @@ type cell struct {
 	hungPuts, timedOutPuts atomic.Int32
 
 	mu      sync.Mutex
-	cellID  string // the first that was offered
+	shown   [][]byte // the receipts in the latest announcement
+	cellID  string   // the first that was offered
 	commits []*nodev1.CommitRequest
 }
 
@@ -56,10 +57,11 @@ func (c *cell) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*nodev1
 	c.announces.Add(1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.shown = req.Receipts
 	if c.cellID == "" && len(req.StoredCellIds) > 0 {
 		c.cellID = req.StoredCellIds[0]
 	}
-	return &nodev1.AnnounceResponse{ClockMs: 1234, Folder: 0xabc, Life: 0xabc, CellId: c.cellID, Founding: testFounding, Reindex: c.needsReindex.Load()}, nil
+	return &nodev1.AnnounceResponse{ClockMs: 1234, Folder: 0xabc, Life: 0xabc, CellId: c.cellID, Founding: testFounding, Receipt: []byte("receipt"), Reindex: c.needsReindex.Load()}, nil
 }
 
 func (c *cell) Commit(_ context.Context, req *nodev1.CommitRequest) (*nodev1.CommitResponse, error) {

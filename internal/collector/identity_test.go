@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"path/filepath"
@@ -132,4 +133,22 @@ func TestNothingIsListedOrDeletedInAnotherClustersStore(t *testing.T) {
 	require.ErrorIs(t, guarded.List(t.Context(), "cell-0", nil), errForeignStore)
 	require.ErrorIs(t, guarded.Delete(t.Context(), "cell-0", filepath.Base(theirs)), errForeignStore)
 	require.FileExists(t, theirs)
+}
+
+func TestAReceiptOutlivesItsCollectorInTheStore(t *testing.T) {
+	c := newCell(t)
+	first := c.start(t).await(true)
+	require.NoError(t, first.ship("a"))
+	require.Eventually(t, func() bool {
+		stored, _ := os.ReadFile(filepath.Join(c.dir, "cell-0", receiptName))
+		return string(stored) == "receipt"
+	}, patience, poll)
+	first.kill()
+
+	c.start(t)
+	require.Eventually(t, func() bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return string(bytes.Join(c.shown, nil)) == "receiptreceipt"
+	}, patience, poll)
 }

@@ -161,7 +161,7 @@ func (c *collector) put(name string, data []byte) error {
 	defer cancel()
 	began := time.Now()
 	err := c.store.Put(ctx, c.folder(), name, data)
-	if err == nil && name != probeName { // which another collector may be writing too
+	if err == nil && name != probeName && name != receiptName { // which another collector may be writing too
 		// The write may have gone to another store, just before the cell's came back to pass the check.
 		if readErr := c.store.Get(ctx, c.folder(), name, 0, make([]byte, 1)); readErr != nil {
 			err = fmt.Errorf("reading %s back: %w", name, readErr)
@@ -175,6 +175,7 @@ func (c *collector) commit(req *nodev1.CommitRequest) (*nodev1.CommitResponse, e
 	ctx, cancel := context.WithTimeout(c.ctx, commitTimeout)
 	defer cancel()
 	resp, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Commit, req)
+	c.committed.Store(true)
 	if err == nil && resp.TooOld {
 		err = errors.New("the segment took too long to write, or its cell has been rebuilt")
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/raftlog"
@@ -33,6 +34,9 @@ type identity struct {
 	offers     map[string]offer // by collector
 	stranger   string           // the cell ID of the last worker that named another than the state's
 	strangerAt time.Time
+
+	// doubted is a collector's receipt that this replica lacks, for its chores to log.
+	doubted atomic.Pointer[[]byte]
 
 	remindAt time.Time // only chores use it
 }

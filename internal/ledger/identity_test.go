@@ -167,11 +167,16 @@ func TestANewCellThatHearsOnlyAnotherCellsWorkerDoesNotServe(t *testing.T) {
 	})
 }
 
-func TestARestoredLedgerStopsForAWorkersReceiptUntilAnOperatorConsents(t *testing.T) {
+func TestARestoredLedgerStopsForAReceiptUntilAnOperatorConsents(t *testing.T) {
 	for name, show := range map[string]func(loneLedger, *nodev1.JoinResponse) error{
 		"in a join": func(l loneLedger, joined *nodev1.JoinResponse) error {
 			_, err := l.join(&nodev1.JoinRequest{Nonce: 1, Receipt: joined.Receipt})
 			return err
+		},
+		"from a collector": func(l loneLedger, joined *nodev1.JoinResponse) error {
+			_, _ = l.Announce(l.t.Context(), &nodev1.AnnounceRequest{Receipts: [][]byte{nil, joined.Receipt}})
+			time.Sleep(time.Second)
+			return l.refusal("")
 		},
 		"in a publish": func(l loneLedger, joined *nodev1.JoinResponse) error {
 			_, err := l.Publish(l.t.Context(), &nodev1.PublishRequest{Incarnation: joined.Incarnation, Name: "w", Number: 1, Receipt: joined.Receipt})

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/raftlog"
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
@@ -21,6 +22,17 @@ func (l *ledger) receiptToLog(receipt []byte) []byte {
 	return nil
 }
 
+// collectorsReceipt returns a new receipt, unless one that a collector shows is in doubt. An announcement never waits for the log.
+func (l *ledger) collectorsReceipt(shown [][]byte) []byte {
+	for _, receipt := range shown {
+		if l.receiptToLog(receipt) != nil {
+			l.identity.doubted.Store(new(slices.Clone(receipt)))
+			return nil
+		}
+	}
+	return peek(l, (*state.State).Receipt)
+}
+
 // nextReceipt is for a worker whose call has been applied.
 func (l *ledger) nextReceipt() ([]byte, error) {
 	l.mu.RLock()
@@ -31,14 +43,17 @@ func (l *ledger) nextReceipt() ([]byte, error) {
 	return l.state.Receipt(), nil
 }
 
-// rollbackChores begins a new life after a rollback, once an operator has accepted it.
+// rollbackChores logs a collector's receipt that is in doubt, and begins a new life after a rollback, once an operator has accepted it.
 func (l *ledger) rollbackChores() []*ledgerv1.Command {
+	if doubted := l.identity.doubted.Swap(nil); doubted != nil {
+		return []*ledgerv1.Command{{Receipt: *doubted}}
+	}
 	var loss raftlog.Loss
 	life := peek(l, (*state.State).Life)
 	if peek(l, (*state.State).RolledBack) {
 		loss = raftlog.Loss{
 			Name: fmt.Sprintf("rollback-of-%016x", life),
-			Cost: "A worker has shown that this ledger once had entries which its disks now lack, as after a restore from a backup. " +
+			Cost: "A worker or a collector has shown that this ledger once had entries which its disks now lack, as after a restore from a backup. " +
 				"To go on from these disks is to begin a new life: those entries are given up, the cell's live sandboxes are lost, and its cursors end",
 		}
 	}

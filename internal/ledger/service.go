@@ -127,7 +127,7 @@ func (l *ledger) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*node
 		resp.Reindex = s.NeedsReindex()
 		return resp
 	})
-	resp.Founding = l.log.Founding()
+	resp.Founding, resp.Receipt = l.log.Founding(), l.collectorsReceipt(req.Receipts)
 	if _, caughtUp := l.log.Leader(); !caughtUp || resp.Founding == 0 {
 		return nil, errStarting
 	}

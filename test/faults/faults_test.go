@@ -196,7 +196,7 @@ func collectorsHadWritten(t *testing.T, r *report.Report, dir string) {
 	at := func(f report.Fault) time.Time {
 		return time.Unix(0, int64(r.Start)).Add(workload.Seconds(f.FromS).Duration())
 	}
-	segments, err := filepath.Glob(dir + "/cluster/store/*/*")
+	segments, err := filepath.Glob(dir + "/cluster/store/*/*.segment")
 	require.NoError(t, err)
 	for round := range slices.Chunk(r.Faults, 3) {
 		faults := round[1:] // after the collectors' pause

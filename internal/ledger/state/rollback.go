@@ -10,8 +10,8 @@ import (
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 )
 
-// A ledger whose disks have all been restored from a backup cannot tell that by itself. So it gives its workers receipts, which
-// they keep on their disks and show again. A receipt names an entry of the log by its number, and by the last process to have
+// A ledger whose disks have all been restored from a backup cannot tell that by itself. So it gives its workers and collectors receipts,
+// which they keep on their disks or in the store, and show again. A receipt names an entry of the log by its number, and by the last process to have
 // begun proposing entries by then. A log can go back only if all its replicas restart, and then its next entry is from a new
 // process. So a log that was rolled back never matches a later receipt again, however long it has run since.
 

@@ -115,7 +115,7 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 		case c.AcceptRollback != nil:
 			s.acceptRollback(c.AcceptRollback)
 		case s.RolledBack():
-		case s.Lacks(c.Join.GetReceipt()) || s.Lacks(c.Publish.GetRequest().GetReceipt()):
+		case s.Lacks(c.Receipt) || s.Lacks(c.Join.GetReceipt()) || s.Lacks(c.Publish.GetRequest().GetReceipt()):
 			s.head.RolledBack = true
 		case c.Retain != nil:
 			s.retain(c.Retain)

@@ -3805,6 +3805,8 @@ type AnnounceRequest struct {
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// While the ledger has no cell ID: those that the collector's store has for this cell.
 	StoredCellIds []string `protobuf:"bytes,50,rep,name=stored_cell_ids,json=storedCellIds,proto3" json:"stored_cell_ids,omitempty"`
+	// The latest that the collector has had, and the one that it found in the store; see JoinResponse.
+	Receipts      [][]byte `protobuf:"bytes,51,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3853,12 +3855,21 @@ func (x *AnnounceRequest) GetStoredCellIds() []string {
 	return nil
 }
 
+func (x *AnnounceRequest) GetReceipts() [][]byte {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
 type AnnounceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Names the cell for ever, through every repair. While it is empty, only founding is set.
 	CellId string `protobuf:"bytes,50,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
 	// Names the ledger's set of disks.
 	Founding uint64 `protobuf:"fixed64,51,opt,name=founding,proto3" json:"founding,omitempty"`
+	// Empty while the replica cannot match one that it was shown.
+	Receipt []byte `protobuf:"bytes,52,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// The ledger's clock: how long the cell has been up, whatever wall clocks do.
 	ClockMs int64 `protobuf:"varint,1,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// Goes in the name of each new segment, so that this ledger can tell its own from an earlier one's.
@@ -3915,6 +3926,13 @@ func (x *AnnounceResponse) GetFounding() uint64 {
 		return x.Founding
 	}
 	return 0
+}
+
+func (x *AnnounceResponse) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
 }
 
 func (x *AnnounceResponse) GetClockMs() int64 {
@@ -5699,13 +5717,15 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x03(\fR\x04data\"\\\n" +
 	"\x06Damage\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\x12*\n" +
-	"\x05sound\x18F \x03(\v2\x14.swarmbox.node.v1.IDR\x05sound\"_\n" +
+	"\x05sound\x18F \x03(\v2\x14.swarmbox.node.v1.IDR\x05sound\"{\n" +
 	"\x0fAnnounceRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12&\n" +
-	"\x0fstored_cell_ids\x182 \x03(\tR\rstoredCellIdsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xf0\x01\n" +
+	"\x0fstored_cell_ids\x182 \x03(\tR\rstoredCellIds\x12\x1a\n" +
+	"\breceipts\x183 \x03(\fR\breceiptsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x8a\x02\n" +
 	"\x10AnnounceResponse\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12\x1a\n" +
-	"\bfounding\x183 \x01(\x06R\bfounding\x12\x19\n" +
+	"\bfounding\x183 \x01(\x06R\bfounding\x12\x18\n" +
+	"\areceipt\x184 \x01(\fR\areceipt\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\x06R\x06folder\x12\x12\n" +
 	"\x04life\x18\x06 \x01(\x06R\x04life\x12\x1d\n" +

@@ -1,0 +1,55 @@
+package collector
+
+import (
+	"context"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+)
+
+// A ledger that has been restored from a backup would call its later segments garbage. Its workers' receipts show it the rollback,
+// but they may all be new. So collectors show receipts too, and keep one in the store.
+
+const (
+	receiptName     = "receipt"
+	maxReceiptBytes = 256
+	// storeReceiptEvery applies while segments are being committed. It is longer than announceEvery, so the receipt covers them.
+	storeReceiptEvery = 3 * time.Second
+)
+
+func (c *collector) receipts() [][]byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return [][]byte{c.receipt, c.storedReceipt}
+}
+
+// receiptLoop reads the store's receipt before it replaces that. A missing or torn one only proves less.
+func (c *collector) receiptLoop() {
+	for c.ready() != nil || c.loadReceipt() != nil {
+		if !ctxtime.Sleep(c.ctx, announceSooner) {
+			return
+		}
+	}
+	due := false
+	for ctxtime.Sleep(c.ctx, storeReceiptEvery) {
+		committed := c.committed.Swap(false)
+		if (due || committed) && c.ready() == nil {
+			_ = c.put(receiptName, c.receipts()[0])
+		}
+		due = committed // the next receipt is sure to cover the last of them
+	}
+}
+
+func (c *collector) loadReceipt() error {
+	ctx, cancel := context.WithTimeout(c.ctx, putTimeout)
+	defer cancel()
+	stored, err := c.get(ctx, receiptName, 0, make([]byte, maxReceiptBytes))
+	if err != nil {
+		ctxtime.Sleep(c.ctx, storeReceiptEvery)
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.storedReceipt = stored
+	return nil
+}
