@@ -102,8 +102,10 @@ func (x *Batch) GetBoot() uint64 {
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Gives the state its cell ID, and begins its first life. No other command counts before it.
-	Founding       *Founding       `protobuf:"bytes,50,opt,name=founding,proto3" json:"founding,omitempty"`
-	Retain         *Retain         `protobuf:"bytes,51,opt,name=retain,proto3" json:"retain,omitempty"`
+	Founding *Founding `protobuf:"bytes,50,opt,name=founding,proto3" json:"founding,omitempty"`
+	Retain   *Retain   `protobuf:"bytes,51,opt,name=retain,proto3" json:"retain,omitempty"`
+	// A collector's receipt. Like one in a join or a publish, it stops the cell if this log lacks what it vouches for.
+	Receipt        []byte          `protobuf:"bytes,52,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	AcceptRollback *AcceptRollback `protobuf:"bytes,53,opt,name=accept_rollback,json=acceptRollback,proto3" json:"accept_rollback,omitempty"`
 	// Begins a life under this random number, if the cell has had none in the log's generation.
 	Found uint64 `protobuf:"fixed64,1,opt,name=found,proto3" json:"found,omitempty"`
@@ -175,6 +177,13 @@ func (x *Command) GetFounding() *Founding {
 func (x *Command) GetRetain() *Retain {
 	if x != nil {
 		return x.Retain
+	}
+	return nil
+}
+
+func (x *Command) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
 	}
 	return nil
 }
@@ -2180,10 +2189,11 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\x12&\n" +
 	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\x12\x12\n" +
-	"\x04boot\x182 \x01(\x06R\x04boot\"\xbf\b\n" +
+	"\x04boot\x182 \x01(\x06R\x04boot\"\xd9\b\n" +
 	"\aCommand\x128\n" +
 	"\bfounding\x182 \x01(\v2\x1c.swarmbox.ledger.v1.FoundingR\bfounding\x122\n" +
-	"\x06retain\x183 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12K\n" +
+	"\x06retain\x183 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12\x18\n" +
+	"\areceipt\x184 \x01(\fR\areceipt\x12K\n" +
 	"\x0faccept_rollback\x185 \x01(\v2\".swarmbox.ledger.v1.AcceptRollbackR\x0eacceptRollback\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\x06R\x05found\x12\x1e\n" +
 	"\n" +
