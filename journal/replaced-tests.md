@@ -297,6 +297,9 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | `TestDamageIsToldFromATornTail` | `Salvaged` is gone. | It demands the same record of `OpenQueue`. |
 | `TestIssuingAgainOnlyAdds` | It renewed by removing `scheduler`, which is now refused. | It removes `cert.pem`. `TestARemovedTokenStaysOutAfterARenewal` has the refusal. |
 | `testOldProtocol`, and the greetings in `wire/identity_test.go` | The greeting was raised to 3. | Both earlier greetings are refused. |
+| The planted bug *copying a map does not seal it* | About 500 seeds of mixed faults did not find it, of the 1,000 allowed. | Its runs cut a whole panel from its ledger, and the first seed finds it. `TestPromisesHoldWhenAPanelIsCutOff` runs the same faults with no bug. |
+| The planted bug *an accepted loss begins no new life* | Receipts and random first sequence numbers would each hide it. | The plant takes both away too, and must still give an ID twice. |
+| `collectorsHadWritten` | A collector now writes a receipt too. | Only a segment counts as proof, where any object did. |
 | `TestACommandThatIsSlowToReadGetsAllItsInput` (E2B) | A write is sent again whole, under its call ID. | Its stand-in worker counts within the call, and refuses a write that has none. The assertion is the same. |
 | the checker's `execAnswer` | A command in a lost sandbox gets `lost`, where it got `conflict`. | Either needs the sandbox to have been ending, as before. |
 | `TestAnExecOnASilentWorkerEndsWhenItsSandboxIsLost` | The error is `lost`. | It expects 410 in place of 503, within the same time. |

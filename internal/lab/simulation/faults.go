@@ -28,6 +28,9 @@ func (w *world) scheduleFaults() {
 	if w.Stranded {
 		w.faults.kinds, w.faults.longest = []func(){w.strandForLong}, shortRun
 	}
+	if w.WitnessesCutOff {
+		w.faults.kinds, w.faults.longest = []func(){w.cutWitnessesOff}, 40*time.Second
+	}
 	if w.Losses {
 		w.faults.kinds = append(w.faults.kinds, w.swapCollectors, w.impersonate, w.disown)
 		for range 1 + w.random.IntN(2) {
@@ -137,6 +140,20 @@ func (w *world) strand() {
 
 // strandForLong lasts until the keys that the worker was claiming may have expired.
 func (w *world) strandForLong() { w.cutOff(pick(w, w.hosts), w.faultsFor-w.now) }
+
+// cutWitnessesOff leaves a whole panel voting, while its ledger seats another that asks it for its map.
+func (w *world) cutWitnessesOff() {
+	c, d := pick(w, w.cells), w.lasting()
+	for _, h := range w.hosts {
+		if slices.Contains(c.latest.Panel().SeatNames(), h.name) {
+			w.strike("witness cut off", h.machine, d)
+			for _, replica := range c.machines {
+				w.cutLink(h.machine, replica, d)
+				w.cutLink(replica, h.machine, d)
+			}
+		}
+	}
+}
 
 func (w *world) cutOff(h *host, d time.Duration) {
 	w.strike("stranded", h.machine, d)

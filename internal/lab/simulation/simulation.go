@@ -38,6 +38,8 @@ type Config struct {
 	FullPublishes bool
 	// Stranded makes every fault a long cut between a worker and its witnesses.
 	Stranded bool
+	// WitnessesCutOff makes every fault a cut between all of a cell's witnesses and its ledger.
+	WitnessesCutOff bool
 	// Plant, if set, breaks one rule.
 	Plant Bug
 	// Trace, if set, gets the story of the run.

@@ -74,6 +74,10 @@ func TestPromisesHoldWhenPublishesAreFull(t *testing.T) {
 	holds(t, Config{FullPublishes: true}, max(1, *seeds/6), "fenced", "adopted", "slow bulk publish")
 }
 
+func TestPromisesHoldWhenAPanelIsCutOff(t *testing.T) {
+	holds(t, Config{WitnessesCutOff: true}, max(1, *seeds/15), "witness cut off")
+}
+
 func TestPromisesOutliveManyRetentions(t *testing.T) {
 	holds(t, Config{Long: true}, max(1, *seeds/20), "swept", "read an index file", "reader resumed", "cursor expired", "run killed", "key used again", "restored")
 }
@@ -138,7 +142,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 			t.Run(string(bug), func(t *testing.T) {
 				t.Parallel()
 				found := false
-				runSeeds(Config{Plant: bug, Stranded: bug == EndlessClaim, Long: bug == SilentSkip, Losses: slices.Contains([]Bug{AnyAddress, AckIgnored, SameLife}, bug)}, 0, 1000, (cap(cores)+3)/4, func(seed uint64, o Outcome) bool {
+				runSeeds(Config{Plant: bug, Stranded: bug == EndlessClaim, WitnessesCutOff: bug == NoSeal, Long: bug == SilentSkip, Losses: slices.Contains([]Bug{AnyAddress, AckIgnored, SameLife}, bug)}, 0, 1000, (cap(cores)+3)/4, func(seed uint64, o Outcome) bool {
 					if !found && strings.HasPrefix(o.Broken, promise) {
 						found = true
 						t.Logf("seed %d breaks %s", seed, o.Broken)
