@@ -245,7 +245,10 @@ func (w *world) wasRead(b *box, e expectation, status *nodev1.Status) {
 func (w *world) fedLoss(id sandbox.ID, run string) {
 	w.note("fed a loss", "%s", id)
 	b := w.truth.boxes[id]
-	b.losses, b.lostAt = b.losses+1, w.now
+	b.losses++
+	if b.lostAt == 0 || !w.expired(b) { // a new life may report it again, after its key has been freed
+		b.lostAt = w.now
+	}
 	w.require(b.run == run && b.losses == 1 && b.results == 0, "P10", "the loss of %s came twice, after its result, or to another run", id)
 	w.require(!b.mayRun(), "P9", "%s was fed as lost before its fence", id)
 }
