@@ -4,7 +4,7 @@
 
 **Cause.** A deadline was set before the program was born, on a clock that ran through everything.
 
-**Mend.** Timeouts are kept on a clock that the holder ticks, and that stands still when it does not (`clock.c`). So a pause costs no sandbox. A sandbox's clock starts at `exec`, and its start has a bound of its own.
+**Mend.** Timeouts are kept on a clock that the holder ticks, and that stands still when it does not (`clock.c`). So a pause costs no sandbox. A sandbox's clock starts at `exec`, and its start has a bound of its own: 30 s, since 10 s was too few for a sound start on an emulated host.
 A command's clock also stands still while its visitor waits for the worker. Those waits count after all once the worker has been awake for the whole timeout, so a caller who reads nothing cannot put it off.
 A first attempt let the worker end the command outright, which blamed it when only the sandboxes were paused.
 

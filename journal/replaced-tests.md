@@ -316,3 +316,5 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | `TestPromisesOutliveACellsLives` | A new life refuses no result, so no run reached "set aside", or found the planted `AckIgnored`. | A new fault has results refused, and they must still arrive. A rebuild keeps the store. Results that went with a log must return, once. A key is excused only if it is unpublished and some map lacks it. |
 | The checker's `forgotten`, and the stories `acceptedLoss` and `acceptedKeyLoss` | It let a rebuild or an accepted loss forget a sandbox, and skipped most rules for its key. | Every rule applies. A read may get 503 for 20 s, and `lost` may become `exited` across a repair if the result is delivered. The plants for a forgotten key moved to `acceptedKeyLoss`. |
 | The stand-in store of `scheduler/feed` | It damages a segment's last byte, which is now part of the index. | It leaves the index out. |
+| `TestAnImageThatIsSlowToStartIsTimedLikeAnyProgram`, "its timeout is kept" | A program that never ran must not read `timeout`. | `TestAnImageThatIsSlowToStartIsTheProgramsFault`: the same start is given up after 30 s, and must read `failed_to_start`. |
+| `TestFailsToStartAndSaysWhy` | On a slow host, a start with files fails after `Start` has returned, as documented. | The same message must be in the error, or in a result of `failed_to_start`. |

@@ -203,8 +203,14 @@ func TestFailsToStartAndSaysWhy(t *testing.T) {
 		"big: no space left on device":       tooBig,
 		"no root named":                      noRoot,
 	} {
-		_, err := h.Try(spec)
-		require.ErrorContains(t, err, message)
+		s, err := h.Try(spec)
+		if err != nil {
+			require.ErrorContains(t, err, message)
+			continue
+		}
+		result := s.Wait() // a start that is slow says why in its result
+		runtimetest.RequireEnding(t, result, apiv1.Reason_failed_to_start, 127)
+		require.Contains(t, string(result.Stderr), message)
 	}
 	h.Output(runtimetest.Command("true"))
 }

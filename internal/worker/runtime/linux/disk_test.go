@@ -78,6 +78,9 @@ func TestAFullDiskLosesTheSandboxesThatWriteAndNoLaterOne(t *testing.T) {
 	t.Parallel()
 	disk := smallDisk(t)
 	r := open(t, linux.Config{Dir: disk + "/worker", Slots: 2})
+	if err := r.CheckImages(); err != nil {
+		t.Skip("this host cannot run images:", err)
+	}
 	pinned, h := mountBusybox(t, r), runtimetest.Enclose(t, r, runtimetest.Patience*10)
 	begin := func(script string, diskMiB uint32) *runtimetest.Sandbox {
 		spec := runtimetest.Shell(script)

@@ -47,7 +47,7 @@ static void execute(struct request *request) {
 // After this long a program counts as started, so that one sandbox cannot make its worker's starts late.
 enum { START_WAIT_MS = 200 };
 // A start may take as long as the timeout, and at least this long.
-enum { MIN_START_LIMIT_US = 10 * 1000 * 1000 };
+enum { MIN_START_LIMIT_US = 30 * 1000 * 1000 };
 // A clock that stands still just before the deadline must not make us spin.
 enum { MIN_WAIT_US = 1000 };
 
