@@ -6,7 +6,7 @@
 
 **Mend.** Writes, signals, resizes, timeouts and keyed starts carry a session and a number, as Raft's clients do. The worker keeps each session's last call (`execs/sessions.go`), so it needs no entry for each write. A client that gives up sends `AbandonCall` at once, and waits for that before its next call of any kind on the sandbox. A start under a key that the client made up is killed in the same way. A file's write that has begun is finished, since a killed writer could still write.
 
-E2B's gateway does this for its own calls. It cannot for a request that is held between E2B's SDK and the scheduler, which has no ID. Nor can a client that dies first abandon its call.
+E2B's gateway does this for its own calls, but keeps no state, so the next call does not wait for its `AbandonCall`. It can do nothing for a request that is held between E2B's SDK and the scheduler, which has no ID. Nor can a client that dies first abandon its call.
 
 **Test.** `execs/sessions_test.go`, `TestACallThatWasGivenUpOnIsAbandonedBeforeTheNext`, and `test_network_faults.py`, which has a seeded proxy.
 

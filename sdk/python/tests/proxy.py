@@ -25,6 +25,10 @@ class Proxy:
         self._held: list[tuple[asyncio.StreamWriter, bytes]] = []
         self._writers: list[asyncio.StreamWriter] = []
 
+    def cut_all(self) -> None:
+        for writer in self._writers:
+            writer.transport.abort()
+
     async def release(self) -> None:
         """Let the held requests arrive, and give them a moment to land."""
         held, self._held = self._held, []
@@ -83,5 +87,4 @@ async def proxy_to(target: str, *, seed: int = 0, fault_share: float = 0) -> Asy
         yield proxy
     finally:
         server.close()
-        for writer in proxy._writers:
-            writer.transport.abort()
+        proxy.cut_all()

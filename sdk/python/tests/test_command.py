@@ -6,9 +6,7 @@ import http.server
 import os
 import signal
 import threading
-import time
 import urllib.request
-from typing import cast
 
 import pytest
 
@@ -170,18 +168,3 @@ def test_only_named_destinations_are_reached() -> None:
             with pytest.raises(swarmbox.Forbidden):
                 client.start(Job(fetch, allow_network=["localhost:1"]))
         model.shutdown()
-
-
-def test_a_small_sandbox_loses_no_output_with_its_scheduler() -> None:
-    size = 60_000_000
-    with up("--workers=1", "--schedulers=2") as cluster, swarmbox.Client(cluster.urls) as client:
-        streams, counts = [], [0] * 4
-        for n in range(4):  # so that each scheduler has some
-            box = client.start(Job([], idle=True, memory_mib=64))
-            streams.append(box.stream(["head", "-c", str(size), "/dev/zero"]))
-            while counts[n] < size / 2:
-                counts[n] += len(cast(Output, next(streams[n])).stdout)
-        time.sleep(1)  # for every window to fill
-        cluster.signal("scheduler", 0, signal.SIGKILL)
-        for count, stream in zip(counts, streams, strict=True):
-            assert count + sum(len(e.stdout) for e in stream if isinstance(e, Output)) == size

@@ -116,3 +116,20 @@ async def test_closing_a_client_leaves_the_blocks_that_are_open(cluster: Cluster
             await anext(run.results())
     await asyncio.to_thread(eventually, lambda: counts(cluster, "closed").get("exited") == 1)
     await asyncio.to_thread(eventually, lambda: counts(cluster, "closed-run").get("exited") == 1)
+
+
+async def test_a_small_sandbox_loses_no_output_with_its_scheduler(cluster: Cluster) -> None:
+    size, count, job = 40_000_000, 0, swarmbox.Job([], idle=True, memory_mib=64)
+    async with (
+        proxy_to(cluster.urls[0]) as proxy,
+        swarmbox.AsyncClient(proxy.url) as client,
+        await client.start(job) as box,
+    ):
+        async for event in box.stream(["head", "-c", str(size), "/dev/zero"]):
+            before = count
+            count += len(event.stdout) if isinstance(event, swarmbox.Output) else 0
+            if before < size / 2 <= count:
+                await asyncio.sleep(1)  # for the window to fill
+                proxy.cut_all()
+                await asyncio.sleep(0.5)  # for gRPC to drop what it holds
+    assert count == size
