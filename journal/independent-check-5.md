@@ -46,3 +46,5 @@ With the binary and the SDK of 8b3fe9f and seed 1, all four plans and all nine r
 | `image-stays` | images | 43 creates and pulls of an image that had been pulled failed, with 400, while its registry answered 404. |
 
 Still not checked from outside: the Go client, the command line, a trainer's resume, the adapters (E2B, Inspect, Harbor, `/run_code`), ports and the network.
+
+Since 0.4.0 a replica keeps a watermark in its machine's memory, which a killed process finds again. The plans *bad-disks-rebooted* and *old-disks-rebooted* take that away at each kill, as a reboot would.
