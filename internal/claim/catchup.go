@@ -12,12 +12,16 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/async/env"
 	"github.com/swarmbox/swarmbox/internal/claim/witness"
+	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 const (
-	// chunkTimeout is how long a stream of bindings may be silent.
-	chunkTimeout = 2 * time.Second
+	// firstChunkTimeout is how long a stream of bindings may take to begin. It is short, since a dead source holds up a try.
+	firstChunkTimeout = timing.SlowRoundTrip + timing.CommitTime
+	// longestChunkTimeout is how long one that has begun may be silent. TCP takes several round trips over its first large chunk.
+	longestChunkTimeout = 6 * timing.SlowRoundTrip
 	// A witness that has not found the base map by this time answers from published state meanwhile.
 	publishedAfter   = 2 * time.Second
 	publishedRefresh = 10 * time.Second
@@ -33,6 +37,44 @@ type catchUp struct {
 	// The maps of earlier lives that it has read so far, and the boots of their holders.
 	inherited     *witness.Merge
 	inheritedFrom []uint64
+	// sources are connections of its own, so that a large copy does not hold up votes. They outlast a try, since on a slow
+	// link a dial takes longer than one.
+	sources []source
+	// ledgerTimeout replaces firstChunkTimeout, once no replica has answered within that.
+	ledgerTimeout time.Duration
+	// How many bindings the present try has read, and the most that any has.
+	read, mostRead int
+}
+
+type source struct {
+	target rpc.Target
+	conn   rpc.Conn
+}
+
+func (c *catchUp) connect(target rpc.Target) rpc.Conn {
+	for _, s := range c.sources {
+		if s.target == target {
+			return s.conn
+		}
+	}
+	conn := c.keeper.claimant.peers.Network().DialNode(target)
+	c.sources = append(c.sources, source{target, conn})
+	return conn
+}
+
+func (c *catchUp) close() {
+	for _, s := range c.sources {
+		_ = s.conn.Close()
+	}
+}
+
+// count notes progress only when a try gets further than any before it.
+func (c *catchUp) count(bindings int) {
+	c.read += bindings
+	if c.read > c.mostRead {
+		c.mostRead = c.read
+		c.keeper.health.noteProgress(c.keeper.env.Now())
+	}
 }
 
 func (c *catchUp) try(ctx context.Context, seatedIn *nodev1.Panel) error {
@@ -41,6 +83,7 @@ func (c *catchUp) try(ctx context.Context, seatedIn *nodev1.Panel) error {
 	if panel.Epoch != seatedIn.Epoch || panel.Life != seatedIn.Life {
 		return witness.ErrOvertaken
 	}
+	c.read = 0
 	if !k.witness.Has(panel) {
 		merge, err := c.findBase(ctx, panel)
 		if err != nil {
@@ -53,6 +96,8 @@ func (c *catchUp) try(ctx context.Context, seatedIn *nodev1.Panel) error {
 	if err != nil {
 		return err
 	}
+	k.health.setWriting(true)
+	defer k.health.setWriting(false)
 	return k.witness.Settle(panel.Epoch, logged)
 }
 
@@ -106,16 +151,13 @@ func (c *catchUp) copyEarlierMap(ctx context.Context, panel *nodev1.Panel, holde
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// With no base, a witness gives whatever map it has.
-	header, rest := c.openCopy(ctx, panel, holder, &nodev1.CopyRequest{Life: panel.Life, Epoch: panel.Epoch})
+	header, rest := c.openCopy(ctx, c.connect(targetOf(panel, holder)), &nodev1.CopyRequest{Life: panel.Life, Epoch: panel.Epoch})
 	return header.GetName() == holder.Name && rest.each(c.inherited.Add) == nil
 }
 
-// openCopy returns no header if the source fails, or has nothing to offer. Its connection lasts until ctx ends.
-func (c *catchUp) openCopy(ctx context.Context, panel *nodev1.Panel, source *nodev1.Seat, req *nodev1.CopyRequest) (header *nodev1.CopyChunk, rest *chunkStream) {
-	// A connection of its own, so that a large copy does not hold up votes.
-	conn := c.keeper.claimant.peers.Network().DialNode(targetOf(panel, source))
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	rest = openChunks(ctx, c.keeper.env, nodev1.NewWitnessClient(conn).Copy, req)
+// openCopy returns no header if the source fails, or has nothing to offer. The copy lasts until ctx ends.
+func (c *catchUp) openCopy(ctx context.Context, conn rpc.Conn, req *nodev1.CopyRequest) (header *nodev1.CopyChunk, rest *chunkStream) {
+	rest = openChunks(ctx, c, firstChunkTimeout, nodev1.NewWitnessClient(conn).Copy, req)
 	header, _ = rest.next()
 	return header, rest
 }
@@ -134,9 +176,10 @@ func (c *catchUp) copySources(ctx context.Context, panel *nodev1.Panel, merge *w
 	sources := merge.Sources()
 	offers := make(chan offer, len(sources))
 	req := merge.Request()
-	for _, source := range sources {
+	for _, seat := range sources {
+		conn := c.connect(targetOf(panel, seat))
 		c.keeper.env.Go(func() {
-			header, stream := c.openCopy(ctx, panel, source, req)
+			header, stream := c.openCopy(ctx, conn, req)
 			offers <- offer{header, stream}
 		})
 	}
@@ -167,27 +210,32 @@ func (c *catchUp) readPublished(ctx context.Context, panel *nodev1.Panel, merge 
 // which are as true as the rest.
 func (c *catchUp) readLedger(ctx context.Context, cell uint32, req *nodev1.BindingsRequest, add func([]*nodev1.Binding)) (err error) {
 	ledger := c.keeper.claimant.ledgers[cell]
+	began, timeout := c.keeper.env.Now(), max(firstChunkTimeout, c.ledgerTimeout)
 	for _, replica := range ledger.ByPreference() {
-		err = openChunks(ctx, c.keeper.env, replica.Bindings, req).each(add)
+		err = openChunks(ctx, c, timeout, replica.Bindings, req).each(add)
 		if err == nil {
 			return nil
 		}
+	}
+	if c.keeper.env.Since(began) >= timeout { // its links may be slow, and its first chunk large
+		c.ledgerTimeout = min(2*timeout, longestChunkTimeout)
 	}
 	return fmt.Errorf("reading bindings from cell %d: %w", cell, err)
 }
 
 // A chunkStream is a stream of bindings that fails if it goes silent.
 type chunkStream struct {
-	stream grpc.ServerStreamingClient[nodev1.CopyChunk]
-	env    env.Env
-	err    error
-	cancel context.CancelFunc
+	stream  grpc.ServerStreamingClient[nodev1.CopyChunk]
+	owner   *catchUp
+	timeout time.Duration // for the next chunk
+	err     error
+	cancel  context.CancelFunc
 }
 
-func openChunks[Req any](ctx context.Context, e env.Env, open func(context.Context, Req, ...grpc.CallOption) (grpc.ServerStreamingClient[nodev1.CopyChunk], error), req Req) *chunkStream {
-	s := &chunkStream{env: e}
+func openChunks[Req any](ctx context.Context, c *catchUp, timeout time.Duration, open func(context.Context, Req, ...grpc.CallOption) (grpc.ServerStreamingClient[nodev1.CopyChunk], error), req Req) *chunkStream {
+	s := &chunkStream{owner: c, timeout: timeout}
 	ctx, s.cancel = context.WithCancel(ctx)
-	stopTimeout := s.env.AfterFunc(chunkTimeout, s.cancel)
+	stopTimeout := s.owner.keeper.env.AfterFunc(s.timeout, s.cancel)
 	defer stopTimeout()
 	s.stream, s.err = open(ctx, req)
 	return s
@@ -197,8 +245,9 @@ func (s *chunkStream) next() (*nodev1.CopyChunk, error) {
 	if s.err != nil {
 		return nil, s.err
 	}
-	stopTimeout := s.env.AfterFunc(chunkTimeout, s.cancel)
+	stopTimeout := s.owner.keeper.env.AfterFunc(s.timeout, s.cancel)
 	defer stopTimeout()
+	s.timeout = longestChunkTimeout
 	return s.stream.Recv()
 }
 
@@ -213,5 +262,6 @@ func (s *chunkStream) each(add func([]*nodev1.Binding)) error {
 			return err
 		}
 		add(chunk.Bindings)
+		s.owner.count(len(chunk.Bindings))
 	}
 }

@@ -43,6 +43,7 @@ type Keeper struct {
 	// lives has each cell's life, as of livesAt. Only the audits use them.
 	lives   []uint64
 	livesAt time.Time
+	health  health
 	// The last panels in which it has done these.
 	settled, handedOver atomic.Pointer[nodev1.Panel]
 }
@@ -143,6 +144,8 @@ func (k *Keeper) Introduce(req *nodev1.JoinRequest) {
 func (k *Keeper) Report(req *nodev1.PublishRequest) {
 	life := k.panel.Load().GetLife()
 	req.SettledEpoch, req.HandedOverEpoch = k.settled.Load().EpochIn(life), k.handedOver.Load().EpochIn(life)
+	durable, end := k.witness.Written()
+	req.DiskFailing, req.CatchingUp = k.health.diskStuck(durable, end, k.env.Now()), k.health.catchingUp(k.env.Now())
 }
 
 // Needed reports whether the worker must stay, for its seat or for its map.
@@ -181,11 +184,14 @@ func (k *Keeper) Run(ctx context.Context) {
 func (k *Keeper) serve(ctx context.Context, panel *nodev1.Panel) {
 	if !k.seated(panel) {
 		k.persist(ctx, "freeing its map", func() error { return k.witness.Retire(panel) })
+		k.persist(ctx, "writing its log", k.witness.Sync) // until it has, it says that its disk is failing
 		return
 	}
 	defer autogroup.BoostSelf()() // every create of the cell waits for it
 	catchUp := catchUp{keeper: k, began: k.env.Now()}
-	if !k.persist(ctx, "catching up", func() error { return catchUp.try(ctx, panel) }) {
+	settled := k.persist(ctx, "catching up", func() error { return catchUp.try(ctx, panel) })
+	catchUp.close()
+	if !settled {
 		return
 	}
 	k.logger.Info("witness settled", "epoch", panel.Epoch, "took", k.env.Since(catchUp.began))

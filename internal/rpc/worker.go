@@ -20,8 +20,6 @@ const (
 	// A change has labels, which take about five times their own bytes if they are short.
 	maxChangeBytes  = 10 << 10
 	maxBindingBytes = 512
-	// maxBindings is more than any one call of an honest worker has.
-	maxBindings = 8 << 10
 )
 
 // checkWorkerRequest surrounds every unary call that comes with a certificate.
@@ -43,11 +41,11 @@ func checkWorkerRequest(ctx context.Context, request any, _ *grpc.UnaryServerInf
 	case *nodev1.AdoptRequest:
 		err = checkBindings(r.Winners)
 	case *nodev1.RelayRequest: // half, since the relay adds others' claims to them
-		err = cmp.Or(atMost(len(r.Claims), maxBindings/2, "claims"), checkBindings(r.Claims))
+		err = cmp.Or(atMost(len(r.Claims), nodev1.MaxBindings/2, "claims"), checkBindings(r.Claims))
 	case *nodev1.ClaimRequest:
 		err = checkBindings(r.Claims)
 	case *nodev1.AuditRequest:
-		err = cmp.Or(atMost(len(r.Ids), maxBindings, "IDs"), atMost(len(r.Runs), len(r.Ids), "runs"), each(r.Runs, checkRun))
+		err = cmp.Or(atMost(len(r.Ids), nodev1.MaxBindings, "IDs"), atMost(len(r.Runs), len(r.Ids), "runs"), each(r.Runs, checkRun))
 	}
 	if err != nil {
 		return nil, err
@@ -71,7 +69,7 @@ func checkChange(c *nodev1.Change) error {
 }
 
 func checkBindings(bindings []*nodev1.Binding) error {
-	return cmp.Or(atMost(len(bindings), maxBindings, "keys"), each(bindings, func(b *nodev1.Binding) error {
+	return cmp.Or(atMost(len(bindings), nodev1.MaxBindings, "keys"), each(bindings, func(b *nodev1.Binding) error {
 		return cmp.Or(atMost(b.SizeVT(), maxBindingBytes, "bytes of a binding"), checkRun(b.GetRun()))
 	}))
 }

@@ -190,6 +190,7 @@ func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.Publ
 	spoolBytesMetric.Set(float64(w.spool.Bytes()))
 	req.Stalled = w.pauses.JustWoke() || stalled
 	w.keeper.Report(req)
+	req.DiskFailing = req.DiskFailing || !w.spool.Healthy() // an idle witness would not notice
 	req.HeardClockMs, req.Receipt = inc.heardClock.Load(), w.disk.receipt()
 	inc.published.Store(req.Number)
 	return req

@@ -20,6 +20,7 @@ type Relay struct {
 	hold func(*nodev1.ClaimRequest) *nodev1.ClaimResponse
 
 	batch   []*caller
+	claims  int       // in the batch
 	rounds  int       // under way
 	crowded bool      // the last batch had more than one caller
 	nextAt  time.Time // when a busy relay may start its next round
@@ -47,7 +48,10 @@ func (r *Relay) Take(req *nodev1.RelayRequest, reply func(*nodev1.RelayResponse)
 		return
 	}
 	r.Learn(req.Panel)
-	r.batch = append(r.batch, &caller{req: req, reply: reply})
+	if r.claims > 0 && r.claims+len(req.Claims) > nodev1.MaxBindings { // the other witnesses would refuse the round
+		r.send()
+	}
+	r.batch, r.claims = append(r.batch, &caller{req: req, reply: reply}), r.claims+len(req.Claims)
 	switch wait := r.nextAt.Sub(r.world.Now()); {
 	case wait <= 0 || r.rounds == 0 && !r.crowded && r.stop == nil:
 		r.send()
@@ -67,7 +71,7 @@ func (r *Relay) send() {
 		r.stop()
 	}
 	batch := r.batch
-	r.batch, r.stop = nil, nil
+	r.batch, r.claims, r.stop = nil, 0, nil
 	r.crowded, r.nextAt = len(batch) > 1, r.world.Now().Add(batchEvery*time.Duration(max(1, r.rounds)))
 	r.rounds++
 

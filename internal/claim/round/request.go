@@ -8,6 +8,9 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
+// maxRequestClaims is the most that a relay takes in one call.
+const maxRequestClaims = nodev1.MaxBindings / 2
+
 // A request tries until each of some claims is decided. It asks the cell's relay, and the next seat if
 // that fails. If it is only slow, asking the next is a hedge, and takes a token.
 type request struct {
@@ -26,6 +29,19 @@ type request struct {
 // can. A claim with no ID is a look-up, whose winner has no ID if the key is not bound. If the
 // caller gives up, the fate of the undecided claims is unknown.
 func (c *Claimant) Resolve(home uint32, claims []*nodev1.Binding, decided func(i int, winner *nodev1.Binding)) (giveUp func()) {
+	var stops []func()
+	for first := 0; first < len(claims); first += maxRequestClaims {
+		some := claims[first:min(first+maxRequestClaims, len(claims))]
+		stops = append(stops, c.request(home, some, func(i int, winner *nodev1.Binding) { decided(first+i, winner) }))
+	}
+	return func() {
+		for _, stop := range stops {
+			stop()
+		}
+	}
+}
+
+func (c *Claimant) request(home uint32, claims []*nodev1.Binding, decided func(int, *nodev1.Binding)) (giveUp func()) {
 	r := &request{cell: c.cells[home], claims: claims, beganAt: c.world.Now(), stop: func() {}}
 	if r.requests == 0 {
 		r.votedAt = r.beganAt

@@ -33,6 +33,7 @@ type script struct {
 	ledgerFrozen bool
 	lateBy       time.Duration // is added to each hop
 	minted       uint64
+	largestVote  int
 }
 
 type event struct {
@@ -115,6 +116,7 @@ func (s *script) Relay(seat *nodev1.Seat, req *nodev1.RelayRequest, then func(*n
 }
 
 func (s *script) Vote(seat *nodev1.Seat, req *nodev1.ClaimRequest, then func(*nodev1.ClaimResponse)) {
+	s.largestVote = max(s.largestVote, len(req.Claims))
 	call(s, "vote", seat.Boot, s.paused[seat.Boot], then, func(reply func(*nodev1.ClaimResponse)) { reply(s.vote(req)) })
 }
 
@@ -163,6 +165,20 @@ func TestABusyRelaySharesItsRounds(t *testing.T) {
 	require.Equal(t, 2000, s.calls["relay"])
 	require.Less(t, s.calls["vote"], 3*260)
 	require.Zero(t, s.calls["decide"])
+}
+
+func TestNoRoundHasMoreKeysThanAWorkerMaySend(t *testing.T) {
+	s := newScript()
+	var keys []string
+	for i := range 3*nodev1.MaxBindings + 1 {
+		keys = append(keys, fmt.Sprint(i))
+	}
+	winners := s.claim(s.worker(), keys...)
+	s.run(time.Second)
+	for i, winner := range winners {
+		require.EqualValues(t, i+1, winner)
+	}
+	require.LessOrEqual(t, s.largestVote, nodev1.MaxBindings)
 }
 
 func TestARacedKeyNeedsNoLedger(t *testing.T) {

@@ -171,13 +171,13 @@ func (w *Witness) Settle(epoch uint32, logged []*nodev1.Binding) error {
 	return w.stampWith(epoch)
 }
 
-// Compact takes dropped keys off the disk, once they are half of what is there. It is for a
+// Compact makes the log durable, and takes dropped keys off the disk once they are half of what is there. It is for a
 // witness that has settled in this epoch.
 func (w *Witness) Compact(epoch uint32) error {
 	if w.needsRewrite() {
 		return w.rewrite(epoch)
 	}
-	return nil
+	return w.log.Sync()
 }
 
 func (w *Witness) needsRewrite() bool {

@@ -112,6 +112,12 @@ func (w *Witness) Close() error { return w.log.Close() }
 // Sync makes every vote so far durable. No reply may be sent before it returns nil.
 func (w *Witness) Sync() error { return w.log.Sync() }
 
+// Written returns the end of what is durable in the witness's log, and the end of what has been appended.
+func (w *Witness) Written() (durable, end wal.Pos) {
+	_, durable, end = w.log.Bounds()
+	return durable, end
+}
+
 // Hear takes the panel from a ledger's acknowledgement.
 func (w *Witness) Hear(panel *nodev1.Panel, now time.Time) {
 	w.mu.Lock()

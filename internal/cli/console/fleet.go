@@ -21,6 +21,8 @@ func (c Console) Cells(cells []*apiv1.Fleet_Cell) {
 	for _, cell := range cells {
 		if cell.WhyUnreachable != "" && !c.JSON {
 			fmt.Fprintf(c.Out, "cell %d: %s\n", cell.Cell, cell.WhyUnreachable)
+		} else if cell.KeyTrouble != "" && !c.JSON {
+			fmt.Fprintf(c.Out, "cell %d may take no new keys: %s\n", cell.Cell, cell.KeyTrouble)
 		}
 	}
 }
@@ -35,6 +37,8 @@ func health(cell *apiv1.Fleet_Cell) string {
 		return "no collector"
 	case !cell.FastPath:
 		return "witnesses catching up"
+	case cell.KeyTrouble != "":
+		return "witnesses cannot write"
 	}
 	return "ok"
 }

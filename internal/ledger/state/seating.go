@@ -13,7 +13,7 @@ import (
 
 const (
 	panelSeats = 3
-	// settleWithin is how long a seat may hold up the fast path once another has settled.
+	// settleWithin is how long a seat may hold up the fast path once another has settled, unless it is making progress.
 	settleWithin = 30 * time.Second
 	// settlingGrace is how long a new panel keeps even a quiet seat.
 	settlingGrace = 5 * time.Second
@@ -142,6 +142,22 @@ func (s *State) rank(inc *incarnation, beside []*incarnation) (rank int) {
 func (s *State) healthy(inc *incarnation) bool {
 	panel := s.head.Panel
 	stuck := !panel.Fast && seated(panel.Seats, inc) && inc.Last.SettledEpoch != panel.Epoch &&
-		s.age(s.head.EpochBeganMs) > settleWithin && s.settledSeats() > 0
-	return !inc.Last.Stalled && !stuck
+		s.age(s.head.EpochBeganMs) > settleWithin && s.settledSeats() > 0 && !inc.Last.CatchingUp
+	return !inc.Last.Stalled && !inc.Last.DiskFailing && !stuck
+}
+
+// keyTrouble says why the cell may be deciding no keys, if the ledger knows of a reason.
+func (s *State) keyTrouble() string {
+	seats := s.head.Panel.Seats
+	canWrite := func(seat *nodev1.Seat) bool {
+		inc := s.occupant(seat)
+		return inc == nil || !inc.Last.DiskFailing
+	}
+	switch {
+	case len(seats) > 0 && !slices.ContainsFunc(seats, canWrite):
+		return "the disks of all its witnesses are full or failing"
+	case s.missingMap():
+		return "none of its witnesses has yet got the keys from the earlier ones"
+	}
+	return ""
 }

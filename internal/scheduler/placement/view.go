@@ -220,6 +220,7 @@ func (v *View) Describe(now time.Time, number uint32, withWorkers bool, seats []
 	return &apiv1.Fleet_Cell{
 		Cell: number, Reachable: now.Sub(c.heardAt) < SilentAfter, Leader: c.digest.GetLeader(), Collectors: c.digest.GetCollectors(),
 		Workers: uint32(len(c.workers)), Capacity: capacity.Proto(), Free: free.Proto(), Counts: c.digest.GetCounts(), Backlog: c.digest.GetBacklog(),
+		KeyTrouble: c.digest.GetKeyTrouble(),
 	}, workers
 }
 

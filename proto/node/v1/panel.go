@@ -1,6 +1,10 @@
 // Package nodev1 is the wire between nodes, generated from node.proto.
 package nodev1
 
+// MaxBindings is the most keys that one call of a worker may have. A call to a relay may have half, and the relay
+// joins such calls up to the whole.
+const MaxBindings = 8 << 10
+
 // SeatNames lists the witnesses by name.
 func (p *Panel) SeatNames() (names []string) {
 	for _, seat := range p.GetSeats() {
