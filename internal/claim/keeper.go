@@ -247,7 +247,8 @@ func (k *Keeper) audit(ctx context.Context) {
 	k.followLives(ctx, auditor)
 	next := k.witness.Due(k.env.Now())
 	for audit := next(); audit != nil; audit = next() {
-		fates, retention := auditor.Fates(ctx, audit.Bindings)
+		fates, keptFor, retention := auditor.Fates(ctx, audit.Bindings)
+		audit.KeptFor = keptFor
 		k.adopt(ctx, auditor, audit.Bindings, fates)
 		k.witness.Audited(audit, fates, retention, k.env.Now())
 	}

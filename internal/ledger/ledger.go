@@ -278,7 +278,7 @@ func (l *ledger) auditLogged(ctx context.Context) {
 		}
 		auditor := cells.Auditor(auditTimeout)
 		for chunk := range chunks(peek(l, (*state.State).Logged)) {
-			fates, _ := auditor.Fates(ctx, chunk)
+			fates, _, _ := auditor.Fates(ctx, chunk)
 			byFate := map[nodev1.AuditResponse_Fate][]*nodev1.Binding{}
 			for i, fate := range fates {
 				byFate[fate] = append(byFate[fate], chunk[i])

@@ -147,7 +147,8 @@ func (l *ledger) Audit(ctx context.Context, req *nodev1.AuditRequest) (*nodev1.A
 	resp.Life = peek(l, (*state.State).Life)
 	return resp, l.inTurns(ctx, req.Ids, func(s *state.State, ids []*nodev1.ID) {
 		runs := req.Runs[min(len(resp.Fates), len(req.Runs)):]
-		resp.Fates = append(resp.Fates, s.Audit(&nodev1.AuditRequest{Ids: ids, Runs: runs}).Fates...)
+		some := s.Audit(&nodev1.AuditRequest{Ids: ids, Runs: runs})
+		resp.Fates, resp.KeptForMs = append(resp.Fates, some.Fates...), append(resp.KeptForMs, some.KeptForMs...)
 	})
 }
 

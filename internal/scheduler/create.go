@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -15,6 +16,8 @@ const (
 	// retryStatusTimeout is how long a retry waits to hear its sandbox's state. It must not depend
 	// on the ledger, so after that it answers with the state unknown.
 	retryStatusTimeout = 100 * time.Millisecond
+	// doubtfulStatusTimeout replaces it if the sandbox may have expired. Only the ledger can tell, so after that it answers 503.
+	doubtfulStatusTimeout = timing.SlowRoundTrip / 2
 	// answerLinger is how long a streamed answer waits for others to share its message.
 	answerLinger = 10 * time.Millisecond
 )
@@ -158,7 +161,11 @@ func (s *Scheduler) findStates(ctx context.Context, retries []*create) []*create
 	if len(retries) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, retryStatusTimeout)
+	timeout := retryStatusTimeout
+	if slices.ContainsFunc(retries, func(c *create) bool { return c.Winner.Doubtful }) {
+		timeout = doubtfulStatusTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	ids := make([]string, len(retries))
 	for i, c := range retries {
@@ -171,6 +178,9 @@ func (s *Scheduler) findStates(ctx context.Context, retries []*create) []*create
 			c.answer.Sandbox = status.Sandbox
 		case status.Error.GetCode() == apiv1.Error_expired:
 			c.answer.Sandbox, c.answer.Error = nil, status.Error
+		case c.Winner.Doubtful:
+			c.answer.Sandbox = nil
+			c.answer.Error = sandbox.Unavailable("the sandbox of key %.64q may have expired, and its ledger did not answer; retry with the same key", c.Spec.Key)
 		}
 	}
 	return retries

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/rpc/rpctest"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler/dispatch"
 	"github.com/swarmbox/swarmbox/internal/scheduler/images"
 	"github.com/swarmbox/swarmbox/internal/timing"
@@ -56,4 +57,19 @@ func TestASchedulerThatHasJustWokenChangesNothing(t *testing.T) {
 		time.Sleep(backlogReadWithin)
 		require.NoError(t, s.checkCaller(t.Context()))
 	})
+}
+
+func TestARetryWhoseSandboxMayHaveExpiredNeedsItsLedger(t *testing.T) {
+	s := New(Config{Ledgers: topology.Ledgers{{rpctest.Dead}}})
+	defer s.ledgers.Close()
+	var retries []*create
+	for _, doubtful := range []bool{false, true} {
+		c := &create{Create: dispatch.Create{Spec: &apiv1.CreateRequest{}}}
+		c.Winner = &nodev1.Binding{Id: &nodev1.ID{Incarnation: 1, Seq: 1}, SpecHash: sandbox.SpecHash(c.Spec), Doubtful: doubtful}
+		c.makeAnswer()
+		retries = append(retries, c)
+	}
+	s.findStates(t.Context(), retries)
+	require.NotNil(t, retries[0].answer.Sandbox)
+	require.Equal(t, apiv1.Error_unavailable, retries[1].answer.Error.GetCode())
 }

@@ -101,7 +101,7 @@ func (b *Ballot) Logged(i int, winner *nodev1.Binding) *nodev1.Binding {
 		return nil
 	}
 	for _, vote := range b.votes {
-		if vote[i].Expired && (winner.Id == nil || Same(vote[i], winner)) {
+		if vote[i].Expired && winner.Id == nil || (vote[i].Expired || vote[i].Doubtful) && Same(vote[i], winner) {
 			return vote[i]
 		}
 	}

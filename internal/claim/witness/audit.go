@@ -2,6 +2,7 @@ package witness
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -13,6 +14,15 @@ import (
 
 // This file is how a witness learns what became of the sandboxes that it holds: soon, in case their
 // worker died before it published them, and again after the retention, to see that they have expired.
+
+const (
+	// A live sandbox is audited again so long before the witness would have to doubt it.
+	auditAhead = 5 * time.Second
+	// maxExpiryLag is about the longest that a ledger keeps a sandbox beyond its retention.
+	maxExpiryLag = 30 * time.Second
+	// termsToDecide are sure to outlast timing.DecideWithin, since each is at least 3 s.
+	termsToDecide = 6
+)
 
 type audits struct {
 	fresh []sandbox.Key // not yet known to be published
@@ -36,7 +46,10 @@ func auditsOf(held map[sandbox.Key]entry) audits {
 // An Audit is some bindings to ask their cells about.
 type Audit struct {
 	Bindings []*nodev1.Binding
-	aged     bool
+	// KeptFor may be set to how much longer each sandbox is sure to be kept, or to a negative time if it has expired.
+	KeptFor []time.Duration
+	aged    bool
+	began   time.Time
 }
 
 // Due takes the keys that are due for an audit, and returns them a chunk at a time. Each chunk must
@@ -56,7 +69,7 @@ func (w *Witness) Due(now time.Time) (next func() *Audit) {
 	})
 
 	return func() *Audit {
-		audit, keys := &Audit{}, &fresh
+		audit, keys := &Audit{began: now}, &fresh
 		if len(fresh) == 0 {
 			audit.aged, keys = true, &aged
 		}
@@ -82,26 +95,34 @@ func (w *Witness) Audited(audit *Audit, fates []nodev1.AuditResponse_Fate, reten
 	defer w.mu.Unlock()
 	a := &w.audits
 	expired := &expiry{number: a.lastExpiry + 1}
-	// However short the retention, a key outlasts the other candidates of the create that bound it.
-	later := agingKeys{due: now.Add(max(retention, timing.DecideWithin))}
-	if audit.aged {
-		later.due = now.Add(retention / 4)
-	}
+	w.retention = cmp.Or(retention, w.retention)
+	later := map[time.Duration][]sandbox.Key{}
 	for i, b := range audit.Bindings {
-		key := sandbox.KeyFrom(b.Key)
-		switch e := w.held[key]; {
+		key, keptFor := sandbox.KeyFrom(b.Key), time.Duration(0)
+		if audit.KeptFor != nil {
+			keptFor = audit.KeptFor[i]
+		}
+		e := w.held[key]
+		// However short the retention, a key outlasts the other candidates of the create that bound it.
+		oldEnough := retention >= timing.DecideWithin || w.term >= e.term+termsToDecide
+		switch {
 		case e.id != sandbox.IDOf(b.Id): // replaced meanwhile, and so listed again
-		case fates[i] == nodev1.AuditResponse_EXPIRED && audit.aged:
-			e.expiry = expired.number
-			w.held[key], expired.keys = e, append(expired.keys, key)
-		case fates[i] == nodev1.AuditResponse_EXPIRED || fates[i] == nodev1.AuditResponse_KEPT:
-			later.keys = append(later.keys, key)
+			continue
+		case fates[i] == nodev1.AuditResponse_EXPIRED && (audit.aged || keptFor < 0 && oldEnough):
+			e.expiry, expired.keys = expired.number, append(expired.keys, key)
+		case fates[i] == nodev1.AuditResponse_EXPIRED: // if its ledger has only lost track of it, it may be recent
+			wait := max(retention, timing.DecideWithin)
+			e.sureUntil, later[wait] = 0, append(later[wait], key)
+		case fates[i] == nodev1.AuditResponse_KEPT:
+			wait := nextAudit(keptFor, retention, audit.aged)
+			e.sureUntil, later[wait] = w.seconds(audit.began.Add(keptFor)), append(later[wait], key)
 		default:
 			a.fresh = append(a.fresh, key)
 		}
+		w.held[key] = e
 	}
-	if len(later.keys) > 0 {
-		a.aging = append(a.aging, later)
+	for _, wait := range slices.Sorted(maps.Keys(later)) {
+		a.aging = append(a.aging, agingKeys{now.Add(wait), later[wait]})
 	}
 	if len(expired.keys) > 0 {
 		a.expiries, a.lastExpiry = append(a.expiries, expired), expired.number
@@ -122,4 +143,21 @@ func (w *Witness) AuditAgain(cell uint32) {
 			return again
 		})
 	}
+}
+
+// nextAudit returns how soon to ask again about a sandbox that is kept. It is in whole seconds, so that keys share an audit.
+func nextAudit(keptFor, retention time.Duration, aged bool) time.Duration {
+	wait := keptFor + min(retention/4, maxExpiryLag)
+	if keptFor >= retention {
+		wait = keptFor - min(keptFor/2, auditAhead)
+	}
+	if !aged {
+		wait = max(wait, timing.DecideWithin)
+	}
+	return wait.Round(time.Second)
+}
+
+// seconds counts a time from when the witness first heard from its ledger, rounding down. An entry has no room for more.
+func (w *Witness) seconds(t time.Time) uint32 {
+	return uint32(max(0, t.Sub(w.firstHeardAt)) / time.Second)
 }

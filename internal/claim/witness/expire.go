@@ -57,17 +57,20 @@ func (w *Witness) drop(e *expiry, panel *nodev1.Panel, logged []*nodev1.Binding)
 		return false
 	}
 	var kept []sandbox.Key
+	var dropped []*nodev1.Binding
 	for i, key := range e.keys {
 		switch {
 		case w.held[key].expiry != e.number: // replaced meanwhile
 		case logged[i].Id == nil:
 			delete(w.held, key)
+			dropped = append(dropped, &nodev1.Binding{Key: key[:]})
 		case sandbox.IDOf(logged[i].Id) == w.held[key].id:
 			kept = append(kept, key)
 		default: // it had lost, and with the winner in its place a retry needs no ledger
-			w.append([]*nodev1.Binding{w.hold(key, logged[i], w.term)}, 0)
+			w.append([]*nodev1.Binding{w.hold(key, logged[i], w.term, 0)}, 0)
 		}
 	}
+	w.append(dropped, 0) // or a restart would bring them back
 	e.keys = kept
 	return true
 }

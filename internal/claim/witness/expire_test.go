@@ -108,3 +108,37 @@ func TestAKeyOutlastsItsCreatesOtherCandidatesHoweverShortTheRetention(t *testin
 	require.Nil(t, ws[0].Due(now.Add(timing.DecideWithin-time.Second))())
 	require.NotNil(t, ws[0].Due(now.Add(timing.DecideWithin))())
 }
+
+func audit(w *Witness, fate nodev1.AuditResponse_Fate, keptFor time.Duration, at time.Time) {
+	due := w.Due(at)()
+	due.KeptFor = []time.Duration{keptFor}
+	w.Audited(due, []nodev1.AuditResponse_Fate{fate}, time.Minute, at)
+}
+
+func TestAVoteIsDoubtfulOnceItsSandboxMayHaveExpired(t *testing.T) {
+	ws, _, panel := seatThree(t)
+	vote(t, panel, 1, ws...)
+	doubtful := func(after time.Duration) bool {
+		ballot := round.NewBallot(panel, []*nodev1.Binding{candidate(2)})
+		return ws[0].Claim(ballot.Request(&nodev1.Seat{Boot: ws[0].boot}), now.Add(after)).Held[0].Doubtful
+	}
+	require.False(t, doubtful(0))
+	audit(ws[0], nodev1.AuditResponse_KEPT, 30*time.Second, now)
+	require.False(t, doubtful(29*time.Second))
+	require.True(t, doubtful(30*time.Second))
+}
+
+func TestAKeyThatIsKnownToHaveExpiredIsFreedWithoutAnotherRetentionAndStaysFree(t *testing.T) {
+	ws, disks, panel := seatThree(t)
+	vote(t, panel, 1, ws...)
+	audit(ws[0], nodev1.AuditResponse_EXPIRED, -1, now)
+	audit(ws[1], nodev1.AuditResponse_EXPIRED, 0, now)
+	sweep(panel, 5, 7, &nodev1.Binding{}, ws[:2]...)
+	require.Empty(t, ws[0].held)
+	require.Len(t, ws[1].held, 1, "its ledger has only lost track of it")
+
+	require.NoError(t, ws[0].Compact(panel.Epoch))
+	restarted, err := Open(disks[0].PowerLoss(), "/witness", "restarted", 9)
+	require.NoError(t, err)
+	require.Empty(t, restarted.held)
+}

@@ -196,7 +196,7 @@ func (w *Witness) overlay(epoch uint32, logged []*nodev1.Binding) error {
 	for _, b := range logged {
 		key := sandbox.KeyFrom(b.Key)
 		if w.held[key].id != sandbox.IDOf(b.Id) {
-			changed = append(changed, w.hold(key, b, w.term))
+			changed = append(changed, w.hold(key, b, w.term, 0))
 		}
 	}
 	w.append(changed, 0)

@@ -4,6 +4,7 @@ package witness
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"unique"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/wal"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -31,6 +33,8 @@ type entry struct {
 	term     uint32 // the latest in which it was voted for
 	// The number of the expiry that it is part of, once its sandbox has expired.
 	expiry uint32
+	// Its sandbox has not expired before this time, in Witness.seconds.
+	sureUntil uint32
 }
 
 type names struct{ run, worker string }
@@ -65,8 +69,10 @@ type Witness struct {
 	// stamp is the epoch in which held last settled; it has every fast winner up to then.
 	stamp uint32
 	// live is false while held is as it was read from a disk, which may be an old one.
-	live    bool
-	heardAt time.Time
+	live                  bool
+	heardAt, firstHeardAt time.Time
+	// retention is zero until an audit has told it.
+	retention time.Duration
 	// published has the keys of published sandboxes. The witness answers from it while it cannot find the base map.
 	published map[sandbox.Key]entry
 
@@ -86,7 +92,11 @@ func Open(fs wal.FS, dir, name string, boot uint64) (*Witness, error) {
 			clear(w.held)
 		}
 		for _, b := range chunk.Bindings {
-			w.held[sandbox.KeyFrom(b.Key)] = entryOf(b, b.Term)
+			if b.Id == nil { // it was dropped
+				delete(w.held, sandbox.KeyFrom(b.Key))
+			} else {
+				w.held[sandbox.KeyFrom(b.Key)] = entryOf(b, b.Term)
+			}
 		}
 		w.stamp = max(w.stamp, chunk.Stamp)
 	})
@@ -125,6 +135,9 @@ func (w *Witness) Hear(panel *nodev1.Panel, now time.Time) {
 	if panel.Life != w.life {
 		w.life, w.seen, w.term, w.published = panel.Life, 0, 0, nil
 	}
+	if w.firstHeardAt.IsZero() {
+		w.firstHeardAt = now
+	}
 	w.seen, w.term, w.heardAt = max(w.seen, panel.Epoch), max(w.term, panel.Term), now
 }
 
@@ -156,11 +169,12 @@ func (w *Witness) Claim(req *nodev1.ClaimRequest, now time.Time) *nodev1.ClaimRe
 				w.held[key], taken = e, append(taken, e.binding(key))
 			}
 			resp.Held[i] = e.binding(key)
+			resp.Held[i].Doubtful = w.seconds(now) >= e.sureUntil
 			continue
 		}
 		resp.Held[i] = &nodev1.Binding{}
 		if claim.Id != nil && resp.Standing == nodev1.ClaimResponse_VOTES {
-			taken = append(taken, w.hold(key, claim, req.Term))
+			taken = append(taken, w.hold(key, claim, req.Term, w.sureOfNew(claim, now)))
 			resp.Held[i].Id = claim.Id // the claimant knows the rest
 		}
 	}
@@ -179,8 +193,17 @@ func (w *Witness) stampIn(life uint64) uint32 {
 	return w.stamp
 }
 
-func (w *Witness) hold(key sandbox.Key, b *nodev1.Binding, term uint32) *nodev1.Binding {
+// sureOfNew returns until when a candidate that is being voted for cannot have expired.
+func (w *Witness) sureOfNew(claim *nodev1.Binding, now time.Time) uint32 {
+	if claim.Doubtful { // it is not new, but one that the relay held
+		return 0
+	}
+	return w.seconds(now.Add(cmp.Or(w.retention, timing.DecideWithin)))
+}
+
+func (w *Witness) hold(key sandbox.Key, b *nodev1.Binding, term, sureUntil uint32) *nodev1.Binding {
 	e := entryOf(b, term)
+	e.sureUntil = sureUntil
 	w.held[key] = e
 	w.audits.fresh = append(w.audits.fresh, key)
 	return e.binding(key)

@@ -21,10 +21,10 @@ func (cells Cells) Auditor(timeout time.Duration) *Auditor {
 	return &Auditor{cells: cells, timeout: timeout, failed: make([]bool, len(cells))}
 }
 
-// Fates returns what became of each binding's sandbox, and the cells' longest retention. A sandbox
-// whose cell did not answer is pending.
-func (a *Auditor) Fates(ctx context.Context, bindings []*nodev1.Binding) ([]nodev1.AuditResponse_Fate, time.Duration) {
-	fates := make([]nodev1.AuditResponse_Fate, len(bindings))
+// Fates returns what became of each binding's sandbox, how long each is kept for (see AuditResponse), and the cells' longest retention.
+// A sandbox whose cell did not answer is pending.
+func (a *Auditor) Fates(ctx context.Context, bindings []*nodev1.Binding) (fates []nodev1.AuditResponse_Fate, keptFor []time.Duration, retention time.Duration) {
+	fates, keptFor = make([]nodev1.AuditResponse_Fate, len(bindings)), make([]time.Duration, len(bindings))
 	var mu sync.Mutex
 	var retentionMs int64
 	a.byCell(ctx, bindings, func(ctx context.Context, cell *Cell, indexes []int) error {
@@ -33,9 +33,9 @@ func (a *Auditor) Fates(ctx context.Context, bindings []*nodev1.Binding) ([]node
 			req.Ids, req.Runs = append(req.Ids, bindings[i].Id), append(req.Runs, bindings[i].Run)
 		}
 		resp, err := Call(ctx, cell, nodev1.LedgerClient.Audit, req)
-		if len(resp.GetFates()) == len(indexes) {
+		if len(resp.GetFates()) == len(indexes) && len(resp.KeptForMs) == len(indexes) {
 			for j, i := range indexes {
-				fates[i] = resp.Fates[j]
+				fates[i], keptFor[i] = resp.Fates[j], time.Duration(resp.KeptForMs[j])*time.Millisecond
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -43,7 +43,7 @@ func (a *Auditor) Fates(ctx context.Context, bindings []*nodev1.Binding) ([]node
 		}
 		return err
 	})
-	return fates, time.Duration(retentionMs) * time.Millisecond
+	return fates, keptFor, time.Duration(retentionMs) * time.Millisecond
 }
 
 // Lives returns each cell's life, or zero if it did not answer.

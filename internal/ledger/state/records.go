@@ -178,13 +178,27 @@ func (s *State) find(id sandbox.ID) (nodev1.AuditResponse_Fate, *incarnation, *r
 func (s *State) Audit(req *nodev1.AuditRequest) *nodev1.AuditResponse {
 	resp := &nodev1.AuditResponse{RetentionMs: s.Retention().Milliseconds()}
 	for i, id := range req.Ids {
-		fate, inc, _ := s.find(sandbox.IDOf(id))
+		fate, inc, r := s.find(sandbox.IDOf(id))
 		if inc != nil && i < len(req.Runs) && s.adoptedElsewhere(inc, adoption{id.GetSeq(), req.Runs[i]}) {
 			fate = nodev1.AuditResponse_ORPHANED
 		}
-		resp.Fates = append(resp.Fates, fate)
+		resp.Fates, resp.KeptForMs = append(resp.Fates, fate), append(resp.KeptForMs, s.keptFor(fate, inc, r).Milliseconds())
 	}
 	return resp
+}
+
+// keptFor is how much longer a sandbox is sure to be kept. It is negative only if this life saw the sandbox expire.
+func (s *State) keptFor(fate nodev1.AuditResponse_Fate, inc *incarnation, r *record) time.Duration {
+	switch {
+	case fate == nodev1.AuditResponse_EXPIRED && inc != nil && inc.number() >= s.head.FirstIncarnation:
+		return -time.Millisecond
+	case fate != nodev1.AuditResponse_KEPT:
+		return 0
+	case !r.closed():
+		return s.Retention()
+	}
+	// One that is closed is told apart by a time that is less than the retention.
+	return min(max(0, s.Retention()-s.age(int64(r.closedS)*1000)), s.Retention()-time.Millisecond)
 }
 
 // Status reads one sandbox.

@@ -203,7 +203,7 @@ func (d *Desk) Decide(c Conditions, t *Ticket, winner *nodev1.Binding) *nodev1.P
 		d.undecided, d.starting = d.undecided.Minus(t.shape), append(d.starting, t)
 		d.cfg.Host.Wait(c.Now, 1)
 	}
-	return &nodev1.Placement{Fresh: won, Winner: &nodev1.Binding{Id: winner.Id, SpecHash: winner.SpecHash, Worker: winner.Worker, Expired: winner.Expired}}
+	return &nodev1.Placement{Fresh: won, Winner: &nodev1.Binding{Id: winner.Id, SpecHash: winner.SpecHash, Worker: winner.Worker, Expired: winner.Expired, Doubtful: winner.Doubtful}}
 }
 
 // Started is for a sandbox that has started, or never will.
