@@ -37,3 +37,6 @@ func (l *Latency) Answered(sentAt, now time.Time) {
 func (l *Latency) Overtaken(sentAt time.Time) bool {
 	return l.lastQuickSent.After(sentAt) || !l.lastSent.After(sentAt)
 }
+
+// QuickSince reports whether a call that was sent after some time has been answered quickly.
+func (l *Latency) QuickSince(t time.Time) bool { return l.lastQuickSent.After(t) }

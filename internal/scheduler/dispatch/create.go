@@ -99,11 +99,19 @@ func New(world World, view *placement.View, cells int) *Placer {
 // Place queues creates. Each is answered when it is decided. The caller must GiveUp on any that take too long, because a
 // worker or the witnesses may stay silent.
 func (p *Placer) Place(creates []*Create) {
-	now := p.world.Now()
-	p.load.arrive(now, len(creates))
+	now, arrivals := p.world.Now(), 0
 	for _, c := range creates {
 		c.lane, c.cameAt = p.lanes[c.Key.Home(len(p.lanes))], now
 		c.lane.queue = append(c.lane.queue, c)
+		if c.lane.out == 0 {
+			c.lane.decidedAt = now
+		}
+		if !c.lane.stuck() { // or they would pass for a surge
+			arrivals++
+		}
+	}
+	if arrivals > 0 {
+		p.load.arrive(now, arrivals)
 	}
 	p.advance()
 }
@@ -216,6 +224,7 @@ func (l *lane) lookUp() {
 	})
 	l.world.After(leastTarget, next) // one key that waits for a frozen ledger must not hold up the rest
 	l.world.LookUp(l.home, keys, func(i int, winner *nodev1.Binding) {
+		l.decidedAt = l.world.Now()
 		if c := asking[i]; c.state == lookingUp {
 			c.found(winner)
 		}

@@ -260,3 +260,14 @@ func TestACreateThatOutlastedAPauseIsNotOfferedAgain(t *testing.T) {
 	require.Equal(t, apiv1.Error_unavailable, c.Error.Code)
 	require.Zero(t, s.load.out)
 }
+
+func TestAWorkerThatIsCutFromItsWitnessesIsHedgedOnceLaterKeysAreDecided(t *testing.T) {
+	s := newScript(100, 100)
+	c := s.create()
+	s.offers[0].replied(&nodev1.PlaceResponse{Placements: []*nodev1.Placement{{}}}, true)
+	s.wait(cutOffAfter + time.Millisecond)
+	s.create()
+	s.offers[1].accept()
+	s.wait(2 * cutOffAfter)
+	require.Same(t, c.Spec, s.offers[2].Specs[0])
+}

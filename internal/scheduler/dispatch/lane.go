@@ -6,12 +6,21 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/retry"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
 // An offer costs the same however many creates are in it. So while an offer is out, a batch smaller than fullOffer waits
 // briefly for more creates, as in Nagle's algorithm.
 const fullOffer = 16
+
+// A lane that decides nothing holds the scheduler's memory and other cells' slots, for creates that will only time out.
+const (
+	// stuckOut is how many creates such a lane keeps out, to see it recover.
+	stuckOut = 32
+	// After silentAfter they no longer count against other lanes' windows. After stuckAfter, more get 503 at once.
+	silentAfter, stuckAfter = patience / 4, 3 * patience / 2
+)
 
 // A lane holds the creates of one home cell, so that a cell in trouble holds up no other's.
 type lane struct {
@@ -20,6 +29,7 @@ type lane struct {
 
 	queue     []*Create // oldest first
 	out       int
+	decidedAt time.Time // when a key was last decided or looked up, or else when the lane was last idle
 	placed    rate
 	decisions retry.Latency // the time to a worker's last response to an offer
 	delay     delay
@@ -33,6 +43,9 @@ type lane struct {
 // advance offers what the window allows.
 func (l *lane) advance() {
 	now := l.world.Now()
+	if l.stuck() {
+		l.turnAway()
+	}
 	for len(l.queue) > 0 && l.out < l.window(now) {
 		n := min(len(l.queue), l.window(now)-l.out)
 		if n < fullOffer && l.waitForCompany(now) {
@@ -48,13 +61,40 @@ func (l *lane) advance() {
 	}
 }
 
+// stuck reports whether the lane has long decided nothing, while others have. In a stall of every cell, none is stuck.
+func (l *lane) stuck() bool { return l.out > 0 && l.load.placedAt.Sub(l.decidedAt) > stuckAfter }
+
+// turnAway answers the queued creates, but for enough to keep stuckOut out.
+func (l *lane) turnAway() {
+	n := max(0, len(l.queue)-max(0, stuckOut-l.out))
+	for _, c := range l.queue[:n] {
+		if c.state != answered {
+			err := sandbox.Unavailable("cell %d, which has this key, is deciding no keys at present; retry with the same key", l.home)
+			err.RetryAfterS = patience.Seconds()
+			c.answer(nil, err)
+		}
+	}
+	l.queue = slices.Delete(l.queue, 0, n)
+}
+
+// othersOut counts the creates that other lanes have out, but for those of lanes that have gone silent.
+func (l *lane) othersOut(now time.Time) int {
+	out := l.load.out - l.out
+	for _, other := range l.lanes {
+		if other != l && other.out >= stuckOut && now.Sub(other.decidedAt) > max(silentAfter, 2*l.decisions.Usual()) {
+			out -= other.out
+		}
+	}
+	return out
+}
+
 func (l *lane) window(now time.Time) int {
-	switch free := l.out + leastWindow - l.load.out; {
+	switch {
 	case l.delay.slowAnyway(now):
 	case l.load.surging(now):
-		return max(2, free, int(l.placed.over(now, l.load.target())))
+		return max(2, leastWindow-l.othersOut(now), int(l.placed.over(now, l.load.target())))
 	case l.load.rising() && now.Sub(l.load.placedAt) < patience/4: // half a second of arrivals; no limit in a stall
-		return max(2, free+int(l.load.arrived.count/2), int(l.placed.over(now, l.load.target())))
+		return max(2, leastWindow-l.othersOut(now)+int(l.load.arrived.count/2), int(l.placed.over(now, l.load.target())))
 	}
 	return math.MaxInt
 }

@@ -15,6 +15,9 @@ import (
 // maxTries bounds the workers that a create goes to without backing off.
 const maxTries = 8
 
+// A worker is taken to be cut off from the witnesses once an offer that was sent cutOffAfter later than its own has been decided.
+const cutOffAfter = 200 * time.Millisecond
+
 // An offer is one call to a worker.
 type offer struct {
 	*placement.Offer
@@ -78,12 +81,17 @@ func (o *offer) cancelIfUnwanted() {
 
 // hedge offers an offer's undecided creates to another worker, if its own worker is slow while others are quick. That is
 // safe, since only one candidate can win a key. A worker that has responded once is waiting for the witnesses, as any
-// other worker would, so it is given much longer.
+// other worker would, so it is given much longer, unless keys that were offered well after its own have been decided.
 func (l *lane) hedge(o *offer) {
 	now := l.world.Now()
 	slow := l.workers.Overtaken(o.sentAt)
 	if o.heard {
-		slow = now.Sub(o.sentAt) > max(retry.MaxPatience, 4*l.decisions.Usual()) && l.decisions.Overtaken(o.sentAt)
+		age := now.Sub(o.sentAt)
+		cutOff := l.decisions.QuickSince(o.sentAt.Add(cutOffAfter))
+		slow = age > 4*l.decisions.Usual() && (cutOff && age > 2*cutOffAfter || age > retry.MaxPatience && l.decisions.Overtaken(o.sentAt))
+		if cutOff && age > 4*l.decisions.Usual() {
+			o.Distrust(now, false) // which adds no work, and so needs no token
+		}
 	}
 	if !slow || !l.throttle.Allow(now) {
 		o.stopTimer = l.world.After(max(retry.MinPatience, now.Sub(o.sentAt)/2), func() { l.hedge(o) })
@@ -106,6 +114,9 @@ func (l *lane) takeReply(o *offer, resp *nodev1.PlaceResponse, sent bool) {
 	} else if !o.heard {
 		o.heard = true
 		l.workers.Answered(o.sentAt, now)
+		if !resp.Last {
+			o.Acknowledged()
+		}
 	}
 	o.over = resp == nil || resp.Last
 	if o.over {
@@ -163,6 +174,7 @@ func (l *lane) notePlaced(sentAt, now time.Time) {
 	target, took := l.load.target(), now.Sub(sentAt)
 	l.placed.add(now, target, math.Exp(-float64(took)/float64(2*target)))
 	l.load.place(now, took)
+	l.decidedAt = now
 	l.decisions.Answered(sentAt, now)
 	l.throttle.Earn(now, 1)
 }

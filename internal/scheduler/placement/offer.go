@@ -24,6 +24,7 @@ type Offer struct {
 	link     *link
 	shape    sandbox.Resources // of all the specs
 	expected sandbox.Resources // the worker's room, as the view had it
+	reserved sandbox.Resources // shape, once the worker has acknowledged the offer
 
 	// For specs that have an image: see ring.go.
 	distance int     // of the worker along the image's arc
@@ -81,13 +82,20 @@ func (o *Offer) distrust(now time.Time, hostToo bool) {
 	}
 }
 
+// Acknowledged notes that the worker has reserved the offer's room, and is waiting for its witnesses. It is called at most once.
+func (o *Offer) Acknowledged() {
+	o.cell.view.mu.Lock()
+	defer o.cell.view.mu.Unlock()
+	o.reserved, o.link.reserved = o.shape, o.link.reserved.Plus(o.shape)
+}
+
 // Answered ends the offer, with the worker's last response or with nil if there was none.
 func (o *Offer) Answered(now time.Time, resp *nodev1.PlaceResponse) {
 	v, l := o.cell.view, o.link
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	defer l.dropIfDone()
-	l.offers, l.offered = l.offers-1, l.offered.Minus(o.shape)
+	l.offers, l.offered, l.reserved = l.offers-1, l.offered.Minus(o.shape), l.reserved.Minus(o.reserved)
 	if resp == nil {
 		return
 	}
@@ -105,6 +113,9 @@ func (o *Offer) Answered(now time.Time, resp *nodev1.PlaceResponse) {
 		v.guesses.Refund() // its dial was not wasted
 	}
 	l.free, l.repliedAt = sandbox.ResourcesOf(resp.Free), now
+	if resp.Behind != nodev1.PlaceResponse_DECISIONS && l.free.Slots > 0 {
+		l.free = l.free.Plus(l.reserved) // the worker has taken that off, and room takes it off again
+	}
 	if resp.Behind >= nodev1.PlaceResponse_STARTS {
 		o.distrust(now, resp.Behind == nodev1.PlaceResponse_STARTS)
 		return

@@ -219,3 +219,13 @@ func TestAStaleViewGivesNoFinalRefusal(t *testing.T) {
 	v.Update(later, 1, columnsOf([]uint32{70}), false)
 	require.Equal(t, apiv1.Error_bad_request, v.CannotRefuse(later, huge).Code)
 }
+
+func TestRoomThatAWorkerHasReservedIsCountedOnce(t *testing.T) {
+	v := viewOf(t, digestOf(70))
+	waiting := v.Search(0).next(now, slices.Repeat([]*sandbox.Spec{small}, 30))
+	waiting.Acknowledged()
+	other := v.Search(0).next(now, []*sandbox.Spec{small})
+	free := sandbox.Resources{Slots: 39, CPUMillis: 39_000, MemoryMiB: 39 * 512}
+	other.Answered(now, &nodev1.PlaceResponse{Placements: []*nodev1.Placement{{Fresh: true}}, Free: free.Proto()})
+	require.Equal(t, free, v.cells[0].room(other.worker))
+}

@@ -32,6 +32,7 @@ type link struct {
 	conn      Conn
 	offers    int // unanswered
 	offered   sandbox.Resources
+	reserved  sandbox.Resources // the part of offered that the worker has acknowledged
 	free      sandbox.Resources
 	repliedAt time.Time
 	dropped   bool

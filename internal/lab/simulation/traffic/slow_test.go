@@ -87,6 +87,15 @@ func TestACellWithoutWitnessesHoldsUpNoOther(t *testing.T) {
 	})
 }
 
+func TestACellWithoutWitnessesTakesNoOthersSlots(t *testing.T) {
+	s := Scenario{Schedulers: 1, Cells: 2, Workers: []Group{{3, 200}}, Hosts: 6, Lifetime: 50 * ms, Phases: []Phase{steady(12*second, 500, 5)}}
+	check(t, s.with(Fault{WitnessesPaused, 2 * second, 8 * second, 0}), func(t *testing.T, o *Outcome) {
+		healthy := o.Where(func(j *Job) bool { return j.Home == 1 })
+		require.Equal(t, 1.0, accepted(healthy))
+		require.Less(t, healthy.ToAnswer(99), 100*ms)
+	})
+}
+
 // Bug 9.
 func TestASchedulerThatHasNotSeenTheFleetRefusesNothing(t *testing.T) {
 	s := fleet(steady(3*second, 100, 1))
