@@ -4004,8 +4004,10 @@ type Fleet_Cell struct {
 	Backlog uint64 `protobuf:"varint,13,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	// If it is not reachable: what one of its ledger's replicas last said, or why none could be asked.
 	WhyUnreachable string `protobuf:"bytes,14,opt,name=why_unreachable,json=whyUnreachable,proto3" json:"why_unreachable,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Why its witnesses may be unable to decide keys, if its ledger knows of a reason.
+	KeyTrouble    string `protobuf:"bytes,20,opt,name=key_trouble,json=keyTrouble,proto3" json:"key_trouble,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fleet_Cell) Reset() {
@@ -4132,6 +4134,13 @@ func (x *Fleet_Cell) GetBacklog() uint64 {
 func (x *Fleet_Cell) GetWhyUnreachable() string {
 	if x != nil {
 		return x.WhyUnreachable
+	}
+	return ""
+}
+
+func (x *Fleet_Cell) GetKeyTrouble() string {
+	if x != nil {
+		return x.KeyTrouble
 	}
 	return ""
 }
@@ -4457,7 +4466,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"memory_mib\x18\x03 \x01(\x03R\tmemoryMib\"0\n" +
 	"\x0fGetFleetRequest\x12\x1d\n" +
 	"\n" +
-	"cells_only\x18\x01 \x01(\bR\tcellsOnly\"\xbc\x06\n" +
+	"cells_only\x18\x01 \x01(\bR\tcellsOnly\"\xdd\x06\n" +
 	"\x05Fleet\x12-\n" +
 	"\x05cells\x18\x01 \x03(\v2\x17.swarmbox.v1.Fleet.CellR\x05cells\x123\n" +
 	"\aworkers\x18\x02 \x03(\v2\x19.swarmbox.v1.Fleet.WorkerR\aworkers\x1a\x86\x02\n" +
@@ -4470,7 +4479,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x05roots\x18\x06 \x03(\tR\x05roots\x12\x18\n" +
 	"\awitness\x18\a \x01(\bR\awitness\x12\x18\n" +
 	"\aruntime\x18\b \x01(\tR\aruntime\x12\x10\n" +
-	"\x03pid\x18\t \x01(\rR\x03pid\x1a\xc5\x03\n" +
+	"\x03pid\x18\t \x01(\rR\x03pid\x1a\xe6\x03\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x18\n" +
@@ -4488,7 +4497,9 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x04free\x18\v \x01(\v2\x16.swarmbox.v1.ResourcesR\x04free\x12+\n" +
 	"\x06counts\x18\f \x01(\v2\x13.swarmbox.v1.CountsR\x06counts\x12\x18\n" +
 	"\abacklog\x18\r \x01(\x04R\abacklog\x12'\n" +
-	"\x0fwhy_unreachable\x18\x0e \x01(\tR\x0ewhyUnreachable\"&\n" +
+	"\x0fwhy_unreachable\x18\x0e \x01(\tR\x0ewhyUnreachable\x12\x1f\n" +
+	"\vkey_trouble\x18\x14 \x01(\tR\n" +
+	"keyTrouble\"&\n" +
 	"\fDrainRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\"*\n" +
 	"\x14AcceptKeyLossRequest\x12\x12\n" +

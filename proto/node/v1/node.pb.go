@@ -605,8 +605,10 @@ type Binding struct {
 	Expired bool `protobuf:"varint,7,opt,name=expired,proto3" json:"expired,omitempty"`
 	// It was published in an earlier life of its cell, which may since have let it expire.
 	MayHaveExpired bool `protobuf:"varint,60,opt,name=may_have_expired,json=mayHaveExpired,proto3" json:"may_have_expired,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Its sandbox may have expired since the witness last asked, so only its ledger can tell.
+	Doubtful      bool `protobuf:"varint,80,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Binding) Reset() {
@@ -691,6 +693,13 @@ func (x *Binding) GetExpired() bool {
 func (x *Binding) GetMayHaveExpired() bool {
 	if x != nil {
 		return x.MayHaveExpired
+	}
+	return false
+}
+
+func (x *Binding) GetDoubtful() bool {
+	if x != nil {
+		return x.Doubtful
 	}
 	return false
 }
@@ -1843,8 +1852,12 @@ type PublishRequest struct {
 	Bare bool          `protobuf:"varint,73,opt,name=bare,proto3" json:"bare,omitempty"`
 	Free *v1.Resources `protobuf:"bytes,7,opt,name=free,proto3" json:"free,omitempty"`
 	// Its disk has stalled or it has just woken from a pause, so its exits are late.
-	Stalled  bool `protobuf:"varint,8,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	Draining bool `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
+	Stalled bool `protobuf:"varint,8,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// Its disk is full, failing or hung, so it could not vote.
+	DiskFailing bool `protobuf:"varint,80,opt,name=disk_failing,json=diskFailing,proto3" json:"disk_failing,omitempty"`
+	// It is a witness that has yet to settle, and is making progress.
+	CatchingUp bool `protobuf:"varint,81,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	Draining   bool `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Its sandboxes are dead, and this ends the incarnation.
 	Leaving bool `protobuf:"varint,10,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// The epoch in which its witness has settled.
@@ -1986,6 +1999,20 @@ func (x *PublishRequest) GetFree() *v1.Resources {
 func (x *PublishRequest) GetStalled() bool {
 	if x != nil {
 		return x.Stalled
+	}
+	return false
+}
+
+func (x *PublishRequest) GetDiskFailing() bool {
+	if x != nil {
+		return x.DiskFailing
+	}
+	return false
+}
+
+func (x *PublishRequest) GetCatchingUp() bool {
+	if x != nil {
+		return x.CatchingUp
 	}
 	return false
 }
@@ -2260,7 +2287,9 @@ type Digest struct {
 	LingerMs uint32 `protobuf:"varint,12,opt,name=linger_ms,json=lingerMs,proto3" json:"linger_ms,omitempty"`
 	// Only in a stream's first: one of each kind of worker that has left the cell and may come back,
 	// with nothing but its capacity, roots and runtime.
-	Absent        []*WorkerInfo `protobuf:"bytes,13,rep,name=absent,proto3" json:"absent,omitempty"`
+	Absent []*WorkerInfo `protobuf:"bytes,13,rep,name=absent,proto3" json:"absent,omitempty"`
+	// Why its witnesses may be unable to decide keys, if the ledger knows of a reason.
+	KeyTrouble    string `protobuf:"bytes,80,opt,name=key_trouble,json=keyTrouble,proto3" json:"key_trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2384,6 +2413,13 @@ func (x *Digest) GetAbsent() []*WorkerInfo {
 		return x.Absent
 	}
 	return nil
+}
+
+func (x *Digest) GetKeyTrouble() string {
+	if x != nil {
+		return x.KeyTrouble
+	}
+	return ""
 }
 
 type StatusRequest struct {
@@ -3036,7 +3072,10 @@ type AuditResponse struct {
 	// How long the ledger keeps a finished sandbox.
 	RetentionMs int64 `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	// The cell's life. What an earlier one said of a sandbox may have been forgotten.
-	Life          uint64 `protobuf:"fixed64,60,opt,name=life,proto3" json:"life,omitempty"`
+	Life uint64 `protobuf:"fixed64,60,opt,name=life,proto3" json:"life,omitempty"`
+	// For each that is kept, how much longer it is sure to be. It is negative for one that is known to have expired, and
+	// zero for any other.
+	KeptForMs     []int64 `protobuf:"zigzag64,80,rep,packed,name=kept_for_ms,json=keptForMs,proto3" json:"kept_for_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3090,6 +3129,13 @@ func (x *AuditResponse) GetLife() uint64 {
 		return x.Life
 	}
 	return 0
+}
+
+func (x *AuditResponse) GetKeptForMs() []int64 {
+	if x != nil {
+		return x.KeptForMs
+	}
+	return nil
 }
 
 type AdoptRequest struct {
@@ -5442,7 +5488,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"executable\x18\x02 \x01(\bR\n" +
 	"executable\x12\x18\n" +
-	"\acontent\x18\x03 \x01(\fR\acontent\"\xe0\x01\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent\"\xfc\x01\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12$\n" +
 	"\x02id\x18\x02 \x01(\v2\x14.swarmbox.node.v1.IDR\x02id\x12\x1b\n" +
@@ -5451,7 +5497,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x06worker\x18\x05 \x01(\tR\x06worker\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\rR\x04term\x12\x18\n" +
 	"\aexpired\x18\a \x01(\bR\aexpired\x12(\n" +
-	"\x10may_have_expired\x18< \x01(\bR\x0emayHaveExpired\"H\n" +
+	"\x10may_have_expired\x18< \x01(\bR\x0emayHaveExpired\x12\x1a\n" +
+	"\bdoubtful\x18P \x01(\bR\bdoubtful\"H\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -5552,7 +5599,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\tabandoned\x18P \x01(\bR\tabandoned\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xce\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x06\n" +
 	"\x0ePublishRequest\x12\x18\n" +
 	"\areceipt\x182 \x01(\fR\areceipt\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x12\n" +
@@ -5568,7 +5615,10 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04bulk\x18H \x01(\bR\x04bulk\x12\x12\n" +
 	"\x04bare\x18I \x01(\bR\x04bare\x12*\n" +
 	"\x04free\x18\a \x01(\v2\x16.swarmbox.v1.ResourcesR\x04free\x12\x18\n" +
-	"\astalled\x18\b \x01(\bR\astalled\x12\x1a\n" +
+	"\astalled\x18\b \x01(\bR\astalled\x12!\n" +
+	"\fdisk_failing\x18P \x01(\bR\vdiskFailing\x12\x1f\n" +
+	"\vcatching_up\x18Q \x01(\bR\n" +
+	"catchingUp\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x18\n" +
 	"\aleaving\x18\n" +
 	" \x01(\bR\aleaving\x12#\n" +
@@ -5596,7 +5646,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\tlinger_ms\x18\a \x01(\rR\blingerMs\x12)\n" +
 	"\x10changes_deferred\x18\x10 \x01(\bR\x0fchangesDeferred\x12!\n" +
 	"\fmore_cancels\x18F \x01(\bR\vmoreCancels\"\x1a\n" +
-	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xc9\x05\n" +
+	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xea\x05\n" +
 	"\x06Digest\x124\n" +
 	"\x06joined\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06joined\x12\x12\n" +
 	"\x04left\x18\x02 \x03(\rR\x04left\x125\n" +
@@ -5615,7 +5665,9 @@ const file_node_v1_node_proto_rawDesc = "" +
 	" \x01(\tR\x06leader\x125\n" +
 	"\x06wanted\x18\v \x03(\v2\x1d.swarmbox.node.v1.Digest.WantR\x06wanted\x12\x1b\n" +
 	"\tlinger_ms\x18\f \x01(\rR\blingerMs\x124\n" +
-	"\x06absent\x18\r \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06absent\x1a6\n" +
+	"\x06absent\x18\r \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06absent\x12\x1f\n" +
+	"\vkey_trouble\x18P \x01(\tR\n" +
+	"keyTrouble\x1a6\n" +
 	"\x06Column\x12\x12\n" +
 	"\x04unit\x18\x01 \x01(\x03R\x04unit\x12\x18\n" +
 	"\aamounts\x18\x02 \x03(\rR\aamounts\x1aN\n" +
@@ -5663,11 +5715,12 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04home\x18\x02 \x01(\rR\x04home\"J\n" +
 	"\fAuditRequest\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\x12\x12\n" +
-	"\x04runs\x18F \x03(\tR\x04runs\"\xbc\x01\n" +
+	"\x04runs\x18F \x03(\tR\x04runs\"\xdc\x01\n" +
 	"\rAuditResponse\x12:\n" +
 	"\x05fates\x18\x01 \x03(\x0e2$.swarmbox.node.v1.AuditResponse.FateR\x05fates\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x03R\vretentionMs\x12\x12\n" +
-	"\x04life\x18< \x01(\x06R\x04life\"8\n" +
+	"\x04life\x18< \x01(\x06R\x04life\x12\x1e\n" +
+	"\vkept_for_ms\x18P \x03(\x12R\tkeptForMs\"8\n" +
 	"\x04Fate\x12\v\n" +
 	"\aPENDING\x10\x00\x12\b\n" +
 	"\x04KEPT\x10\x01\x12\v\n" +

@@ -716,7 +716,7 @@ class Fleet(_message.Message):
         pid: int
         def __init__(self, name: _Optional[str] = ..., cell: _Optional[int] = ..., address: _Optional[str] = ..., capacity: _Optional[_Union[Resources, _Mapping]] = ..., free: _Optional[_Union[Resources, _Mapping]] = ..., roots: _Optional[_Iterable[str]] = ..., witness: bool = ..., runtime: _Optional[str] = ..., pid: _Optional[int] = ...) -> None: ...
     class Cell(_message.Message):
-        __slots__ = ("cell", "reachable", "ledgers", "leader", "collectors", "witnesses", "epoch", "fast_path", "workers", "capacity", "free", "counts", "backlog", "why_unreachable")
+        __slots__ = ("cell", "reachable", "ledgers", "leader", "collectors", "witnesses", "epoch", "fast_path", "workers", "capacity", "free", "counts", "backlog", "why_unreachable", "key_trouble")
         CELL_FIELD_NUMBER: _ClassVar[int]
         REACHABLE_FIELD_NUMBER: _ClassVar[int]
         LEDGERS_FIELD_NUMBER: _ClassVar[int]
@@ -731,6 +731,7 @@ class Fleet(_message.Message):
         COUNTS_FIELD_NUMBER: _ClassVar[int]
         BACKLOG_FIELD_NUMBER: _ClassVar[int]
         WHY_UNREACHABLE_FIELD_NUMBER: _ClassVar[int]
+        KEY_TROUBLE_FIELD_NUMBER: _ClassVar[int]
         cell: int
         reachable: bool
         ledgers: _containers.RepeatedScalarFieldContainer[str]
@@ -745,7 +746,8 @@ class Fleet(_message.Message):
         counts: Counts
         backlog: int
         why_unreachable: str
-        def __init__(self, cell: _Optional[int] = ..., reachable: bool = ..., ledgers: _Optional[_Iterable[str]] = ..., leader: _Optional[str] = ..., collectors: _Optional[_Iterable[str]] = ..., witnesses: _Optional[_Iterable[str]] = ..., epoch: _Optional[int] = ..., fast_path: bool = ..., workers: _Optional[int] = ..., capacity: _Optional[_Union[Resources, _Mapping]] = ..., free: _Optional[_Union[Resources, _Mapping]] = ..., counts: _Optional[_Union[Counts, _Mapping]] = ..., backlog: _Optional[int] = ..., why_unreachable: _Optional[str] = ...) -> None: ...
+        key_trouble: str
+        def __init__(self, cell: _Optional[int] = ..., reachable: bool = ..., ledgers: _Optional[_Iterable[str]] = ..., leader: _Optional[str] = ..., collectors: _Optional[_Iterable[str]] = ..., witnesses: _Optional[_Iterable[str]] = ..., epoch: _Optional[int] = ..., fast_path: bool = ..., workers: _Optional[int] = ..., capacity: _Optional[_Union[Resources, _Mapping]] = ..., free: _Optional[_Union[Resources, _Mapping]] = ..., counts: _Optional[_Union[Counts, _Mapping]] = ..., backlog: _Optional[int] = ..., why_unreachable: _Optional[str] = ..., key_trouble: _Optional[str] = ...) -> None: ...
     CELLS_FIELD_NUMBER: _ClassVar[int]
     WORKERS_FIELD_NUMBER: _ClassVar[int]
     cells: _containers.RepeatedCompositeFieldContainer[Fleet.Cell]
