@@ -13,3 +13,5 @@ so a full publish now left the last ones out. The settled mark had passed them a
 **Cost.** A full publish can grow by a few bytes a change.
 
 **What failed.** The scenario's first two forms, with a steady load, passed on the old code. It needs a burst, so that a publish fills while its sandboxes still run.
+
+`full_publish_loses_results` passed as it was written. Since cells have IDs it needs `Founding` to set its cell up, and passes with that one line changed.

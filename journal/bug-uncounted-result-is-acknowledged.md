@@ -10,3 +10,5 @@ Until then a missing sandbox reads `accepted`, and its result makes its record. 
 **Test.** `TestTheMarkPassesOnlyNumbersThatHaveARecordOrWereVoided`, and `TestAResultThatWasGivenUpStillCountsAfterItsStatusHasExpired`.
 
 **Cost.** One number in each publish. Listing the voided numbers would have made a publish grow with a storm of retries.
+
+`uncounted_result_is_acknowledged` passed as it was written. Since cells have IDs it needs `Founding` to set its cell up, and passes with that one line changed.
