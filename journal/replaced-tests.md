@@ -318,3 +318,5 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | The stand-in store of `scheduler/feed` | It damages a segment's last byte, which is now part of the index. | It leaves the index out. |
 | `TestAnImageThatIsSlowToStartIsTimedLikeAnyProgram`, "its timeout is kept" | A program that never ran must not read `timeout`. | `TestAnImageThatIsSlowToStartIsTheProgramsFault`: the same start is given up after 30 s, and must read `failed_to_start`. |
 | `TestFailsToStartAndSaysWhy` | On a slow host, a start with files fails after `Start` has returned, as documented. | The same message must be in the error, or in a result of `failed_to_start`. |
+| The simulation's `disturbed` | Three seeds in 500 wanted a read answered by a rebuilt ledger whose collector was down, so that it had no cell ID. | A fault of the collector counts as the ledger's between a loss and the new life, and at no other time. |
+| The simulation's `fedLoss` and `undelivered` | With the excuse for a repair gone, seeds failed on losses that had expired before the repair. | Such a loss need not return to the feed, and its key stays free if it does. |

@@ -81,7 +81,11 @@ func (w *world) victims() []*machine {
 func (w *world) strike(kind string, m *machine, d time.Duration) {
 	w.note(kind, "%s for %v", m.name, d)
 	for _, c := range w.cells {
-		if slices.Contains(c.machines, m) {
+		if m == c.collector {
+			c.collectorDisturbedUntil = max(c.collectorDisturbedUntil, w.now+d)
+		}
+		// Until its life begins, a rebuilt ledger needs its collector to tell it the cell ID.
+		if slices.Contains(c.machines, m) || m == c.collector && c.life == 0 && c.losses > 0 {
 			c.disturbedUntil = max(c.disturbedUntil, w.now+d)
 		}
 	}

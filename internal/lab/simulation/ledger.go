@@ -42,9 +42,10 @@ type cell struct {
 	lastCompared int            // one more such number, at the end of the run
 	fed          []fedEntry     // the whole feed
 
-	disturbedUntil time.Duration // when the last fault on a replica ended
-	oldDiskAtBase  uint32
-	disowns        bool // the results of the next commit are to be refused
+	disturbedUntil          time.Duration // when the last fault on a replica ended
+	collectorDisturbedUntil time.Duration
+	oldDiskAtBase           uint32
+	disowns                 bool // the results of the next commit are to be refused
 
 	// life is zero from a loss of the ledger's disks until a new life begins.
 	life        uint64

@@ -87,6 +87,7 @@ func (c *cell) loseDisks(how string) {
 	c.endReplay()
 	c.life, c.oldDiskAtBase, c.replaying, c.kept = 0, 0, true, 0
 	c.losses++
+	c.disturbedUntil = max(c.disturbedUntil, c.collectorDisturbedUntil)
 	c.schedule(consentEvery, c.consent)
 }
 
