@@ -278,3 +278,11 @@ def test_a_cancel_is_not_over_while_a_create_in_doubt_is_only_refused() -> None:
     story.wait(0)
     story.accept("k", "a")
     assert not story.state.unsettled and not story.state.offers.unanswered
+
+
+def test_a_page_that_comes_after_a_cancel_runs_no_job_again() -> None:
+    story = Story("k", max_reruns=1)
+    story.accept("k", "a")
+    story.state.cancel(story.now)
+    story.page(pb.Result(id="a", key="k", reason=pb.killed))
+    assert story.keys_sent == "k"

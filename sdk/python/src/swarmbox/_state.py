@@ -63,7 +63,7 @@ class Limits(NamedTuple):
 class RunState:
     def __init__(self, cursor: str, limits: Limits, shelf: Shelf) -> None:
         self.offers = Offers()
-        self.jobs = Jobs(limits.max_reruns, shelf, self.offers.add)
+        self.jobs = Jobs(limits.max_reruns, shelf, self._offer)
         self.cancelled = False
         self.results_wanted = False
         """The trainer has asked for outcomes. Until then the feed is read only if creates wait."""
@@ -125,6 +125,11 @@ class RunState:
         if not self.cancelled:
             self.cancelled, self._cancelled_at = True, now
             self.offers.keep_only_doubtful()
+
+    def _offer(self, request: Request) -> None:
+        # A read that was open at the cancel can report the kill that follows it.
+        if not self.cancelled:
+            self.offers.add(request)
 
     def send_unsettled(self) -> None:
         unsettled, self.unsettled = self.unsettled, []
