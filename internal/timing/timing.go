@@ -44,6 +44,9 @@ const (
 	clockError = 300 * time.Millisecond
 )
 
+// ClockDrift is how far apart a fast clock and a slow one may move in so long a time.
+func ClockDrift(over time.Duration) time.Duration { return over / (LostWithin / (2 * clockError)) }
+
 // A result waits for its sandbox's killed processes to die, and /run_code waits for the result.
 const (
 	// DeathWait is the longest wait for deaths that a busy host holds up. That is the platform's fault,

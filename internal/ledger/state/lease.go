@@ -347,7 +347,17 @@ func (s *State) publishedAge(inc *incarnation, now time.Time) time.Duration {
 	if s.caughtUpAt.IsZero() || inc.appliedAt[0].Before(s.caughtUpAt) {
 		return math.MaxInt64
 	}
-	return time.Duration(s.ClockMs(now)-inc.Arrivals[0].AtMs) * time.Millisecond
+	arrivedMs := inc.Arrivals[0].AtMs
+	return time.Duration(s.ClockMs(now)-arrivedMs)*time.Millisecond + s.driftUntil(arrivedMs)
+}
+
+// driftUntil bounds how far this replica's clock was behind the one that dated an arrival. Entries keep the replicas'
+// clocks together. One that has had none for a while, and then only old ones, has yet to make up what it lost meanwhile.
+func (s *State) driftUntil(arrivedMs int64) time.Duration {
+	if s.head.ClockMs >= s.resumedAtMs {
+		return 0
+	}
+	return timing.ClockDrift(time.Duration(max(0, arrivedMs-s.pausedAtMs)) * time.Millisecond)
 }
 
 // stale reports whether what a live incarnation has published may be further behind than is promised.

@@ -219,3 +219,29 @@ func TestManyCancellationsComeInBulkAndEachOnce(t *testing.T) {
 	require.True(t, l.Accepting(c.now))
 	require.EqualValues(t, len(want), c.cancelsHeardByAll())
 }
+
+func TestAReplicaWhoseClockFellBehindWhileItWasCutOffDoesNotSayRunningLate(t *testing.T) {
+	const cut, slow = 30 * time.Second, 0.97
+	c := newCell()
+	w := c.join("a")
+	w.publish(change(1, apiv1.State_running))
+	cutAt := c.now
+	behind, err := Restore(testConfig, c.Checkpoint(), cutAt)
+	require.NoError(t, err)
+	behind.CaughtUp(cutAt)
+
+	var missed []*ledgerv1.Batch
+	for range cut / time.Second {
+		c.now = c.now.Add(time.Second)
+		w.next.Echo, w.next.Number = w.next.Number, w.next.Number+1
+		missed = append(missed, c.Batch([]*ledgerv1.Command{c.Publish(w.next.CloneVT(), c.now)}, c.now))
+		c.Apply(missed[len(missed)-1], c.now)
+	}
+	// The worker last heard the answer to the publish before its last. The whole ledger then had no quorum.
+	fencedFor := cut - time.Second + timing.LostWithin
+	c.State, c.now = behind, cutAt.Add(time.Duration(slow*float64(fencedFor)))
+	for _, batch := range missed {
+		c.Apply(batch, c.now)
+	}
+	require.True(t, w.status(1).Error.GetRetryable())
+}

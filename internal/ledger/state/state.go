@@ -58,6 +58,8 @@ type State struct {
 	expiredAt  time.Time
 	// When a join or a publish was last applied, whose receipt therefore showed no rollback.
 	heardWorkerAt time.Time
+	// That pause's start and end, by this replica's reading of the cell's clock.
+	pausedAtMs, resumedAtMs int64
 	// The latest renewal of any worker, and the end of the last silence that they all shared.
 	lastRenewedAt, heardAgainAt time.Time
 }
@@ -99,6 +101,7 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 	if !onlySilences(batch) {
 		if now.Sub(s.appliedAt) > timing.LogPause {
 			s.resumedAt = now
+			s.pausedAtMs, s.resumedAtMs = s.head.ClockMs, s.ClockMs(now)
 		}
 		s.appliedAt = now
 	}
