@@ -29,6 +29,9 @@ const (
 // A Keeper serves a worker's Witness, and does the chores that come with a seat.
 type Keeper struct {
 	nodev1.UnimplementedWitnessServer
+	// BeforeRelay may be set, before the keeper is used, to hold up each call to Relay.
+	BeforeRelay func(context.Context)
+
 	witness  *witness.Witness
 	relay    *round.Relay // guarded by the claimant
 	claimant *Claimant
@@ -58,6 +61,9 @@ func NewKeeper(w *witness.Witness, claimant *Claimant, cell uint32, logger *slog
 
 // Relay implements nodev1.WitnessServer.
 func (k *Keeper) Relay(ctx context.Context, req *nodev1.RelayRequest) (*nodev1.RelayResponse, error) {
+	if k.BeforeRelay != nil {
+		k.BeforeRelay(ctx)
+	}
 	if err := ctx.Err(); err != nil {
 		return nil, err // it waited too long, perhaps while this process was paused
 	}

@@ -50,6 +50,7 @@ type incarnation struct {
 
 // live runs one incarnation after another. It returns nil when ctx ends, and errDrained once the worker has drained.
 func (w *worker) live(ctx context.Context) error {
+	defer w.hearPanel(nil)
 	for previous, mayLive := w.disk.lastIncarnation(); ; {
 		joined, err := w.join(ctx, previous, mayLive)
 		if joined == nil {
@@ -61,7 +62,7 @@ func (w *worker) live(ctx context.Context) error {
 		previous, mayLive = joined.Incarnation, false
 		w.disk.keepReceipt(joined.Receipt)
 		go w.disk.saveIncarnation(previous) // a slow disk must not cost the lease
-		w.keeper.Hear(joined.Panel)
+		w.hearPanel(joined.Panel)
 		w.spool.Joined(joined.Incarnation)
 		w.server.Life.Store(joined.Panel.GetLife())
 		w.cfg.Logger.Info("joined", "incarnation", previous)
@@ -261,7 +262,7 @@ func (w *worker) hear(inc *incarnation, a answer) error {
 	if a.resp.MoreCancels && !inc.lease.BulkOnItsWay() {
 		w.tell()
 	}
-	w.keeper.Hear(a.resp.Panel)
+	w.hearPanel(a.resp.Panel)
 	w.lingerMs.Store(a.resp.LingerMs)
 	if len(a.resp.Collectors) > 0 {
 		w.collectors.Store(&a.resp.Collectors)

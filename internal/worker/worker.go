@@ -86,7 +86,8 @@ type worker struct {
 	keeper     *claim.Keeper
 	execs      *execs.Store
 	// Its sandboxes run on while it is paused, so its first publishes afterwards are new, and yet may be far behind.
-	pauses pauses.Watch
+	pauses    pauses.Watch
+	seatWatch atomic.Pointer[seatWatch] // nil unless it is a witness
 
 	collectors atomic.Pointer[[]string]
 	news       chan struct{} // asks for a publish
@@ -159,6 +160,7 @@ func Run(ctx context.Context, cfg Config) error {
 	w.bulkLedger = bulkLedgers[cfg.Cell]
 	w.ledger, w.claimant = ledgers[cfg.Cell], claim.NewClaimant(ledgers, peers)
 	w.keeper = claim.NewKeeper(keys, w.claimant, uint32(cfg.Cell), cfg.Logger, w.tell)
+	w.keeper.BeforeRelay = w.letVotesGoFirst
 	return w.serve(ctx)
 }
 

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// A Watch notices gaps of over Least, which must be well over a second.
+// A Watch notices gaps of over Least.
 type Watch struct {
 	Least time.Duration
 	// CatchUp is how long the process may take, once it has woken, to read what came meanwhile.
@@ -19,7 +19,7 @@ type Watch struct {
 
 // Run keeps watch until ctx ends.
 func (w *Watch) Run(ctx context.Context) {
-	for ticks := time.Tick(time.Second); ; {
+	for ticks := time.Tick(min(w.Least/3, time.Second)); ; {
 		w.look(time.Now(), true)
 		select {
 		case <-ctx.Done():

@@ -1,0 +1,13 @@
+# A witness that woke from a pause split the vote
+
+**How it showed.** `TestASlowWitnessDoesNotMakeCreatesNeedTheLedger` failed now and then on a busy machine: in 4 runs of 48 at 8b3fe9f, and 8 of 84 just before this mend. A create got 503 while the ledger was frozen.
+
+**Cause.** An offer waited in a paused witness, and was hedged. The other two witnesses took the hedge's candidate. Traces showed that the witness then woke, and relayed the first candidate a millisecond before it read their vote. Only the ledger could settle that.
+
+**Mend.** A seated worker watches for pauses of over 50 ms. For 15 ms after one it holds up calls to its relay, so that votes go first. That makes a split unlikely, and not impossible.
+
+**Test.** The same test then failed in 0 runs of 140, and in 2 of 140 with twice as many side by side. `TestAWitnessLetsVotesGoFirstOnlyAfterAPause` has the wait.
+
+**Cost.** Each witness wakes 60 times a second, and claims take 15 ms longer just after it has stalled.
+
+**A failed attempt.** Holding up offers for 30 ms, in place of the relay, failed 34 runs of 168. We believe that new offers were then hedged too.
