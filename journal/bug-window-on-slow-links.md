@@ -22,5 +22,5 @@ So a flood that begins on slow links is noticed later, since for one round trip 
 
 **A failed attempt.** Distrusting light offers for 6 s after a flood changed nothing in the last two rows.
 
-**On real sandboxes**, with both causes mended and six clusters side by side on a busy machine: in two rounds, each scenario passed 6 runs of 6. In two rounds before those, all six clusters failed together.
+**On real sandboxes**, with both causes mended and six clusters side by side on a busy machine: in two rounds, each scenario passed 6 runs of 6, and later 3 of 3 with the other mends. In two rounds before those, all six clusters failed together.
 Each refused creates in the seconds after the delay ended, and some accepted sandboxes waited over 3 s to start. So we believe that the shared kernel had stalled. The workload *stall* needs a whole machine, and was not run.
