@@ -53,15 +53,16 @@ type Config struct {
 type collector struct {
 	nodev1.UnimplementedCollectorServer
 	Config
-	ctx       context.Context
-	ledger    *ledgerclient.Cell
-	server    *wire.Server
-	store     *guardedStore
-	library   *images.Library
-	cache     cache
-	turns     *turns
-	committed atomic.Bool // since a receipt was last stored
-	reads     *reads
+	ctx     context.Context
+	ledger  *ledgerclient.Cell
+	server  *wire.Server
+	store   *guardedStore
+	library *images.Library
+	cache   cache
+	turns   *turns
+	reads   *reads
+	// A segment may have been committed since a receipt was last stored, and one has been since the collector started.
+	committed, hasCommitted atomic.Bool
 
 	mu        sync.Mutex
 	clockMs   int64
@@ -146,7 +147,8 @@ func (c *collector) heard(resp *nodev1.AnnounceResponse) {
 		return
 	}
 	c.search = search{}
-	if len(resp.Receipt) > 0 {
+	// Until then there is nothing to vouch for, and the ledger may be a restored one whose latest disks will yet come back.
+	if len(resp.Receipt) > 0 && c.hasCommitted.Load() {
 		c.receipt = resp.Receipt
 	}
 	if resp.CellId != c.latest.GetCellId() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/store"
 )
@@ -20,6 +21,9 @@ type guardedStore struct {
 	foreign func(error)
 }
 
+// listIDsAfter is how long the read of the cell ID has to itself. Some stores take nearly all of putTimeout to fail one.
+const listIDsAfter = time.Second
+
 var errForeignStore = errors.New("it is not the cell's store")
 
 // check returns nil if the store is the cell's.
@@ -28,12 +32,34 @@ func (g *guardedStore) check(ctx context.Context) error {
 	if id == "" {
 		return errNoLedger
 	}
-	err := g.Store.Get(ctx, g.folder, idPrefix+id, 0, make([]byte, 1))
-	if !isShort(err) {
-		return err
+	// A read is cheaper than a listing. But only the name counts, so an object that is empty or damaged must not stop the cell.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	read, listed := make(chan error, 1), make(chan error, 1)
+	go func() { read <- g.Store.Get(ctx, g.folder, idPrefix+id, 0, make([]byte, 1)) }()
+	select {
+	case err := <-read:
+		if !isShort(err) && !store.MayBeDamage(err) {
+			return err
+		}
+	case <-time.After(listIDsAfter):
 	}
+	go func() { listed <- g.checkListing(ctx, id) }()
+	for {
+		select {
+		case err := <-read:
+			if err == nil {
+				return nil
+			}
+		case err := <-listed:
+			return err
+		}
+	}
+}
+
+func (g *guardedStore) checkListing(ctx context.Context, id string) error {
 	found, err := findCellIDs(ctx, g.Store, g.folder)
-	if err != nil || slices.Contains(found, id) { // an operator may have made it empty
+	if err != nil || slices.Contains(found, id) {
 		return err
 	}
 	err = fmt.Errorf("%w: the cell's ID is %s, and the store has %v. Bring the cell's store back, "+

@@ -7,7 +7,9 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -135,6 +137,48 @@ func TestNothingIsListedOrDeletedInAnotherClustersStore(t *testing.T) {
 	require.FileExists(t, theirs)
 }
 
+// A spoiltStore cannot read the object that is named after the cell ID. It says so, or takes for ever.
+type spoiltStore struct {
+	store.Store
+	hangs bool
+}
+
+func (s spoiltStore) Get(ctx context.Context, folder, name string, offset int64, into []byte) error {
+	if !strings.HasPrefix(name, idPrefix) {
+		return s.Store.Get(ctx, folder, name, offset, into)
+	}
+	if s.hangs {
+		<-ctx.Done()
+	}
+	return syscall.EIO
+}
+
+func TestACellIDThatCannotBeReadCountsIfItIsListed(t *testing.T) {
+	for _, hangs := range []bool{false, true} {
+		objects, folder := otherStore(t)
+		id := nodev1.NewCellID(1, 1)
+		guarded := &guardedStore{Store: spoiltStore{objects, hangs}, folder: "cell-0", cellID: func() string { return id }, foreign: func(error) {}}
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), putTimeout)
+			defer cancel()
+			require.ErrorIs(t, guarded.check(ctx), errForeignStore)
+			require.NoError(t, os.WriteFile(filepath.Join(folder, idPrefix+id), []byte(idText), 0o600))
+			require.NoError(t, guarded.check(ctx))
+		})
+	}
+}
+
+// The ledger may be one that was restored from a backup. Its receipt would stop the cell once the latest disks are back.
+func TestACollectorThatHasCommittedNothingKeepsNoReceipt(t *testing.T) {
+	c := newCell(t)
+	c.start(t).await(true)
+	before := c.announces.Load()
+	require.Eventually(t, func() bool { return c.announces.Load() > before+1 }, patience, poll)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	require.Empty(t, bytes.Join(c.shown, nil))
+}
+
 func TestAReceiptOutlivesItsCollectorInTheStore(t *testing.T) {
 	c := newCell(t)
 	first := c.start(t).await(true)
@@ -144,11 +188,14 @@ func TestAReceiptOutlivesItsCollectorInTheStore(t *testing.T) {
 		return string(stored) == "receipt"
 	}, patience, poll)
 	first.kill()
+	c.mu.Lock()
+	c.shown = nil
+	c.mu.Unlock()
 
 	c.start(t)
 	require.Eventually(t, func() bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		return string(bytes.Join(c.shown, nil)) == "receiptreceipt"
+		return len(c.shown) == 2 && len(c.shown[0]) == 0 && string(c.shown[1]) == "receipt"
 	}, patience, poll)
 }

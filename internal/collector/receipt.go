@@ -33,8 +33,9 @@ func (c *collector) receiptLoop() {
 	due := false
 	for ctxtime.Sleep(c.ctx, storeReceiptEvery) {
 		committed := c.committed.Swap(false)
-		if (due || committed) && c.ready() == nil {
-			_ = c.put(receiptName, c.receipts()[0])
+		receipt := c.receipts()[0]
+		if (due || committed) && len(receipt) > 0 && c.ready() == nil {
+			_ = c.put(receiptName, receipt)
 		}
 		due = committed // the next receipt is sure to cover the last of them
 	}

@@ -175,10 +175,13 @@ func (c *collector) commit(req *nodev1.CommitRequest) (*nodev1.CommitResponse, e
 	ctx, cancel := context.WithTimeout(c.ctx, commitTimeout)
 	defer cancel()
 	resp, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Commit, req)
-	c.committed.Store(true)
 	if err == nil && resp.TooOld {
 		err = errors.New("the segment took too long to write, or its cell has been rebuilt")
 	}
+	if err == nil {
+		c.hasCommitted.Store(true)
+	}
+	c.committed.Store(true)
 	if err != nil && c.ctx.Err() == nil {
 		c.Logger.Warn("cannot commit a segment", "segment", segment.Name(req.Segment), "error", err)
 	}

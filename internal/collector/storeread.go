@@ -183,8 +183,12 @@ func (c *collector) getInTime(ctx context.Context, key extentKey, into []byte) (
 }
 
 // salvage reads an extent that has just failed, record by record. It is slow to give a record up, since readers then pass
-// that for good: the store must take a write after each failure, and fail in no other way.
+// that for good: the store must read other segments, take a write after each failure, and fail in no other way.
 func (c *collector) salvage(ctx context.Context, whole extentKey, lengths []uint32) ([]byte, error) {
+	if err := c.ruleOutOutage(ctx, whole.name); err != nil {
+		ctxtime.Sleep(ctx, retryDamagedAfter) // readers try again at once, and the store is ailing
+		return nil, err
+	}
 	data, failing := make([]byte, whole.length), recordsOf(whole, lengths)
 	var firstFailedAt time.Time
 	if len(failing) == 1 {

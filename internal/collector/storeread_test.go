@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -30,6 +31,17 @@ type ailingStore struct {
 	mended  atomic.Bool
 	putErr  error
 	touched atomic.Int32
+	// others has the other objects, with the error that each gives at once.
+	others map[string]error
+}
+
+func (s *ailingStore) Find(_ context.Context, _, prefix string) (names []string, err error) {
+	for name := range s.others {
+		if strings.HasPrefix(name, prefix) {
+			names = append(names, name)
+		}
+	}
+	return names, nil
 }
 
 func (s *ailingStore) Put(context.Context, string, string, []byte) error { return s.putErr }
@@ -37,6 +49,9 @@ func (s *ailingStore) Put(context.Context, string, string, []byte) error { retur
 func (s *ailingStore) Get(ctx context.Context, _, name string, offset int64, into []byte) error {
 	for i := range into {
 		into[i] = 1
+	}
+	if err := s.others[name]; err != nil && !s.mended.Load() {
+		return err
 	}
 	if name != segment.Name(ailing.Segment) || offset > 12 || offset+int64(len(into)) <= 12 || s.mended.Load() {
 		return nil
@@ -95,6 +110,38 @@ func TestAnOutageIsNotDamage(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) { require.Nil(t, keepReading(readerOf(t, s), ailing), name) })
 	}
+}
+
+// otherSegments are an hour apart.
+func otherSegments(sound, failing int) map[string]error {
+	others := map[string]error{}
+	for i := range sound + failing {
+		name := segment.Name(&nodev1.Segment{BornMs: int64(i+1) * time.Hour.Milliseconds()})
+		others[name] = nil
+		if i >= sound {
+			others[name] = syscall.EIO
+		}
+	}
+	return others
+}
+
+func TestAnOutageOfPartOfAStoreIsNotDamage(t *testing.T) {
+	for _, others := range []map[string]error{otherSegments(20, 2), otherSegments(0, 1), {segment.Name(ailing.Segment): syscall.EIO}} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &ailingStore{err: syscall.EIO, others: others}
+			c := readerOf(t, s)
+			require.Nil(t, keepReading(c, ailing))
+			s.mended.Store(true)
+			require.Equal(t, []byte{1, 1, 1, 1, 1, 1}, keepReading(c, ailing))
+		})
+	}
+}
+
+func TestOneOtherDamagedSegmentIsNoOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &ailingStore{err: syscall.EIO, others: otherSegments(2, 1)}
+		require.Equal(t, []byte{1, 1, 0, 0, 1, 1}, keepReading(readerOf(t, s), ailing))
+	})
 }
 
 func TestARecordThatFailsBrieflyIsNotGivenUp(t *testing.T) {
