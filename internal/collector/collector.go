@@ -69,6 +69,9 @@ type collector struct {
 	latest    *nodev1.AnnounceResponse // nil until the ledger has answered with a cell ID
 	heardIDAt time.Time
 	search    search
+	// The foundings that were marked in the store when the founding listedUnder was first heard.
+	foundings   []uint64
+	listedUnder uint64
 	// The latest receipt from the ledger, and the one that was in the store when this collector started.
 	receipt, storedReceipt []byte
 	packer                 packer
@@ -112,6 +115,7 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 	}
 	go c.searchLoop()
 	go c.receiptLoop()
+	go c.foundingsLoop()
 	go c.sweepLoop()
 	go c.fileLoop()
 	go c.reindexLoop()
@@ -123,7 +127,9 @@ func (c *collector) announceLoop(replica int) {
 	for pause := announceSooner; c.ctx.Err() == nil; {
 		next := time.Now().Add(pause)
 		ctx, cancel := context.WithTimeout(c.ctx, announceEvery)
-		resp, err := c.ledger.Replica(replica).Announce(ctx, &nodev1.AnnounceRequest{Address: c.Advertise, StoredCellIds: c.storedCellIDs(), Receipts: c.receipts()})
+		req := &nodev1.AnnounceRequest{Address: c.Advertise, StoredCellIds: c.storedCellIDs(), Receipts: c.receipts()}
+		req.StoredFoundings, req.ListedUnder = c.storedFoundings()
+		resp, err := c.ledger.Replica(replica).Announce(ctx, req)
 		cancel()
 		if err == nil {
 			c.heard(resp)

@@ -43,6 +43,8 @@ type cell struct {
 	shown   [][]byte // the receipts in the latest announcement
 	cellID  string   // the first that was offered
 	commits []*nodev1.CommitRequest
+
+	foundings []uint64 // in the latest announcement
 }
 
 func newCell(t *testing.T) *cell {
@@ -57,7 +59,7 @@ func (c *cell) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*nodev1
 	c.announces.Add(1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.shown = req.Receipts
+	c.shown, c.foundings = req.Receipts, req.StoredFoundings
 	if c.cellID == "" && len(req.StoredCellIds) > 0 {
 		c.cellID = req.StoredCellIds[0]
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -198,4 +199,17 @@ func TestAReceiptOutlivesItsCollectorInTheStore(t *testing.T) {
 		defer c.mu.Unlock()
 		return len(c.shown) == 2 && len(c.shown[0]) == 0 && string(c.shown[1]) == "receipt"
 	}, patience, poll)
+}
+
+func TestAFoundingIsMarkedInTheStoreAndToldOfTheOthers(t *testing.T) {
+	c := newCell(t)
+	require.NoError(t, c.objects.MakeFolder(t.Context(), "cell-0"))
+	require.NoError(t, c.objects.Put(t.Context(), "cell-0", "founding-00000000000000ab", nil))
+	c.start(t)
+	require.Eventually(t, func() bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return slices.Equal(c.foundings, []uint64{testFounding, 0xab})
+	}, patience, poll)
+	require.FileExists(t, filepath.Join(c.dir, "cell-0", "founding-00000000000000f0"))
 }

@@ -37,6 +37,8 @@ type identity struct {
 
 	// doubted is a collector's receipt that this replica lacks, for its chores to log.
 	doubted atomic.Pointer[[]byte]
+	// foundings is a collector's list of them, if it has one that this replica does not know. Its chores log that too.
+	foundings atomic.Pointer[[]uint64]
 
 	remindAt time.Time // only chores use it
 }

@@ -202,6 +202,30 @@ func TestARestoredLedgerStopsForAReceiptUntilAnOperatorConsents(t *testing.T) {
 	}
 }
 
+func TestALedgerFromBeforeARebuildStopsUntilAnOperatorConsents(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startLoneLedger(t, Config{}, nil)
+		l.offer("c", newID)
+		l.requireServes("")
+		const earlier, later = 0xea, 0x1a
+		own := l.log.Founding()
+		list := func(under uint64, foundings ...uint64) {
+			_, _ = l.Announce(t.Context(), &nodev1.AnnounceRequest{ListedUnder: under, StoredFoundings: foundings})
+			time.Sleep(time.Second)
+		}
+		list(own, own, earlier)
+		list(own, own)
+		list(later, later)
+		l.requireServes("")
+
+		list(own, own, earlier, later)
+		l.requireServes("rolled back")
+		l.consent()
+		list(own, own, earlier, later)
+		l.requireServes("")
+	})
+}
+
 func TestARestartedLedgerLetsItsWorkersSpeakBeforeItAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		old := startLoneLedger(t, Config{}, nil)

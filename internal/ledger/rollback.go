@@ -8,6 +8,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 var errRolledBack = sandbox.Unavailable("this cell's ledger has been rolled back, as by a backup: stop all its replicas and bring their latest disks back, " +
@@ -33,6 +34,13 @@ func (l *ledger) collectorsReceipt(shown [][]byte) []byte {
 	return peek(l, (*state.State).Receipt)
 }
 
+// hearFoundings ignores a list that was made for another ledger, since that may have had another store.
+func (l *ledger) hearFoundings(req *nodev1.AnnounceRequest) {
+	if req.ListedUnder == l.log.Founding() && len(peek(l, func(s *state.State) []uint64 { return s.NewFoundings(req.StoredFoundings) })) > 0 {
+		l.identity.foundings.Store(new(slices.Clone(req.StoredFoundings)))
+	}
+}
+
 // nextReceipt is for a worker whose call has been applied.
 func (l *ledger) nextReceipt() ([]byte, error) {
 	l.mu.RLock()
@@ -43,10 +51,13 @@ func (l *ledger) nextReceipt() ([]byte, error) {
 	return l.state.Receipt(), nil
 }
 
-// rollbackChores logs a collector's receipt that is in doubt, and begins a new life after a rollback, once an operator has accepted it.
+// rollbackChores logs what a collector has shown that is in doubt, and begins a new life after a rollback, once an operator has accepted it.
 func (l *ledger) rollbackChores() []*ledgerv1.Command {
 	if doubted := l.identity.doubted.Swap(nil); doubted != nil {
 		return []*ledgerv1.Command{{Receipt: *doubted}}
+	}
+	if foundings := l.identity.foundings.Swap(nil); foundings != nil {
+		return []*ledgerv1.Command{{StoredFoundings: *foundings}}
 	}
 	var loss raftlog.Loss
 	life := peek(l, (*state.State).Life)

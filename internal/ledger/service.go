@@ -121,6 +121,7 @@ func (l *ledger) AcceptKeyLoss(ctx context.Context, _ *apiv1.Empty) (*apiv1.Empt
 func (l *ledger) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*nodev1.AnnounceResponse, error) {
 	l.collectors.hear(req.Address, l.env.Now())
 	l.identity.hearStore(req, l.env.Now())
+	l.hearFoundings(req)
 	resp := peek(l, func(s *state.State) *nodev1.AnnounceResponse {
 		resp := &nodev1.AnnounceResponse{ClockMs: s.ClockMs(l.env.Now()), Folder: s.Folder(), Life: s.Life(), CellId: s.CellID()}
 		resp.FileAfter, resp.FileThrough = s.DueForFiling()

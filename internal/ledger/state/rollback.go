@@ -75,6 +75,19 @@ func (s *State) Lacks(receipt []byte) bool {
 	return lacks && hmac.Equal(receipt[receiptBodyBytes:], s.signature(receipt[:receiptBodyBytes]))
 }
 
+// NewFoundings returns those of the foundings that have served from the store which this log has not been told of.
+func (s *State) NewFoundings(stored []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(stored), func(f uint64) bool { return slices.Contains(s.head.StoredFoundings, f) })
+}
+
+// noteFoundings finds disks from before a rebuild, to which the rebuilt ledger's receipts mean nothing. The first list has
+// this founding and those before it, so any other came later.
+func (s *State) noteFoundings(stored []uint64) {
+	later := s.NewFoundings(stored)
+	s.head.RolledBack = len(later) > 0 && len(s.head.StoredFoundings) > 0
+	s.head.StoredFoundings = append(s.head.StoredFoundings, later...)
+}
+
 // RolledBack reports whether the cell has stopped, until an operator accepts that its log has lost entries.
 func (s *State) RolledBack() bool { return s.head.RolledBack }
 

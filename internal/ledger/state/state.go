@@ -120,6 +120,8 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 		case s.RolledBack():
 		case s.Lacks(c.Receipt) || s.Lacks(c.Join.GetReceipt()) || s.Lacks(c.Publish.GetRequest().GetReceipt()):
 			s.head.RolledBack = true
+		case len(c.StoredFoundings) > 0:
+			s.noteFoundings(c.StoredFoundings)
 		case c.Retain != nil:
 			s.retain(c.Retain)
 		case c.Join != nil:

@@ -107,6 +107,8 @@ type Command struct {
 	// A collector's receipt. Like one in a join or a publish, it stops the cell if this log lacks what it vouches for.
 	Receipt        []byte          `protobuf:"bytes,52,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	AcceptRollback *AcceptRollback `protobuf:"bytes,53,opt,name=accept_rollback,json=acceptRollback,proto3" json:"accept_rollback,omitempty"`
+	// The foundings that have served from the store. After the first such list, one that is new stops the cell.
+	StoredFoundings []uint64 `protobuf:"fixed64,54,rep,packed,name=stored_foundings,json=storedFoundings,proto3" json:"stored_foundings,omitempty"`
 	// Begins a life under this random number, if the cell has had none in the log's generation.
 	Found uint64 `protobuf:"fixed64,1,opt,name=found,proto3" json:"found,omitempty"`
 	// Goes with found. A log's generation grows when it goes on after an accepted loss.
@@ -191,6 +193,13 @@ func (x *Command) GetReceipt() []byte {
 func (x *Command) GetAcceptRollback() *AcceptRollback {
 	if x != nil {
 		return x.AcceptRollback
+	}
+	return nil
+}
+
+func (x *Command) GetStoredFoundings() []uint64 {
+	if x != nil {
+		return x.StoredFoundings
 	}
 	return nil
 }
@@ -956,6 +965,8 @@ type Header struct {
 	RolledBack bool `protobuf:"varint,56,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
 	// The life that the present one followed in this log.
 	FollowedLife uint64 `protobuf:"fixed64,57,opt,name=followed_life,json=followedLife,proto3" json:"followed_life,omitempty"`
+	// All that Command.stored_foundings has named.
+	StoredFoundings []uint64 `protobuf:"fixed64,58,rep,packed,name=stored_foundings,json=storedFoundings,proto3" json:"stored_foundings,omitempty"`
 	// The cell's first life, which is in its segments' names.
 	Folder uint64 `protobuf:"fixed64,1,opt,name=folder,proto3" json:"folder,omitempty"`
 	// The present life is in the panel. It began in this generation of the log, and with this incarnation.
@@ -1088,6 +1099,13 @@ func (x *Header) GetFollowedLife() uint64 {
 		return x.FollowedLife
 	}
 	return 0
+}
+
+func (x *Header) GetStoredFoundings() []uint64 {
+	if x != nil {
+		return x.StoredFoundings
+	}
+	return nil
 }
 
 func (x *Header) GetFolder() uint64 {
@@ -2189,12 +2207,13 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\x12&\n" +
 	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\x12\x12\n" +
-	"\x04boot\x182 \x01(\x06R\x04boot\"\xd9\b\n" +
+	"\x04boot\x182 \x01(\x06R\x04boot\"\x84\t\n" +
 	"\aCommand\x128\n" +
 	"\bfounding\x182 \x01(\v2\x1c.swarmbox.ledger.v1.FoundingR\bfounding\x122\n" +
 	"\x06retain\x183 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12\x18\n" +
 	"\areceipt\x184 \x01(\fR\areceipt\x12K\n" +
-	"\x0faccept_rollback\x185 \x01(\v2\".swarmbox.ledger.v1.AcceptRollbackR\x0eacceptRollback\x12\x14\n" +
+	"\x0faccept_rollback\x185 \x01(\v2\".swarmbox.ledger.v1.AcceptRollbackR\x0eacceptRollback\x12)\n" +
+	"\x10stored_foundings\x186 \x03(\x06R\x0fstoredFoundings\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\x06R\x05found\x12\x1e\n" +
 	"\n" +
 	"generation\x18( \x01(\x04R\n" +
@@ -2264,7 +2283,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
 	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xf6\v\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xa1\f\n" +
 	"\x06Header\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12>\n" +
 	"\n" +
@@ -2277,7 +2296,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\rfirst_entries\x187 \x03(\v2\x1e.swarmbox.ledger.v1.FirstEntryR\ffirstEntries\x12\x1f\n" +
 	"\vrolled_back\x188 \x01(\bR\n" +
 	"rolledBack\x12#\n" +
-	"\rfollowed_life\x189 \x01(\x06R\ffollowedLife\x12\x16\n" +
+	"\rfollowed_life\x189 \x01(\x06R\ffollowedLife\x12)\n" +
+	"\x10stored_foundings\x18: \x03(\x06R\x0fstoredFoundings\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x06R\x06folder\x12\x1e\n" +
 	"\n" +
 	"generation\x18( \x01(\x04R\n" +

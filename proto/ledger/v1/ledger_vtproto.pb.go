@@ -73,6 +73,11 @@ func (m *Command) CloneVT() *Command {
 		copy(tmpBytes, rhs)
 		r.Receipt = tmpBytes
 	}
+	if rhs := m.StoredFoundings; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.StoredFoundings = tmpContainer
+	}
 	if rhs := m.Join; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.JoinRequest }); ok {
 			r.Join = vtpb.CloneVT()
@@ -422,6 +427,11 @@ func (m *Header) CloneVT() *Header {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.FirstEntries = tmpContainer
+	}
+	if rhs := m.StoredFoundings; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.StoredFoundings = tmpContainer
 	}
 	if rhs := m.RunLostMs; rhs != nil {
 		tmpVal := *rhs
@@ -970,6 +980,17 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe1
+	}
+	if len(m.StoredFoundings) > 0 {
+		for iNdEx := len(m.StoredFoundings) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StoredFoundings[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StoredFoundings)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.AcceptRollback != nil {
 		size, err := m.AcceptRollback.MarshalToSizedBufferVT(dAtA[:i])
@@ -1959,6 +1980,17 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
+	}
+	if len(m.StoredFoundings) > 0 {
+		for iNdEx := len(m.StoredFoundings) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StoredFoundings[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StoredFoundings)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.FollowedLife != 0 {
 		i -= 8
@@ -3325,6 +3357,9 @@ func (m *Command) SizeVT() (n int) {
 		l = m.AcceptRollback.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.StoredFoundings) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.StoredFoundings)*8)) + len(m.StoredFoundings)*8
+	}
 	if m.Reindexed != 0 {
 		n += 10
 	}
@@ -3707,6 +3742,9 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if m.FollowedLife != 0 {
 		n += 10
+	}
+	if len(m.StoredFoundings) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.StoredFoundings)*8)) + len(m.StoredFoundings)*8
 	}
 	if m.Recovery != nil {
 		l = m.Recovery.SizeVT()
@@ -4944,6 +4982,58 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 54:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.StoredFoundings = append(m.StoredFoundings, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.StoredFoundings) == 0 {
+					m.StoredFoundings = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.StoredFoundings = append(m.StoredFoundings, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredFoundings", wireType)
+			}
 		case 60:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Reindexed", wireType)
@@ -7111,6 +7201,58 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FollowedLife = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 58:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.StoredFoundings = append(m.StoredFoundings, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.StoredFoundings) == 0 {
+					m.StoredFoundings = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.StoredFoundings = append(m.StoredFoundings, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredFoundings", wireType)
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Recovery", wireType)
@@ -10416,6 +10558,58 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 54:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.StoredFoundings = append(m.StoredFoundings, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.StoredFoundings) == 0 {
+					m.StoredFoundings = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.StoredFoundings = append(m.StoredFoundings, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredFoundings", wireType)
+			}
 		case 60:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Reindexed", wireType)
@@ -12586,6 +12780,58 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FollowedLife = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 58:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.StoredFoundings = append(m.StoredFoundings, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.StoredFoundings) == 0 {
+					m.StoredFoundings = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.StoredFoundings = append(m.StoredFoundings, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredFoundings", wireType)
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Recovery", wireType)

@@ -3852,9 +3852,12 @@ type AnnounceRequest struct {
 	// While the ledger has no cell ID: those that the collector's store has for this cell.
 	StoredCellIds []string `protobuf:"bytes,50,rep,name=stored_cell_ids,json=storedCellIds,proto3" json:"stored_cell_ids,omitempty"`
 	// The latest that the collector has had, and the one that it found in the store; see JoinResponse.
-	Receipts      [][]byte `protobuf:"bytes,51,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Receipts [][]byte `protobuf:"bytes,51,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// The foundings that had served from the collector's store, when it first heard the founding listed_under.
+	StoredFoundings []uint64 `protobuf:"fixed64,52,rep,packed,name=stored_foundings,json=storedFoundings,proto3" json:"stored_foundings,omitempty"`
+	ListedUnder     uint64   `protobuf:"fixed64,53,opt,name=listed_under,json=listedUnder,proto3" json:"listed_under,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AnnounceRequest) Reset() {
@@ -3906,6 +3909,20 @@ func (x *AnnounceRequest) GetReceipts() [][]byte {
 		return x.Receipts
 	}
 	return nil
+}
+
+func (x *AnnounceRequest) GetStoredFoundings() []uint64 {
+	if x != nil {
+		return x.StoredFoundings
+	}
+	return nil
+}
+
+func (x *AnnounceRequest) GetListedUnder() uint64 {
+	if x != nil {
+		return x.ListedUnder
+	}
+	return 0
 }
 
 type AnnounceResponse struct {
@@ -5770,11 +5787,13 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x03(\fR\x04data\"\\\n" +
 	"\x06Damage\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\x12*\n" +
-	"\x05sound\x18F \x03(\v2\x14.swarmbox.node.v1.IDR\x05sound\"{\n" +
+	"\x05sound\x18F \x03(\v2\x14.swarmbox.node.v1.IDR\x05sound\"\xc9\x01\n" +
 	"\x0fAnnounceRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12&\n" +
 	"\x0fstored_cell_ids\x182 \x03(\tR\rstoredCellIds\x12\x1a\n" +
-	"\breceipts\x183 \x03(\fR\breceiptsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x8a\x02\n" +
+	"\breceipts\x183 \x03(\fR\breceipts\x12)\n" +
+	"\x10stored_foundings\x184 \x03(\x06R\x0fstoredFoundings\x12!\n" +
+	"\flisted_under\x185 \x01(\x06R\vlistedUnderJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x8a\x02\n" +
 	"\x10AnnounceResponse\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12\x1a\n" +
 	"\bfounding\x183 \x01(\x06R\bfounding\x12\x18\n" +
