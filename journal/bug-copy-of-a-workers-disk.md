@@ -9,3 +9,5 @@
 **Test.** `TestOnlyTheOriginalDirectoryProvesThatItsLastIncarnationIsDead` and `TestACopyOfAWorkersDirectoryDoesNotEndItsIncarnation`.
 
 **Cost.** After a reboot or a restore, `lost` takes the usual 12 s.
+
+**Read by a non-author**, for a crash in the first write and in the first join. No break was found.

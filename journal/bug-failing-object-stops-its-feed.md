@@ -11,5 +11,11 @@ The verdict is kept for 20 s, so a repair is noticed.
 
 **Test.** `collector/storeread_test.go`.
 
-**Cost.** Up to 128 MiB more in a collector. A feed waits for 12 s at a bad sector, and about 30 s in SeaweedFS, and again at each later reading. A store that gives 500 for some objects for that long, while it takes writes, makes their
-results read `result_lost` until they are read again. A read still has a limit, of 25 s and one more for each 256 KiB.
+**Cost.** Up to 128 MiB more in a collector. A feed waits for 12 s at a bad sector, and about 30 s in SeaweedFS, and again at each later reading. A read still has a limit, of 25 s and one more for each 256 KiB.
+
+**Attacked by a non-author, and broken.** The mend brought a wrong answer. A store that gave 500 for a third of its segments for 25 s, while it took writes, made intact results read `result_lost`
+(`partial_outage_loses_results`). Now a collector first reads one byte of up to 64 segments of about the same age. If two of them fail, or no fewer fail than are read, that is an outage and the reader waits
+(`collector/outage.go`, `TestAnOutageOfPartOfAStoreIsNotDamage`). It costs a listing and those reads for each failing extent, and three objects that are wholly damaged stop their feeds until an operator deletes them.
+
+**Left.** An outage that hits only one or two of those segments gives the same answers as damage, so no rule can tell them apart (`outage_of_one_object_reads_result_lost`).
+The indexing after a repair never gives an object up (`failing_object_stops_a_repair`).

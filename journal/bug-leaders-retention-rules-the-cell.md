@@ -11,3 +11,5 @@ A change must name the value that it replaces, in `--replace-retention` or `--re
 **Test.** `state/retention_test.go`, and `TestOnlyAReplicaThatNamesTheRetentionChangesIt`.
 
 **Cost.** Changing a retention takes a second flag. A rebuilt cell takes its replicas' flags again.
+
+**Attacked by a non-author.** The documented change was made through the environment, with replicas restarted in turn, and took effect. Reading found no break.

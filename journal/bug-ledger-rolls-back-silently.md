@@ -15,3 +15,13 @@ As a backstop each incarnation's first sequence number is random, so no ID is gi
 **Cost.** 48 bytes each way and one HMAC for each publish, and one write that is not synced. A busy collector writes one more small object every 3 s. A worker that comes back days after an unnoticed rollback stops its cell then.
 
 **Left.** If the workers are away for longer than that, the ledger answers from its old state until one is back. If no receipt ever comes, because the store was restored too and so was every worker, a cursor can still skip.
+
+**Attacked by a non-author, and broken twice.**
+
+- Putting the latest disks back, as docs/operations.md says, left the sound cell stopped as rolled back (`latest_disks_read_as_rolled_back`). A collector that had restarted took a receipt from the restored ledger
+  before the rollback was found, and showed it to the real one. A collector now keeps no receipt until it has committed a segment (`TestACollectorThatHasCommittedNothingKeepsNoReceipt`).
+- Disks that were missing at a rebuild came back and served, and results that had been stored since left their feeds with no error (`ledger_from_before_a_rebuild_rolls_back_silently`). A rebuilt ledger signs with another secret.
+  Now a collector marks each founding in the store before it writes a segment for it, and tells the ledger of all the marks. The first list is logged, and one with a new mark stops the cell for the same consent
+  (`TestALedgerFromBeforeARebuildStopsUntilAnOperatorConsents`, `TestAFoundingIsMarkedInTheStoreAndToldOfTheOthers`). It costs one listing when a collector starts. The old disks serve for the second or two that this takes.
+
+Reading found no way for a lagging replica, a checkpoint or an accepted loss to stop a sound cell. A backup from before two accepted losses is still not found, since a receipt names only two lives.

@@ -10,3 +10,5 @@ It waits and logs both IDs, and does not exit, since the cause may be a ledger's
 **Test.** `TestAWorkerOfAnotherCellGetsNoIncarnation`, `TestADirectoryKeepsItsCellAndItsOwner` and `TestADirectoryOfTheLastVersionIsRefusedAndLeftAlone`.
 
 **Cost.** A new format for the file `identity`, and one fsync at a directory's first join.
+
+**Read by a non-author**, for a crash in the first write and in the first join. No break was found.

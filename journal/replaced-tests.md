@@ -297,16 +297,16 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | `TestDamageIsToldFromATornTail` | `Salvaged` is gone. | It demands the same record of `OpenQueue`. |
 | `TestIssuingAgainOnlyAdds` | It renewed by removing `scheduler`, which is now refused. | It removes `cert.pem`. `TestARemovedTokenStaysOutAfterARenewal` has the refusal. |
 | `testOldProtocol`, and the greetings in `wire/identity_test.go` | The greeting was raised to 3. | Both earlier greetings are refused. |
-| The planted bug *copying a map does not seal it* | About 500 seeds of mixed faults did not find it, of the 1,000 allowed. | Its runs cut a whole panel from its ledger, and the first seed finds it. `TestPromisesHoldWhenAPanelIsCutOff` runs the same faults with no bug. |
-| The planted bug *an accepted loss begins no new life* | Receipts and random first sequence numbers would each hide it. | The plant takes both away too, and must still give an ID twice. |
-| `collectorsHadWritten` | A collector now writes a receipt too. | Only a segment counts as proof, where any object did. |
+| The planted bug *copying a map does not seal it* | About 500 seeds of mixed faults did not find it, of the 1,000 allowed. | Its runs cut a whole panel from its ledger, and the first seed finds it. `TestPromisesHoldWhenAPanelIsCutOff` runs the same faults with no bug. Checked: the planted bug and its limit are the same, but it is now sought with faults made for it, so it no longer shows that mixed faults find it. |
+| The planted bug *an accepted loss begins no new life* | Receipts and random first sequence numbers would each hide it. | The plant takes both away too, and must still give an ID twice. Checked: as strict. Both are taken away only under that plant. |
+| `collectorsHadWritten` | A collector now writes a receipt too. | Only a segment counts as proof, where any object did. Checked: stricter. |
 | `TestACommandThatIsSlowToReadGetsAllItsInput` (E2B) | A write is sent again whole, under its call ID. | Its stand-in worker counts within the call, and refuses a write that has none. The assertion is the same. |
 | the checker's `execAnswer` | A command in a lost sandbox gets `lost`, where it got `conflict`. | Either needs the sandbox to have been ending, as before. |
 | `TestAnExecOnASilentWorkerEndsWhenItsSandboxIsLost` | The error is `lost`. | It expects 410 in place of 503, within the same time. |
 | `sendMadeUpIDs` | A well-formed ID of a cell that exists cannot be told from one that a repair has forgotten. | For that one ID, a read of a file and an exec expect 410 `lost`. Every other answer is still 404. |
-| `TestASegmentOfAnotherFolderIsNotCalledMissing` | All of a cell's lives now share one folder. | `TestACollectorOnAnotherStoreConfirmsNothingAndCallsNothingLost` demands the same 503 of another store. |
-| `TestStartsWithTheStoreDownAndFollowsItDownAndUp`, `TestAStoreThatIsBackIsSeenWhileAnEarlierProbeStillHangs` | A collector first has to draw a cell ID. | The first waits for the same message. In the second an earlier collector has drawn the ID. |
-| The set-up of the state's, the ledger's, the collector's and the simulation's tests, and the bench's impostor | A ledger serves nothing without a cell ID. | Each gives it one. `newBusyFeed` sets its retentions through the log. No assertion changed. |
+| `TestASegmentOfAnotherFolderIsNotCalledMissing` | All of a cell's lives now share one folder. | `TestACollectorOnAnotherStoreConfirmsNothingAndCallsNothingLost` demands the same 503 of another store. Checked: stricter, since it also demands that nothing is written there. |
+| `TestStartsWithTheStoreDownAndFollowsItDownAndUp`, `TestAStoreThatIsBackIsSeenWhileAnEarlierProbeStillHangs` | A collector first has to draw a cell ID. | The first waits for the same message. In the second an earlier collector has drawn the ID. Checked: as strict. The first may now wait for the message, and no shipment may succeed meanwhile. |
+| The set-up of the state's, the ledger's, the collector's and the simulation's tests, and the bench's impostor | A ledger serves nothing without a cell ID. | Each gives it one. `newBusyFeed` sets its retentions through the log. No assertion changed. Checked for the collector's tests and the impostor: as strict. |
 | `TestAVerdictDoesNotWaitForACostlyDeath` | It had 3 s in which to look, and failed by chance. | The death lasts until the test ends it. The verdict must come while the sandbox is not yet gone, and sooner than `DeathWait`. |
 | `TestASandboxWhoseInitTheHostKillsHasNoResult` | Its command got `unavailable`. | It must get `lost`. |
 | `TestAnImageThatIsSlowToStartIsTimedLikeAnyProgram`, "its timeout is kept" | A program that never ran must not read `timeout`. | `TestAnImageThatIsSlowToStartIsTheProgramsFault`: the same start is given up after 10 s, and must read `failed_to_start`. |

@@ -115,7 +115,6 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 	}
 	go c.searchLoop()
 	go c.receiptLoop()
-	go c.foundingsLoop()
 	go c.sweepLoop()
 	go c.fileLoop()
 	go c.reindexLoop()
@@ -157,7 +156,7 @@ func (c *collector) heard(resp *nodev1.AnnounceResponse) {
 	if len(resp.Receipt) > 0 && c.hasCommitted.Load() {
 		c.receipt = resp.Receipt
 	}
-	if resp.CellId != c.latest.GetCellId() {
+	if resp.CellId != c.latest.GetCellId() || resp.Founding != c.latest.GetFounding() {
 		c.storeDown(errNotTried)
 	}
 	if c.server.Life.Swap(resp.Life) != resp.Life {

@@ -3,10 +3,9 @@ package collector
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 )
 
 // A cell may be rebuilt while its ledger's disks are only missing. If those come back, they must not go on as if nothing had
@@ -24,48 +23,38 @@ func (c *collector) storedFoundings() (foundings []uint64, listedUnder uint64) {
 	return c.foundings, c.listedUnder
 }
 
-func (c *collector) foundingsLoop() {
-	for ctxtime.Sleep(c.ctx, announceSooner) {
-		c.mu.Lock()
-		founding := c.latest.GetFounding()
-		due := founding != 0 && founding != c.listedUnder && c.storeErr == nil
-		c.mu.Unlock()
-		if !due {
-			continue
-		}
-		foundings, err := c.markFounding(founding)
-		if err != nil {
-			ctxtime.Sleep(c.ctx, searchAgainAfter)
-			continue
-		}
-		c.mu.Lock()
-		c.foundings, c.listedUnder = foundings, founding
-		c.mu.Unlock()
-	}
-}
+// isMarked reports whether markFounding has been done for the ledger that was last heard. The caller holds mu.
+func (c *collector) isMarked() bool { return c.listedUnder == c.latest.GetFounding() }
 
-// markFounding returns every founding that is marked, which then includes this one.
-func (c *collector) markFounding(founding uint64) ([]uint64, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, putTimeout)
-	defer cancel()
-	if err := c.store.check(ctx); err != nil {
-		return nil, err
+// markFounding is for a store that has just been found to be the cell's.
+func (c *collector) markFounding(ctx context.Context) error {
+	c.mu.Lock()
+	founding, done := c.latest.GetFounding(), c.isMarked()
+	c.mu.Unlock()
+	if done || founding == 0 {
+		return nil
 	}
 	names, err := c.store.Find(ctx, c.folder(), foundingPrefix)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	foundings, marked := []uint64{founding}, false
+	foundings, own := []uint64{founding}, fmt.Sprintf("%s%016x", foundingPrefix, founding)
 	for _, name := range names {
 		other, err := strconv.ParseUint(strings.TrimPrefix(name, foundingPrefix), 16, 64)
-		if other == founding {
-			marked = true
-		} else if err == nil {
+		if err == nil && other != founding {
 			foundings = append(foundings, other)
 		}
 	}
-	if marked {
-		return foundings, c.store.check(ctx)
+	if slices.Contains(names, own) {
+		err = c.store.check(ctx)
+	} else {
+		err = c.store.Put(ctx, c.folder(), own, []byte(foundingText))
 	}
-	return foundings, c.store.Put(ctx, c.folder(), fmt.Sprintf("%s%016x", foundingPrefix, founding), []byte(foundingText))
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.foundings, c.listedUnder = foundings, founding
+	return nil
 }

@@ -205,7 +205,7 @@ func TestAFoundingIsMarkedInTheStoreAndToldOfTheOthers(t *testing.T) {
 	c := newCell(t)
 	require.NoError(t, c.objects.MakeFolder(t.Context(), "cell-0"))
 	require.NoError(t, c.objects.Put(t.Context(), "cell-0", "founding-00000000000000ab", nil))
-	c.start(t)
+	c.start(t).await(true)
 	require.Eventually(t, func() bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()

@@ -56,6 +56,9 @@ func (c *collector) probeLoop(cause error) {
 			cause = errNoAnswer
 		}
 		c.mu.Lock()
+		if cause == nil && !c.isMarked() { // another ledger was heard meanwhile
+			cause = errNotTried
+		}
 		c.storeErr, c.probing = cause, cause != nil
 		c.mu.Unlock()
 		if cause == nil {
@@ -66,11 +69,14 @@ func (c *collector) probeLoop(cause error) {
 	}
 }
 
-// probe writes to the store, if that is the cell's.
+// probe writes to the store, if that is the cell's. So no segment is written before its founding is marked.
 func (c *collector) probe() error {
 	ctx, cancel := context.WithTimeout(c.ctx, putTimeout)
 	defer cancel()
 	if err := c.store.check(ctx); err != nil {
+		return err
+	}
+	if err := c.markFounding(ctx); err != nil {
 		return err
 	}
 	return c.put(probeName, []byte("Collectors write this to learn whether the store is up.\n"))

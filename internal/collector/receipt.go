@@ -35,9 +35,9 @@ func (c *collector) receiptLoop() {
 		committed := c.committed.Swap(false)
 		receipt := c.receipts()[0]
 		if (due || committed) && len(receipt) > 0 && c.ready() == nil {
-			_ = c.put(receiptName, receipt)
+			due = c.put(receiptName, receipt) != nil
 		}
-		due = committed // the next receipt is sure to cover the last of them
+		due = due || committed // the next receipt is sure to cover the last of them
 	}
 }
 
