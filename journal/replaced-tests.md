@@ -296,7 +296,7 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | `TestFaults` in `raftlog/core` | It has four more kinds of fault, so each seed draws other faults. | The same seeds and limits. A process that only restarts keeps its watermark. |
 | `TestDamageIsToldFromATornTail` | `Salvaged` is gone. | It demands the same record of `OpenQueue`. |
 | `TestIssuingAgainOnlyAdds` | It renewed by removing `scheduler`, which is now refused. | It removes `cert.pem`. `TestARemovedTokenStaysOutAfterARenewal` has the refusal. |
-| `testOldProtocol`, and the greetings in `wire/identity_test.go` | The greeting was raised to 3. | Both earlier greetings are refused. |
+| `testOldProtocol`, and the greetings in `wire/identity_test.go` | The greeting was raised to 3. | Both earlier greetings are refused. Checked: as strict. |
 | The planted bug *copying a map does not seal it* | About 500 seeds of mixed faults did not find it, of the 1,000 allowed. | Its runs cut a whole panel from its ledger, and the first seed finds it. `TestPromisesHoldWhenAPanelIsCutOff` runs the same faults with no bug. Checked: the planted bug and its limit are the same, but it is now sought with faults made for it, so it no longer shows that mixed faults find it. |
 | The planted bug *an accepted loss begins no new life* | Receipts and random first sequence numbers would each hide it. | The plant takes both away too, and must still give an ID twice. Checked: as strict. Both are taken away only under that plant. |
 | `collectorsHadWritten` | A collector now writes a receipt too. | Only a segment counts as proof, where any object did. Checked: stricter. |
@@ -306,7 +306,7 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | `sendMadeUpIDs` | A well-formed ID of a cell that exists cannot be told from one that a repair has forgotten. | For that one ID, a read of a file and an exec expect 410 `lost`. Every other answer is still 404. |
 | `TestASegmentOfAnotherFolderIsNotCalledMissing` | All of a cell's lives now share one folder. | `TestACollectorOnAnotherStoreConfirmsNothingAndCallsNothingLost` demands the same 503 of another store. Checked: stricter, since it also demands that nothing is written there. |
 | `TestStartsWithTheStoreDownAndFollowsItDownAndUp`, `TestAStoreThatIsBackIsSeenWhileAnEarlierProbeStillHangs` | A collector first has to draw a cell ID. | The first waits for the same message. In the second an earlier collector has drawn the ID. Checked: as strict. The first may now wait for the message, and no shipment may succeed meanwhile. |
-| The set-up of the state's, the ledger's, the collector's and the simulation's tests, and the bench's impostor | A ledger serves nothing without a cell ID. | Each gives it one. `newBusyFeed` sets its retentions through the log. No assertion changed. Checked for the collector's tests and the impostor: as strict. |
+| The set-up of the state's, the ledger's, the collector's and the simulation's tests, and the bench's impostor | A ledger serves nothing without a cell ID. | Each gives it one. `newBusyFeed` sets its retentions through the log. No assertion changed. Checked for the state's and the collector's tests, and the impostor: as strict. |
 | `TestAVerdictDoesNotWaitForACostlyDeath` | It had 3 s in which to look, and failed by chance. | The death lasts until the test ends it. The verdict must come while the sandbox is not yet gone, and sooner than `DeathWait`. |
 | `TestASandboxWhoseInitTheHostKillsHasNoResult` | Its command got `unavailable`. | It must get `lost`. |
 | `TestAnImageThatIsSlowToStartIsTimedLikeAnyProgram`, "its timeout is kept" | A program that never ran must not read `timeout`. | `TestAnImageThatIsSlowToStartIsTheProgramsFault`: the same start is given up after 10 s, and must read `failed_to_start`. |
