@@ -9,3 +9,5 @@
 **Test.** `TestRefusedResultsAreOfferedAgainAfterEachJoin`, and `TestADrainFailsWhileItsDiskHasARefusedResult`.
 
 **Cost.** Results that will never count are shipped once for each join.
+
+**A non-author** ran the reproduction with `--repair`, and all 20 results reached their feed.

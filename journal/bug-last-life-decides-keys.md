@@ -10,3 +10,5 @@ published in the new life, since they have then stopped voting and their winners
 **Test.** `TestANewLifeSeatsNobodyWhileTheLastWitnessesMayVote`.
 
 **Cost.** The cell takes no key for 90 s if one of its last witnesses is away, or if every worker has restarted.
+
+**A non-author** read this for a second repair and for stale reports of the last panel, and showed no break. The wait could be cut short only if every worker that knew the last panel were away, and an older panel's were all back.

@@ -12,3 +12,5 @@ yields to the maps unless one of them holds it.
 **Test.** `TestAMapIsKeptUntilANewLifesWitnessesHaveSettled`, `TestASandboxThatARepairBroughtBackWinsOnlyIfSomeMapHoldsIt`, and `TestPromisesOutliveACellsLives`.
 
 **Cost.** The first witnesses copy up to three maps each. A map whose worker is away for the whole 90 s is not used. A key that had expired up to ten minutes before the last stored result can be bound to its old sandbox for another retention.
+
+**A non-author** sent 300 keys again after three repairs in a row, with restarts between them. Each got its own sandbox, in six runs of six.

@@ -10,3 +10,5 @@ from a join, a commit, a stored segment or a witness. Such an incarnation has no
 **Test.** `TestANewLifeCountsEachResultOfTheStoreAndTheSpoolsOnce`, and `TestPromisesOutliveACellsLives`, which no longer excuses a refused result.
 
 **Cost.** A worker of this cell that has been taken over can name a forgotten incarnation before its owner does. The owner's results are then refused, and kept on its disk.
+
+**A non-author** tried repairs in a row with results in the spools, the store or both, and found one way to lose a result: see [stored results](bug-new-life-strands-stored-results.md).

@@ -9,3 +9,5 @@
 **Test.** `TestAPublishedSandboxWinsOverWhatOldDisksHold`, and `TestOldWitnessDisksForgetNoPublishedKey`.
 
 **Cost.** A scan of every cell after all of a cell's witnesses restart. Its new keys wait while any cell's ledger is down. A key that was never published can still be forgotten by two old disks.
+
+**A non-author** restarted witnesses while another cell's ledger was down. With two restarted, the cell served. With all three it took no key until that ledger was back, which is a known issue.

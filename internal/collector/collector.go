@@ -63,6 +63,8 @@ type collector struct {
 	reads   *reads
 	// A segment may have been committed since a receipt was last stored, and one has been since the collector started.
 	committed, hasCommitted atomic.Bool
+	// sweptEarlier says that a sweep has met segments of an earlier life, since they were last looked over.
+	sweptEarlier atomic.Bool
 
 	mu        sync.Mutex
 	clockMs   int64

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
@@ -20,7 +20,8 @@ import (
 )
 
 // After a repair, the ledger may not know the segments of the cell's earlier lives. Each collector then reads those that the ledger
-// still lacks, and commits them again. One that restarts, or comes second, skips what has been done.
+// still lacks, and commits them again. One that restarts, or comes second, skips what has been done. It looks again
+// after each sweep that has met such segments, since one may have been missing or unreadable before.
 
 const (
 	reindexPause = announceEvery / 2
@@ -28,68 +29,118 @@ const (
 	reindexAtOnce = 4
 	// reindexReadTimeout bounds the reading of one piece of a segment.
 	reindexReadTimeout = time.Minute
+	// unreadWait is how long the cell waits for segments that the store keeps failing to read.
+	unreadWait = 30 * time.Second
+	// A segment that fails is read by sectors, until too many of those have failed.
+	sectorBytes, maxBadSectors = 4 << 10, 16
 )
 
+var errUnread = errors.New("the store keeps failing to read a segment")
+
+// reindexing is what a collector remembers between its tries in one life.
+type reindexing struct {
+	life                  uint64
+	warnedAt, unreadSince time.Time
+}
+
 func (c *collector) reindexLoop() {
-	var warnedAt time.Time
+	var r reindexing
 	for ctxtime.Sleep(c.ctx, reindexPause) {
 		c.mu.Lock()
 		latest := c.latest
 		c.mu.Unlock()
-		if !latest.GetReindex() {
-			continue
+		if latest.GetLife() != r.life {
+			r = reindexing{life: latest.GetLife()}
 		}
-		err := c.reindex(latest.Life, latest.Folder)
-		if err != nil && c.ctx.Err() == nil && time.Since(warnedAt) > warnEvery {
-			warnedAt = time.Now()
-			c.Logger.Warn("cannot index the results of the cell's earlier lives; their sandboxes get 503 meanwhile", "error", err)
+		if c.sweptEarlier.Swap(false) || latest.GetReindex() {
+			c.tryReindex(&r, latest)
 		}
 	}
 }
 
-func (c *collector) reindex(life, folder uint64) error {
+func (c *collector) tryReindex(r *reindexing, latest *nodev1.AnnounceResponse) {
+	err := c.reindex(latest.Life, latest.Folder)
+	unread := errors.Is(err, errUnread)
+	switch {
+	case !unread:
+		r.unreadSince = time.Time{}
+	case r.unreadSince.IsZero():
+		r.unreadSince = time.Now()
+	}
+	if latest.Reindex && (err == nil || unread && time.Since(r.unreadSince) >= unreadWait) {
+		_, doneErr := c.askReindex(&nodev1.ReindexRequest{Life: latest.Life, Done: true})
+		if doneErr == nil {
+			c.Logger.Info("the results of the cell's earlier lives are indexed again", "all", err == nil)
+		}
+		err = cmp.Or(doneErr, err)
+	}
+	if err != nil && c.ctx.Err() == nil && time.Since(r.warnedAt) > warnEvery {
+		r.warnedAt = time.Now()
+		c.Logger.Warn("cannot index some results of the cell's earlier lives", "cell_waits", latest.Reindex, "error", err)
+	}
+}
+
+// unindexed lists the store, and returns a commit with no entries for each segment that the ledger lacks.
+func (c *collector) unindexed(life, folder uint64) ([]*nodev1.CommitRequest, error) {
 	var earlier []*nodev1.Segment
-	listing, cancel := context.WithTimeout(c.ctx, sweepTimeout)
+	lacked := map[string]bool{}
+	ctx, cancel := context.WithTimeout(c.ctx, sweepTimeout)
 	defer cancel()
-	err := c.store.List(listing, c.folder(), func(names []string) error {
+	err := c.store.List(ctx, c.folder(), func(names []string) error {
+		req := &nodev1.ReindexRequest{Life: life}
 		for _, name := range names {
 			if id, ok := segment.ParseName(name); ok && id.Folder != folder {
-				earlier = append(earlier, id)
+				req.Segments = append(req.Segments, id)
 			}
 		}
-		return nil
+		if len(req.Segments) == 0 {
+			return nil
+		}
+		earlier = append(earlier, req.Segments...)
+		found, err := c.askReindex(req)
+		for _, id := range found.GetSegments() {
+			lacked[segment.Name(id)] = true
+		}
+		return err
 	})
+	return slices.DeleteFunc(segment.Recommits(earlier), func(r *nodev1.CommitRequest) bool { return !lacked[segment.Name(r.Segment)] }), err
+}
+
+// reindex returns errUnread only if it has committed every segment that does not look damaged.
+func (c *collector) reindex(life, folder uint64) error {
+	all, err := c.unindexed(life, folder)
 	if err != nil {
 		return err
 	}
 	// One segment that cannot be read must not keep the others from their feeds.
-	var firstErr error
-	for commits := range slices.Chunk(segment.Recommits(earlier), reindexAtOnce) {
+	var firstErr, firstUnread error
+	for commits := range slices.Chunk(all, reindexAtOnce) {
 		req := &nodev1.ReindexRequest{Life: life}
 		for _, commit := range commits {
 			req.Segments = append(req.Segments, commit.Segment)
 		}
-		unindexed, err := c.askReindex(req)
+		unindexed, err := c.askReindex(req) // another collector may have done these meanwhile
 		if err != nil {
 			return err
 		}
-		var group errgroup.Group
-		for _, commit := range commits {
+		var group sync.WaitGroup
+		errs := make([]error, len(commits))
+		for i, commit := range commits {
 			same := func(id *nodev1.Segment) bool { return proto.Equal(id, commit.Segment) }
 			if slices.ContainsFunc(unindexed.Segments, same) {
-				group.Go(func() error { return c.recommit(commit.CloneVT()) })
+				group.Go(func() { errs[i] = c.recommit(commit.CloneVT()) })
 			}
 		}
-		firstErr = cmp.Or(firstErr, group.Wait())
+		group.Wait()
+		for _, err := range errs {
+			if errors.Is(err, errUnread) {
+				firstUnread = cmp.Or(firstUnread, err)
+			} else {
+				firstErr = cmp.Or(firstErr, err)
+			}
+		}
 	}
-	if firstErr != nil {
-		return firstErr
-	}
-	_, err = c.askReindex(&nodev1.ReindexRequest{Life: life, Done: true})
-	if err == nil {
-		c.Logger.Info("the results of the cell's earlier lives are indexed again", "objects", len(earlier))
-	}
-	return err
+	return cmp.Or(firstErr, firstUnread)
 }
 
 func (c *collector) askReindex(req *nodev1.ReindexRequest) (*nodev1.Segments, error) {
@@ -102,14 +153,18 @@ func (c *collector) askReindex(req *nodev1.ReindexRequest) (*nodev1.Segments, er
 func (c *collector) recommit(req *nodev1.CommitRequest) error {
 	if !req.Segment.Index {
 		name := segment.Name(req.Segment)
-		data, err := c.readWhole(name)
+		data, err := c.readWhole(name, shipment.SegmentBytes, 0)
+		switch {
+		case store.MayBeDamage(err):
+			req.Entries, err = c.readIndexAlone(name)
+		case err == nil && len(data) == 0:
+			return nil // it was deleted after the listing, or its write had hardly begun
+		case err == nil:
+			req.Entries = segment.Index(data)
+		}
 		if err != nil {
 			return fmt.Errorf("reading %s: %w", name, err)
 		}
-		if len(data) == 0 {
-			return nil // it was deleted after the listing, or its write had hardly begun
-		}
-		req.Entries = segment.Index(data)
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, commitTimeout)
 	defer cancel()
@@ -117,19 +172,36 @@ func (c *collector) recommit(req *nodev1.CommitRequest) error {
 	return err
 }
 
-func (c *collector) readWhole(name string) ([]byte, error) {
+// readIndexAlone is for a segment with bad sectors. It marks no result as damaged: a reader finds that, and can try again later.
+func (c *collector) readIndexAlone(name string) ([]*nodev1.CommitRequest_Entry, error) {
+	data, err := c.readWhole(name, sectorBytes, maxBadSectors)
+	if err != nil && !store.MayBeDamage(err) {
+		return nil, err
+	}
+	entries, ok := segment.ReadIndex(data)
+	if !ok {
+		return nil, errUnread
+	}
+	return entries, nil
+}
+
+// readWhole reads a segment piece by piece. It passes over up to maxBad pieces that may be damaged, and leaves them zero.
+func (c *collector) readWhole(name string, pieceBytes, maxBad int) ([]byte, error) {
 	var data []byte
 	for {
 		offset := len(data)
-		data = slices.Grow(data, shipment.SegmentBytes)[:offset+shipment.SegmentBytes]
+		data = slices.Grow(data, pieceBytes)[:offset+pieceBytes]
 		ctx, cancel := context.WithTimeout(c.ctx, reindexReadTimeout)
-		err := c.store.Get(ctx, c.folder(), name, int64(offset), data[offset:])
+		piece, err := c.get(ctx, name, int64(offset), data[offset:])
 		cancel()
-		if n, short := errors.AsType[store.Short](err); short {
-			return data[:offset+int(n)], nil
-		}
-		if err != nil {
+		switch {
+		case store.MayBeDamage(err) && maxBad > 0:
+			maxBad--
+			clear(data[offset:])
+		case err != nil:
 			return nil, err
+		case len(piece) < pieceBytes:
+			return data[:offset+len(piece)], nil
 		}
 	}
 }

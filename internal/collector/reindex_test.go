@@ -3,13 +3,24 @@ package collector
 import (
 	"context"
 	"crypto/rand"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
 	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/results/segment"
 	"github.com/swarmbox/swarmbox/internal/results/shipment"
+	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/store"
+	"github.com/swarmbox/swarmbox/internal/topology"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -37,4 +48,71 @@ func TestACollectorIndexesEarlierLivesAgain(t *testing.T) {
 	c.needsReindex.Store(true)
 	require.Eventually(t, func() bool { return !c.needsReindex.Load() }, patience, poll)
 	require.ElementsMatch(t, []string{"of this life", "small", "larger than one read"}, collector.read(c.committed()))
+}
+
+// A scratchedStore fails to read a range of each segment, until it is mended.
+type scratchedStore struct {
+	store.Store
+	from, to int64
+	mended   atomic.Bool
+}
+
+func (s *scratchedStore) Get(ctx context.Context, folder, name string, offset int64, into []byte) error {
+	if _, isSegment := segment.ParseName(name); isSegment && offset < s.to && offset+int64(len(into)) > s.from && !s.mended.Load() {
+		return syscall.EIO
+	}
+	return s.Store.Get(ctx, folder, name, offset, into)
+}
+
+// reindexerOf returns a collector that does nothing by itself. Its store has an earlier life's segment, with two results of two sectors each.
+func reindexerOf(t *testing.T, c *cell, scratched *scratchedStore) *collector {
+	req := &nodev1.ShipRequest{}
+	for range 2 {
+		req.Shipments = append(req.Shipments, &nodev1.Shipment{Exit: &nodev1.Change{}, Result: make([]byte, 2*sectorBytes)})
+	}
+	data, _ := segment.Pack([]*nodev1.ShipRequest{req})
+	require.NoError(t, os.MkdirAll(filepath.Join(c.dir, "cell-0"), 0o700))
+	require.NoError(t, c.objects.Put(t.Context(), "cell-0", segment.Name(&nodev1.Segment{Folder: 0xdef}), data))
+	require.NoError(t, c.objects.Put(t.Context(), "cell-0", idPrefix+"id", []byte("id")))
+	c.needsReindex.Store(true)
+
+	cells := ledgerclient.New(rpc.Network{}, topology.Ledgers{{c.ledger}})
+	t.Cleanup(cells.Close)
+	scratched.Store = c.objects
+	return &collector{
+		Config: Config{Logger: slog.New(slog.DiscardHandler)}, ctx: t.Context(), ledger: cells[0],
+		store: &guardedStore{Store: scratched, folder: "cell-0", cellID: func() string { return "id" }},
+	}
+}
+
+func TestABadSectorDoesNotKeepASegmentFromBeingIndexedAgain(t *testing.T) {
+	c := newCell(t)
+	reindexerOf(t, c, &scratchedStore{from: 100, to: 101}).tryReindex(&reindexing{}, c.announcement(t))
+	require.Len(t, c.committed(), 2)
+	require.False(t, c.needsReindex.Load())
+}
+
+func TestACellGoesOnWithoutASegmentThatKeepsFailingAndTakesItLater(t *testing.T) {
+	c, scratched, r := newCell(t), &scratchedStore{to: math.MaxInt64}, &reindexing{}
+	collector := reindexerOf(t, c, scratched)
+	collector.tryReindex(r, c.announcement(t))
+	require.True(t, c.needsReindex.Load())
+
+	r.unreadSince = time.Now().Add(-unreadWait)
+	collector.tryReindex(r, c.announcement(t))
+	require.False(t, c.needsReindex.Load())
+	require.Empty(t, c.committed(), "or it would be deleted once it had expired")
+
+	scratched.mended.Store(true)
+	collector.latest = c.announcement(t)
+	_, err := collector.sweep()
+	require.NoError(t, err)
+	go collector.reindexLoop()
+	require.Eventually(t, func() bool { return len(c.committed()) == 2 }, patience, poll)
+}
+
+func (c *cell) announcement(t *testing.T) *nodev1.AnnounceResponse {
+	resp, err := c.Announce(t.Context(), &nodev1.AnnounceRequest{StoredCellIds: []string{"id"}})
+	require.NoError(t, err)
+	return resp
 }

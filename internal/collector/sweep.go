@@ -32,11 +32,17 @@ func (c *collector) sweepLoop() {
 func (c *collector) sweep() (kept int, err error) {
 	ctx, cancel := context.WithTimeout(c.ctx, sweepTimeout)
 	defer cancel()
+	folder, _, err := c.folderAndClock()
+	if err != nil {
+		return 0, err
+	}
+	earlier := false
 	err = c.store.List(ctx, c.folder(), func(names []string) error {
 		found := &nodev1.Segments{}
 		for _, name := range names {
 			if id, ok := segment.ParseName(name); ok {
 				found.Segments = append(found.Segments, id)
+				earlier = earlier || id.Folder != folder
 			}
 		}
 		if len(found.Segments) == 0 {
@@ -54,5 +60,8 @@ func (c *collector) sweep() (kept int, err error) {
 		}
 		return nil
 	})
+	if earlier {
+		c.sweptEarlier.Store(true)
+	}
 	return kept, err
 }

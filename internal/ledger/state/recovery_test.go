@@ -134,6 +134,53 @@ func TestANewLifeCountsEachResultOfTheStoreAndTheSpoolsOnce(t *testing.T) {
 	})
 }
 
+func TestASegmentThatWasIndexedWhileItWasBeingWrittenIsNotAcknowledged(t *testing.T) {
+	forEachRepair(t, func(t *testing.T, w *testWorker, repair func() *testCell) {
+		whole, begun := w.commitOf(w.cell, 1, 1, 2), w.commitOf(w.cell, 1, 1)
+		c := repair()
+		c.reindexAll(begun)
+		c.apply(&ledgerv1.Command{Commit: whole})
+		require.Equal(t, []string{"segment 1 at 0+10"}, c.feed())
+		require.True(t, c.Committed(whole).TooOld, "or the worker would delete the only copy of the second result")
+
+		c.apply(&ledgerv1.Command{Commit: w.commitOf(c, 2, 1, 2)})
+		require.Equal(t, []string{"segment 1 at 0+10", "segment 2 at 10+10"}, c.feed())
+	})
+}
+
+func TestASegmentThatTurnsUpLateStillCounts(t *testing.T) {
+	forEachRepair(t, func(t *testing.T, w *testWorker, repair func() *testCell) {
+		unread := w.commitOf(w.cell, 1, 1)
+		c := repair()
+		c.rejoin(w).next.EarlierNews = false
+		c.reindexAll()
+		c.pass(2 * commitWindow)
+		c.restart(t)
+		require.False(t, c.Recovering())
+		require.Len(t, c.Unindexed([]*nodev1.Segment{unread.Segment}).Segments, 1)
+		require.Empty(t, c.Garbage(&nodev1.Segments{Segments: []*nodev1.Segment{unread.Segment}}).Segments)
+
+		c.reindexAll(unread)
+		require.Contains(t, c.feed(), "segment 1 at 0+10")
+	})
+}
+
+func TestASecondRepairDuringTheIndexingCountsEachResultOnce(t *testing.T) {
+	forEachRepair(t, func(t *testing.T, w *testWorker, repair func() *testCell) {
+		first, second := w.commitOf(w.cell, 1, 1), w.commitOf(w.cell, 2, 1, 2)
+		first.Reindex = true
+		between := repair()
+		between.apply(&ledgerv1.Command{Commit: first})
+		c := between.acceptLossIn(t, 2)
+		spooled := w.commitOf(between, 3, 2, 3) // only the lost entries had its commit
+
+		c.apply(&ledgerv1.Command{Reindexed: between.Life()})
+		require.True(t, c.NeedsReindex())
+		c.reindexAll(first, second, spooled)
+		require.Equal(t, []string{"segment 1 at 0+10", "segment 2 at 10+10", "segment 3 at 10+10"}, c.feed())
+	})
+}
+
 func TestAnOldResultReturnsToTheFeedWithoutARecord(t *testing.T) {
 	forEachRepair(t, func(t *testing.T, w *testWorker, repair func() *testCell) {
 		old, repeated := w.commitOf(w.cell, 1, 5, 6), w.commitOf(w.cell, 2, 6)

@@ -28,9 +28,10 @@ func (s *State) Unindexed(segments []*nodev1.Segment) *nodev1.Segments {
 	return unindexed
 }
 
+// unindexed holds for as long as late results are taken, since a segment may have been missing or unreadable at first.
 func (s *State) unindexed(segment *nodev1.Segment) bool {
 	name := nameOf(segment)
-	return s.NeedsReindex() && segment != nil && name.folder != s.head.Folder && !s.segments[name] && !s.spent[name]
+	return s.head.Recovery != nil && segment != nil && name.folder != s.head.Folder && !s.segments[name] && !s.spent[name]
 }
 
 func (s *State) noteReindexed(life uint64) {

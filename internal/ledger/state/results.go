@@ -112,7 +112,8 @@ func (s *State) store(e *nodev1.CommitRequest_Entry, segment uint32) *record {
 
 // Committed answers a commit that has been applied. An entry that is not refused counts, or was counted before.
 func (s *State) Committed(req *nodev1.CommitRequest) *nodev1.CommitResponse {
-	resp := &nodev1.CommitResponse{TooOld: !s.segments[nameOf(req.Segment)]}
+	// An earlier life's segment may have been indexed again while it was still being written, and so only in part.
+	resp := &nodev1.CommitResponse{TooOld: !s.segments[nameOf(req.Segment)] || req.Segment.GetFolder() != s.head.Folder}
 	for i, e := range req.Entries {
 		if s.shipper(e) == nil {
 			resp.Refused = append(resp.Refused, uint32(i))

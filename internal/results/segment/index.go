@@ -25,7 +25,7 @@ func packIndex(entries []*nodev1.CommitRequest_Entry, offset uint32) [][]byte {
 // Index returns the entries of a stored segment. It marks those whose results fail their checksums as damaged. If the index
 // itself is damaged, or was never written, it returns what the intact results say of themselves.
 func Index(data []byte) []*nodev1.CommitRequest_Entry {
-	entries, ok := readIndex(data)
+	entries, ok := ReadIndex(data)
 	if !ok {
 		return salvage(data)
 	}
@@ -36,7 +36,8 @@ func Index(data []byte) []*nodev1.CommitRequest_Entry {
 	return entries
 }
 
-func readIndex(data []byte) (entries []*nodev1.CommitRequest_Entry, ok bool) {
+// ReadIndex returns what an intact index says, and does not look at the results.
+func ReadIndex(data []byte) (entries []*nodev1.CommitRequest_Entry, ok bool) {
 	end := len(data) - indexOffsetBytes
 	if end < 0 {
 		return nil, false
