@@ -13,3 +13,5 @@ Directories and replicas of 0.3.0 are refused. `fleet` refuses a list of ledgers
 `TestDiskOfAnEarlierGroup`, `TestFleetNeverStrandsALedgersDisk`, and foreign disks in `TestFaults`.
 
 **Cost.** A new format and protocol, and 9 bytes a record. After a rebuild, an operator must empty a leftover directory.
+
+**A non-author** tried foreign disks among other faults, and a live foreign cluster, which [made replicas exit](bug-two-processes-as-one-replica.md). No log was changed.

@@ -14,3 +14,10 @@ learns that it has been replaced exits (`raftlog/core/tenure.go`).
 **Cost.** Half a round trip more at each start, and about 20 bytes a replica in each pulse, before compression.
 
 **What is left.** Tenures are not on disk. If every other replica reboots and then reaches only the old process, that one counts again, until any of them hears of the new one.
+
+**A non-author's attack.** 600 seeds of `TestFaults` with more faults found nothing: clocks that step by up to an hour at a restart, crash loops, a kill of every process, a full `/dev/shm`,
+a copy of the disk under 100 ms old, and a replica that moves away and back with its watermark, on three and five replicas.
+
+**The mend had brought a bug.** If another cluster of the same shape dialled one replica, as when an address is reused and there is no TLS, its tenures were believed and passed on, and healthy replicas exited.
+A process of another founding now counts only once it shows that it hears this one (`isStranger`; `TestAnotherClusterThatDialsThisOneStopsNoReplica`). That costs a wrong directory one more round trip before it is reported.
+A replica on an empty disk has no founding to compare, so until it has joined it still passes such tenures on.

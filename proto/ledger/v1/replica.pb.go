@@ -179,11 +179,13 @@ type Pulse struct {
 	Boot   uint64 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
 	SentUs int64  `protobuf:"varint,2,opt,name=sent_us,json=sentUs,proto3" json:"sent_us,omitempty"`
 	// The same two of the latest pulse that it has had from the receiver.
-	EchoBoot uint64    `protobuf:"fixed64,3,opt,name=echo_boot,json=echoBoot,proto3" json:"echo_boot,omitempty"`
-	EchoUs   int64     `protobuf:"varint,4,opt,name=echo_us,json=echoUs,proto3" json:"echo_us,omitempty"`
-	Term     uint64    `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	Last     *Position `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`
-	Leads    bool      `protobuf:"varint,7,opt,name=leads,proto3" json:"leads,omitempty"`
+	EchoBoot uint64 `protobuf:"fixed64,3,opt,name=echo_boot,json=echoBoot,proto3" json:"echo_boot,omitempty"`
+	EchoUs   int64  `protobuf:"varint,4,opt,name=echo_us,json=echoUs,proto3" json:"echo_us,omitempty"`
+	// The boot of the latest pulse of another founding that it has had from the receiver, heeded or not.
+	ForeignBoot uint64    `protobuf:"fixed64,24,opt,name=foreign_boot,json=foreignBoot,proto3" json:"foreign_boot,omitempty"`
+	Term        uint64    `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Last        *Position `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`
+	Leads       bool      `protobuf:"varint,7,opt,name=leads,proto3" json:"leads,omitempty"`
 	// It is waiting for its disk, so its votes and acknowledgements are late.
 	Busy bool `protobuf:"varint,8,opt,name=busy,proto3" json:"busy,omitempty"`
 	// A bit for each replica that it finds silent.
@@ -269,6 +271,13 @@ func (x *Pulse) GetEchoBoot() uint64 {
 func (x *Pulse) GetEchoUs() int64 {
 	if x != nil {
 		return x.EchoUs
+	}
+	return 0
+}
+
+func (x *Pulse) GetForeignBoot() uint64 {
+	if x != nil {
+		return x.ForeignBoot
 	}
 	return 0
 }
@@ -1070,12 +1079,13 @@ const file_ledger_v1_replica_proto_rawDesc = "" +
 	"\rchunk_request\x18\x06 \x01(\v2 .swarmbox.ledger.v1.ChunkRequestR\fchunkRequest\x12<\n" +
 	"\n" +
 	"log_answer\x18\a \x01(\v2\x1d.swarmbox.ledger.v1.LogAnswerR\tlogAnswer\x12/\n" +
-	"\x05chunk\x18\b \x01(\v2\x19.swarmbox.ledger.v1.ChunkR\x05chunk\"\xd1\x05\n" +
+	"\x05chunk\x18\b \x01(\v2\x19.swarmbox.ledger.v1.ChunkR\x05chunk\"\xf4\x05\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\asent_us\x18\x02 \x01(\x03R\x06sentUs\x12\x1b\n" +
 	"\techo_boot\x18\x03 \x01(\x06R\bechoBoot\x12\x17\n" +
-	"\aecho_us\x18\x04 \x01(\x03R\x06echoUs\x12\x12\n" +
+	"\aecho_us\x18\x04 \x01(\x03R\x06echoUs\x12!\n" +
+	"\fforeign_boot\x18\x18 \x01(\x06R\vforeignBoot\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x120\n" +
 	"\x04last\x18\x06 \x01(\v2\x1c.swarmbox.ledger.v1.PositionR\x04last\x12\x14\n" +
 	"\x05leads\x18\a \x01(\bR\x05leads\x12\x12\n" +

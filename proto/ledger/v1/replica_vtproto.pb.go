@@ -83,6 +83,7 @@ func (m *Pulse) CloneVT() *Pulse {
 	r.SentUs = m.SentUs
 	r.EchoBoot = m.EchoBoot
 	r.EchoUs = m.EchoUs
+	r.ForeignBoot = m.ForeignBoot
 	r.Term = m.Term
 	r.Last = m.Last.CloneVT()
 	r.Leads = m.Leads
@@ -518,6 +519,14 @@ func (m *Pulse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForeignBoot != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ForeignBoot))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc1
 	}
 	if len(m.Tenures) > 0 {
 		for iNdEx := len(m.Tenures) - 1; iNdEx >= 0; iNdEx-- {
@@ -1419,6 +1428,9 @@ func (m *Pulse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ForeignBoot != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2553,6 +2565,16 @@ func (m *Pulse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 24:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForeignBoot", wireType)
+			}
+			m.ForeignBoot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ForeignBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4741,6 +4763,16 @@ func (m *Pulse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 24:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForeignBoot", wireType)
+			}
+			m.ForeignBoot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ForeignBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -291,3 +291,28 @@ func TestAWatermarkIsVoidOnceAnotherMachineHasHadItsPlace(t *testing.T) {
 	m.restartOn(disk)
 	require.False(t, w.commits(t, 5*time.Second))
 }
+
+// Another cluster's replicas dial an address that has passed to this one, and get no answer.
+func TestAnotherClusterThatDialsThisOneStopsNoReplica(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w, _, dialled, _ := startedGroup(1)
+		other := newWorld(2, 3)
+		for _, m := range other.machines {
+			m.clockAhead = time.Hour
+		}
+		other.run(3 * time.Second)
+		if restarts {
+			dialled.process = nil
+			dialled.start()
+		}
+		for range 20 {
+			for _, m := range other.machines {
+				dialled.process.Receive(m.number, &ledgerv1.Envelope{Pulse: m.process.pulse()})
+			}
+			w.run(tick)
+			require.Empty(t, w.failure)
+		}
+		require.True(t, w.commits(t, time.Second))
+		require.NoError(t, dialled.process.Ready())
+	}
+}

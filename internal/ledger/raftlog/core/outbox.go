@@ -99,6 +99,7 @@ func (r *Replica) flush(p *peer) {
 	e.Pulse = r.pulse()
 	e.Pulse.SentUs = p.sentAt.Microseconds() // which tells it from every other envelope
 	e.Pulse.EchoBoot, e.Pulse.EchoUs = p.pulse.GetBoot(), p.pulse.GetSentUs()
+	e.Pulse.ForeignBoot = p.foreignBoot
 	if r.proven(p) {
 		e.Pulse.Proof = p.proof.proto()
 	}

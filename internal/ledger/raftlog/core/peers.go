@@ -46,6 +46,7 @@ type peer struct {
 	progress     uint64   // see followProgress
 	readingChunk bool
 	turnedAwayAt time.Duration
+	foreignBoot  uint64 // see isStranger
 }
 
 // An echoClock turns successive readings of an echo into the time that has passed.
@@ -71,6 +72,10 @@ func (p *peer) running() bool { return p.pulse != nil && !p.pulse.Joining && !p.
 
 // heeds is false for a pulse of a process with no tenure, for a copy of a pulse, and for one that a later one has overtaken.
 func (r *Replica) heeds(p *peer, pulse *ledgerv1.Pulse) bool {
+	if r.isStranger(p, pulse) {
+		r.turnAway(p, pulse)
+		return false
+	}
 	r.learnTenures(p, pulse)
 	if !r.hasTenure(p, pulse) {
 		r.turnAway(p, pulse)

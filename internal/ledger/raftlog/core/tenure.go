@@ -29,11 +29,22 @@ func compareTenures(a, b *ledgerv1.Tenure) int {
 	return cmp.Or(cmp.Compare(a.GetNumber(), b.GetNumber()), cmp.Compare(a.GetBoot(), b.GetBoot()))
 }
 
+// isStranger is true of a process of another founding until it shows that it hears this one. One that
+// does has the peer's address, and a wrong directory. One that does not may be another cluster's, which
+// dials an address that has passed to this one. Its tenure would stop the real peer.
+func (r *Replica) isStranger(from *peer, pulse *ledgerv1.Pulse) bool {
+	if !r.founding.foreignTo(foundingOf(pulse)) {
+		return false
+	}
+	from.foreignBoot = pulse.Boot
+	return pulse.ForeignBoot != r.boot && pulse.EchoBoot != r.boot
+}
+
 func (r *Replica) learnTenures(from *peer, pulse *ledgerv1.Pulse) {
 	r.resumeTenure(pulse)
 	started := r.node != nil || r.join.installing
 	for replica, t := range pulse.Tenures[:min(len(pulse.Tenures), len(r.tenures))] {
-		// A peer of another founding speaks only for itself, so that it cannot stop a replica.
+		// A peer of another founding speaks only for itself, so that it cannot stop a third replica.
 		believed := !started || replica == from.replica || !r.founding.foreignTo(foundingOf(pulse))
 		if believed && compareTenures(t, r.tenures[replica]) > 0 {
 			if replica == r.cfg.Self {
