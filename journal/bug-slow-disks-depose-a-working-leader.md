@@ -25,7 +25,13 @@ That is not known, and cannot be, since the nodes' logs of [that run](full-size.
 
 So it is a possible cause. A run at full size that keeps its logs would tell: this bug logged `ledger leader gives way` with `its disk is slow`.
 
+## A non-author's attack
+
+Seed 616 of `TestFaults` missed the 2 s. A follower's slow disk had held up its acknowledgements, so the leader sent it entries that began before its commit index.
+Raft ignores such a message whole, and refuses those that follow. That cost a round trip of 0.7 s, in which the other follower restarted and the leader gave way.
+A follower now passes over the committed entries, and takes the rest (`skipCommitted`; `TestAFollowerTakesEntriesThatBeginBeforeItsCommit`). It costs nothing.
+
 ## Still open
 
-Of the first 1,500 seeds of `TestFaults`, seed 616 misses the 2 s (`-first-seed 616 -seeds 1`; `make test` runs the first 32). The leader's packets are 0.7 s late, and a follower
-restarts while both followers are behind. The leader gives way after 1.2 s, and that news takes 0.7 s more. No answer is wrong.
+That mend moves the seeds. Of the first 1,500, seed 331 now misses the 2 s, for another reason (`-first-seed 331 -seeds 1`; `make test` runs the first 32). Of five replicas, one's disk is full and the
+leader's is frozen. The majority needs a follower that is fetching a checkpoint from that frozen disk, and the leader waits for that follower's disk to have been quick for 3 s. No answer is wrong.

@@ -300,6 +300,16 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | The planted bug *copying a map does not seal it* | About 500 seeds of mixed faults did not find it, of the 1,000 allowed. | Its runs cut a whole panel from its ledger, and the first seed finds it. `TestPromisesHoldWhenAPanelIsCutOff` runs the same faults with no bug. Checked: the planted bug and its limit are the same, but it is now sought with faults made for it, so it no longer shows that mixed faults find it. |
 | The planted bug *an accepted loss begins no new life* | Receipts and random first sequence numbers would each hide it. | The plant takes both away too, and must still give an ID twice. Checked: as strict. Both are taken away only under that plant. |
 | `collectorsHadWritten` | A collector now writes a receipt too. | Only a segment counts as proof, where any object did. Checked: stricter. |
+| `TestTwoEmptyDisksNeedAnOperator`; the consent in `TestPromisesOutliveACellsLives`, *cell-rebuilt* and *ledger-loss-accepted* | They consented with an empty file, or not at all. | They rename `loss-found`. The first also demands that an empty file does nothing, and that every replica's files are removed. The scenarios consent once, beside the run, so the wait counts towards their 20 s. Checked by a non-author: the first is stricter. |
+| `TestDiskOfAnEarlierGroup` | That disk is no longer overwritten. | The other two serve, and the disk is unchanged. Once it is emptied, it catches up. Checked by a non-author: stricter. |
+| `TestChoose` | A consent names its loss, and terms count losses. | The same cases, and one with a consent to another loss. Checked by a non-author: as strict. |
+| `TestFaults` in `raftlog/core` | It has four more kinds of fault, so each seed draws other faults. | The same seeds and limits. A process that only restarts keeps its watermark. Checked by a non-author: as strict. Only the new faults excuse a machine. |
+| `TestDamageIsToldFromATornTail` | `Salvaged` is gone. | It demands the same record of `OpenQueue`. Checked by a non-author: as strict. |
+| `TestIssuingAgainOnlyAdds` | It renewed by removing `scheduler`, which is now refused. | It removes `cert.pem`. `TestARemovedTokenStaysOutAfterARenewal` has the refusal. Checked by a non-author: as strict. |
+| `testOldProtocol`, and the greetings in `wire/identity_test.go` | The greeting was raised to 3. | Both earlier greetings are refused. |
+| The planted bug *copying a map does not seal it* | About 500 seeds of mixed faults did not find it, of the 1,000 allowed. | Its runs cut a whole panel from its ledger, and the first seed finds it. `TestPromisesHoldWhenAPanelIsCutOff` runs the same faults with no bug. |
+| The planted bug *an accepted loss begins no new life* | Receipts and random first sequence numbers would each hide it. | The plant takes both away too, and must still give an ID twice. |
+| `collectorsHadWritten` | A collector now writes a receipt too. | Only a segment counts as proof, where any object did. |
 | `TestACommandThatIsSlowToReadGetsAllItsInput` (E2B) | A write is sent again whole, under its call ID. | Its stand-in worker counts within the call, and refuses a write that has none. The assertion is the same. |
 | the checker's `execAnswer` | A command in a lost sandbox gets `lost`, where it got `conflict`. | Either needs the sandbox to have been ending, as before. |
 | `TestAnExecOnASilentWorkerEndsWhenItsSandboxIsLost` | The error is `lost`. | It expects 410 in place of 503, within the same time. |

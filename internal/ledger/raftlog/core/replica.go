@@ -229,6 +229,7 @@ func (r *Replica) step(from *peer, m *raftpb.Message) {
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		heed = !r.shunned(from) // or it would put off the election
+		skipCommitted(m, r.commit)
 	case raftpb.MsgProp, raftpb.MsgReadIndex:
 		heed = r.leads() && r.founding.bound // a follower would pass it on, long after its sender had given up
 	case raftpb.MsgPreVote, raftpb.MsgVote:
@@ -240,6 +241,16 @@ func (r *Replica) step(from *peer, m *raftpb.Message) {
 	}
 	if heed {
 		_ = r.node.Step(m) // Raft recovers from any message that is dropped
+	}
+}
+
+// skipCommitted makes a leader's entries begin after those that are known to be committed, as if it had sent
+// only the rest. Raft ignores them all if they begin earlier, as they do after acknowledgements that a slow
+// disk has held up. It would then refuse those that follow, and a round trip would be lost.
+func skipCommitted(m *raftpb.Message, commit uint64) {
+	if m.GetIndex() < commit && commit < m.GetIndex()+uint64(len(m.Entries)) {
+		known := commit - m.GetIndex()
+		m.Index, m.LogTerm, m.Entries = new(commit), new(m.Entries[known-1].GetTerm()), m.Entries[known:]
 	}
 }
 

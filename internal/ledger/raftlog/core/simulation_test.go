@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/wal/waltest"
@@ -360,4 +361,21 @@ func TestStallsAndSlowDisksAreLogged(t *testing.T) {
 	require.Equal(t, 3, strings.Count(w.logs.String(), "ledger commits have stalled"))
 	health := w.leader().process.Health()
 	require.Greater(t, min(health.Stalled, health.DiskWait), 2*time.Second)
+}
+
+// A leader sends these after acknowledgements that a slow disk has held up.
+func TestAFollowerTakesEntriesThatBeginBeforeItsCommit(t *testing.T) {
+	w, leader, behind, _ := startedGroup(1)
+	w.cut(time.Hour, behind.inward())
+	w.run(300 * time.Millisecond)
+	from, to := leader.process, behind.process
+	require.NotEqual(t, from.log.last(), to.log.last())
+	after := from.log.at(to.commit - 2)
+	to.step(to.peer(leader.number), &raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: new(raftID(leader.number)), Term: new(from.term),
+		Index: &after.index, LogTerm: &after.term, Entries: from.log.between(after.index, from.log.last().index, batchBytes),
+	})
+	to.advance()
+	require.Equal(t, from.log.last(), to.log.last())
+	require.True(t, w.commits(t, time.Second))
 }
