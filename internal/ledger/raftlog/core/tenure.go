@@ -30,8 +30,8 @@ func compareTenures(a, b *ledgerv1.Tenure) int {
 }
 
 // isStranger is true of a process of another founding until it shows that it hears this one. One that
-// does has the peer's address, and a wrong directory. One that does not may be another cluster's, which
-// dials an address that has passed to this one. Its tenure would stop the real peer.
+// does has the peer's address, and a wrong directory. One that does not may be left from before a rebuild,
+// and dial an address that has passed to this one. Its tenure would stop the real peer.
 func (r *Replica) isStranger(from *peer, pulse *ledgerv1.Pulse) bool {
 	if !r.founding.foreignTo(foundingOf(pulse)) {
 		return false
