@@ -10,11 +10,11 @@ import (
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// List yields the sandboxes of a run that have started and not expired, through every page.
+// List yields the sandboxes of a run that have started and not expired, through every page. While a worker is silent
+// it may miss sandboxes that began long ago. [Client.ListPages] says when.
 func (c *Client) List(ctx context.Context, req *apiv1.ListRequest) iter.Seq2[*apiv1.Sandbox, error] {
 	return func(yield func(*apiv1.Sandbox, error) bool) {
-		for req := proto.CloneOf(req); ; {
-			page, err := call(ctx, c, (*scheduler).List, req, manner{})
+		for page, err := range c.ListPages(ctx, req) {
 			if err != nil {
 				yield(nil, err)
 				return
@@ -24,25 +24,43 @@ func (c *Client) List(ctx context.Context, req *apiv1.ListRequest) iter.Seq2[*ap
 					return
 				}
 			}
-			req.Cursor = page.Cursor
-			if req.Cursor == "" {
-				return
-			}
 		}
 	}
 }
 
-// Runs counts the sandboxes of each run.
+// ListPages is List a page at a time. If any page is stale, the list may be over 5 s behind.
+func (c *Client) ListPages(ctx context.Context, req *apiv1.ListRequest) iter.Seq2[*apiv1.ListResponse, error] {
+	return func(yield func(*apiv1.ListResponse, error) bool) {
+		for req := proto.CloneOf(req); ; {
+			page, err := call(ctx, c, (*scheduler).List, req, manner{})
+			if !yield(page, err) || err != nil || page.Cursor == "" {
+				return
+			}
+			req.Cursor = page.Cursor
+		}
+	}
+}
+
+// Runs counts the sandboxes of each run. [Client.ListRuns] also says whether the counts are behind.
 func (c *Client) Runs(ctx context.Context) ([]*apiv1.Run, error) {
-	var runs []*apiv1.Run
+	all, err := c.ListRuns(ctx)
+	return all.GetRuns(), err
+}
+
+// ListRuns returns every page of runs as one. If that is stale, the counts may be over 5 s behind.
+func (c *Client) ListRuns(ctx context.Context) (*apiv1.ListRunsResponse, error) {
+	all := new(apiv1.ListRunsResponse)
 	for req := new(apiv1.ListRunsRequest); ; {
 		page, err := call(ctx, c, (*scheduler).ListRuns, req, manner{})
 		if err != nil {
 			return nil, err
 		}
-		runs = append(runs, page.Runs...)
+		all.Runs = append(all.Runs, page.Runs...)
+		if page.GetStale() {
+			all.Stale = page.Stale
+		}
 		if page.Cursor == nil {
-			return runs, nil
+			return all, nil
 		}
 		req = &apiv1.ListRunsRequest{Cursor: *page.Cursor}
 	}

@@ -69,27 +69,38 @@ func lsCommand() *cobra.Command {
 		case req.Run != "":
 			return listRun(ctx, s, req, *limit)
 		}
-		runs, err := s.Runs(ctx)
-		if err == nil {
-			s.show.Runs(runs)
-		}
-		return err
-	})
-}
-
-func listRun(ctx context.Context, s session, req *apiv1.ListRequest, limit int) error {
-	var sandboxes []*apiv1.Sandbox
-	for sb, err := range s.List(ctx, req) {
+		all, err := s.ListRuns(ctx)
 		if err != nil {
 			return err
 		}
-		if limit > 0 && len(sandboxes) == limit {
+		s.show.Runs(all.Runs)
+		if all.GetStale() {
+			s.show.Note(staleList)
+		}
+		return nil
+	})
+}
+
+const staleList = "this list is stale: a worker's news is over 5 s late, so sandboxes may be missing"
+
+func listRun(ctx context.Context, s session, req *apiv1.ListRequest, limit int) error {
+	var sandboxes []*apiv1.Sandbox
+	stale := false
+	for page, err := range s.ListPages(ctx, req) {
+		if err != nil {
+			return err
+		}
+		sandboxes, stale = append(sandboxes, page.Sandboxes...), stale || page.Stale
+		if limit > 0 && len(sandboxes) > limit {
 			defer s.show.Note("there are more than %d; raise --limit to see them", limit)
+			sandboxes = sandboxes[:limit]
 			break
 		}
-		sandboxes = append(sandboxes, sb)
 	}
 	s.show.Sandboxes(sandboxes)
+	if stale {
+		s.show.Note(staleList)
+	}
 	return nil
 }
 
