@@ -244,12 +244,12 @@ func (l *Lease) Acknowledged(resp *nodev1.PublishResponse, now time.Time) bool {
 }
 
 func (l *Lease) hearCancels(resp *nodev1.PublishResponse, asked sent) {
-	if asked.cancels != l.cancels {
+	if asked.cancels == l.cancels {
+		l.cancels, l.moreCancels = resp.Cancels, resp.MoreCancels
+	} else {
 		resp.CancelledRuns = nil // it has heard some of them, and the next answer will have the rest
-		return
 	}
-	l.cancels, l.moreCancels = resp.Cancels, resp.MoreCancels
-	if !resp.MoreCancels && asked.at.After(l.heardAllAt) {
+	if !resp.MoreCancels && resp.Cancels <= l.cancels && asked.at.After(l.heardAllAt) {
 		l.heardAllAt = asked.at
 	}
 }

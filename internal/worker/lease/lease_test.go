@@ -169,3 +169,34 @@ func TestAPublishSaysHowLongTheNewsThatItLeavesOutHasWaited(t *testing.T) {
 	}
 	require.True(t, l.AllTaken())
 }
+
+// The publishes that were on their way when the cancellation was heard of still show that there has been no other.
+func TestOneCancellationOnASlowLinkDoesNotStopCreates(t *testing.T) {
+	const answeredAfter, cancelledAt = int(3 * timing.SlowRoundTrip / timing.PublishEvery), 10
+	l := New("w", &nodev1.JoinResponse{})
+	var answers []*nodev1.PublishResponse
+	for i := range 3 * cancelledAt {
+		now := start.Add(time.Duration(i) * timing.PublishEvery)
+		req := l.Next(now)
+		resp := renewed(req.Number)
+		if i >= cancelledAt {
+			resp.Cancels, resp.CancelledRuns = 1, []string{"run"}[req.Cancels:]
+		}
+		answers = append(answers, resp)
+		if i >= answeredAfter {
+			require.True(t, l.Acknowledged(answers[i-answeredAfter], now))
+			require.True(t, l.Accepting(now.Add(timing.PublishEvery)), "after publish %d", i)
+		}
+	}
+}
+
+func TestAWorkerThatStaysBehindWithCancellationsStopsAccepting(t *testing.T) {
+	l := New("w", &nodev1.JoinResponse{})
+	for now := start; now.Sub(start) < 2*timing.Lease; now = now.Add(timing.PublishEvery) {
+		req := l.NextOrBare(now)
+		if !req.Bulk { // which is never answered
+			l.Acknowledged(&nodev1.PublishResponse{Number: req.Number, Renewed: true, MoreCancels: now.After(start)}, now)
+		}
+		require.Equal(t, now.Sub(start) < timing.Lease, l.Accepting(now))
+	}
+}
