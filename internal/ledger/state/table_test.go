@@ -73,6 +73,29 @@ func TestOneEntryDropsOnlySoManyRunsAndTheNextDropsTheRest(t *testing.T) {
 	require.False(t, c.head.MoreToExpire)
 }
 
+func TestRecordsAndRunsAreEachDroppedInPartsWithoutWaitingForTheNextExpiry(t *testing.T) {
+	const sandboxes = maxDrops + 1000
+	c := newCell()
+	w := c.join("a")
+	var changes []*nodev1.Change
+	for seq := uint64(1); seq <= sandboxes; seq++ {
+		changes = append(changes, &nodev1.Change{Seq: seq, Run: fmt.Sprint("job-", seq), State: apiv1.State_lost})
+	}
+	w.publish(changes...)
+	records := func() int { return int(c.incarnations[w.next.Incarnation].records.between(0, math.MaxUint64)) }
+	runs := func() int { return len(c.runs) }
+	for _, left := range []func() int{records, runs} {
+		for left() == sandboxes {
+			c.pass(time.Second)
+		}
+		require.Equal(t, sandboxes-maxDrops, left())
+		c.apply(c.Chores(c.now, true, 0)...)
+		require.Zero(t, left())
+		c.head.FeedExpired = c.FeedHead() // until now the feed has kept the runs
+		c.dropTail(c.FeedHead())
+	}
+}
+
 func TestLabelsTakeLittleMoreThanTheirBytes(t *testing.T) {
 	const sandboxes, mostBytesEach = 20_000, 300
 	live := func() int64 {

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestARoleGoesOnWhileItsLogIsBlocked(t *testing.T) {
+	const moreThanAPipeHolds, patience = 2 << 20, 20 * time.Second
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer writer.Close()
+	stderr := os.Stderr
+	os.Stderr = writer
+	defer func() { os.Stderr = stderr }()
+
+	var n node
+	logged, done := make(chan struct{}), make(chan error, 1)
+	cmd := n.command("collector", "", func(context.Context) error {
+		n.logger.Warn(strings.Repeat("x", moreThanAPipeHolds))
+		slog.Warn("the default logger too")
+		close(logged)
+		return nil
+	})
+	cmd.SetArgs([]string{"--listen=127.0.0.1:0", "--ledgers=127.0.0.1:1"})
+	go func() { done <- cmd.ExecuteContext(t.Context()) }()
+	select {
+	case <-logged:
+	case <-time.After(patience):
+		t.Error("the role waits for its log")
+	}
+	go io.Copy(io.Discard, reader)
+	require.NoError(t, <-done)
+}
