@@ -69,7 +69,7 @@ func (s *State) indexCancel(c *ledgerv1.Cancel, number uint64) {
 }
 
 // tellCancels puts in an answer the cancellations that its worker has yet to hear of. If they would hold up a renewal, it
-// gets none. A part would be no use, since the worker takes only an answer that begins where it has got to.
+// gets none. It fetches them with a bulk publish instead.
 func (s *State) tellCancels(req *nodev1.PublishRequest, resp *nodev1.PublishResponse) {
 	room := renewalNoticeBytes
 	if req.Bulk {

@@ -125,8 +125,11 @@ func (s *shuffle) adopt() {
 
 func (s *shuffle) cancel() {
 	run := fmt.Sprintf("%0700d", len(s.cancelled)) // a renewal's answer has room for three
-	s.apply(&ledgerv1.Command{CancelRun: &nodev1.CancelRunRequest{Run: run, Began: s.Now(s.now)}})
-	s.cancelled = append(s.cancelled, run)
+	began := s.Now(s.now)
+	for nonce := range 1 + s.random.Uint64N(5)/4 { // a second is overtaken, so answers leave it out
+		s.apply(&ledgerv1.Command{CancelRun: &nodev1.CancelRunRequest{Run: run, Nonce: nonce, Began: began}})
+		s.cancelled = append(s.cancelled, run)
+	}
 }
 
 func (s *shuffle) send() {

@@ -244,10 +244,13 @@ func (l *Lease) Acknowledged(resp *nodev1.PublishResponse, now time.Time) bool {
 }
 
 func (l *Lease) hearCancels(resp *nodev1.PublishResponse, asked sent) {
-	if asked.cancels == l.cancels {
+	heard := l.cancels - asked.cancels // since it asked
+	namesAll := uint64(len(resp.CancelledRuns)) == resp.Cancels-asked.cancels
+	if heard == 0 || namesAll && resp.Cancels > l.cancels {
+		resp.CancelledRuns = resp.CancelledRuns[heard:]
 		l.cancels, l.moreCancels = resp.Cancels, resp.MoreCancels
 	} else {
-		resp.CancelledRuns = nil // it has heard some of them, and the next answer will have the rest
+		resp.CancelledRuns = nil // it cannot tell which of them it has heard, and the next answer will have the rest
 	}
 	if !resp.MoreCancels && resp.Cancels <= l.cancels && asked.at.After(l.heardAllAt) {
 		l.heardAllAt = asked.at

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -170,24 +171,40 @@ func TestAPublishSaysHowLongTheNewsThatItLeavesOutHasWaited(t *testing.T) {
 	require.True(t, l.AllTaken())
 }
 
-// The publishes that were on their way when the cancellation was heard of still show that there has been no other.
-func TestOneCancellationOnASlowLinkDoesNotStopCreates(t *testing.T) {
-	const answeredAfter, cancelledAt = int(3 * timing.SlowRoundTrip / timing.PublishEvery), 10
-	l := New("w", &nodev1.JoinResponse{})
-	var answers []*nodev1.PublishResponse
-	for i := range 3 * cancelledAt {
-		now := start.Add(time.Duration(i) * timing.PublishEvery)
-		req := l.Next(now)
-		resp := renewed(req.Number)
-		if i >= cancelledAt {
-			resp.Cancels, resp.CancelledRuns = 1, []string{"run"}[req.Cancels:]
-		}
-		answers = append(answers, resp)
-		if i >= answeredAfter {
-			require.True(t, l.Acknowledged(answers[i-answeredAfter], now))
-			require.True(t, l.Accepting(now.Add(timing.PublishEvery)), "after publish %d", i)
+// Several publishes are on their way at once, so most answers begin with cancellations that have been heard of.
+func TestCancellationsOnASlowLinkDoNotStopCreates(t *testing.T) {
+	const publishes, answeredAfter = 30, int(3 * timing.SlowRoundTrip / timing.PublishEvery)
+	for _, cancellations := range []int{1, publishes} {
+		l := New("w", &nodev1.JoinResponse{})
+		var answers []*nodev1.PublishResponse
+		var logged, heard []string
+		for i := range publishes {
+			now := start.Add(time.Duration(i) * timing.PublishEvery)
+			if i > answeredAfter && len(logged) < cancellations {
+				logged = append(logged, fmt.Sprint("run-", i))
+			}
+			req := l.Next(now)
+			answers = append(answers, &nodev1.PublishResponse{Number: req.Number, Renewed: true, Cancels: uint64(len(logged)), CancelledRuns: logged[req.Cancels:]})
+			if i < answeredAfter {
+				continue
+			}
+			resp := answers[i-answeredAfter]
+			require.True(t, l.Acknowledged(resp, now))
+			require.True(t, l.Accepting(now.Add(timing.PublishEvery)), "after publish %d of %d cancellations", i, cancellations)
+			heard = append(heard, resp.CancelledRuns...)
+			require.ElementsMatch(t, logged[:resp.Cancels], heard)
 		}
 	}
+}
+
+func TestAnOverlappingAnswerThatLeavesACancellationOutIsNotGuessedAt(t *testing.T) {
+	l := New("w", &nodev1.JoinResponse{})
+	first, second := l.Next(start), l.Next(start)
+	l.Acknowledged(&nodev1.PublishResponse{Number: first.Number, Cancels: 1}, start) // which was overtaken
+	resp := &nodev1.PublishResponse{Number: second.Number, Cancels: 3, CancelledRuns: []string{"a", "b"}}
+	l.Acknowledged(resp, start)
+	require.Empty(t, resp.CancelledRuns)
+	require.EqualValues(t, 1, l.Next(start).Cancels)
 }
 
 func TestAWorkerThatStaysBehindWithCancellationsStopsAccepting(t *testing.T) {
