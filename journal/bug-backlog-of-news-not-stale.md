@@ -11,3 +11,5 @@
 **Cost.** A worker takes no more sandboxes than its publishes carry: about 1,000 changes a second, with the longest labels.
 
 **What failed.** News was first dated from when a publish left it out. The simulation showed that it may have waited behind a bulk publish before that.
+
+A non-author read the mend for other orders and restarts, and found no fault.

@@ -9,3 +9,5 @@
 **Test.** `TestABlockedLogHoldsNobodyUpAndSaysWhatItDropped`.
 
 **Cost.** A crash can lose the last lines. A node whose log is blocked takes 2 s longer to exit.
+
+**Attacked** by a non-author. That test fails if the queue writes in line, but nothing showed that a role uses the queue. `TestARoleGoesOnWhileItsLogIsBlocked` does, and fails without it.

@@ -10,3 +10,5 @@ A checkpoint has runs in order of name, which is quicker to restore.
 **Test.** `TestOneEntryDropsOnlySoManyRunsAndTheNextDropsTheRest`.
 
 **Cost.** A tree of the idle runs, of 16 bytes each.
+
+**Attacked** by a non-author. That test passed with either bound taken out, and without the leader's next entry. `TestRecordsAndRunsAreEachDroppedInPartsWithoutWaitingForTheNextExpiry` fails for each of the three.

@@ -9,3 +9,5 @@
 **Test.** `TestATableIsASortedListWhoseChunksStaySmallInAnyOrder`, and an attack in `internal/lab/hostile`.
 
 **Cost.** A look-up searches the chunks first.
+
+**Attacked** by a non-author, who read the table and saw its test fail when chunks are never split.

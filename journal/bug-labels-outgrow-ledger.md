@@ -9,3 +9,5 @@
 **Test.** `TestLabelsTakeLittleMoreThanTheirBytes`.
 
 **Cost.** A status with labels is decoded each time. operations.md now counts labels.
+
+**Attacked** by a non-author, who saw the test fail with a map for each sandbox: 459 bytes each, where it allows 300.

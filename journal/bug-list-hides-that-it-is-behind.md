@@ -10,4 +10,7 @@
 
 **Cost.** A field in each answer. One silent worker flags every run's list, since it may have sandboxes of any.
 
-**Left.** The Go client's `List` and `Runs`, and E2B's list, do not pass the flag on.
+**Attacked** by a non-author. The Go client and `ls` dropped the flag. The client's `ListPages` and `ListRuns` now give it, and `ls` says so on stderr (`TestACallerCanTellThatAListIsStale`).
+`List` and `Runs` do not fail on it, or one silent worker would break every caller.
+
+**Left.** E2B's list has no field for it (`e2b_list_hides_that_it_is_behind`). A trainer that resumes takes a stale list as it is, and so can [miss a live try](bug-resume-runs-job-twice.md).

@@ -9,3 +9,5 @@
 **Test.** `TestAListOfRunsThatIsTooLongIsNotKeptAndHoldsCancellationsUp`, and an attack in `internal/lab/hostile`.
 
 **Cost.** While one worker is killing over 1,024 runs, every `KillRun` waits for it.
+
+A non-author read the mend for other orders and restarts, and found no fault.

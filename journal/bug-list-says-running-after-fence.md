@@ -9,3 +9,5 @@
 **Test.** `TestAListDoesNotSayRunningOfASandboxThatMayHaveBeenFenced`, after a pause and after a restart.
 
 **Cost.** Once a ledger has been away, a run with a sandbox on a silent worker cannot be listed until the verdict. That is up to 10 s.
+
+A non-author read the mend for other orders and restarts, and found no fault.

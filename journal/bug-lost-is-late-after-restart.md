@@ -10,3 +10,5 @@ Entries that hold nothing else do not end a pause of the log, or a cut of all th
 **Test.** `TestRestartsDoNotPutOffAVerdictNorBringItForward`, and `TestASilenceThatARenewalHasEndedCountsForNothing`.
 
 **Cost.** About eight small commands for each silent worker. Time for which the whole ledger was down is still not counted, and reads get 503 for it.
+
+**Attacked** by a non-author, with late and repeated silences, partial renewals and restarts in [a test of all orders](bug-full-publish-drops-a-sandbox.md). No verdict came before the fence.

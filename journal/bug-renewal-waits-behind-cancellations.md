@@ -10,3 +10,8 @@ A `KillRun` that fails counts on workers hearing of it within a lease, so a work
 **Test.** `TestManyCancellationsComeInBulkAndEachOnce`.
 
 **Cost.** In a storm of them, `KillRun` takes one more round trip.
+
+**Attacked** by a non-author, who found a new bug. On the slowest links, one `KillRun` made every worker refuse creates for seconds. A worker ignored the answers that overlapped the one with the cancellation, so it took itself to be a lease behind.
+Such an answer now shows that there are no more, and if it names every cancellation in its span the worker takes the new ones from it. `TestCancellationsOnASlowLinkDoNotStopCreates` failed before.
+
+**Left.** On those links, over 2 KiB of cancelled names in each round trip still make workers refuse creates for part of the time (`many_kills_on_slow_links_refuse_creates`).

@@ -11,3 +11,5 @@ Small publishes are as they were, so a cell's usual traffic did not double.
 **Test.** `TestRenewalsOvertakeALargePublishWhoseChangesStillCount`. In `TestPromisesHoldWhenPublishesAreFull` many publishes are bulk, and some are slow.
 
 **Cost.** A busy worker has a second connection to the ledger. A witness's audits still share the first.
+
+**Attacked** by a non-author, in [a test of all orders](bug-full-publish-drops-a-sandbox.md). No change was dropped, and no `KillRun` returned before its worker had heard of it.

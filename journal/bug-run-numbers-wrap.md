@@ -9,3 +9,5 @@
 **Test.** `TestRunNumbersWrapPastTheRunsThatExist`.
 
 **Cost.** None.
+
+A non-author read the mend for other orders and restarts, and found no fault.

@@ -12,3 +12,5 @@ and says `ORPHANED` until that run has been told. Each run that is named is told
 **Cost.** An audit carries a run's name with each ID.
 
 **Left.** An intruder can still put false `lost` IDs in a feed. If a lost sandbox has no result, its status names the first run that adopted it, and only that run lists it. Closing that needs claims that their workers sign.
+
+**Attacked** by a non-author, who adopted abandoned numbers into two runs across restarts, and added an attack to `internal/lab/hostile`. Nothing broke. `worker_adds_false_lost_ids` shows what is left.

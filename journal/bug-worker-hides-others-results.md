@@ -9,3 +9,5 @@
 **Test.** `TestAnExitThatSaysResultLostHidesNoResultOfItsSegment`, and an attack in `internal/lab/hostile`.
 
 **Cost.** None.
+
+A non-author read the mend for other orders and restarts, and found no fault.

@@ -286,7 +286,7 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 
 | test | why it changed | now |
 |---|---|---|
-| `TestALedgerThatWasAwayDoesNotSayRunning` | It demanded `running` after a worker's first publish to a restarted ledger, which is [S13](bug-held-publish-reads-running.md). | It demands 503 after the first, and `running` after the second. |
+| `TestALedgerThatWasAwayDoesNotSayRunning` | It demanded `running` after a worker's first publish to a restarted ledger, which is [S13](bug-held-publish-reads-running.md). | It demands 503 after the first, and `running` after the second. Checked by a non-author: it is stricter about the wrong answer, and the one more second is the mend's recorded cost. |
 | The simulation's client | It counted an expired winner as an ID that it had been given, though a scheduler gives 410. That can now be an abandoned loser. | It counts as no ID, which breaks `P3` if the key has a sandbox that must be kept. |
 | `TestAnExpiredCandidateIsNeverHandedBackToTheLedger` | It required that an expired vote decide a claim with a candidate, which is [the bug](bug-expired-key-gives-a-dead-id.md). | Such a claim stays undecided. The old assertion is made of a look-up. |
 | The checker's `P9.explained` and `P5.not-queued`, and the simulation's `P9` | A worker now [abandons](bug-candidate-never-given-up.md) an undecided candidate, which reads `lost` while the worker lives. | The checker excuses that only if the sandbox never had a process, and the witnesses may have been out of reach for 15 s since it was sent. The simulation excuses only a candidate that was abandoned. |
