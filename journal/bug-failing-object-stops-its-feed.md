@@ -18,4 +18,4 @@ The verdict is kept for 20 s, so a repair is noticed.
 (`collector/outage.go`, `TestAnOutageOfPartOfAStoreIsNotDamage`). It costs a listing and those reads for each failing extent, and three objects that are wholly damaged stop their feeds until an operator deletes them.
 
 **Left.** An outage that hits only one or two of those segments gives the same answers as damage, so no rule can tell them apart (`outage_of_one_object_reads_result_lost`).
-The indexing after a repair never gives an object up (`failing_object_stops_a_repair`).
+The indexing after a repair never gave an object up, which is [now mended](bug-new-life-strands-stored-results.md).

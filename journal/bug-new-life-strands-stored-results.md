@@ -26,5 +26,5 @@ Nothing is called lost meanwhile. The results are kept for a whole retention aga
 - *A segment that was missing during the one listing was never indexed*, as when a store is still being restored. For 7 days the ledger now takes any segment that it lacks, and a collector looks again after each sweep
   (`TestASegmentThatTurnsUpLateStillCounts`). That costs a second listing for each sweep, while the store has segments of an earlier life. A late segment's sandboxes may already read `lost`.
 
-Six runs of three repairs in a row, each followed at once by a restart of the collector, a ledger node or a worker, kept all 300 results exactly once, with their statuses and keys.
+With `--long`, the reproduction still had both segments after 672 s. Six runs of three repairs in a row, each followed at once by a restart of the collector, a ledger node or a worker, kept all 300 results exactly once, with their statuses and keys.
 `TestASecondRepairDuringTheIndexingCountsEachResultOnce` has the moment that those runs can only hit by luck.
