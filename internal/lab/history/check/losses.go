@@ -43,11 +43,6 @@ func (j *judge) forgotten(key *sandbox) bool {
 	}
 	w := j.workers[worker]
 	return w != nil && slices.ContainsFunc(j.faults, func(f *history.Fault) bool {
-		if f.Do == "roll_back" && j.nodes[f.Nodes[0]].Cell == w.Cell { // It may answer from its old state before that is found.
-			r := first(key.delivered)
-			kept := r != nil && r.At.Add(recordWithin+j.e) <= f.From.Add(-time.Duration(f.Amount*float64(time.Second)))
-			return sent < orForever(f.Until).Add(ledgerRecovery) && !kept
-		}
 		// Its worker went with the witnesses, and may not have published it.
 		return f.Do == "accept_key_loss" && slices.Contains(f.Nodes, w.Name) && sent <= f.InForce.Add(j.e) && bound.Add(maxStatusLag+j.e) > f.From
 	})
