@@ -10,3 +10,7 @@ copies from its peers. A spool passes over it only once the file has failed for 
 **Test.** `TestABadBlockCostsOnlyItsOwnRecords` and `TestAnUnreadableTailIsDamage`.
 
 **Cost.** Each file with a bad block holds shipping up for 10 s, and stays on the disk.
+
+**A non-author's attack.** The mend had brought a bug: a whole disk that gave errors for over 10 s had its intact results passed over, to read `result_lost`.
+A block is now passed over only if it still fails after the disk has synced a small file, or has said that it is full (`TestADiskThatIsAwayForLongCostsNothing`).
+So a disk that has both a bad block and stopped taking writes holds its spool up, as it did before. One that takes writes while all its reads fail still counts as having bad blocks.

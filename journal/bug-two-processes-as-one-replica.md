@@ -18,6 +18,6 @@ learns that it has been replaced exits (`raftlog/core/tenure.go`).
 **A non-author's attack.** 600 seeds of `TestFaults` with more faults found nothing: clocks that step by up to an hour at a restart, crash loops, a kill of every process, a full `/dev/shm`,
 a copy of the disk under 100 ms old, and a replica that moves away and back with its watermark, on three and five replicas.
 
-**The mend had brought a bug.** If a replica of another founding dialled one of this, its tenure was believed and passed on, and a healthy replica exited. It needs the same list of ledgers, as on a machine that is left running after a rebuild. It was shown in the log's simulation.
+**The mend had brought a bug.** If a replica of another founding dialled one of this, its tenure was believed and passed on, and a healthy replica exited. That takes the same list of ledgers and a later tenure, as on a machine whose clock was ahead and which is left running after a rebuild. It was shown in the log's simulation.
 A process of another founding now counts only once it shows that it hears this one (`isStranger`; `TestAnotherClusterThatDialsThisOneStopsNoReplica`). That costs a wrong directory one more round trip before it is reported.
 A replica on an empty disk has no founding to compare, so until it has joined it still passes such tenures on.

@@ -121,3 +121,30 @@ func TestAnUnreadableTailIsDamage(t *testing.T) {
 		require.Len(t, records, 2)
 	}
 }
+
+func TestADiskThatIsAwayForLongCostsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, records := waltest.NewDisk(1), blockRecords(5)
+		log := openQueue(t, disk)
+		write(t, log, records...)
+		path := paths(t, disk, dir)[0]
+		disk.SetUnreadable(path, 0, 1<<20)
+		disk.SetFailing(true)
+		for range 60 {
+			_, err := log.Read(0, make([]byte, 1<<20), func(wal.Pos, []byte) {})
+			require.Error(t, err)
+			time.Sleep(time.Second)
+		}
+		disk.SetUnreadable(path, 0, 0)
+		disk.SetFailing(false)
+		require.Equal(t, records, readAll(t, log, 1<<20))
+
+		// A disk that is only full is not away. It may be full because of the bad block.
+		disk.SetFreeBytes(0)
+		disk.SetUnreadable(path, 0, 1)
+		_, err := log.Read(0, make([]byte, 1<<20), func(wal.Pos, []byte) {})
+		require.Error(t, err)
+		time.Sleep(10 * time.Second)
+		require.Equal(t, records[1:], readAll(t, log, 1<<20))
+	})
+}

@@ -18,6 +18,7 @@ const (
 	// unreadableAfter is how long a file must give errors before Read passes over the blocks that fail.
 	// It outlasts a disk that is away for a moment.
 	unreadableAfter = 10 * time.Second
+	probeName       = "probe"
 )
 
 // Open reads the log in dir, which it makes if need be, and passes each intact record to replay in
@@ -176,12 +177,30 @@ func readBlocks(r io.ReaderAt, data []byte, offset int64) (failure error) {
 	return failure
 }
 
-// readPatiently returns a file's errors until they have lasted unreadableAfter. From then on it returns what can be read.
+// readPatiently returns a file's errors until they have lasted unreadableAfter. From then on it returns what can
+// be read, but only while the disk takes a write: one that is away has lost nothing.
 func (l *Log) readPatiently(f file, from, to Pos, buffer []byte) ([]byte, error) {
 	data, err := l.readFile(f, from, to, buffer)
-	if !errors.Is(err, errBadBlock) && !errors.Is(err, syscall.EIO) {
+	if !isIOError(err) {
 		return data, err
 	}
+	if !l.hasFailedForLong(f) || !l.diskAnswers() {
+		return nil, err
+	}
+	data, err = l.readFile(f, from, to, buffer) // the disk may have come back just now
+	if !isIOError(err) {
+		return data, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.unreadable[f.start] = true
+	return data, nil
+}
+
+func isIOError(err error) bool { return errors.Is(err, errBadBlock) || errors.Is(err, syscall.EIO) }
+
+// hasFailedForLong is called after each error of a file.
+func (l *Log) hasFailedForLong(f file) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	since, failing := l.failingSince[f.start]
@@ -189,11 +208,19 @@ func (l *Log) readPatiently(f file, from, to Pos, buffer []byte) ([]byte, error)
 		since = l.fs.Env().Now()
 		l.failingSince[f.start] = since
 	}
-	if !l.unreadable[f.start] && l.fs.Env().Since(since) < unreadableAfter {
-		return nil, err
+	return l.unreadable[f.start] || l.fs.Env().Since(since) >= unreadableAfter
+}
+
+// diskAnswers syncs a small file. A full disk counts, since the records behind a bad block may be what fills it.
+func (l *Log) diskAnswers() bool {
+	path := filepath.Join(l.dir, probeName)
+	probe, err := l.fs.Create(path)
+	if err == nil {
+		_, err = probe.WriteAt(zeros[:1], 0)
+		err = errors.Join(err, probe.Sync(), probe.Close())
+		_ = l.fs.Remove(path) // one that is left is ignored
 	}
-	l.unreadable[f.start] = true
-	return data, nil
+	return err == nil || errors.Is(err, syscall.ENOSPC)
 }
 
 // Read visits durable records from a position on, about as many as fit in buffer, and returns the
