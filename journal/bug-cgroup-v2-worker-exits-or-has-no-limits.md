@@ -9,3 +9,5 @@
 **Test.** `TestAWorkerThatWasMovedFindsTheCgroupThatItInherited` and `TestRunsWithoutLimitsOnlyIfAllowed`.
 
 **Cost.** `swarmbox worker` needs the new flag where it has neither root nor a cgroup.
+
+**Attacked by a non-author.** Only by reading, which found nothing.

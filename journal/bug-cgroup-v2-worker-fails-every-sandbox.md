@@ -9,3 +9,5 @@
 **Test.** `TestAWorkerThatWasMovedFindsTheCgroupThatItInherited` and `TestAWorkerThatCannotSetLimitsStartsNoSandbox`.
 
 **Cost.** One sandbox at each start of a worker. A worker that cannot start one does not ship its spool until it can.
+
+**Attacked by a non-author.** A worker that was killed, and came back on a full disk, passed its trial and shipped its spool. The rest was only read: no guest was booted.

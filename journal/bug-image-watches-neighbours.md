@@ -9,3 +9,5 @@
 **Test.** `TestAnImageCannotWatchItsNeighboursReadTheirRoot`.
 
 **Cost.** Such a sandbox cannot watch its own files for reads either, like any without an image.
+
+**Attacked by a non-author.** Only by reading, which found nothing.

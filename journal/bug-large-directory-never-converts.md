@@ -9,3 +9,5 @@
 **Test.** `TestAnImageIsStoredWhateverTheSizesOfItsWrites`.
 
 **Cost.** None.
+
+**Attacked by a non-author.** Only by reading, which found nothing.

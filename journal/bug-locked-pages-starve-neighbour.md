@@ -9,3 +9,5 @@
 **Test.** `TestCannotUseUpOrChangeWhatTheKernelShares`.
 
 **Cost.** `RLIMIT_MEMLOCK` reads 0. **Not mended:** the same through `splice`, and locks on a shared file.
+
+**Attacked by a non-author.** gpg, ssh-agent and openssl still work, with no warning.

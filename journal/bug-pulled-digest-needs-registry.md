@@ -9,3 +9,5 @@
 **Test.** `TestAPulledDigestNeedsNoRegistry` and `TestSpellingsOfANameAreOneName`.
 
 **Cost.** One more record for each image. All the tags of one repository are converted by one cell's collectors.
+
+**Attacked by a non-author.** Read for a way to a private image without its credentials, and none was found.

@@ -9,3 +9,5 @@
 **Test.** `TestASlowRegistryBlocksNoOther`.
 
 **Cost.** A collector converts three images of one registry at once, and not four; with under six cores, one and not two.
+
+**Attacked by a non-author.** Only by reading, which found nothing.

@@ -9,3 +9,5 @@
 **Test.** `TestOnlyOneTreeIsLarge`.
 
 **Cost.** Images of over about 200,000 files are converted one at a time. A child process for each conversion would bound memory exactly, and was not tried.
+
+**Attacked by a non-author.** Only by reading, which found nothing.

@@ -9,3 +9,5 @@
 **Test.** `TestSpellingsOfANameAreOneName`.
 
 **Cost.** A name is parsed at each create that has an image. A collector's errors give the full name.
+
+**Attacked by a non-author.** Only by reading, which found nothing.

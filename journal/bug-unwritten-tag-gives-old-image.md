@@ -9,3 +9,5 @@
 **Test.** `TestAPullWaitsForItsRecordAndCreatesDoNot`.
 
 **Cost.** A pull or `swarmbox run` of a tag that has moved waits while the store is down.
+
+**Attacked by a non-author.** Only by reading, which found nothing.

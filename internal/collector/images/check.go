@@ -29,6 +29,10 @@ func (l *Library) check(n *name) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	// A pull that came during a long conversion may have followed another push.
+	if n.pull != nil && err == nil && time.Since(began) > recheckEvery {
+		n.recheckSince = time.Now()
+	}
 	n.pull, n.err, n.movedTo = nil, apiv1.ErrorOf(err), movedTo
 	n.checkBegan, n.checkEnded = began, time.Now()
 	n.restUntil = n.checkEnded.Add(rest)
@@ -38,7 +42,7 @@ func (l *Library) check(n *name) {
 
 // resolve brings n.latest up to date. If it fails to convert an image, it returns that digest, and how long to leave it alone.
 func (l *Library) resolve(n *name) (movedTo string, rest time.Duration, err error) {
-	last := l.recall(n)
+	last, storeErr := l.recall(n)
 	usable := last.GetFile() != nil && !l.tracker.isDamaged(last.File)
 	if usable && n.source.Fixed() {
 		return "", 0, nil
@@ -56,6 +60,8 @@ func (l *Library) resolve(n *name) (movedTo string, rest time.Duration, err erro
 		return "", 0, nil
 	case err != nil && last.GetFile() != nil:
 		return "", 0, sandbox.Unavailable("the image must be fetched again, which cannot be done now: %s", apiv1.ErrorOf(err).Message)
+	case err != nil && !withdrawn && last == nil && storeErr != nil:
+		return "", 0, sandbox.Unavailable("the store cannot say now whether the image has been pulled: %s", apiv1.ErrorOf(err).Message)
 	case err != nil:
 		return "", 0, err
 	case !usable || digest != last.Digest:
@@ -70,8 +76,8 @@ func (l *Library) resolve(n *name) (movedTo string, rest time.Duration, err erro
 	return "", 0, err
 }
 
-// recall returns the later of what this collector and the store have for a name.
-func (l *Library) recall(n *name) *nodev1.Image {
+// recall returns the later of what this collector and the store have for a name. If the store gives an error, the image is this collector's.
+func (l *Library) recall(n *name) (*nodev1.Image, error) {
 	record := n.record() // which can wait behind other passwords
 	patience := checkTimeout
 	l.mu.Lock()
@@ -81,11 +87,11 @@ func (l *Library) recall(n *name) *nodev1.Image {
 	l.mu.Unlock()
 	ctx, cancel := context.WithTimeout(l.ctx, patience)
 	defer cancel()
-	stored, _ := l.shelf.lookUp(ctx, record) // if the store is needed, its being down is found out later
+	stored, err := l.shelf.lookUp(ctx, record)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	n.learn(stored)
-	return n.latest
+	return n.latest, err
 }
 
 // record writes a name's latest image to the store, and goes on trying until that is done. The channel is closed after the first try.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -187,4 +188,40 @@ func TestAPullWaitsForItsRecordAndCreatesDoNot(t *testing.T) {
 	s.readOnly.Store(false)
 	require.Equal(t, first, s.pull(l).Image.GetDigest())
 	require.Equal(t, first, s.pull(s.newLibrary()).Image.GetDigest())
+}
+
+func TestAPullSeesAPushThatCameDuringAConversion(t *testing.T) {
+	s := newSite(t)
+	l := s.newLibrary()
+	s.push("old")
+	converting, finish := make(chan struct{}), make(chan struct{})
+	begin := sync.OnceFunc(func() { close(converting) })
+	s.registry.Tamper(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/blobs/") {
+			begin()
+			<-finish
+		}
+		return false
+	})
+	pull := &nodev1.PrepareImageRequest{Image: s.tag, Recheck: true}
+	l.Prepare(pull)
+	<-converting
+	digest := s.push("new")
+	time.Sleep(recheckEvery)
+	l.Prepare(pull)
+	close(finish)
+	require.Equal(t, digest, s.settle(l, pull).Image.GetDigest())
+}
+
+func TestAnOutageIsNotFinalWhileTheStoreCannotSayWhatWasPulled(t *testing.T) {
+	s := newSite(t)
+	s.push("any")
+	s.pull(s.newLibrary())
+	s.registry.Tamper(func(w http.ResponseWriter, r *http.Request) bool {
+		http.NotFound(w, r)
+		return true
+	})
+	l := New(t.Context(), Config{}, s, func() (string, error) { return "", errors.New("down") }, slog.New(slog.DiscardHandler))
+	refusal := s.settle(l, &nodev1.PrepareImageRequest{Image: s.tag}).Error
+	require.True(t, refusal.GetRetryable(), refusal)
 }

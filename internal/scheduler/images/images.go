@@ -52,6 +52,7 @@ type name struct {
 	answer
 	answeredAt time.Time
 	asking     chan struct{} // nil unless a collector is being asked
+	known      *nodev1.Image // the last that was ready, even while a later one is not
 }
 
 // An answer has an error, a status or both. If the status is ready it also has the image, and that as it goes in a spec.
@@ -177,7 +178,7 @@ func (c *Cache) find(full string, auth *apiv1.RegistryAuth) (*name, *nodev1.Prep
 		n = &name{answer: unanswered()}
 		c.names[key] = n
 	}
-	return n, &nodev1.PrepareImageRequest{Image: full, RegistryAuth: auth, Known: n.image}
+	return n, &nodev1.PrepareImageRequest{Image: full, RegistryAuth: auth, Known: n.known}
 }
 
 // look begins to renew a name's answer if that is due. The channel is nil unless the caller should wait for it.
@@ -227,7 +228,13 @@ func (c *Cache) await(ctx context.Context, n *name, asking <-chan struct{}) answ
 // renew asks a collector, and returns its answer. An image that was ready is kept unless the name stands for a later one,
 // or for none. So creates go on while collectors, the store or the registry are down.
 func (c *Cache) renew(n *name, req *nodev1.PrepareImageRequest) answer {
-	next := c.ask(req)
+	timeout := askTimeout
+	c.mu.Lock()
+	if n.image == nil {
+		timeout = askUnreadyTimeout
+	}
+	c.mu.Unlock()
+	next := c.ask(req, timeout)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n.answeredAt, next.waitingSince = time.Now(), time.Now()
@@ -246,15 +253,16 @@ func (c *Cache) renew(n *name, req *nodev1.PrepareImageRequest) answer {
 	case next.err != nil && time.Until(n.goodUntil) < goodInOutage:
 		n.goodUntil = time.Now().Add(goodInOutage)
 	}
+	withdrawn := n.err != nil && !n.err.Retryable && n.status.GetDigest() == ""
+	if n.image != nil || withdrawn {
+		n.known = n.image
+	}
 	return next
 }
 
-func (c *Cache) ask(req *nodev1.PrepareImageRequest) answer {
+func (c *Cache) ask(req *nodev1.PrepareImageRequest, timeout time.Duration) answer {
 	cell, collectors := c.home(req.Image)
-	timeout := askTimeout
-	if req.Known == nil {
-		timeout = askUnreadyTimeout
-	} else if req.Known.Cell != cell {
+	if req.Known.GetCell() != cell {
 		req.Known = nil
 	}
 	why := "no collector is known"

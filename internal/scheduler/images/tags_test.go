@@ -24,12 +24,14 @@ type script struct {
 	answer *nodev1.PrepareImageResponse
 	delay  time.Duration
 	calls  int
+	known  *nodev1.Image // in the last call
 }
 
-func (s *script) PrepareImage(ctx context.Context, _ *nodev1.PrepareImageRequest, _ ...grpc.CallOption) (*nodev1.PrepareImageResponse, error) {
+func (s *script) PrepareImage(ctx context.Context, req *nodev1.PrepareImageRequest, _ ...grpc.CallOption) (*nodev1.PrepareImageResponse, error) {
 	s.mu.Lock()
 	answer, delay := s.answer.CloneVT(), s.delay
 	s.calls++
+	s.known = req.Known
 	s.mu.Unlock()
 	select {
 	case <-ctx.Done():
@@ -123,5 +125,25 @@ func TestAStalledCollectorKeepsTheImageThatItMayBeConverting(t *testing.T) {
 		_, err := s.cache().Prepare(t.Context(), "task", nil, 0)
 		require.NoError(t, err)
 		require.Equal(t, 1, s.calls)
+	})
+}
+
+// Or a second collector that can reach neither the registry nor the store would give the image before it.
+func TestTheLastImageIsRememberedUntilItIsWithdrawn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &script{answer: ready("last", 2)}
+		c := s.cache()
+		knownAfter := func(answer *nodev1.PrepareImageResponse) string {
+			s.say(answer)
+			for range 2 {
+				_, _ = c.Prepare(t.Context(), "task", nil, 0)
+			}
+			return s.known.GetDigest()
+		}
+		require.Equal(t, "last", pinned(c, "task"))
+		next := &apiv1.Image{Digest: "next"}
+		require.Equal(t, "last", knownAfter(&nodev1.PrepareImageResponse{Status: next}))
+		require.Equal(t, "last", knownAfter(&nodev1.PrepareImageResponse{Status: next, Error: sandbox.BadRequest("it is damaged")}))
+		require.Empty(t, knownAfter(&nodev1.PrepareImageResponse{Error: sandbox.BadRequest("it does not exist")}))
 	})
 }
