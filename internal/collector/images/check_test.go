@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/lab/imagetest"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/store"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -74,7 +75,14 @@ func (s *site) settle(l *Library, req *nodev1.PrepareImageRequest) (answer *node
 func (s *site) pull(l *Library) *nodev1.PrepareImageResponse {
 	s.t.Helper()
 	time.Sleep(recheckEvery)
-	return s.settle(l, &nodev1.PrepareImageRequest{Image: s.tag, Recheck: true})
+	answer := s.settle(l, &nodev1.PrepareImageRequest{Image: s.tag, Recheck: true})
+	// A refusal does not wait long for its record, and the disk may be slow.
+	require.Eventually(s.t, func() bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return !l.names[sandbox.ImageKeyOf(s.tag, nil)].recording
+	}, time.Minute, 10*time.Millisecond)
+	return answer
 }
 
 func TestASlowRegistryDoesNotGiveTheOldImage(t *testing.T) {
