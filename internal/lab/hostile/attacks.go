@@ -129,6 +129,19 @@ var attacks = map[string]attack{
 			l.call(publish, encode(&nodev1.PublishRequest{Name: l.victim.Name, Incarnation: joined.Incarnation, Number: 1, Draining: true, HandedOverEpoch: epoch}))
 		}
 	}},
+	"others' sandboxes, adopted into its own run": {ledgers, func(l *link) {
+		const yetToBePublished = 10
+		var seen nodev1.CopyChunk
+		_ = seen.UnmarshalVT(l.call(nodev1.Ledger_Bindings_FullMethodName, encode(&nodev1.BindingsRequest{Published: true, Home: uint32(l.victim.Cell)})))
+		req := &nodev1.AdoptRequest{}
+		for _, b := range seen.Bindings {
+			if b.Worker != l.victim.Name {
+				b.Id.Seq, b.Run = b.Id.Seq+yetToBePublished, run
+				req.Winners = append(req.Winners, b)
+			}
+		}
+		l.slowly(nodev1.Ledger_Adopt_FullMethodName, encode(req))
+	}},
 	"one winner, asked for again and again": {ledgers, func(l *link) {
 		req := l.ballot()
 		for _, bytes := range []int{1 << 20, 400} {
