@@ -81,6 +81,15 @@ func TestARegistrySpeaksOnlyForItsOwnImages(t *testing.T) {
 	})
 }
 
+// Opening a terminal that has not been unlocked gives EIO, as a failing disk does.
+func TestUsersThatLeadToALockedTerminalAreNotTheHostsFailure(t *testing.T) {
+	l := start(t, workers(1, 2))
+	s := l.open(t, &apiv1.CreateRequest{Image: l.busybox(t, "small:v1", "")})
+	s.sh(`exec 3</dev/ptmx; setsid sh -c 'touch /held; exec sleep 1000' &
+		until [ -e /held ]; do sleep 0.05; done; mkdir -p /etc; ln -sf /dev/pts/0 /etc/passwd`)
+	s.sh("test -c /etc/passwd")
+}
+
 // Each look-up of /link0 walks 64,000 names, at the sandbox's own expense.
 func TestAnImageThatIsSlowToStartIsTheProgramsFault(t *testing.T) {
 	l := start(t, workers(1, 4))

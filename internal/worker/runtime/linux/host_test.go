@@ -195,6 +195,18 @@ open("short", "wb").write(program.replace(loader, b"./l".ljust(len(loader), b"\0
 	s.Output("true")
 }
 
+// Opening a terminal that has not been unlocked gives EIO too.
+func TestALinkToALockedTerminalIsNotABadDisk(t *testing.T) {
+	t.Parallel()
+	s := liveSandbox(t)
+	req := shell("ln -s /dev/pts/1 locked; exec 3</dev/ptmx; echo held; sleep 1000")
+	req.Terminal = &apiv1.Terminal{}
+	converse(t, s, req).hear("held")
+	_, err := s.ReadFile(t.Context(), "locked")
+	runtimetest.RequireCode(t, apiv1.Error_bad_request, err)
+	runtimetest.RequireCode(t, apiv1.Error_bad_request, s.WriteFile(t.Context(), &apiv1.File{Path: "locked"}))
+}
+
 func TestASandboxThatHoldsAllItsTerminalsIsBlamed(t *testing.T) {
 	needRoot(t)
 	t.Parallel()

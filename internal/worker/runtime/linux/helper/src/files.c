@@ -27,15 +27,32 @@ char *from_working_dir(const char *path) {
     return *path ? (char *)path : ".";
 }
 
+// EIO from here means a disk. A terminal that has not been unlocked would give it too. The sandbox can change
+// where the path leads between the two calls, but not in step with them so many times.
+static int open_path(const char *path, struct open_how *how) {
+    enum { TRIES = 16 };
+    for (int try = 0; try < TRIES; try++) {
+        int fd = syscall(SYS_openat2, AT_FDCWD, path, how, sizeof *how);
+        if (fd >= 0 || errno != EIO) return fd;
+        struct stat status;
+        if (stat(path, &status) == 0 && S_ISCHR(status.st_mode)) {
+            errno = ENXIO;
+            return -1;
+        }
+    }
+    errno = EIO;
+    return -1;
+}
+
 // Refuses what could block, such as a FIFO, and the links of /proc that lead to our own files.
 int open_regular_file(const char *path, int flags, uint64_t resolve, struct stat *status) {
     struct open_how how = {.flags = flags | O_CLOEXEC | O_NONBLOCK | O_NOCTTY,
                            .mode = flags & O_CREAT ? 0644 : 0,
                            .resolve = resolve | RESOLVE_NO_MAGICLINKS};
     // The whole path comes first: from a relative one, RESOLVE_NO_XDEV follows no absolute link.
-    int fd = syscall(SYS_openat2, AT_FDCWD, path, &how, sizeof how);
+    int fd = open_path(path, &how);
     if (fd < 0 && (errno == EACCES || errno == EXDEV) && from_working_dir(path) != path)
-        fd = syscall(SYS_openat2, AT_FDCWD, from_working_dir(path), &how, sizeof how);
+        fd = open_path(from_working_dir(path), &how);
     if (fd < 0 || (fstat(fd, status) == 0 && S_ISREG(status->st_mode))) return fd;
     close(fd);
     errno = S_ISDIR(status->st_mode) ? EISDIR : ENXIO;
