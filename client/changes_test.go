@@ -2,11 +2,13 @@ package client_test
 
 import (
 	"context"
+	"io"
 	"net"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/client"
 	"github.com/swarmbox/swarmbox/internal/rpc"
@@ -44,20 +46,40 @@ func (h *holder) ReadFile(context.Context, *apiv1.ReadFileRequest) (*apiv1.File,
 	return &apiv1.File{}, nil
 }
 
-func TestACallThatWasGivenUpOnIsAbandonedBeforeTheNext(t *testing.T) {
+// connectTo returns a client that does not retry.
+func connectTo(t *testing.T, service apiv1.SwarmboxServer) *client.Client {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := rpc.Network{}.NewPublicServer()
-	apiv1.RegisterSwarmboxServer(server, &holder{held: map[string]bool{}})
+	apiv1.RegisterSwarmboxServer(server, service)
 	go server.Serve(listener)
-	defer server.Stop()
+	t.Cleanup(server.Stop)
 	c, err := client.New(client.Config{URLs: []string{listener.Addr().String()}, RetryFor: -1})
 	require.NoError(t, err)
-	defer c.Close()
+	t.Cleanup(func() { c.Close() })
+	return c
+}
 
+func TestACallThatWasGivenUpOnIsAbandonedBeforeTheNext(t *testing.T) {
+	c := connectTo(t, &holder{held: map[string]bool{}})
 	for range 20 {
 		require.ErrorIs(t, c.WriteFile(t.Context(), "box", &apiv1.File{Path: "a"}), client.ErrUnavailable)
-		_, err = c.ReadFile(t.Context(), "box", "a")
+		_, err := c.ReadFile(t.Context(), "box", "a")
 		require.NoError(t, err)
 	}
+}
+
+// A lateRefuser finds that it has no room for a command only after it has said that the command has started.
+type lateRefuser struct {
+	apiv1.UnimplementedSwarmboxServer
+}
+
+func (lateRefuser) Exec(_ *apiv1.ExecRequest, events grpc.ServerStreamingServer[apiv1.ExecEvent]) error {
+	_ = events.Send(&apiv1.ExecEvent{Attached: &apiv1.ExecEvent_Attached{Pid: 2}})
+	return sandbox.Refused("no room")
+}
+
+func TestACommandThatIsRefusedLateIsNotAttachedAgain(t *testing.T) {
+	_, err := connectTo(t, lateRefuser{}).Exec(t.Context(), &apiv1.ExecRequest{Id: "box", Command: []string{"true"}}, io.Discard, io.Discard)
+	require.ErrorIs(t, err, client.ErrRefused)
 }

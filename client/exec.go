@@ -161,6 +161,9 @@ func (c *Command) followOnce(ctx context.Context, stdout, stderr io.Writer) (*ap
 		quiet := time.AfterFunc(longPoll, cancel)
 		event, err = a.events.Recv()
 		quiet.Stop()
+		if apiv1.ErrorOf(err).GetCode() == apiv1.Error_refused { // it never ran, and attaching would not start it
+			return nil, errorOf(err)
+		}
 		if err != nil {
 			return nil, nil // if it is for good, the next call says so
 		}

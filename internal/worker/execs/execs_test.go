@@ -299,3 +299,21 @@ func TestAKeyIsFreeAgainOnlyIfItsCommandNeverRan(t *testing.T) {
 		require.EqualValues(t, 3, b.starts.Load())
 	})
 }
+
+// A client that has had its first event asks again by Attach. A 404 would be final.
+func TestARefusalThatComesAfterTheStartIsKeptForOtherCalls(t *testing.T) {
+	run(t, func(t *testing.T, b *bench) {
+		first := b.launch("key")
+		first.failure = sandbox.Refused("no room")
+		close(first.prints)
+		synctest.Wait()
+		b.requireCode(apiv1.Error_refused, b.Attach(t.Context(), &apiv1.AttachExecRequest{Key: "key"}, func(*apiv1.ExecEvent) error { return nil }))
+		_, err := b.WriteStdin(t.Context(), &apiv1.WriteStdinRequest{Key: "key", Data: []byte("input")})
+		b.requireCode(apiv1.Error_refused, err)
+
+		require.NoError(t, b.Signal(t.Context(), &apiv1.SignalExecRequest{Key: "key", Signal: sandbox.SIGKILL}))
+		_, err = b.readAll("key", 0)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, b.starts.Load(), "a kill keeps it from starting")
+	})
+}

@@ -141,7 +141,7 @@ func (l *outputLog) settle(e *exec) {
 }
 
 // record keeps a command's output until it ends.
-func (t *Table) record(key digest, e *exec, command runtime.Command) {
+func (t *Table) record(e *exec, command runtime.Command) {
 	var exit *apiv1.ExecEvent_Exit
 	err := command.Follow(func(event *apiv1.ExecEvent) error {
 		t.keep(&e.output, event.Stdout, false)
@@ -152,9 +152,6 @@ func (t *Table) record(key digest, e *exec, command runtime.Command) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	e.running, e.exit, e.err = nil, exit, err
-	if apiv1.ErrorOf(err).GetCode() == apiv1.Error_refused { // it never ran, so a retry may run it
-		delete(t.byKey, key)
-	}
 	e.output.changed.raise()
 	t.log.settle(e)
 }

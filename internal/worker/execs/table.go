@@ -64,6 +64,10 @@ type exec struct {
 	err  error
 }
 
+// refused reports whether the host has turned out to have no room for a command that seemed to have started. It never
+// ran, so its key is free. Until the key is used again, calls that name it get the refusal.
+func (e *exec) refused() bool { return apiv1.ErrorOf(e.err).GetCode() == apiv1.Error_refused }
+
 // running is what is needed only while a command runs.
 type running struct {
 	started chan struct{} // closed once command is set, or the start has failed
@@ -108,7 +112,7 @@ func digestOfRequest(req *apiv1.ExecRequest) digest {
 func (t *Table) claim(key, request digest, req *apiv1.ExecRequest) (e *exec, fresh bool, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	e = t.byKey[key]
+	e = t.holder(key)
 	switch {
 	case e != nil && e.request != request && e.request != digest{}:
 		return nil, false, sandbox.Conflict("the key %.64q was used for a different command", req.Key)
@@ -124,9 +128,17 @@ func (t *Table) claim(key, request digest, req *apiv1.ExecRequest) (e *exec, fre
 	return e, true, t.add(key, e)
 }
 
+// holder returns nil if the key is free. It is called with mu held.
+func (t *Table) holder(key digest) *exec {
+	if e := t.byKey[key]; e != nil && !e.refused() {
+		return e
+	}
+	return nil
+}
+
 // add is called with mu held.
 func (t *Table) add(key digest, e *exec) error {
-	if len(t.byKey) >= MaxKeys {
+	if t.byKey[key] == nil && len(t.byKey) >= MaxKeys {
 		return sandbox.BadRequest("the sandbox has had %d commands with keys, which is the limit", MaxKeys)
 	}
 	t.byKey[key] = e
@@ -175,7 +187,7 @@ func (t *Table) run(key digest, e *exec, req *apiv1.ExecRequest) {
 	t.log.open(e)
 	go func() {
 		defer release()
-		t.record(key, e, command)
+		t.record(e, command)
 	}()
 }
 
@@ -193,8 +205,11 @@ func (t *Table) find(ctx context.Context, key string) (*exec, *running, error) {
 
 func (t *Table) awaitStart(ctx context.Context, e *exec) (*running, error) {
 	t.mu.Lock()
-	r := e.running
+	r, refused := e.running, e.refused()
 	t.mu.Unlock()
+	if refused {
+		return nil, e.err
+	}
 	if r == nil {
 		return nil, nil
 	}
@@ -298,7 +313,7 @@ func (t *Table) Signal(ctx context.Context, req *apiv1.SignalExecRequest) error 
 func (t *Table) bar(key digest) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.byKey[key] != nil {
+	if t.holder(key) != nil {
 		return nil
 	}
 	return t.add(key, &exec{exit: &apiv1.ExecEvent_Exit{ExitCode: runtime.KilledExitCode, Reason: apiv1.Reason_killed}})
