@@ -38,6 +38,10 @@ func start(t *testing.T, config cluster.Config) lab {
 	registry, err := imagetest.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(registry.Close)
+	if config.Flags == nil {
+		config.Flags = map[cluster.Role][]string{}
+	}
+	config.Flags[cluster.Worker] = append([]string{cluster.UnboundedScratch}, config.Flags[cluster.Worker]...)
 	c := clustertest.Start(t, config)
 	return lab{connect(t, c, c.URLs()...), c, registry}
 }

@@ -31,6 +31,9 @@ const (
 	collectorsPerCell     = 2
 )
 
+// UnboundedScratch is a worker's flag, with which it admits sandboxes with images however small its disk is.
+const UnboundedScratch = "--scratch-mib=1000000000"
+
 // Workers is a number of like workers. Zero CPU or memory means enough for every slot to hold a
 // sandbox of the default shape.
 type Workers struct {

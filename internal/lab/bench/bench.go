@@ -157,6 +157,10 @@ func (r *run) clusterConfig() cluster.Config {
 	if config.Runtime == "simulated" {
 		config.Flags[cluster.Worker] = append(r.Workload.Fleet.SimulatedWorkerFlags(), config.Flags[cluster.Worker]...)
 	}
+	if r.Workload.Images != nil {
+		// Its sandboxes write next to nothing, so the size of this machine's disk must not decide how many may run.
+		config.Flags[cluster.Worker] = append([]string{cluster.UnboundedScratch}, config.Flags[cluster.Worker]...)
+	}
 	config.StillWaiting = func(reason error) { r.progress.say("still waiting: %v", reason) }
 	return config
 }
