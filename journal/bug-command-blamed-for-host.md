@@ -12,3 +12,7 @@ A killed writer is the sandbox's fault only if the sandbox met its own memory li
 For the converse, `TestASandboxThatHoldsAllItsTerminalsIsBlamed`. The host's own want of terminals has no test, since the limit is the whole kernel's.
 
 **Cost.** A worker changes one more setting of its host.
+
+**A non-author's attack.** A keyed command can be refused after its `attached` event. Its key was then forgotten, so the Go client, which attaches again, got a final 404 for the host's failure.
+The worker now keeps the refusal for calls that name the key, until the key is used again, and the Go client returns it at once (`TestARefusalThatComesAfterTheStartIsKeptForOtherCalls`, `TestACommandThatIsRefusedLateIsNotAttachedAgain`).
+From reading, a visitor's child cannot hang on a lock of its parent's threads: until the fork they allocate nothing, and the child takes neither of their mutexes.

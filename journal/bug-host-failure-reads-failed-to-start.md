@@ -14,3 +14,6 @@ A program can cause `EIO` too, by a link to `/proc/2/mem` or a loader that is cu
 **Cost.** A second of refusals after each failed start. All of this round's changes to the runtime together took a sandbox from 1.9 ms of CPU to 2.0 ms (medians of three runs of `TestLeaksNothing`, on a busy machine, in which the gap was 0.06 to 0.16 ms).
 
 **Left.** `EIO` at `exec` from a root on a network filesystem counts no blocks, and reads as the program's.
+
+**A non-author's attack.** Links into `/proc` and fork bombs changed nothing. [A link to a locked terminal](bug-locked-terminal-reads-as-bad-disk.md) did.
+Suspected, and not tried: a program that keeps evicting a short loader from the cache may get a command refused now and then, and one may use up a low `fs.file-max`.

@@ -12,3 +12,5 @@ A sandbox's own limit is an rlimit, which is not counted. A first attempt lost b
 **Cost.** The kernel does not say whose fork it refused, so one refusal loses every live sandbox in that cgroup. Under a limit below 520 for each slot, a sandbox can cause that.
 
 **Left.** `kernel.threads-max` has no such count. Nor, since Linux 6.11 under v2, has the worker's cgroup for a limit that is on one above it.
+
+**A non-author's attack.** With no `pids` limit, a fork bomb lost nothing. Under a limit of 200, a program lost itself and a neighbour, as the cost above says.

@@ -12,3 +12,5 @@ A shortage reset a program's connection to a sound server (`short_worker_breaks_
 **Cost.** Under the lowest `ulimit -n`, a worker has 42 calls at once. Under 20,000 it has about 1,600.
 
 **Left.** The limit that a worker asks for does not cover images or destinations. A start that finds no descriptor is lost.
+
+**A non-author's attack.** Under `ulimit -n 1024`, 70 slots ran 70 sandboxes with images and a command in each, on 614 descriptors. But there one sandbox's 128 connections are all that the worker allows, so a neighbour's waits until it reads `timeout`. That is open.

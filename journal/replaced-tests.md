@@ -317,17 +317,17 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | `TestASegmentOfAnotherFolderIsNotCalledMissing` | All of a cell's lives now share one folder. | `TestACollectorOnAnotherStoreConfirmsNothingAndCallsNothingLost` demands the same 503 of another store. Checked: stricter, since it also demands that nothing is written there. |
 | `TestStartsWithTheStoreDownAndFollowsItDownAndUp`, `TestAStoreThatIsBackIsSeenWhileAnEarlierProbeStillHangs` | A collector first has to draw a cell ID. | The first waits for the same message. In the second an earlier collector has drawn the ID. Checked: as strict. The first may now wait for the message, and no shipment may succeed meanwhile. |
 | The set-up of the state's, the ledger's, the collector's and the simulation's tests, and the bench's impostor | A ledger serves nothing without a cell ID. | Each gives it one. `newBusyFeed` sets its retentions through the log. No assertion changed. Checked for the state's and the collector's tests, and the impostor: as strict. |
-| `TestAVerdictDoesNotWaitForACostlyDeath` | It had 3 s in which to look, and failed by chance. | The death lasts until the test ends it. The verdict must come while the sandbox is not yet gone, and sooner than `DeathWait`. |
-| `TestASandboxWhoseInitTheHostKillsHasNoResult` | Its command got `unavailable`. | It must get `lost`. |
-| `TestAnImageThatIsSlowToStartIsTimedLikeAnyProgram`, "its timeout is kept" | A program that never ran must not read `timeout`. | `TestAnImageThatIsSlowToStartIsTheProgramsFault`: the same start is given up after 10 s, and must read `failed_to_start`. |
+| `TestAVerdictDoesNotWaitForACostlyDeath` | It had 3 s in which to look, and failed by chance. | The death lasts until the test ends it. The verdict must come while the sandbox is not yet gone, and sooner than `DeathWait`. A non-author found it stricter, since it also bounds the wait. |
+| `TestASandboxWhoseInitTheHostKillsHasNoResult` | Its command got `unavailable`. | It must get `lost`. A non-author found it as strict. |
 | `TestARebuiltCellWaitsForItsLastWitnesses` | A rebuild is known from the store, and waits for longer. | `TestANewLifeSeatsNobodyWhileTheLastWitnessesMayVote`: seats 10 s after the last witnesses are back, and otherwise at 90 s, after either repair. None sooner. *Non-author:* stricter. |
 | `TestALifeAfterAnAcceptedLossSharesNothingWithTheLostEntries` | Each life has its own folder, a verdict waits for the store and the worker, and a walk no longer steps over skipped numbers. | It wants another folder, `lost` after the indexing and 90 s, and one step. *Non-author:* as strict; the later verdict is the mend itself. |
 | Three tests of `results/segment` | A segment ends with its index. | They decode up to the last result's end. *Non-author:* as strict. |
 | `TestPromisesOutliveACellsLives` | A new life refuses no result, so no run reached "set aside", or found the planted `AckIgnored`. | A new fault has results refused, and they must still arrive. A rebuild keeps the store. Results that went with a log must return, once. A key is excused only if it is unpublished and some map lacks it. *Non-author:* stricter. It still does not hold an earlier life's statuses to P6. |
 | The checker's `forgotten`, and the stories `acceptedLoss` and `acceptedKeyLoss` | It let a rebuild or an accepted loss forget a sandbox, and skipped most rules for its key. | Every rule applies. A read may get 503 for 20 s, and `lost` may become `exited` across a repair if the result is delivered. The plants for a forgotten key moved to `acceptedKeyLoss`. *Non-author:* stricter than 0.3.0, which excused both. But `lost` to `exited` is a fault of the system, and a known issue. |
 | The stand-in store of `scheduler/feed` | It damages a segment's last byte, which is now part of the index. | It leaves the index out. *Non-author:* as strict, since the damage still hits a result. |
-| `TestAnImageThatIsSlowToStartIsTimedLikeAnyProgram`, "its timeout is kept" | A program that never ran must not read `timeout`. | `TestAnImageThatIsSlowToStartIsTheProgramsFault`: the same start is given up after 30 s, and must read `failed_to_start`. |
-| `TestFailsToStartAndSaysWhy` | On a slow host, a start with files fails after `Start` has returned, as documented. | The same message must be in the error, or in a result of `failed_to_start`. |
+| `TestAnImageThatIsSlowToStartIsTimedLikeAnyProgram`, "its timeout is kept" | A program that never ran must not read `timeout`. | `TestAnImageThatIsSlowToStartIsTheProgramsFault`: the same start is given up after 30 s, and must read `failed_to_start`. A non-author found it as strict about blame, with the same workload. The start may now take 30 s where it had 0.5 s, which is the mend's cost. |
+| `TestFailsToStartAndSaysWhy` | On a slow host, a start with files fails after `Start` has returned, as documented. | The same message must be in the error, or in a result of `failed_to_start`. A non-author found it as strict: the same cases and messages. |
+| The workers of *images-nodes-fail* and of `test/images` | `--scratch-mib` now defaults to the disk's size, so a small disk refused their creates. | They are given a `--scratch-mib` that does not bind, as the old default did not. No assertion changed. |
 | The simulation's `disturbed` | Three seeds in 500 wanted a read answered by a rebuilt ledger whose collector was down, so that it had no cell ID. | A fault of the collector counts as the ledger's between a loss and the new life, and at no other time. *Non-author:* the test was wrong, since a rebuild needs the store by design. It also covers an accepted loss, whose disk may be from before the founding. Seeds 0 to 199 pass without that half, so it hides nothing in them. |
 | The simulation's `fedLoss` and `undelivered` | With the excuse for a repair gone, seeds failed on losses that had expired before the repair. | Such a loss need not return to the feed, and its key stays free if it does. *Non-author:* `fedLoss` was wrong: it bound again a key that had rightly been freed. **`undelivered` was right**, and the system falls short: only the ledger keeps such a loss, so a reader that is a retention behind never gets it. A mend must put losses in the store, and was not tried. It is a known issue, `repair_forgets_what_only_the_ledger_knew`. The excuse is narrower than that of 0.3.0, which forgot every key of a repaired cell. |
 | The checker's `forgotten`, for `roll_back` | It excused a rollback for fear of one that is found late. No scenario brings that about, and it is a known issue with its own test. | *Non-author:* the excuse is gone. *ledger-rolled-back* passed 8 runs of 8 without it, 2 with its own seed and 6 with others. |
