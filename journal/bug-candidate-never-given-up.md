@@ -4,11 +4,17 @@
 
 **Cause.** A worker claimed for as long as its incarnation lived, and started whatever won. `KillRun` did not wait for undecided candidates.
 
-**Mend.** A worker abandons a candidate after `timing.DecideWithin` (15 s), and `Desk.Decide` checks that again before a start. The ledger keeps abandoned numbers apart, with no key or run (`ledger/state/abandon.go`). They read `lost` and audit as orphans, so only one that won is adopted and reaches the feed. A witness keeps a key for at least 15 s, whatever the retention. `KillRun` waits for undecided candidates.
+**Mend.** A worker abandons a candidate after `timing.DecideWithin` (15 s), and `Desk.Decide` checks that again before a start. The ledger keeps abandoned numbers apart, with no key or run (`ledger/state/abandon.go`). They read `lost` and audit as orphans, so only one that won is adopted and reaches the feed. A witness keeps a key for at least 21 s, whatever the retention. `KillRun` waits for undecided candidates.
 A kill does not abandon one at once: with no fault, that would turn a killed sandbox into a lost one.
 
 **Test.** `TestACandidateIsAbandonedUnlessItIsKnownInTimeToHaveWonOrLost`, `TestAnAbandonedCandidateReadsLostAndReachesTheFeedOnlyIfItWon`, `TestTheKillOfARunWaitsForItsUndecidedCandidates`. The simulation has a new promise, that one call starts one sandbox, and finds the planted bug `EndlessClaim`. The model fails with `HEDGED NEVER_ABANDON`.
 
-**Cost.** An outage of the witnesses of over 15 s loses the sandboxes that would have started late, if a witness holds them. `KillRun` can take 15 s during one. With a retention under 15 s, keys are freed later.
+**Cost.** An outage of the witnesses of over 15 s loses the sandboxes that would have started late, if a witness holds them. `KillRun` can take 15 s during one. With a retention under 21 s, keys are freed later.
 
-**What is left.** With a retention of under about 20 s, a retry that is sent just before its key expires can still win the key afterwards. An incarnation keeps only its latest 8,192 abandoned numbers beyond the retention.
+**Attacked by a non-author.** A key was at first kept for only 15 s. A seed of the simulation had an offer that came 4 s into its create, and won 14 s later, after the key was freed.
+A key is now kept for `timing.KeyKept`, which is a create's 6 s plus a claim's 15 s. `TestAKeyOutlastsItsCreatesOtherCandidatesHoweverShortTheRetention` fails with less. Much more would break the promise that a key is free after twice the retention plus 30 s.
+
+**What is left.** Two ways to a second sandbox remain, and both need a candidate that stays undecided for seconds.
+A retry in the last seconds of a key's retention, however long that is, can be answered with the old sandbox while its other candidate is cut off, which then wins the freed key (`retry_near_expiry_runs_a_key_again`: 6 keys of 24).
+A mend to try: a witness drops an expired key only `KeyKept` after its last vote for it, also across a change of panel.
+And a worker cannot tell how long an offer was on its way. With a retention of under about 45 s, one that arrives after its create has ended can outlast the key. The simulation counts those as "offer outlived its key". An incarnation keeps only its latest 8,192 abandoned numbers beyond the retention.

@@ -21,8 +21,8 @@
 // witness that finds a candidate expired says so in its votes, and nobody proposes it on those. Two
 // terms later its earlier votes are void, and it drops the candidate unless the ledger has logged it.
 //
-// A worker abandons a candidate that is still undecided after timing.DecideWithin, and no key is freed sooner than that
-// after it was bound. So the candidates of one create cannot win the key one after the other. An abandoned candidate never
+// A worker abandons a candidate that is still undecided after timing.DecideWithin, and no key is freed sooner than
+// timing.KeyKept after it was bound. So the candidates of one create cannot win the key one after the other. An abandoned candidate never
 // runs. It may have won, or may yet, and then the witnesses report it as lost.
 //
 // Packages round and witness are the protocol, and do no network I/O. Claimant and Keeper drive them.

@@ -69,8 +69,11 @@ const (
 	// AcceptMargin is the least lease that is worth starting a sandbox under.
 	AcceptMargin = PublishEvery
 	// DecideWithin is how long a worker waits to hear whether a candidate won its key, before it abandons the candidate.
-	// It outlasts a harmless cut and a create. No key is freed sooner after it was bound.
+	// It outlasts a harmless cut and a create.
 	DecideWithin = LostWithin
+	// KeyKept is the least time for which a key stays bound, however short the retention. A create can make another
+	// candidate until it is answered, and that one must be abandoned before the key is free.
+	KeyKept = CreateWithin + DecideWithin
 	// NoticedPause is the least time for which a worker is stopped that it reports on waking.
 	NoticedPause = StatusLag / 2
 )

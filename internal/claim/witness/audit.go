@@ -20,8 +20,8 @@ const (
 	auditAhead = 5 * time.Second
 	// maxExpiryLag is about the longest that a ledger keeps a sandbox beyond its retention.
 	maxExpiryLag = 30 * time.Second
-	// termsToDecide are sure to outlast timing.DecideWithin, since each is at least 3 s.
-	termsToDecide = 6
+	// termsKept are sure to outlast timing.KeyKept, since each is at least 3 s.
+	termsKept = 8
 )
 
 type audits struct {
@@ -104,14 +104,14 @@ func (w *Witness) Audited(audit *Audit, fates []nodev1.AuditResponse_Fate, reten
 		}
 		e := w.held[key]
 		// However short the retention, a key outlasts the other candidates of the create that bound it.
-		oldEnough := retention >= timing.DecideWithin || w.term >= e.term+termsToDecide
+		oldEnough := retention >= timing.KeyKept || w.term >= e.term+termsKept
 		switch {
 		case e.id != sandbox.IDOf(b.Id): // replaced meanwhile, and so listed again
 			continue
 		case fates[i] == nodev1.AuditResponse_EXPIRED && (audit.aged || keptFor < 0 && oldEnough):
 			e.expiry, expired.keys = expired.number, append(expired.keys, key)
 		case fates[i] == nodev1.AuditResponse_EXPIRED: // if its ledger has only lost track of it, it may be recent
-			wait := max(retention, timing.DecideWithin)
+			wait := max(retention, timing.KeyKept)
 			e.sureUntil, later[wait] = 0, append(later[wait], key)
 		case fates[i] == nodev1.AuditResponse_KEPT:
 			wait := nextAudit(keptFor, retention, audit.aged)
@@ -152,7 +152,7 @@ func nextAudit(keptFor, retention time.Duration, aged bool) time.Duration {
 		wait = keptFor - min(keptFor/2, auditAhead)
 	}
 	if !aged {
-		wait = max(wait, timing.DecideWithin)
+		wait = max(wait, timing.KeyKept)
 	}
 	return wait.Round(time.Second)
 }

@@ -105,8 +105,9 @@ func TestAKeyOutlastsItsCreatesOtherCandidatesHoweverShortTheRetention(t *testin
 	ws, _, panel := seatThree(t)
 	vote(t, panel, 1, ws...)
 	ws[0].Audited(ws[0].Due(now)(), []nodev1.AuditResponse_Fate{nodev1.AuditResponse_KEPT}, time.Second, now)
-	require.Nil(t, ws[0].Due(now.Add(timing.DecideWithin-time.Second))())
-	require.NotNil(t, ws[0].Due(now.Add(timing.DecideWithin))())
+	lastClaim := timing.CreateWithin + timing.DecideWithin // of a hedge that was sent as the create ran out of time
+	require.Nil(t, ws[0].Due(now.Add(lastClaim-time.Second))())
+	require.NotNil(t, ws[0].Due(now.Add(lastClaim))())
 }
 
 func audit(w *Witness, fate nodev1.AuditResponse_Fate, keptFor time.Duration, at time.Time) {
