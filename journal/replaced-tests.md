@@ -290,6 +290,11 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | The simulation's client | It counted an expired winner as an ID that it had been given, though a scheduler gives 410. That can now be an abandoned loser. | It counts as no ID, which breaks `P3` if the key has a sandbox that must be kept. |
 | `TestAnExpiredCandidateIsNeverHandedBackToTheLedger` | It required that an expired vote decide a claim with a candidate, which is [the bug](bug-expired-key-gives-a-dead-id.md). | Such a claim stays undecided. The old assertion is made of a look-up. |
 | The checker's `P9.explained` and `P5.not-queued`, and the simulation's `P9` | A worker now [abandons](bug-candidate-never-given-up.md) an undecided candidate, which reads `lost` while the worker lives. | The checker excuses that only if the sandbox never had a process, and the witnesses may have been out of reach for 15 s since it was sent. The simulation excuses only a candidate that was abandoned. |
+| `TestALedgerThatWasAwayDoesNotSayRunning` | It demanded `running` after a worker's first publish to a restarted ledger, which is [S13](bug-held-publish-reads-running.md). | It demands 503 after the first, and `running` after the second. |
+| The simulation's client | It counted an expired winner as an ID that it had been given, though a scheduler gives 410. That can now be an abandoned loser. | It counts as no ID, which breaks `P3` if the key has a sandbox that must be kept. Checked by a non-author: as strict. |
+| `TestAnExpiredCandidateIsNeverHandedBackToTheLedger` | It required that an expired vote decide a claim with a candidate, which is [the bug](bug-expired-key-gives-a-dead-id.md). | Such a claim stays undecided. The old assertion is made of a look-up. Checked by a non-author: as strict. |
+| The checker's `P9.explained` and `P5.not-queued`, and the simulation's `P9` | A worker now [abandons](bug-candidate-never-given-up.md) an undecided candidate, which reads `lost` while the worker lives. | The checker excuses that only if the sandbox never had a process, and the witnesses may have been out of reach for 15 s since it was sent. The simulation excuses only a candidate that was abandoned. Checked by a non-author, and narrowed: any later outage had excused a sandbox that never started, even one that read `killed`. The outage must now have begun within 5 s of the key's binding, and the sandbox must read `lost`. |
+| The simulation's `once`, which is new in 0.4.0 | An offer that is held up for longer than its create lasts [can outlast a short retention](bug-candidate-never-given-up.md). That is a known issue. | It is counted, and not failed, only if the second candidate came over 6 s after the first, was decided within its 15 s, and the key had been kept for 21 s. `EndlessClaim` is still found. |
 | `TestTwoEmptyDisksNeedAnOperator`; the consent in `TestPromisesOutliveACellsLives`, *cell-rebuilt* and *ledger-loss-accepted* | They consented with an empty file, or not at all. | They rename `loss-found`. The first also demands that an empty file does nothing, and that every replica's files are removed. The scenarios consent once, beside the run, so the wait counts towards their 20 s. |
 | `TestDiskOfAnEarlierGroup` | That disk is no longer overwritten. | The other two serve, and the disk is unchanged. Once it is emptied, it catches up. |
 | `TestChoose` | A consent names its loss, and terms count losses. | The same cases, and one with a consent to another loss. |

@@ -111,7 +111,8 @@ func (j *judge) acceptance(s *sandbox) {
 	if p == nil {
 		ended := len(s.losses) > 0 || s.resultWith(apiv1.Reason_killed, apiv1.Reason_failed_to_start)
 		j.require(acceptedRuns, ended || s.blind, "an accepted sandbox neither started nor visibly ended", c, first(s.delivered))
-		if ended && !s.blind && !j.mayHaveTaken(s, startBy) && !j.mayHaveAbandoned(s, forever) {
+		abandoned := len(s.losses) > 0 && j.mayHaveAbandoned(s, first(s.losses).At)
+		if ended && !s.blind && !j.mayHaveTaken(s, startBy) && !abandoned {
 			waited := len(s.losses) > 0 || s.resultWith(apiv1.Reason_killed) && !s.killedBy(startBy)
 			j.require(notQueued, !waited, "an accepted sandbox was still waiting to start when it was lost or killed", c, first(s.delivered), first(s.losses))
 		}

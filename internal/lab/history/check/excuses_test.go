@@ -293,3 +293,12 @@ func TestOnlyALongOutageOfTheWitnessesExplainsAnAbandonedSandbox(t *testing.T) {
 		require.Equal(t, !c.explained, slices.Contains(s.judge(t).Broken(), "P9.explained"), name)
 	}
 }
+
+func TestALaterOutageOfTheWitnessesDoesNotExplainASandboxThatNeverStarted(t *testing.T) {
+	s := newStory()
+	s.fault("pause", 40, 60, "w1", "w2", "w3")
+	a := s.run("w0", 20, 100)
+	s.drop(a.proc)
+	a.lost(62)
+	require.Subset(t, s.judge(t).Broken(), []string{"P9.explained", "P5.not-queued"})
+}

@@ -147,11 +147,12 @@ func (j *judge) mayHaveTaken(s *sandbox, by history.Time) bool {
 }
 
 // mayHaveAbandoned says whether a worker can have given up on a sandbox by some time, because a fault kept it from
-// hearing its witnesses for all of decideWithin. Such a sandbox never has a process.
+// hearing its witnesses for all of decideWithin. Such a sandbox never has a process. A fault that began
+// well after the key was bound does not explain why it had not started by then.
 func (j *judge) mayHaveAbandoned(s *sandbox, by history.Time) bool {
 	return s.proc == nil && slices.ContainsFunc(j.storms(), func(i interval) bool {
 		givenUp := max(i.from.Add(-observeWithin), s.sent).Add(decideWithin - j.e)
-		return givenUp <= min(i.until, by)
+		return i.from.Add(-maxStatusLag) <= s.bound && givenUp <= min(i.until, by)
 	})
 }
 
