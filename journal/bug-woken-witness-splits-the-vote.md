@@ -4,7 +4,7 @@
 
 **Cause.** An offer waited in a paused witness, and was hedged. The other two witnesses took the hedge's candidate. Traces showed that the witness then woke, and relayed the first candidate a millisecond before it read their vote. Only the ledger could settle that.
 
-**Mend.** A seated worker watches for pauses of over 50 ms. For 15 ms after one it holds up calls to its relay, so that votes go first. That makes a split unlikely, and not impossible.
+**Mend.** A seated worker watches for pauses of over 50 ms. For 100 ms after one it holds up each call to its relay by 15 ms, so that votes go first. That makes a split unlikely, and not impossible.
 
 **Test.** The same test then failed in 0 runs of 140, and in 2 of 140 with twice as many side by side. `TestAWitnessLetsVotesGoFirstOnlyAfterAPause` has the wait.
 

@@ -33,10 +33,11 @@ func (w *worker) Place(req *nodev1.PlaceRequest, stream nodev1.Worker_PlaceServe
 	if err := ctx.Err(); err != nil {
 		return err // it waited too long, perhaps while this process was paused
 	}
+	waitForHedges := w.headStart(ctx)
 	w.claimant.Learn(req.Panel)
 
 	inc, admitted, resp := w.admit(req, home, boxes)
-	decisions := w.claim(inc, home, boxes, admitted)
+	decisions := w.claim(inc, home, boxes, admitted, waitForHedges)
 	linger := time.NewTimer(cmp.Or(time.Duration(req.LingerMs)*time.Millisecond, timing.CreateWithin))
 	defer linger.Stop()
 	for left := len(admitted); left > 0; {
@@ -97,7 +98,7 @@ type decision struct {
 
 // claim finds out which candidates won their keys. It outlives the call, because a candidate may have won even if the
 // worker has not heard so. It gives up after timing.DecideWithin, or when the incarnation ends. The candidate then reads lost.
-func (w *worker) claim(inc *incarnation, home uint32, boxes []*box, admitted []int) <-chan decision {
+func (w *worker) claim(inc *incarnation, home uint32, boxes []*box, admitted []int, wait func()) <-chan decision {
 	if len(admitted) == 0 {
 		return nil
 	}
@@ -111,6 +112,7 @@ func (w *worker) claim(inc *incarnation, home uint32, boxes []*box, admitted []i
 		decided := make([]bool, len(admitted))
 		ctx, cancel := context.WithTimeout(inc.ctx, timing.DecideWithin)
 		defer cancel()
+		wait()
 		_ = w.claimant.Resolve(ctx, home, claims, func(j int, winner *nodev1.Binding) { // it fails only when ctx ends
 			decided[j] = true
 			decisions <- decision{admitted[j], w.decide(inc, boxes[admitted[j]], winner)}

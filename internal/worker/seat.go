@@ -16,6 +16,13 @@ import (
 // So after a pause it lets votes go first for a moment.
 const votesFirstFor = 15 * time.Millisecond
 
+// hedgesFirstFor is how long a woken witness keeps its own new candidates back, so that a hedge's candidate can reach all
+// three seats first. It answers the scheduler meanwhile, and so causes no hedge itself.
+const hedgesFirstFor = 200 * time.Millisecond
+
+// wakingTakes is how long a witness on a busy host may take to read the calls that came during its pause.
+const wakingTakes = 100 * time.Millisecond
+
 // A seatWatch notices pauses that are long enough for a hedge. That takes frequent wake-ups, so only witnesses have one.
 type seatWatch struct {
 	pauses.Watch
@@ -23,7 +30,7 @@ type seatWatch struct {
 }
 
 func newSeatWatch(stop func()) *seatWatch {
-	return &seatWatch{pauses.Watch{Least: retry.MinPatience, CatchUp: votesFirstFor}, stop}
+	return &seatWatch{pauses.Watch{Least: retry.MinPatience, CatchUp: wakingTakes}, stop}
 }
 
 // hearPanel is called by one goroutine, which ends the watch with a nil panel.
@@ -45,4 +52,13 @@ func (w *worker) letVotesGoFirst(ctx context.Context) {
 	if watch := w.seatWatch.Load(); watch != nil && watch.JustWoke() {
 		ctxtime.Sleep(ctx, votesFirstFor)
 	}
+}
+
+// headStart returns what to wait for before the candidates of an offer are claimed. The wait ends with the call, since the
+// scheduler cancels that once a hedge has won.
+func (w *worker) headStart(call context.Context) (wait func()) {
+	if watch := w.seatWatch.Load(); watch == nil || !watch.JustWoke() {
+		return func() {}
+	}
+	return func() { ctxtime.Sleep(call, hedgesFirstFor) }
 }
