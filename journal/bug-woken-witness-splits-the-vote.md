@@ -11,3 +11,8 @@
 **Cost.** Each witness wakes 60 times a second, and claims take 15 ms longer just after it has stalled.
 
 **A failed attempt.** Holding up offers for 30 ms, in place of the relay, failed 34 runs of 168. We believe that new offers were then hedged too.
+
+**A second mend, by a non-author.** Holding up the relay delayed the hedge's candidate as much as the witness's own, and on a busy host the witness can take over 15 ms to read what waited.
+So for 100 ms after a pause, a witness admits offers and answers the scheduler as usual, but claims its own candidates only after 200 ms, or when the scheduler cancels the call. `TestAWokenWitnessKeepsItsCandidatesBackUntilAHedgeCanHaveWon` has that wait.
+With 24 clusters side by side under `-race`, at a load of about 100, the unchanged e2e test passed 300 runs of 300. A trace showed 1,027 hedged keys and no split vote. With 15 ms in place of the 100, one run of 200 had failed.
+The cost is 200 ms for those creates. Two candidates that reach different relays at the same moment can still split the vote, and then need the ledger.
