@@ -10,6 +10,6 @@
 
 **Cost.** If a machine's workers join over 16,384 times in a week, late results of the oldest incarnations are refused and set aside. A scheduler with the wrong certificate now logs that, and does not exit.
 
-**Left.** A scheduler still keeps every kind of worker that it has seen while it runs.
+**Left.** A scheduler still keeps every kind of worker that it has seen while it runs (`worker_kinds_fill_scheduler`).
 
 A non-author read the mend for other orders and restarts, and found no fault.
