@@ -75,7 +75,8 @@ func (h handler) serve(r *http.Request) (response, error) {
 	defer cancel()
 
 	// A worker reserves room for the whole limit, so the largest is asked for only when it is needed.
-	large := len(req.FetchFiles) > 0
+	// Nothing is compiled, so a second run has the compiler's time, if that is enough.
+	large := len(req.FetchFiles) > 0 || req.RunTimeout > req.CompileTimeout
 	result, worker, err := h.run(ctx, req, large)
 	if err == nil && !large && result.Truncated && result.Reason == apiv1.Reason_completed && result.ExitCode == 0 {
 		result, worker, err = h.run(ctx, req, true)

@@ -167,3 +167,27 @@ func TestOnlyAWholeAnswerIsASuccess(t *testing.T) {
 	require.Equal(t, "Failed", statusOf(&scripted{result: &apiv1.Result{Reason: apiv1.Reason_completed, Truncated: true}}))
 	require.Equal(t, "Failed", statusOf(&scripted{result: &apiv1.Result{Reason: apiv1.Reason_completed, UnreadFiles: []*apiv1.UnreadFile{{Path: "a"}}}}))
 }
+
+// A slowTalker uses nearly all of its time.
+type slowTalker struct{ talker }
+
+func (s *slowTalker) Create(ctx context.Context, spec *sandbox.Spec) (*apiv1.Sandbox, error) {
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-time.After(sandbox.Seconds(spec.TimeoutS - 1)):
+		return s.talker.Create(ctx, spec)
+	}
+}
+
+func TestASlowProgramThatPrintsMuchIsNoFaultOfThePlatform(t *testing.T) {
+	for runTimeout, wantRuns := range map[string]int{"10": 2, "30": 1} {
+		synctest.Test(t, func(t *testing.T) {
+			api := &slowTalker{}
+			w := post(api, `{"code": "", "language": "python", "run_timeout": `+runTimeout+`}`)
+			require.Equal(t, http.StatusOK, w.Code, w.Body.String())
+			require.False(t, api.result.Truncated)
+			require.Len(t, api.keys, wantRuns)
+		})
+	}
+}
