@@ -9,3 +9,5 @@
 **Test.** `test_closing_a_client_leaves_the_blocks_that_are_open`, `test_a_cancelled_start_leaves_no_sandbox` and `test_a_cancel_is_not_over_while_a_create_in_doubt_is_only_refused`.
 
 **Cost.** Closing takes a round of kills, and up to 20 s more if a create is in doubt on a full fleet.
+
+**Read by a non-author,** who looked for hangs in `close` and `cancel`, and found none. The independent check found that a cancelled `start` of a job with a key runs on after `close`. That is left: no answer says who made a key's sandbox, and a kill would destroy the work of a caller that retries the key, in this process or another.

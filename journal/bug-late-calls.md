@@ -11,3 +11,5 @@ E2B's gateway does this for its own calls, but keeps no state, so the next call 
 **Test.** `execs/sessions_test.go`, `TestACallThatWasGivenUpOnIsAbandonedBeforeTheNext`, and `test_network_faults.py`, which has a seeded proxy.
 
 **Cost.** A field and a call in the API, and about 250 bytes for each session in a sandbox, up to 100,000. After a failure, the next call waits for one round trip, or for the write that is running. Closing a client waits for these too.
+
+**Read by a non-author,** who also ran `test_network_faults.py` three times at once, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** `TestACallInsideTellsALossFromAnEndAndFromAMissingFile`, and `test_adapters.py`.
 
 **Cost.** A mistyped ID that is well formed reads as lost.
+
+**Attacked by a non-author,** through Inspect, with and without an image. Programs killed and stopped all that they could, filled memory, disk and the table of processes, and removed the root. None made a call raise an error of the platform. A command's own text did: see [that bug](bug-model-escapes-score.md).

@@ -11,3 +11,5 @@ The key or tag is still trusted where no create can give the ID: once the key ma
 **Test.** `test_a_result_with_a_jobs_key_and_another_id_is_not_believed`.
 
 **Cost.** Up to four results are kept for each open job.
+
+**Read by a non-author,** who looked for a result that is never delivered and for a job that runs twice, and found no new case.

@@ -50,3 +50,38 @@ def test_mini_swe_agent_submits_nothing_that_was_cut(
     submit = "echo COMPLETE_TASK_AND_SUBMIT_FINAL_OUTPUT; yes | head -c 20000000"
     assert "was cut" in environment.execute({"command": submit})["exception_info"]
     environment.cleanup()
+
+
+_NO_COMMANDS = {"nul": "echo \0", "half a character": "echo \ud800", "huge": "#" * 2_000_000}
+
+
+@pytest.mark.anyio
+async def test_a_model_cannot_fail_its_sample_with_text_that_is_no_command(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("SWARMBOX_URL", ",".join(cluster.urls))
+    provider = registry_find_sandboxenv("swarmbox")
+    environments = await provider.sample_init("text", None, {})
+    environment = environments["default"]
+    try:
+        for name, text in _NO_COMMANDS.items():
+            assert (await environment.exec(["sh", "-c", text])).returncode == 127, name
+        with pytest.raises(ValueError, match="embedded null byte"):  # which the model is shown
+            await environment.read_file("a\0")
+    finally:
+        await provider.sample_cleanup("text", None, environments, False)
+
+
+def test_mini_swe_agent_shows_its_model_text_that_is_no_command(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    monkeypatch.setenv("SWARMBOX_URL", ",".join(cluster.urls))
+    monkeypatch.setenv("MSWEA_GLOBAL_CONFIG_DIR", str(tmp_path))
+    from swarmbox.mini_swe_agent import SwarmboxEnvironment  # which reads that
+
+    environment = SwarmboxEnvironment(image="", interpreter=["sh", "-c"])
+    try:
+        for name, text in _NO_COMMANDS.items():
+            assert environment.execute({"command": text})["returncode"] == 127, name
+    finally:
+        environment.cleanup()

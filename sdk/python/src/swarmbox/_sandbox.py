@@ -30,6 +30,8 @@ _FILE_WAIT_S = 60.0  # for up to 100 MiB
 # A write may be large, so it stays with a scheduler that is only slow.
 _WRITING = Manner(_FILE_WAIT_S, grace_s=math.inf, bulk=True)
 _RESULT_WAIT_S = 2.0
+_MAX_ARGUMENT_BYTES = 1 << 20  # more than Linux takes, and less than the platform does
+_FAILED_TO_START_CODE = 127
 
 
 class ExecOptions(TypedDict, total=False):
@@ -200,6 +202,25 @@ class AsyncSandbox(Block):
             options["stdin"] = to_bytes(options["stdin"])
         options["key"] = options.get("key") or self._execs.mint_key()
         return pb.ExecRequest(id=self.id, command=to_argv(command), **options)  # type: ignore[arg-type]
+
+
+def failure_to_start(command: Sequence[str]) -> ExecResult | None:
+    """Return the result of a command that no program could be given, or None for any other.
+
+    It is for an adapter whose commands a model writes. An error would spare the model its score.
+    """
+    for argument in command:
+        try:
+            size_bytes = len(argument.encode())
+        except UnicodeEncodeError:
+            problem = b"is not valid text"
+        else:
+            if size_bytes <= _MAX_ARGUMENT_BYTES and "\0" not in argument:
+                continue
+            problem = b"has a NUL in it" if "\0" in argument else b"is too long"
+        stderr = b"swarmbox: the command %s\n" % problem
+        return ExecResult(_FAILED_TO_START_CODE, Reason.FAILED_TO_START, b"", stderr, False)
+    return None
 
 
 def check_not_killed(done: ExecResult) -> None:

@@ -19,7 +19,7 @@ from harbor.models.task.config import NetworkMode
 
 from ._client import AsyncClient
 from ._errors import Conflict
-from ._sandbox import AsyncSandbox, check_not_killed
+from ._sandbox import AsyncSandbox, check_not_killed, failure_to_start
 from ._types import Job, Reason
 
 _RUN = "harbor"
@@ -117,7 +117,7 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
         user: str | int | None = None,
     ) -> ExecResult:
         user = self._resolve_user(user)
-        done = await self._sandbox.exec(
+        done = failure_to_start([command]) or await self._sandbox.exec(
             ["bash", "-c", command],
             cwd=cwd or self.task_env_config.workdir or "",
             env=self._merge_env(env) or {},

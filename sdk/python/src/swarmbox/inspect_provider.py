@@ -22,7 +22,7 @@ from pydantic import BaseModel
 
 from ._client import AsyncClient
 from ._errors import BadRequest, Conflict, Forbidden, NotFound
-from ._sandbox import AsyncSandbox, check_not_killed
+from ._sandbox import AsyncSandbox, check_not_killed, failure_to_start
 from ._types import Job, Reason
 
 _RUN = "inspect"
@@ -106,7 +106,7 @@ class SwarmboxEnvironment(SandboxEnvironment):
         concurrency: bool = True,
     ) -> ExecResult[str]:
         async with self._as_inspect_expects(user):
-            done = await self._sandbox.exec(
+            done = failure_to_start(cmd) or await self._sandbox.exec(
                 cmd,
                 stdin=input or b"",
                 cwd=cwd or "",
@@ -171,6 +171,8 @@ class SwarmboxEnvironment(SandboxEnvironment):
 @contextlib.contextmanager
 def _file_errors(path: str) -> Iterator[None]:
     """Raise what `open` would. OSError picks its own subclass from the number."""
+    if "\0" in path:
+        raise ValueError("embedded null byte")  # Inspect shows these words to the model
     try:
         yield
     except (NotFound, Forbidden, BadRequest) as error:

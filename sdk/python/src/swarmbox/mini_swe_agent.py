@@ -11,7 +11,7 @@ from minisweagent.exceptions import Submitted
 from pydantic import BaseModel
 
 from ._blocking import Client
-from ._sandbox import check_not_killed
+from ._sandbox import check_not_killed, failure_to_start
 from ._types import Job, Reason
 
 _RUN = "mini-swe-agent"
@@ -61,7 +61,9 @@ class SwarmboxEnvironment:
         timeout = timeout or self.config.timeout
         # The agent expects stdout and stderr as one.
         command = ["sh", "-c", 'exec "$@" 2>&1', "sh", *self.config.interpreter, action["command"]]
-        done = self.sandbox.exec(command, cwd=cwd or self.config.cwd, timeout_s=timeout)
+        done = failure_to_start(command) or self.sandbox.exec(
+            command, cwd=cwd or self.config.cwd, timeout_s=timeout
+        )
         check_not_killed(done)
         output = (done.stdout + done.stderr).decode(errors="replace")
         first_line, _, rest = output.lstrip().partition("\n")
