@@ -11,3 +11,5 @@
 **Cost.** A few system calls for each connection.
 
 A first try closed a proxied request's connection with a reset, which killed a simple server in `TestAClientReachesAPortInside`. A caller that has ended its data now lets the worker close in order.
+
+**Read by a non-author.** They noted, but did not show, that after a proxied request has upgraded, what a client writes to a closed peer is dropped with no error until the client reads.

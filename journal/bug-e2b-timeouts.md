@@ -11,3 +11,5 @@ A cut that gives no error before a short deadline is still the SDK's own timeout
 **Test.** `TestAFaultOfThePlatformIsNeverATimeout`, `TestARefusalAtTheDoorIsOneThatItsCallerDoesNotScore` and `TestACommandThatMayDropItsOutputWaitsOnlyForAReader`.
 
 **Cost.** A call on a dead worker takes up to 15 s to fail. `is_running` raises for a lost sandbox.
+
+**Attacked by a non-author,** who showed two of the cases that are left: `sdk_e2b_silent_cut_reads_as_timeout` and `sdk_e2b_late_write_undoes_confirmed_file`.
