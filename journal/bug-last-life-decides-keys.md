@@ -12,3 +12,5 @@ published in the new life, since they have then stopped voting and their winners
 **Cost.** The cell takes no key for 90 s if one of its last witnesses is away, or if every worker has restarted.
 
 **A non-author** read this for a second repair and for stale reports of the last panel, and showed no break. The wait could be cut short only if every worker that knew the last panel were away, and an older panel's were all back.
+
+**Slow ledger disks.** Before these mends, *ledger-loss-accepted* ran keys twice on a disk whose fsyncs took 1 s. A non-author ran it afterwards with `slow_disk` on all three replicas from 19 s to 37 s, once with 0.5 s and once with 1 s. No rule broke.
