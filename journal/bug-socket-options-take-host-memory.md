@@ -8,6 +8,8 @@
 
 **Test.** `TestCannotUseUpOrChangeWhatTheKernelShares`.
 
-**Cost.** A program cannot join an IPv6 multicast group, or use `SO_ZEROCOPY`. **Not mended:** netlink answers, spliced pages, file locks and overlayfs listings. No filter can refuse those and keep ordinary programs working, so they need a guard that measures.
+**Cost.** A program cannot use `SO_ZEROCOPY`, or another rare option. **Not mended:** netlink answers, spliced pages, file locks and overlayfs listings. No filter can refuse those and keep ordinary programs working, so they need a guard that measures.
 
 **Attacked by a non-author.** Python, pip, Node.js, Java, Go, gRPC, curl, wget, git, ssh, apt's http method and `ip` still work on loopback, and every option was compared with the host's. Joining an IPv6 group fails in Node.js and Java (`ipv6_multicast_is_refused`), as does joining one source of an IPv4 group.
+
+**A bug that this brought.** Joining an IPv6 multicast group failed (`ipv6_multicast_is_refused`). It now succeeds and does nothing, since a sandbox's loopback cannot send to such a group anyway. The same test has it.

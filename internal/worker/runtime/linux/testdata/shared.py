@@ -36,3 +36,10 @@ checked(libc.mlock(ctypes.create_string_buffer(1 << 16), 1 << 16))
 checked(libc.mlockall(MCL_FUTURE))
 refused(mmap.mmap, os.open(sys.executable, os.O_RDONLY), 4096, mmap.MAP_SHARED | MAP_LOCKED, mmap.PROT_READ)
 assert "VmLck:\t       0 kB" in read("/proc/self/status")
+
+# Joining an IPv6 group succeeds, and takes no memory.
+SO_MEMINFO, OPTION_BYTES = 55, 6
+if socket.has_ipv6 and os.path.exists("/proc/net/if_inet6"):
+    with socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as udp:
+        udp.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_JOIN_GROUP, socket.inet_pton(socket.AF_INET6, "ff02::fb") + struct.pack("I", 1))
+        assert struct.unpack("7I", udp.getsockopt(socket.SOL_SOCKET, SO_MEMINFO, 28))[OPTION_BYTES] == 0
