@@ -239,6 +239,9 @@ func (t *Table) WriteStdin(ctx context.Context, req *apiv1.WriteStdinRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	if r == nil && apiv1.ErrorOf(e.err).GetCode() == apiv1.Error_lost {
+		return nil, e.err
+	}
 	var unwritten int
 	err = t.attempt(ctx, req.Call, func(c *call) error {
 		if c.stdinBytes > len(req.Data) {

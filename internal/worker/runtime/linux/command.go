@@ -225,11 +225,23 @@ func (c *command) WriteStdin(ctx context.Context, data []byte, last bool) (writt
 	case err != nil && ctx.Err() != nil:
 		return written, ctx.Err()
 	case err != nil:
-		return written, sandbox.Conflict("the command has ended, or has closed its stdin")
+		return written, c.explainClosedStdin(err)
 	case last:
 		c.stdin.hangUp()
 	}
 	return written, nil
+}
+
+// explainClosedStdin blames the command only if its sandbox is still sound.
+func (c *command) explainClosedStdin(err error) error {
+	p := c.process
+	if p.enclosure.fenced() || p.init.peerIsGone() {
+		return p.explain(err)
+	}
+	if _, lost := p.vouch(); lost != nil {
+		return lost
+	}
+	return sandbox.Conflict("the command has ended, or has closed its stdin")
 }
 
 // writeUntil stops when ctx ends, and leaves the file fit for more.

@@ -209,3 +209,21 @@ func TestNothingInsideEndsAnIdleSandbox(t *testing.T) {
 	runtimetest.RequireEnding(t, s.Do(hog), apiv1.Reason_out_of_memory, runtime.KilledExitCode)
 	require.Equal(t, "alive\n", s.Output("echo alive"))
 }
+
+func TestAWriteThatALossCutsShortSaysLost(t *testing.T) {
+	t.Parallel()
+	for _, byFence := range []bool{true, false} {
+		h, mark := enclose(t, linux.Config{Slots: 1}), marker()
+		s, req := h.Begin(runtimetest.Command("sleep", mark)), shell("sleep 1000")
+		init := parent(awaitSleepers(t, mark, 1)[0])
+		req.OpenStdin = true
+		d := converse(t, s, req)
+		if byFence {
+			require.NoError(t, h.Extend(time.Now().Add(time.Second)))
+		} else {
+			time.AfterFunc(200*time.Millisecond, func() { _ = syscall.Kill(init, syscall.SIGKILL) })
+		}
+		_, err := d.WriteStdin(t.Context(), make([]byte, 16<<20), true)
+		runtimetest.RequireCode(t, apiv1.Error_lost, err)
+	}
+}
