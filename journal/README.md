@@ -90,4 +90,132 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [attack-3.md](attack-3.md) | An outsider attacks images, root inside, terminals, the network and E2B: what held, and what was mended |
 | [independent-check-4.md](independent-check-4.md) | The check again, by somebody new, before and after the last fixes: cuts between every pair of roles, and new lives |
 | [attack-4.md](attack-4.md) | The attack again, by somebody who mended nothing: ten holes, of which two are the kernel's and remain |
+| [independent-check-5.md](independent-check-5.md) | The check that is kept in `test/independent`, before and after the mends of 0.4.0 |
+| [cost-of-the-mends.md](cost-of-the-mends.md) | Those mends, timed against 0.3.0 on one machine |
 | [baseline.md](baseline.md) | The commit that later versions are measured against |
+
+## Bugs
+
+One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its test and its cost. What is still open is in [the README](../README.md#known-issues).
+
+| | |
+|---|---|
+| [accept-key-loss-while-witnesses-vote](bug-accept-key-loss-while-witnesses-vote.md) | `accept-key-loss` while the witnesses were only cut off |
+| [backlog-of-news-not-stale](bug-backlog-of-news-not-stale.md) | A backlog of news did not read `stale` |
+| [bad-job-fails-batch](bug-bad-job-fails-batch.md) | Good jobs got another job's error |
+| [bad-sector-stops-a-spool](bug-bad-sector-stops-a-spool.md) | One bad sector stopped a whole spool |
+| [blocked-log-fences](bug-blocked-log-fences.md) | A log line that could not be written fenced a worker, or a cell |
+| [broken-connections](bug-broken-connections.md) | A broken connection looked whole, or was blamed on the program |
+| [cancelled-run-reruns-killed-job](bug-cancelled-run-reruns-killed-job.md) | A cancelled run ran its killed job again |
+| [candidate-never-given-up](bug-candidate-never-given-up.md) | A worker never gave a candidate up |
+| [cgroup-v2-tests-fail](bug-cgroup-v2-tests-fail.md) | `make test-cgroup-v2` failed |
+| [cgroup-v2-worker-exits-or-has-no-limits](bug-cgroup-v2-worker-exits-or-has-no-limits.md) | Under cgroup v2 a worker exited, or silently had no limits |
+| [cgroup-v2-worker-fails-every-sandbox](bug-cgroup-v2-worker-fails-every-sandbox.md) | Under cgroup v2 a worker joined, and failed every sandbox |
+| [closed-client](bug-closed-client.md) | A closed client, or a cancelled start, left sandboxes running |
+| [collector-uses-another-store](bug-collector-uses-another-store.md) | A collector used an empty or a different store |
+| [command-blamed-for-host](bug-command-blamed-for-host.md) | Commands and file calls were blamed for the host |
+| [copy-of-a-workers-disk](bug-copy-of-a-workers-disk.md) | A copy of a worker's directory made live sandboxes read lost |
+| [costly-death-test-fails-by-chance](bug-costly-death-test-fails-by-chance.md) | `TestAVerdictDoesNotWaitForACostlyDeath` failed by chance |
+| [cut-output-succeeds](bug-cut-output-succeeds.md) | Output that was cut or unread passed for a success |
+| [damaged-cached-image-runs](bug-damaged-cached-image-runs.md) | A damaged image ran from a worker's cache |
+| [drain-leaves-refused-results](bug-drain-leaves-refused-results.md) | A drain exited with code 0 while its disk had the only copy of results |
+| [drain-never-ends-on-slow-link](bug-drain-never-ends-on-slow-link.md) | A drain never ended on a slow link |
+| [e2b-timeouts](bug-e2b-timeouts.md) | E2B's SDK took the platform's faults for timeouts |
+| [empty-ledger-founds-a-cell](bug-empty-ledger-founds-a-cell.md) | Empty ledger directories founded an empty cell |
+| [exec-batch-hangs](bug-exec-batch-hangs.md) | One local exception hung every exec of its batch |
+| [expired-key-gives-a-dead-id](bug-expired-key-gives-a-dead-id.md) | Around its expiry, a key gave an ID that never ran |
+| [expiry-of-many-runs-stalls-ledger](bug-expiry-of-many-runs-stalls-ledger.md) | The expiry of many runs stalled the ledger |
+| [failed-trim-damages-a-log](bug-failed-trim-damages-a-log.md) | One failed trim made a sound log read as damaged |
+| [failing-index-copy](bug-failing-index-copy.md) | One failing copy of an index hid the other |
+| [failing-object-stops-its-feed](bug-failing-object-stops-its-feed.md) | An object that failed, or was slow, stopped its feed for good |
+| [falling-numbers-stop-ledger](bug-falling-numbers-stop-ledger.md) | Falling sequence numbers stopped the ledger |
+| [first-cursor-skips-expired-results](bug-first-cursor-skips-expired-results.md) | A first cursor skipped a cell's expired results |
+| [foreign-ledger-disk-overwrites-a-cell](bug-foreign-ledger-disk-overwrites-a-cell.md) | One foreign ledger disk overwrote a cell's history |
+| [full-disk-and-restart-stop-a-ledger](bug-full-disk-and-restart-stop-a-ledger.md) | A full disk and a restart stopped a ledger |
+| [full-disk-spoils-output](bug-full-disk-spoils-output.md) | A full disk spoiled files under exit 0, and then spoiled later sandboxes |
+| [full-publish-drops-a-sandbox](bug-full-publish-drops-a-sandbox.md) | A full publish left out a sandbox that its mark had passed |
+| [held-publish-reads-running](bug-held-publish-reads-running.md) | A publish that was held up across a restart read `running` (S13) |
+| [host-failure-reads-failed-to-start](bug-host-failure-reads-failed-to-start.md) | A failure of the host at a start read `failed_to_start` |
+| [host-out-of-memory-blames-program](bug-host-out-of-memory-blames-program.md) | The host's want of memory was the program's |
+| [host-without-pids-blames-program](bug-host-without-pids-blames-program.md) | A program failed for its host's want of processes |
+| [image-watches-neighbours](bug-image-watches-neighbours.md) | A sandbox with an image and a root watched its neighbours |
+| [join-with-a-witness-boot](bug-join-with-a-witness-boot.md) | A join with a witness's boot erased a cell's keys |
+| [joins-stop-schedulers](bug-joins-stop-schedulers.md) | One worker's joins stopped every scheduler |
+| [key-expiry-starts-again](bug-key-expiry-starts-again.md) | A key's expiry started again |
+| [kill-run-after-a-repair](bug-kill-run-after-a-repair.md) | `KillRun` returned early after a repair |
+| [killed-sandbox-runs-later](bug-killed-sandbox-runs-later.md) | A program began seconds after its kill was answered |
+| [labels-outgrow-ledger](bug-labels-outgrow-ledger.md) | Labels took a replica past its documented memory |
+| [large-directory-never-converts](bug-large-directory-never-converts.md) | An image with one large directory got 429 for ever |
+| [large-look-up-refused](bug-large-look-up-refused.md) | With credentials, a large look-up was refused |
+| [last-bytes](bug-last-bytes.md) | A connection lost its last bytes |
+| [last-life-decides-keys](bug-last-life-decides-keys.md) | The last life's witnesses went on deciding keys |
+| [late-calls](bug-late-calls.md) | A call that was given up on landed after a later one |
+| [late-consent-approves-next-loss](bug-late-consent-approves-next-loss.md) | A late consent approved the next loss |
+| [leaders-retention-rules-the-cell](bug-leaders-retention-rules-the-cell.md) | One replica's retention flag ruled the cell once it led |
+| [lean-worker-takes-networks](bug-lean-worker-takes-networks.md) | Lean workers accepted creates that need a network |
+| [ledger-rolls-back-silently](bug-ledger-rolls-back-silently.md) | A ledger that was rolled back went on in the same life |
+| [list-hides-that-it-is-behind](bug-list-hides-that-it-is-behind.md) | `List` did not say that it might be missing sandboxes |
+| [list-of-runs-stops-ledger](bug-list-of-runs-stops-ledger.md) | A long list of runs stopped the ledger |
+| [list-says-running-after-fence](bug-list-says-running-after-fence.md) | `List` said `running` long after the fence |
+| [locked-pages-starve-neighbour](bug-locked-pages-starve-neighbour.md) | A sandbox made its neighbour read `out_of_memory`, with `mlock` |
+| [locked-terminal-reads-as-bad-disk](bug-locked-terminal-reads-as-bad-disk.md) | A program got itself lost with a link to a locked terminal |
+| [lost-is-late-after-restart](bug-lost-is-late-after-restart.md) | A restart of the ledger made `lost` late |
+| [lost-reads-as-ended](bug-lost-reads-as-ended.md) | A lost sandbox was scored |
+| [model-escapes-score](bug-model-escapes-score.md) | A model could fail its own sample, and so escape its score |
+| [mute-replica-says-ready](bug-mute-replica-says-ready.md) | A replica that nobody heard said that it was ready |
+| [new-life-forgets-keys](bug-new-life-forgets-keys.md) | A new life threw the witnesses' keys away |
+| [new-life-leaves-lost-ids-out](bug-new-life-leaves-lost-ids-out.md) | Lost IDs reached no feed after a repair |
+| [new-life-refuses-spooled-results](bug-new-life-refuses-spooled-results.md) | A new life refused the results in workers' spools |
+| [new-life-strands-stored-results](bug-new-life-strands-stored-results.md) | A new life stranded stored results, and then deleted them |
+| [new-life-turns-exited-into-lost](bug-new-life-turns-exited-into-lost.md) | A new life turned `exited` into `lost` |
+| [old-witness-disks-forget-published-keys](bug-old-witness-disks-forget-published-keys.md) | Old witness disks forgot published keys |
+| [one-ledger-down-and-one-restarts](bug-one-ledger-down-and-one-restarts.md) | With one ledger node down, a restart of another lost the cell's sandboxes |
+| [one-repair-begins-two-lives](bug-one-repair-begins-two-lives.md) | One founding or repair began two lives |
+| [paused-scheduler-runs-keys-again](bug-paused-scheduler-runs-keys-again.md) | A scheduler woke from a pause, and ran keys again |
+| [platform-delay-reads-timeout](bug-platform-delay-reads-timeout.md) | The platform's delays read as timeouts |
+| [pulled-digest-needs-registry](bug-pulled-digest-needs-registry.md) | The digest that a pull had printed needed the registry |
+| [registry-outage-forgets-image](bug-registry-outage-forgets-image.md) | A registry's outage gave a final 400, and deleted an image's record |
+| [relay-asked-twice-on-slow-links](bug-relay-asked-twice-on-slow-links.md) | On slow links, a key that needed the ledger was asked about twice |
+| [removed-token-still-works](bug-removed-token-still-works.md) | A token that was removed still worked |
+| [renewal-waits-behind-cancellations](bug-renewal-waits-behind-cancellations.md) | On a slow link, a renewal's answer waited behind cancelled runs |
+| [renewal-waits-behind-changes](bug-renewal-waits-behind-changes.md) | On a slow link, a renewal waited behind its own changes |
+| [reopened-run-needs-store](bug-reopened-run-needs-store.md) | A trainer that restarted could not create while the store was down |
+| [replica-trims-its-checkpoint-record](bug-replica-trims-its-checkpoint-record.md) | A replica trimmed the record of its checkpoint |
+| [resume-runs-job-twice](bug-resume-runs-job-twice.md) | A resume ran a job twice |
+| [reused-key-gets-expired-id](bug-reused-key-gets-expired-id.md) | A reused key got its expired ID |
+| [rootless-worker-loses-last-output](bug-rootless-worker-loses-last-output.md) | Without root, a command's last output was dropped |
+| [run-code-overload](bug-run-code-overload.md) | `/run_code` gave 503 |
+| [run-numbers-wrap](bug-run-numbers-wrap.md) | Run numbers wrapped onto a run that existed |
+| [salvaged-results-lost-at-next-restart](bug-salvaged-results-lost-at-next-restart.md) | Intact results after a damaged one were lost at the second restart |
+| [sdk-takes-forged-result](bug-sdk-takes-forged-result.md) | The SDK took a forged result |
+| [slow-clock-reads-running](bug-slow-clock-reads-running.md) | A replica whose clock had fallen behind said `running` late |
+| [slow-disks-depose-a-working-leader](bug-slow-disks-depose-a-working-leader.md) | Slow disks deposed a leader that was committing |
+| [slow-registry-blocks-other-images](bug-slow-registry-blocks-other-images.md) | One slow registry blocked every other image |
+| [slow-registry-gives-old-image](bug-slow-registry-gives-old-image.md) | A slow registry made a tag give the image from before a push |
+| [small-images-kill-collector](bug-small-images-kill-collector.md) | Four small images killed a collector |
+| [small-sandbox-loses-output](bug-small-sandbox-loses-output.md) | A small sandbox's output was lost with a scheduler |
+| [socket-options-take-host-memory](bug-socket-options-take-host-memory.md) | A sandbox took the host's memory with socket options |
+| [stale-view-gives-final-refusal](bug-stale-view-gives-final-refusal.md) | A scheduler with a stale view gave a final 400 |
+| [status-keeps-result-lost](bug-status-keeps-result-lost.md) | A status kept `result_lost` after a repair |
+| [stdin-dropped](bug-stdin-dropped.md) | Input was dropped or doubled |
+| [stuck-cell-stalls-others](bug-stuck-cell-stalls-others.md) | One cell that could not decide keys stalled the others |
+| [tag-moves-backwards](bug-tag-moves-backwards.md) | A second collector moved a tag backwards |
+| [tar-fails-in-an-overlay](bug-tar-fails-in-an-overlay.md) | `tar -x` failed at random in an image or a writable root |
+| [two-collectors-convert-one-image](bug-two-collectors-convert-one-image.md) | Two collectors converted one image, and a test failed by chance |
+| [two-processes-as-one-replica](bug-two-processes-as-one-replica.md) | Two processes counted as one replica |
+| [two-spellings-give-two-images](bug-two-spellings-give-two-images.md) | Two spellings of one name gave two images |
+| [uncounted-result-is-acknowledged](bug-uncounted-result-is-acknowledged.md) | The ledger acknowledged a result that it had never counted |
+| [unwritten-tag-gives-old-image](bug-unwritten-tag-gives-old-image.md) | A pull succeeded though its record was not written |
+| [valid-images-fail-to-start](bug-valid-images-fail-to-start.md) | Images that Docker runs read `failed_to_start` |
+| [waiting-calls-crowd-out-renewals](bug-waiting-calls-crowd-out-renewals.md) | Calls that waited took the renewals' memory |
+| [window-on-slow-links](bug-window-on-slow-links.md) | On slow links, the window refused creates |
+| [witnesses-never-catch-up](bug-witnesses-never-catch-up.md) | Witnesses never caught up on slow links, or with a large map |
+| [witnesses-that-cannot-write](bug-witnesses-that-cannot-write.md) | Witnesses that could not write kept their seats |
+| [woken-witness-splits-the-vote](bug-woken-witness-splits-the-vote.md) | A witness that woke from a pause split the vote |
+| [worker-adopts-others-results](bug-worker-adopts-others-results.md) | A worker moved another's results into a run of its choice |
+| [worker-hides-others-results](bug-worker-hides-others-results.md) | A worker hid other workers' results |
+| [worker-joins-another-cluster](bug-worker-joins-another-cluster.md) | A few seconds in the wrong cluster erased a witness's keys |
+| [worker-says-ended-of-lost-sandbox](bug-worker-says-ended-of-lost-sandbox.md) | A worker said "ended" of a sandbox that it had lost |
+| [worker-short-of-descriptors](bug-worker-short-of-descriptors.md) | A worker that was short of descriptors panicked, or broke its programs |
+| [workers-cut-from-witnesses](bug-workers-cut-from-witnesses.md) | Workers that were cut from the witnesses stalled creates |
+| [write-cut-by-a-loss-reads-conflict](bug-write-cut-by-a-loss-reads-conflict.md) | A write to stdin that a loss cut short got 409 |
