@@ -7,7 +7,6 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/claim/round"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
-	"github.com/swarmbox/swarmbox/internal/timing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -120,10 +119,6 @@ func (w *world) started(b *box) {
 	w.note("started", "%s", b.id)
 	for _, earlier := range w.truth.winners[b.key] {
 		again := earlier != b && earlier.spec == b.spec && earlier.startedAt != 0 && !earlier.keyLost && w.keptKey(b.key)
-		if again && w.offerOutlivedKey(earlier, b) {
-			w.note("offer outlived its key", "%s", b.id)
-			continue
-		}
 		w.require(!again, "once", "one call started both %s and %s", earlier.id, b.id)
 	}
 	b.startedAt, w.truth.startedBy[b.spec] = w.now, true
@@ -134,14 +129,6 @@ func (w *world) started(b *box) {
 	}
 	w.won(b)
 	w.require(b.read < apiv1.State_lost, "P9", "%s started after it read lost", b.id)
-}
-
-// offerOutlivedKey is a known issue: a worker cannot tell how long an offer was held up on its way. One that arrives after
-// its create has ended is claimed like any other, and with a short retention the key may by then be free.
-func (w *world) offerOutlivedKey(earlier, b *box) bool {
-	late := b.mintedAt - earlier.mintedAt
-	return late > timing.CreateWithin && w.olderThan(earlier.mintedAt, timing.KeyKept) &&
-		w.now-b.mintedAt <= timing.DecideWithin+timing.ClockDrift(timing.DecideWithin)
 }
 
 // wasRefused takes a 429, which says that the call started nothing and that the key was free.
