@@ -287,22 +287,12 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | test | why it changed | now |
 |---|---|---|
 | `TestALedgerThatWasAwayDoesNotSayRunning` | It demanded `running` after a worker's first publish to a restarted ledger, which is [S13](bug-held-publish-reads-running.md). | It demands 503 after the first, and `running` after the second. Checked by a non-author: it is stricter about the wrong answer, and the one more second is the mend's recorded cost. |
-| The simulation's client | It counted an expired winner as an ID that it had been given, though a scheduler gives 410. That can now be an abandoned loser. | It counts as no ID, which breaks `P3` if the key has a sandbox that must be kept. |
-| `TestAnExpiredCandidateIsNeverHandedBackToTheLedger` | It required that an expired vote decide a claim with a candidate, which is [the bug](bug-expired-key-gives-a-dead-id.md). | Such a claim stays undecided. The old assertion is made of a look-up. |
-| The checker's `P9.explained` and `P5.not-queued`, and the simulation's `P9` | A worker now [abandons](bug-candidate-never-given-up.md) an undecided candidate, which reads `lost` while the worker lives. | The checker excuses that only if the sandbox never had a process, and the witnesses may have been out of reach for 15 s since it was sent. The simulation excuses only a candidate that was abandoned. |
-| `TestALedgerThatWasAwayDoesNotSayRunning` | It demanded `running` after a worker's first publish to a restarted ledger, which is [S13](bug-held-publish-reads-running.md). | It demands 503 after the first, and `running` after the second. |
 | The simulation's client | It counted an expired winner as an ID that it had been given, though a scheduler gives 410. That can now be an abandoned loser. | It counts as no ID, which breaks `P3` if the key has a sandbox that must be kept. Checked by a non-author: as strict. |
 | `TestAnExpiredCandidateIsNeverHandedBackToTheLedger` | It required that an expired vote decide a claim with a candidate, which is [the bug](bug-expired-key-gives-a-dead-id.md). | Such a claim stays undecided. The old assertion is made of a look-up. Checked by a non-author: as strict. |
 | The checker's `P9.explained` and `P5.not-queued`, and the simulation's `P9` | A worker now [abandons](bug-candidate-never-given-up.md) an undecided candidate, which reads `lost` while the worker lives. | The checker excuses that only if the sandbox never had a process, and the witnesses may have been out of reach for 15 s since it was sent. The simulation excuses only a candidate that was abandoned. Checked by a non-author, and narrowed: any later outage had excused a sandbox that never started, even one that read `killed`. The outage must now have begun within 5 s of the key's binding, and the sandbox must read `lost`. |
-| The simulation's `once`, which is new in 0.4.0 | An offer that is held up for longer than its create lasts [can outlast a short retention](bug-candidate-never-given-up.md). That is a known issue. | It is counted, and not failed, only if the second candidate came over 6 s after the first, was decided within its 15 s, and the key had been kept for 21 s. `EndlessClaim` is still found. |
-| `TestTwoEmptyDisksNeedAnOperator`; the consent in `TestPromisesOutliveACellsLives`, *cell-rebuilt* and *ledger-loss-accepted* | They consented with an empty file, or not at all. | They rename `loss-found`. The first also demands that an empty file does nothing, and that every replica's files are removed. The scenarios consent once, beside the run, so the wait counts towards their 20 s. |
-| `TestDiskOfAnEarlierGroup` | That disk is no longer overwritten. | The other two serve, and the disk is unchanged. Once it is emptied, it catches up. |
-| `TestChoose` | A consent names its loss, and terms count losses. | The same cases, and one with a consent to another loss. |
-| `TestFaults` in `raftlog/core` | It has four more kinds of fault, so each seed draws other faults. | The same seeds and limits. A process that only restarts keeps its watermark. |
-| `TestDamageIsToldFromATornTail` | `Salvaged` is gone. | It demands the same record of `OpenQueue`. |
-| `TestIssuingAgainOnlyAdds` | It renewed by removing `scheduler`, which is now refused. | It removes `cert.pem`. `TestARemovedTokenStaysOutAfterARenewal` has the refusal. |
+| The simulation's `once`, which is new in 0.4.0 | An offer that is held up for longer than its create lasts [can outlast a short retention](bug-candidate-never-given-up.md). That is a known issue. | It is counted, and not failed, only if the second candidate came over 6 s after the first, was decided within its 15 s, and the key had been kept for 21 s. `EndlessClaim` is still found. *Non-author:* **not as strict, and the test was right.** A create that was sent once and runs twice is the system's fault, so it is no excuse that the rule is new. The excuse also goes by when the candidates were made, so it would hide a scheduler that sends an offer late. `offerOutlivedKey` must go, so that `once` fails on every second start. Without it all six `TestPromises...` tests pass at `aeb3be9` with their usual seeds. The bug itself needs its own test that is expected to fail: `retry_near_expiry_runs_a_key_again` shows only the retry. |
 | `testOldProtocol`, and the greetings in `wire/identity_test.go` | The greeting was raised to 3. | Both earlier greetings are refused. Checked: as strict. |
-| The planted bug *copying a map does not seal it* | About 500 seeds of mixed faults did not find it, of the 1,000 allowed. | Its runs cut a whole panel from its ledger, and the first seed finds it. `TestPromisesHoldWhenAPanelIsCutOff` runs the same faults with no bug. Checked: the planted bug and its limit are the same, but it is now sought with faults made for it, so it no longer shows that mixed faults find it. |
+| The planted bug *copying a map does not seal it* | About 500 seeds of mixed faults did not find it, of the 1,000 allowed. | Its runs cut a whole panel from its ledger, and the first seed finds it. `TestPromisesHoldWhenAPanelIsCutOff` runs the same faults with no bug. Checked: the planted bug and its limit are the same, but it is now sought with faults made for it, so it no longer shows that mixed faults find it. *A second non-author:* as strict about the system, whose mixed runs all stay. But **easier as a test of the simulation**, and the old test was not wrong, only slow: at `aeb3be9`, mixed faults find the bug at seed 884, within the 1,000. So CI's 300 mixed seeds would miss such a bug, and the directed runs that CI now makes would not. That is a gain on the whole, as long as `TestPromisesHoldWhenAPanelIsCutOff` stays. |
 | The planted bug *an accepted loss begins no new life* | Receipts and random first sequence numbers would each hide it. | The plant takes both away too, and must still give an ID twice. Checked: as strict. Both are taken away only under that plant. |
 | `collectorsHadWritten` | A collector now writes a receipt too. | Only a segment counts as proof, where any object did. Checked: stricter. |
 | `TestTwoEmptyDisksNeedAnOperator`; the consent in `TestPromisesOutliveACellsLives`, *cell-rebuilt* and *ledger-loss-accepted* | They consented with an empty file, or not at all. | They rename `loss-found`. The first also demands that an empty file does nothing, and that every replica's files are removed. The scenarios consent once, beside the run, so the wait counts towards their 20 s. Checked by a non-author: the first is stricter. |
@@ -311,17 +301,13 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | `TestFaults` in `raftlog/core` | It has four more kinds of fault, so each seed draws other faults. | The same seeds and limits. A process that only restarts keeps its watermark. Checked by a non-author: as strict. Only the new faults excuse a machine. |
 | `TestDamageIsToldFromATornTail` | `Salvaged` is gone. | It demands the same record of `OpenQueue`. Checked by a non-author: as strict. |
 | `TestIssuingAgainOnlyAdds` | It renewed by removing `scheduler`, which is now refused. | It removes `cert.pem`. `TestARemovedTokenStaysOutAfterARenewal` has the refusal. Checked by a non-author: as strict. |
-| `testOldProtocol`, and the greetings in `wire/identity_test.go` | The greeting was raised to 3. | Both earlier greetings are refused. |
-| The planted bug *copying a map does not seal it* | About 500 seeds of mixed faults did not find it, of the 1,000 allowed. | Its runs cut a whole panel from its ledger, and the first seed finds it. `TestPromisesHoldWhenAPanelIsCutOff` runs the same faults with no bug. |
-| The planted bug *an accepted loss begins no new life* | Receipts and random first sequence numbers would each hide it. | The plant takes both away too, and must still give an ID twice. |
-| `collectorsHadWritten` | A collector now writes a receipt too. | Only a segment counts as proof, where any object did. |
 | `TestACommandThatIsSlowToReadGetsAllItsInput` (E2B) | A write is sent again whole, under its call ID. | Its stand-in worker counts within the call, and refuses a write that has none. The assertion is the same. *A non-author:* as strict. |
 | the checker's `execAnswer` | A command in a lost sandbox gets `lost`, where it got `conflict`. | Either needs the sandbox to have been ending, as before. *A non-author:* as strict about when a command may fail. It does not check that `lost` is said only of a lost sandbox. |
 | `TestAnExecOnASilentWorkerEndsWhenItsSandboxIsLost` | The error is `lost`. | It expects 410 in place of 503, within the same time. *A non-author:* as strict. |
 | `sendMadeUpIDs` | A well-formed ID of a cell that exists cannot be told from one that a repair has forgotten. | For that one ID, a read of a file and an exec expect 410 `lost`. Every other answer is still 404. *A non-author:* as strict. |
 | `TestASegmentOfAnotherFolderIsNotCalledMissing` | All of a cell's lives now share one folder. | `TestACollectorOnAnotherStoreConfirmsNothingAndCallsNothingLost` demands the same 503 of another store. Checked: stricter, since it also demands that nothing is written there. |
 | `TestStartsWithTheStoreDownAndFollowsItDownAndUp`, `TestAStoreThatIsBackIsSeenWhileAnEarlierProbeStillHangs` | A collector first has to draw a cell ID. | The first waits for the same message. In the second an earlier collector has drawn the ID. Checked: as strict. The first may now wait for the message, and no shipment may succeed meanwhile. |
-| The set-up of the state's, the ledger's, the collector's and the simulation's tests, and the bench's impostor | A ledger serves nothing without a cell ID. | Each gives it one. `newBusyFeed` sets its retentions through the log. No assertion changed. Checked for the state's and the collector's tests, and the impostor: as strict. |
+| The set-up of the state's, the ledger's, the collector's and the simulation's tests, and the bench's impostor | A ledger serves nothing without a cell ID. | Each gives it one. `newBusyFeed` sets its retentions through the log. No assertion changed. Checked for the state's and the collector's tests, and the impostor: as strict. A second non-author read `02defb9`'s and `a4b3bd9`'s changes to the ledger's and the simulation's set-up: as strict. |
 | `TestAVerdictDoesNotWaitForACostlyDeath` | It had 3 s in which to look, and failed by chance. | The death lasts until the test ends it. The verdict must come while the sandbox is not yet gone, and sooner than `DeathWait`. A non-author found it stricter, since it also bounds the wait. |
 | `TestASandboxWhoseInitTheHostKillsHasNoResult` | Its command got `unavailable`. | It must get `lost`. A non-author found it as strict. |
 | `TestARebuiltCellWaitsForItsLastWitnesses` | A rebuild is known from the store, and waits for longer. | `TestANewLifeSeatsNobodyWhileTheLastWitnessesMayVote`: seats 10 s after the last witnesses are back, and otherwise at 90 s, after either repair. None sooner. *Non-author:* stricter. |
@@ -332,8 +318,24 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | The stand-in store of `scheduler/feed` | It damages a segment's last byte, which is now part of the index. | It leaves the index out. *Non-author:* as strict, since the damage still hits a result. |
 | `TestAnImageThatIsSlowToStartIsTimedLikeAnyProgram`, "its timeout is kept" | A program that never ran must not read `timeout`. | `TestAnImageThatIsSlowToStartIsTheProgramsFault`: the same start is given up after 30 s, and must read `failed_to_start`. A non-author found it as strict about blame, with the same workload. The start may now take 30 s where it had 0.5 s, which is the mend's cost. |
 | `TestFailsToStartAndSaysWhy` | On a slow host, a start with files fails after `Start` has returned, as documented. | The same message must be in the error, or in a result of `failed_to_start`. A non-author found it as strict: the same cases and messages. |
-| The workers of *images-nodes-fail* and of `test/images` | `--scratch-mib` now defaults to the disk's size, so a small disk refused their creates. | They are given a `--scratch-mib` that does not bind, as the old default did not. No assertion changed. |
+| The workers of *images-nodes-fail* and of `test/images` | `--scratch-mib` now defaults to the disk's size, so a small disk refused their creates. | They are given a `--scratch-mib` that does not bind, as the old default did not. No assertion changed. *Non-author:* as strict. No sandbox there asks for more than the default disk, so the old bound of 4,096 MiB a slot never refused one. The seeds, loads and limits stay. But neither now runs the default that users get, and the bench lifts it for every workload with images. |
 | The simulation's `disturbed` | Three seeds in 500 wanted a read answered by a rebuilt ledger whose collector was down, so that it had no cell ID. | A fault of the collector counts as the ledger's between a loss and the new life, and at no other time. *Non-author:* the test was wrong, since a rebuild needs the store by design. It also covers an accepted loss, whose disk may be from before the founding. Seeds 0 to 199 pass without that half, so it hides nothing in them. |
 | The simulation's `fedLoss` and `undelivered` | With the excuse for a repair gone, seeds failed on losses that had expired before the repair. | Such a loss need not return to the feed, and its key stays free if it does. *Non-author:* `fedLoss` was wrong: it bound again a key that had rightly been freed. **`undelivered` was right**, and the system falls short: only the ledger keeps such a loss, so a reader that is a retention behind never gets it. A mend must put losses in the store, and was not tried. It is a known issue, `repair_forgets_what_only_the_ledger_knew`. The excuse is narrower than that of 0.3.0, which forgot every key of a repaired cell. |
 | The checker's `forgotten`, for `roll_back` | It excused a rollback for fear of one that is found late. No scenario brings that about, and it is a known issue with its own test. | *Non-author:* the excuse is gone. *ledger-rolled-back* passed 8 runs of 8 without it, 2 with its own seed and 6 with others. |
 | `TestASweepDeletesOnlyWhatHasGoneUnused`, and the registry's tests | A chunk is now stored only when it is whole, and `keep` and `Digest` return more. | *Non-author:* as strict. The unfinished image still has a chunk in the store, and every assertion stays. |
+
+### The allowances of the independent check's nine new rules
+
+These rules replaced nothing. Someone who wrote neither them nor the mends read each beside its promise, and counted its uses in the eight runs of [the last check](independent-check-5.md) that use the SDK. No rule was changed.
+
+| rule | what it allows | verdict |
+|---|---|---|
+| `sdk-answers` | `Conflict` for a write, if the command has two handles or an earlier write failed | **Too wide.** The SDK promises that a second handle can write, and that `Conflict` means an end. It would hide [a 409 for a loss](bug-write-cut-by-a-loss-reads-conflict.md) in a third of the commands or more. It should go. No run used it. |
+| `sdk-answers`, `image-stays` | Giving up, or no answer for 50 s, during any fault of any node and for 10 s after | **Too wide.** That is 57% to 81% of an *agents* plan. A hang should never pass, and the fault should be on the call's path. No call hung. Nine gave up, all in *agents-storm* on the stalled kernel. |
+| `sdk-answers` | `SandboxLost` at any time after the first fault | Sound, since it is also recorded as a status, which `state-forward` and `lost-is-dead` judge. |
+| `sdk-outcomes` | `Lost` for a job during any fault | **Too wide.** It should need a worker that may have lost the job. No run used it. |
+| `sdk-leaves-nothing` | 2 s, or any time if the worker was silent during the call | The 2 s are sound. The second should end when the worker is heard again, or has fenced. Every start that it cancels has a key, so the mend for those without one is not checked. |
+| `stdin-once`, `file-stays` | A part of a write that failed, in that write's place; a killed command's unread input | Sound: the SDK's documents say so. |
+| `sdk-runs-once` | A second run, once the first is dead on a worker that may have lost it | Sound. |
+| `image-true` | Nothing | Sound. |
+| `tag-follows` | 30 s for a create, 1 s for a pull, and an outage of the registry, a collector or the store | Sound. Even in an outage, a tag may not go back to before what it gave 30 s earlier. |
