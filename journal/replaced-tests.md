@@ -290,7 +290,7 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | The simulation's client | It counted an expired winner as an ID that it had been given, though a scheduler gives 410. That can now be an abandoned loser. | It counts as no ID, which breaks `P3` if the key has a sandbox that must be kept. Checked by a non-author: as strict. |
 | `TestAnExpiredCandidateIsNeverHandedBackToTheLedger` | It required that an expired vote decide a claim with a candidate, which is [the bug](bug-expired-key-gives-a-dead-id.md). | Such a claim stays undecided. The old assertion is made of a look-up. Checked by a non-author: as strict. |
 | The checker's `P9.explained` and `P5.not-queued`, and the simulation's `P9` | A worker now [abandons](bug-candidate-never-given-up.md) an undecided candidate, which reads `lost` while the worker lives. | The checker excuses that only if the sandbox never had a process, and the witnesses may have been out of reach for 15 s since it was sent. The simulation excuses only a candidate that was abandoned. Checked by a non-author, and narrowed: any later outage had excused a sandbox that never started, even one that read `killed`. The outage must now have begun within 5 s of the key's binding, and the sandbox must read `lost`. |
-| The simulation's `once`, which is new in 0.4.0 | An offer that is held up for longer than its create lasts [can outlast a short retention](bug-candidate-never-given-up.md). That is a known issue. | It is counted, and not failed, only if the second candidate came over 6 s after the first, was decided within its 15 s, and the key had been kept for 21 s. `EndlessClaim` is still found. *Non-author:* **not as strict, and the test was right.** A create that was sent once and runs twice is the system's fault, so it is no excuse that the rule is new. The excuse also goes by when the candidates were made, so it would hide a scheduler that sends an offer late. `offerOutlivedKey` must go, so that `once` fails on every second start. Without it all six `TestPromises...` tests pass at `aeb3be9` with their usual seeds. The bug itself needs its own test that is expected to fail: `retry_near_expiry_runs_a_key_again` shows only the retry. |
+| The simulation's `once`, which is new in 0.4.0 | An offer that is held up for longer than its create lasts [can outlast a short retention](bug-candidate-never-given-up.md). That is a known issue. | It is counted, and not failed, only if the second candidate came over 6 s after the first, was decided within its 15 s, and the key had been kept for 21 s. `EndlessClaim` is still found. *Non-author:* **not as strict, and the test was right.** A create that was sent once and runs twice is the system's fault, so it is no excuse that the rule is new. The excuse also goes by when the candidates were made, so it would hide a scheduler that sends an offer late. `offerOutlivedKey` must go, so that `once` fails on every second start. Without it all six `TestPromises...` tests pass at `aeb3be9` with their usual seeds. The bug itself needs its own test that is expected to fail: `retry_near_expiry_runs_a_key_again` shows only the retry. *Since then* the excuse has been removed, and `once` fails on every second start. |
 | `testOldProtocol`, and the greetings in `wire/identity_test.go` | The greeting was raised to 3. | Both earlier greetings are refused. Checked: as strict. |
 | The planted bug *copying a map does not seal it* | About 500 seeds of mixed faults did not find it, of the 1,000 allowed. | Its runs cut a whole panel from its ledger, and the first seed finds it. `TestPromisesHoldWhenAPanelIsCutOff` runs the same faults with no bug. Checked: the planted bug and its limit are the same, but it is now sought with faults made for it, so it no longer shows that mixed faults find it. *A second non-author:* as strict about the system, whose mixed runs all stay. But **easier as a test of the simulation**, and the old test was not wrong, only slow: at `aeb3be9`, mixed faults find the bug at seed 884, within the 1,000. So CI's 300 mixed seeds would miss such a bug, and the directed runs that CI now makes would not. That is a gain on the whole, as long as `TestPromisesHoldWhenAPanelIsCutOff` stays. |
 | The planted bug *an accepted loss begins no new life* | Receipts and random first sequence numbers would each hide it. | The plant takes both away too, and must still give an ID twice. Checked: as strict. Both are taken away only under that plant. |

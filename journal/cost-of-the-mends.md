@@ -1,0 +1,42 @@
+# What the mends of 0.4.0 cost
+
+Each `bug-*.md` has its own mend's cost. This is all of them together: `8b3fe9f` against `919cbdb`, in turn, three times each, on one idle virtual machine of 32 cores (AMD EPYC).
+Each commit ran under its own bench and checker. Every run is here. "Cores" is the whole machine's, in the peak phase.
+
+    swarmbox bench workloads/one-host.json
+    swarmbox bench workloads/singles.json --runtime simulated
+
+| turn | commit | batches, real: started/s | verdict | cores | singles, simulated: started/s | verdict | cores | seconds withheld by the hypervisor |
+|---|---|---|---|---|---|---|---|---|
+| 1 | old | 3,460 | **failed** | 19.0 | 20,005 | passed | 13.3 | 233 |
+| 1 | new | 2,824 | **failed** | 17.0 | 20,010 | passed | 13.8 | 160 |
+| 2 | old | 3,897 | passed | 17.4 | 20,010 | passed | 14.0 | 21 |
+| 2 | new | 3,897 | passed | 18.2 | 20,010 | passed | 14.5 | 15 |
+| 3 | old | 3,897 | passed | 17.9 | 20,009 | passed | 13.8 | 11 |
+| 3 | new | 3,880 | **failed** | 18.3 | 20,008 | passed | 12.8 | 33 |
+
+- No run lost a sandbox or a result.
+- In turns 2 and 3, real sandboxes took 2 to 4% more CPU. For simulated singles the difference is within the spread.
+- In turn 1 the machine was starved, and both missed their limits on latency. The new commit also broke one more rule, whose name was not kept.
+- In turn 3 the new commit accepted 99.57% of creates, where the limit is 99.9%. The cause was not looked for.
+
+## Again, with the last mends
+
+Because of turn 3, the batches were run again: `8b3fe9f` against `8666735`, in turn, three times each. So was a workload with stalls.
+
+    swarmbox bench workloads/one-host.json
+    swarmbox bench workloads/stall.json --runtime simulated
+
+| turn | commit | batches: verdict | accept p99, ms | running p99, ms | stalls: verdict | accept p99, ms |
+|---|---|---|---|---|---|---|
+| 1 | old | passed | 38.1 | 81.9 | **failed** (`P5.answered`, once) | 1,191 |
+| 1 | new | passed | 35.5 | 90.5 | passed | 1,111 |
+| 2 | old | passed | 34.8 | 67.8 | passed | 1,046 |
+| 2 | new | passed | 34.1 | 81.9 | passed | 1,167 |
+| 3 | old | passed | 32.2 | 76.4 | passed | 1,067 |
+| 3 | new | passed | 38.9 | 98.0 | passed | 1,067 |
+
+- Every run of the batches started 3,896 or 3,897 a second.
+- A sandbox is running 9 to 22 ms later at the 99th percentile, in each turn.
+- The machine's CPU time, over both workloads, rose by 3.9% in the median, which is within the spread.
+- The 99.57% of the first series did not come back, and is not explained.
