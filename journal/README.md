@@ -216,6 +216,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [worker-adopts-others-results](bug-worker-adopts-others-results.md) | A worker moved another's results into a run of its choice |
 | [worker-hides-others-results](bug-worker-hides-others-results.md) | A worker hid other workers' results |
 | [worker-joins-another-cluster](bug-worker-joins-another-cluster.md) | A few seconds in the wrong cluster erased a witness's keys |
+| [worker-promises-what-it-lacks](bug-worker-promises-what-it-lacks.md) | A worker promised disk, memory, processes and descriptors that it had not got |
 | [worker-says-ended-of-lost-sandbox](bug-worker-says-ended-of-lost-sandbox.md) | A worker said "ended" of a sandbox that it had lost |
 | [worker-short-of-descriptors](bug-worker-short-of-descriptors.md) | A worker that was short of descriptors panicked, or broke its programs |
 | [workers-cut-from-witnesses](bug-workers-cut-from-witnesses.md) | Workers that were cut from the witnesses stalled creates |

@@ -11,6 +11,8 @@ A sandbox's own limit is an rlimit, which is not counted. A first attempt lost b
 
 **Cost.** The kernel does not say whose fork it refused, so one refusal loses every live sandbox in that cgroup. Under a limit below 520 for each slot, a sandbox can cause that.
 
-**Left.** `kernel.threads-max` has no such count. Nor, since Linux 6.11 under v2, has the worker's cgroup for a limit that is on one above it.
+**Later.** Since Linux 6.11 under v2, a refusal is counted by the cgroup whose limit was met, so the worker reads `pids.events.local` of every cgroup above it too (`TestAPidsLimitAboveTheWorkersCgroupIsKnown`).
+`kernel.threads-max` has no count. The worker reads the host's number of threads each second and at each verdict, and takes it for a refusal if that is within one sandbox of the limit (`TestAHostAtTheKernelsLimitOnThreadsIsNotTheProgramsFault`). Both tests use a fake of the kernel's files.
+A worker also [admits only what its limit allows](bug-worker-promises-what-it-lacks.md).
 
 **A non-author's attack.** With no `pids` limit, a fork bomb lost nothing. Under a limit of 200, a program lost itself and a neighbour, as the cost above says.

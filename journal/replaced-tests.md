@@ -339,3 +339,10 @@ These rules replaced nothing. Someone who wrote neither them nor the mends read 
 | `sdk-runs-once` | A second run, once the first is dead on a worker that may have lost it | Sound. |
 | `image-true` | Nothing | Sound. |
 | `tag-follows` | 30 s for a create, 1 s for a pull, and an outage of the registry, a collector or the store | Sound. Even in an outage, a tag may not go back to before what it gave 30 s earlier. |
+
+## A worker's supplies
+
+| test | why it was replaced | what replaces it | a non-author's verdict |
+|---|---|---|---|
+| `TestSandboxesArePromisedNoMoreThanTheDiskHolds` | Its function is gone: the default goes by free room, and not by the disk's size. | `TestAWorkerPromisesNoMoreThanItsHostHas` and `TestTheDiskThatCanBePromisedIsWhatIsFreeOrAlreadyASandboxes` | |
+| The set-up of the bench and of the SDK's tests | The defaults of `--memory-mib` and `--scratch-mib` now depend on the machine. | The bench gives the old default memory, and the SDK's clusters a large `--scratch-mib`. | |

@@ -156,7 +156,11 @@ func workerCommand() *cobra.Command {
 	var killTime time.Duration
 	cmd := n.command("worker", "Run sandboxes", func(ctx context.Context) error {
 		c := &cfg.Capacity
-		c.CPUMillis, c.MemoryMiB = cmp.Or(c.CPUMillis, c.Slots*sandbox.DefaultCPUMillis), cmp.Or(c.MemoryMiB, c.Slots*sandbox.DefaultMemoryMiB)
+		memoryMiB := c.Slots * sandbox.DefaultMemoryMiB
+		if runtimeName == "linux" {
+			memoryMiB = min(memoryMiB, max(linux.MemoryMiB(), 1))
+		}
+		c.CPUMillis, c.MemoryMiB = cmp.Or(c.CPUMillis, c.Slots*sandbox.DefaultCPUMillis), cmp.Or(c.MemoryMiB, memoryMiB)
 		if min(c.Slots, c.CPUMillis, c.MemoryMiB) <= 0 || min(spoolMiB, imageCacheMiB, cfg.ScratchMiB) < 0 {
 			return errors.New("--slots, --cpu-millis, --memory-mib and the sizes on disk must be positive")
 		}
@@ -179,10 +183,10 @@ results are stored. Another SIGTERM changes nothing. SIGINT stops it at once, an
 	flags.StringVar(&cfg.Host, "host", hostname(), "what this worker fails together with; witnesses are spread over hosts")
 	flags.Int64Var(&cfg.Capacity.Slots, "slots", 70, "how many sandboxes it holds")
 	flags.Int64Var(&cfg.Capacity.CPUMillis, "cpu-millis", 0, "CPU that it declares (default: enough for --slots of the default shape)")
-	flags.Int64Var(&cfg.Capacity.MemoryMiB, "memory-mib", 0, "memory that it declares (default: likewise)")
+	flags.Int64Var(&cfg.Capacity.MemoryMiB, "memory-mib", 0, "memory that it declares (default: likewise, but no more than its host and its cgroup have)")
 	flags.Int64Var(&spoolMiB, "spool-mib", 0, "disk for results, reserved at admission (default: 1 for each slot, and 4096 more)")
 	flags.Int64Var(&imageCacheMiB, "image-cache-mib", 0, "disk for images (default: 65536, or what is free)")
-	flags.Int64Var(&cfg.ScratchMiB, "scratch-mib", 0, "disk that the quotas of sandboxes with images may add up to (default: 4096 for each slot, and 65536 more, but no more than the size of --dir's disk)")
+	flags.Int64Var(&cfg.ScratchMiB, "scratch-mib", 0, "disk that the quotas of sandboxes with images may add up to (default: the free room on --dir's disk)")
 	flags.DurationVar(&cfg.DrainTimeout, "drain-timeout", worker.DefaultDrainTimeout, "how long it drains after SIGTERM, before it stops and loses the sandboxes that are left")
 	flags.BoolVar(&cfg.PreferredWitness, "preferred-witness", false, "mark this worker as a stable one, to be preferred as a witness")
 	flags.StringVar(&runtimeName, "runtime", "linux", "linux, or simulated to run timers in place of processes")

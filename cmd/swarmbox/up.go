@@ -40,6 +40,7 @@ left out keeps its last value. Workers can be added then, but not cells or ledge
 	flags.StringVar(&config.Dir, "dir", cluster.DefaultDir(), "where the nodes keep their disks and logs")
 	flags.IntVar(&config.Workers[0].Count, "workers", 4, "number of workers")
 	flags.IntVar(&config.Workers[0].Slots, "slots", 16, "sandboxes of the default shape that fit on each worker")
+	flags.Int64Var(&config.ScratchMiB, "scratch-mib", 0, "disk that each worker may promise to sandboxes with images (default: the free room on DIR's disk)")
 	flags.IntVar(&config.Schedulers, "schedulers", 2, "number of schedulers")
 	flags.IntVar(&config.Cells, "cells", 1, "number of cells, each with its ledger nodes and two collectors")
 	flags.IntVar(&config.LedgersPerCell, "ledgers-per-cell", cluster.DefaultLedgersPerCell, "3 to survive losing one, or 5 to survive losing two")
@@ -70,6 +71,7 @@ func keepSavedValues(flags *pflag.FlagSet, plan *cluster.Plan, saved cluster.Pla
 	for name, keep := range map[string]func(){
 		"workers":          func() { plan.Workers[0].Count = saved.WorkerCount() },
 		"slots":            func() { plan.Workers[0].Slots = saved.KindOf(0).Slots },
+		"scratch-mib":      func() { plan.ScratchMiB = saved.ScratchMiB },
 		"schedulers":       func() { plan.Schedulers = saved.Schedulers },
 		"cells":            func() { plan.Cells = saved.Cells },
 		"ledgers-per-cell": func() { plan.LedgersPerCell = saved.LedgersPerCell },

@@ -179,11 +179,6 @@ func TestEveryCallSaysThatASandboxWasLost(t *testing.T) {
 	require.Equal(t, apiv1.Error_lost, apiv1.ErrorOf(err).GetCode(), "%v", err)
 }
 
-func TestSandboxesArePromisedNoMoreThanTheDiskHolds(t *testing.T) {
-	require.EqualValues(t, 100<<10, defaultScratchMiB(128, 100<<10))
-	require.EqualValues(t, 2*sandbox.DefaultDiskMiB+sandbox.MaxDiskMiB, defaultScratchMiB(2, 1<<20))
-}
-
 func place(t *testing.T, worker nodev1.WorkerClient, specs ...*sandbox.Spec) *nodev1.PlaceResponse {
 	resp, err := offer(t, worker, &nodev1.PlaceRequest{Specs: specs})
 	require.NoError(t, err)

@@ -57,7 +57,7 @@ type Config struct {
 	Capacity  sandbox.Resources
 	// SpoolBytes bounds unshipped results, together with the most that live sandboxes could return.
 	SpoolBytes int64
-	// ScratchMiB bounds the sum of live sandboxes' disk_mib, and ImageCacheBytes the images on disk.
+	// ScratchMiB bounds the sum of live sandboxes' disk_mib, by default to the disk's free room. ImageCacheBytes bounds the images on disk.
 	ScratchMiB, ImageCacheBytes int64
 	PreferredWitness            bool
 	// Lean says that its sandboxes can have no network.
@@ -128,13 +128,10 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer w.spool.Close()
 
-	if cfg.ScratchMiB == 0 {
-		cfg.ScratchMiB = defaultScratchMiB(cfg.Capacity.Slots, diskMiB(cfg.Dir))
-	}
 	w.pauses.Least, w.pauses.CatchUp = timing.NoticedPause, exitsHeardWithin
 	w.desk = admission.New(admission.Config{
 		Cell: uint32(cfg.Cell), Capacity: cfg.Capacity, SpoolBytes: cfg.SpoolBytes, ScratchMiB: cfg.ScratchMiB,
-		Roots: w.runtime.Roots(), Host: w.runtime.Host(), Lean: cfg.Lean,
+		Needs: w.runtime.Needs, Roots: w.runtime.Roots(), Host: w.runtime.Host(), Lean: cfg.Lean,
 	})
 	w.info = &nodev1.WorkerInfo{
 		Name: cfg.Name, Address: cmp.Or(cfg.Advertise, cfg.Listener.Addr().String()), Boot: rand.Uint64(), Host: cfg.Host,

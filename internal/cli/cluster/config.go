@@ -51,6 +51,8 @@ type Plan struct {
 	LedgersPerCell int `json:"ledgers_per_cell,omitempty"`
 	// Workers are striped over the cells.
 	Workers []Workers `json:"workers"`
+	// ScratchMiB is each worker's --scratch-mib. Zero means the default.
+	ScratchMiB int64 `json:"scratch_mib,omitempty"`
 	// Runtime is "linux" (the default) or "simulated".
 	Runtime string `json:"runtime,omitempty"`
 	// Store is a URL or a directory. The default is "store" in the cluster's directory.

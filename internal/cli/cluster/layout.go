@@ -131,6 +131,7 @@ func (c *Cluster) planFlags(n *Node) (flags []string) {
 		add(true, "--slots", kind.Slots)
 		add(kind.CPUMillis != 0, "--cpu-millis", kind.CPUMillis)
 		add(kind.MemoryMiB != 0, "--memory-mib", kind.MemoryMiB)
+		add(c.ScratchMiB != 0, "--scratch-mib", c.ScratchMiB)
 		add(c.Runtime != "", "--runtime", c.Runtime)
 		for _, root := range c.Roots {
 			add(true, "--root", root)

@@ -32,6 +32,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/lab/payload"
 	"github.com/swarmbox/swarmbox/internal/process/autogroup"
 	"github.com/swarmbox/swarmbox/internal/process/version"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
 const (
@@ -147,6 +148,8 @@ func (r *run) clusterConfig() cluster.Config {
 	config.Dir, config.Cells, config.Schedulers = r.dir.nodes(), r.Workload.Cells(), r.Workload.Fleet.Schedulers
 	config.LedgersPerCell, config.TLS = r.Workload.Fleet.LedgersPerCell, config.TLS || r.Workload.Does(workload.TakeOver)
 	for _, group := range r.Workload.Fleet.Workers {
+		// Its sandboxes use little of their memory, so this machine's must not decide how many may run.
+		group.MemoryMiB = cmp.Or(group.MemoryMiB, group.Slots*sandbox.DefaultMemoryMiB)
 		config.Workers = append(config.Workers, cluster.Workers(group))
 	}
 	config.Flags = map[cluster.Role][]string{}

@@ -42,6 +42,10 @@ func (simulator) Host() admission.Host {
 
 func (simulator) Ready() bool { return true }
 
+func (simulator) Supplies() admission.Supplies { return admission.Supplies{} }
+
+func (simulator) Needs(*sandbox.Spec) admission.Supplies { return admission.Supplies{} }
+
 func (s simulator) Roots() []string { return slices.Sorted(maps.Keys(s.roots)) }
 func (simulator) Close() error      { return nil }
 

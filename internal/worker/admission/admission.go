@@ -27,10 +27,12 @@ type Config struct {
 	Capacity sandbox.Resources
 	// SpoolBytes bounds unshipped results, together with the most that live sandboxes could return.
 	SpoolBytes int64
-	// ScratchMiB bounds the sum of their scratch disks.
+	// ScratchMiB, if not 0, bounds the sum of their scratch disks in place of Supplies.DiskMiB.
 	ScratchMiB int64
-	Roots      []string
-	Host       Host
+	// Needs returns the most that a sandbox can draw. If it is nil, that is nothing.
+	Needs func(*sandbox.Spec) Supplies
+	Roots []string
+	Host  Host
 	// Lean says that its sandboxes can have no network.
 	Lean bool
 }
@@ -45,6 +47,7 @@ type Conditions struct {
 	DiskFailing    bool
 	StartsFailing  bool
 	SpoolBytes     int64
+	Supplies       Supplies // for all its sandboxes together
 	// UseImage is the last check of the spec at an index, if that has an image. It succeeds if the image is ready.
 	UseImage func(index int) error
 }
@@ -55,7 +58,7 @@ type Desk struct {
 	used        sandbox.Resources
 	undecided   sandbox.Resources // a part of used
 	resultBytes int64
-	scratchMiB  int64
+	promised    Supplies
 	starting    []*Ticket // in the order that they won; the first has yet to start
 	wanted      wanted
 }
@@ -70,7 +73,7 @@ type Ticket struct {
 	decideBy    time.Time
 	shape       sandbox.Resources
 	resultBytes int64
-	scratchMiB  int64
+	needs       Supplies
 	waitsSince  time.Time // as its host counts it; zero unless it is starting
 }
 
@@ -96,7 +99,7 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 	}
 
 	for i, spec := range req.Specs {
-		shape := sandbox.Shape(spec)
+		shape, shortage := sandbox.Shape(spec), d.shortage(c, d.needs(spec))
 		d.wanted.note(shape, d.cfg.Capacity, c.Now)
 		refusal := closed
 		var fetching *apiv1.Error
@@ -109,8 +112,8 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 			}
 		case c.SpoolBytes+d.resultBytes+int64(spec.MaxResultBytes) > d.cfg.SpoolBytes:
 			refusal = "its spool is full"
-		case d.scratchMiB+int64(spec.DiskMib) > d.cfg.ScratchMiB:
-			refusal = "its scratch space is full"
+		case shortage != "":
+			refusal = shortage
 		case spec.Root != "" && !slices.Contains(d.cfg.Roots, spec.Root):
 			refusal = "it does not have that root"
 		case len(spec.AllowNetwork) > 0 && d.cfg.Lean:
@@ -175,11 +178,11 @@ func (d *Desk) longestWait(now time.Time) time.Duration {
 }
 
 func (d *Desk) reserve(c Conditions, spec *sandbox.Spec) *Ticket {
-	shape, resultBytes, scratchMiB := sandbox.Shape(spec), int64(spec.MaxResultBytes), int64(spec.DiskMib)
-	d.scratchMiB += scratchMiB
+	shape, resultBytes, needs := sandbox.Shape(spec), int64(spec.MaxResultBytes), d.needs(spec)
+	d.promised = d.promised.plus(needs)
 	d.used, d.undecided, d.resultBytes = d.used.Plus(shape), d.undecided.Plus(shape), d.resultBytes+resultBytes
 	id := sandbox.ID{Cell: d.cfg.Cell, Incarnation: c.Incarnation, Seq: c.Lease.Mint()}
-	return &Ticket{ID: id, lease: c.Lease, decideBy: c.Now.Add(timing.DecideWithin), shape: shape, resultBytes: resultBytes, scratchMiB: scratchMiB}
+	return &Ticket{ID: id, lease: c.Lease, decideBy: c.Now.Add(timing.DecideWithin), shape: shape, resultBytes: resultBytes, needs: needs}
 }
 
 // Decide takes the winner of a ticket's key. If the answer is fresh the sandbox must be started, and
@@ -219,7 +222,7 @@ func (d *Desk) Started(now time.Time, t *Ticket) {
 // Release gives a ticket's room back.
 func (d *Desk) Release(t *Ticket) {
 	d.used, d.resultBytes = d.used.Minus(t.shape), d.resultBytes-t.resultBytes
-	d.scratchMiB -= t.scratchMiB
+	d.promised = d.promised.minus(t.needs)
 	if t.WonAt.IsZero() {
 		d.undecided = d.undecided.Minus(t.shape)
 	}

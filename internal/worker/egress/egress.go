@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -43,12 +42,14 @@ var (
 	firstOfTheNames = netip.MustParseAddr("127.53.0.1")
 )
 
-// allConnections keeps the connections of all of a process's sandboxes, at two descriptors each, to a quarter of its limit.
-var allConnections = sync.OnceValue(func() chan struct{} {
-	files := syscall.Rlimit{Cur: 1024}
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
-	return make(chan struct{}, min(files.Cur/8, math.MaxInt32))
-})
+// MostDescriptors is how many a sandbox with so many destinations can make its worker hold. Each connection has two ends.
+// Each destination has a listener, and one connection that waits for its turn. There may be a resolver too.
+func MostDescriptors(destinations int) int64 {
+	if destinations == 0 {
+		return 0
+	}
+	return int64(2*maxConnections + 2*destinations + 1)
+}
 
 // A Socket is one that the runtime is to bind inside the sandbox, before its program starts.
 type Socket struct {
@@ -174,15 +175,8 @@ func hasWaiting(listener *net.TCPListener) (has bool) {
 func (s *server) admit(inside tunnel.End, d sandbox.Destination) {
 	_ = s.pace.Wait(s.ctx) // if that has ended, so will the dial
 	s.connections <- struct{}{}
-	select {
-	case allConnections() <- struct{}{}:
-	case <-s.ctx.Done():
-		inside.Close()
-		<-s.connections
-		return
-	}
 	s.working.Go(func() {
-		defer func() { <-allConnections(); <-s.connections }()
+		defer func() { <-s.connections }()
 		s.connect(inside, d)
 	})
 }

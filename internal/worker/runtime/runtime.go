@@ -39,6 +39,10 @@ type Runtime interface {
 	MountImage(*nodev1.ImageFile, *os.File) (unmount func(), err error)
 	// Host counts the starts of all the workers that share this kernel.
 	Host() admission.Host
+	// Supplies is what the host has for all of this worker's sandboxes, as lately measured. It does not wait.
+	// Needs is the most that one of them can draw.
+	Supplies() admission.Supplies
+	Needs(*sandbox.Spec) admission.Supplies
 	// Ready is false while a worker that has come back could start nothing on time. It needs an
 	// enclosure to become true, and then stays so.
 	Ready() bool

@@ -50,8 +50,10 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 	if err != nil {
 		return nil, err
 	}
-	e.forks.locate()
-	e.users.Go(func() { e.forks.watch(e.broken) })
+	e.measureProcesses()
+	e.measureDisk()
+	e.users.Go(func() { keepMeasuring(e.broken, e.measureProcesses) })
+	go keepMeasuring(e.broken, e.measureDisk)
 	e.users.Go(func() { e.awake.run(e.broken) })
 	e.users.Go(e.keepSpares)
 	e.users.Go(func() { r.berths.shared.watch(e.broken, r.berths.cgroups) })
@@ -63,6 +65,7 @@ func (r *linuxRuntime) enclose(deadline time.Time) (*enclosure, error) {
 		linuxRuntime: r, deadline: deadline,
 		reaped: make(chan struct{}), empty: make(chan struct{}),
 		drawn: make(chan struct{}, 1),
+		forks: forkRefusals{proc: "/proc"},
 	}
 	if err := e.startHolder(); err != nil {
 		if r.rootless {

@@ -1,51 +1,61 @@
 package linux
 
 import (
-	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
-	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 )
 
-// locateForksEvery is how soon a worker notices that its sandboxes have come under another pids cgroup.
-const locateForksEvery = time.Second
-
-// forkRefusals counts the processes and threads that a pids cgroup, such as a pod's, has refused to an
-// enclosure. The kernel does not say whose they were. A sandbox's own limit is an rlimit, and is not counted.
+// forkRefusals counts the processes and threads that the host has refused to an enclosure: by the limit of a pids
+// cgroup, such as a pod's, or by the kernel's own. The kernel does not say whose they were. A sandbox's own limit
+// is an rlimit, and is not counted.
 type forkRefusals struct {
-	spawner int // its pid
+	proc    string // where /proc is
+	spawner int    // its pid
 
-	mu      sync.Mutex
-	cgroups string   // the spawner's, as /proc last gave them
-	dir     string   // its pids cgroup, if it has one
-	events  *os.File // the nearest pids.events at or above dir, or nil
-	seen    int64    // the count in that file, as last read
-	total   int64    // in all such files, less the refusals that helpers have reported
+	mu       sync.Mutex
+	cgroups  string                  // the spawner's, as /proc last gave them
+	dir      string                  // its pids cgroup, if it has one
+	counters map[string]*pidsCounter // by path
+	total    int64                   // in all such files, less the refusals that helpers have reported
+
+	loadavg     *os.File // which has the number of the host's threads
+	kernelLimit int64    // on that number
+	hostThreads int64    // as last read
 }
 
-func (f *forkRefusals) watch(ctx context.Context) {
-	for ctxtime.Sleep(ctx, locateForksEvery) {
-		f.locate()
+// A pidsCounter is a cgroup's file of events.
+type pidsCounter struct {
+	file *os.File
+	seen int64
+}
+
+func (f *forkRefusals) close() {
+	f.loadavg.Close()
+	f.closeCounters()
+}
+
+func (f *forkRefusals) closeCounters() {
+	for _, counter := range f.counters {
+		counter.file.Close()
 	}
 }
 
-func (f *forkRefusals) close() { f.events.Close() }
-
 // locate leaves things as they are if it cannot look. The next call tries again.
 func (f *forkRefusals) locate() {
-	cgroups, err := os.ReadFile(fmt.Sprint("/proc/", f.spawner, "/cgroup"))
+	cgroups, err := os.ReadFile(fmt.Sprint(f.proc, "/", f.spawner, "/cgroup"))
 	if err != nil {
 		return
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.locateKernelLimitLocked()
 	if string(cgroups) != f.cgroups {
 		dir, err := cgroupDir(string(cgroups), "pids")
 		if errors.Is(err, unix.EMFILE) {
@@ -53,37 +63,85 @@ func (f *forkRefusals) locate() {
 		}
 		f.cgroups, f.dir = string(cgroups), dir
 	}
-	path := nearestPidsEvents(f.dir)
-	if path == "" || f.events != nil && f.events.Name() == path {
-		return
+	f.readLocked()
+	counters := map[string]*pidsCounter{}
+	for _, path := range pidsEventFiles(f.dir) {
+		if known := f.counters[path]; known != nil {
+			counters[path] = known
+			delete(f.counters, path)
+		} else if file, err := os.Open(path); err == nil {
+			counters[path] = &pidsCounter{file: file}
+		}
 	}
-	if events, err := os.Open(path); err == nil {
-		f.readLocked()
-		f.events.Close()
-		f.events, f.seen = events, 0
+	f.closeCounters() // of cgroups that the spawner has left
+	f.counters = counters
+}
+
+func (f *forkRefusals) locateKernelLimitLocked() {
+	threads, threadsErr := readNumber(f.proc+"/sys/kernel/threads-max", "")
+	pids, pidsErr := readNumber(f.proc+"/sys/kernel/pid_max", "")
+	if threadsErr == nil && pidsErr == nil {
+		f.kernelLimit = min(threads, pids)
+	}
+	if f.loadavg == nil {
+		f.loadavg, _ = os.Open(f.proc + "/loadavg")
 	}
 }
 
-// nearestPidsEvents looks upwards, since under v2 a cgroup has the file only if its parent has enabled it.
-func nearestPidsEvents(dir string) string {
-	for ; dir != "" && unix.Access(dir+"/cgroup.procs", unix.F_OK) == nil; dir = filepath.Dir(dir) {
-		if path := dir + "/pids.events"; unix.Access(path, unix.F_OK) == nil {
-			return path
+// pidsEventFiles returns the files that count the refusals to a cgroup's processes, each of them once. Under v2 since
+// Linux 6.11, the cgroup whose limit was met counts it, in pids.events.local. Otherwise the process's own does,
+// or under v2 the nearest one whose parent has enabled the controller.
+func pidsEventFiles(dir string) (paths []string) {
+	for _, dir := range withAncestors(dir) {
+		switch {
+		case unix.Access(dir+"/pids.events.local", unix.F_OK) == nil:
+			paths = append(paths, dir+"/pids.events.local")
+		case unix.Access(dir+"/pids.events", unix.F_OK) == nil:
+			return []string{dir + "/pids.events"}
 		}
 	}
-	return ""
+	return paths
+}
+
+// limit is the most processes that the enclosure's cgroups allow. The kernel's own limit is too low to be promised on
+// a host with tens of thousands of sandboxes. So that only closes the worker, once the host has come near it.
+func (f *forkRefusals) limit() int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.roomOnHostLocked() < 2*processesPerSandbox {
+		return 0
+	}
+	return lowestLimit(f.dir, "pids.max")
+}
+
+func (f *forkRefusals) roomOnHostLocked() int64 {
+	if f.kernelLimit == 0 {
+		return math.MaxInt64
+	}
+	return f.kernelLimit - f.hostThreads
 }
 
 func (f *forkRefusals) readLocked() {
-	if f.events == nil {
-		return
+	for _, counter := range f.counters {
+		var count int64
+		if scanAfter(counter.file, "max ", &count) {
+			f.total, counter.seen = f.total+count-counter.seen, count
+		}
 	}
+	// The kernel does not count refusals at its own limit, and the processes of a sandbox that met it may have
+	// ended since. So whenever the host is seen to be within one sandbox of it, that counts as a refusal.
+	if scanAfter(f.loadavg, "/", &f.hostThreads) && f.roomOnHostLocked() < processesPerSandbox {
+		f.total++
+	}
+}
+
+// scanAfter reads the number that follows a label in a small file. It reports false if there is none, as when a cgroup has gone.
+func scanAfter(file *os.File, label string, number *int64) bool {
 	var text [64]byte
-	size, _ := f.events.ReadAt(text[:], 0) // it is shorter, or empty if its cgroup has gone
-	var count int64
-	if _, err := fmt.Sscanf(string(text[:size]), "max %d", &count); err == nil {
-		f.total, f.seen = f.total+count-f.seen, count
-	}
+	size, _ := file.ReadAt(text[:], 0)
+	_, rest, _ := strings.Cut(string(text[:size]), label)
+	_, err := fmt.Sscan(rest, number)
+	return err == nil
 }
 
 // refused counts the refusals that may have been a program's.

@@ -39,7 +39,7 @@ func holderOf(t *testing.T, mark string) int {
 }
 
 // encloseWithPids returns an enclosure with a live sandbox, in a new pids cgroup.
-func encloseWithPids(t *testing.T) (*runtimetest.Harness, *runtimetest.Sandbox, pidsLimit) {
+func encloseWithPids(t *testing.T) (runtime.Runtime, *runtimetest.Harness, *runtimetest.Sandbox, pidsLimit) {
 	needRoot(t)
 	dir, err := os.MkdirTemp("/sys/fs/cgroup/pids", "swarmbox-test-")
 	if err != nil {
@@ -49,12 +49,13 @@ func encloseWithPids(t *testing.T) (*runtimetest.Harness, *runtimetest.Sandbox, 
 	t.Cleanup(func() {
 		require.Eventually(t, func() bool { return os.Remove(dir) == nil }, runtimetest.Patience, pollInterval)
 	})
-	h, mark := enclose(t, linux.Config{Slots: 2}), marker()
+	r := open(t, linux.Config{Slots: 2})
+	h, mark := runtimetest.Enclose(t, r, time.Hour), marker()
 	s := h.Begin(runtimetest.Command("sleep", mark))
 	for _, pid := range family(holderOf(t, mark)) {
 		_ = os.WriteFile(dir+"/cgroup.procs", fmt.Append(nil, pid), 0) // a short-lived helper may have gone
 	}
-	return h, s, pidsLimit{t, dir}
+	return r, h, s, pidsLimit{t, dir}
 }
 
 func (l pidsLimit) set(limit any) {
@@ -68,7 +69,7 @@ func (l pidsLimit) leave(room int) {
 }
 
 func TestAStartThatTheHostFailsIsNotThePrograms(t *testing.T) {
-	h, bystander, pids := encloseWithPids(t)
+	_, h, bystander, pids := encloseWithPids(t)
 	pids.set(0)
 	_, err := h.Try(runtimetest.Command("true"))
 	require.Error(t, err)
@@ -97,7 +98,7 @@ func TestAStartThatTheRequestFailsIsThePrograms(t *testing.T) {
 }
 
 func TestACommandThatTheHostCannotStartHasNotRun(t *testing.T) {
-	_, s, pids := encloseWithPids(t)
+	_, _, s, pids := encloseWithPids(t)
 	for room := 0; ; room++ {
 		pids.leave(room)
 		req := shell("echo ran >> mark")
@@ -118,7 +119,7 @@ func TestACommandThatTheHostCannotStartHasNotRun(t *testing.T) {
 }
 
 func TestAFileCallThatTheHostFailsCanBeRetried(t *testing.T) {
-	_, s, pids := encloseWithPids(t)
+	_, _, s, pids := encloseWithPids(t)
 	for room := range 2 {
 		pids.leave(room)
 		err := s.WriteFile(t.Context(), &apiv1.File{Path: "f"})
@@ -129,7 +130,7 @@ func TestAFileCallThatTheHostFailsCanBeRetried(t *testing.T) {
 }
 
 func TestASandboxWhoseForkTheHostRefusesIsLost(t *testing.T) {
-	h, s, pids := encloseWithPids(t)
+	_, h, s, pids := encloseWithPids(t)
 	pids.set(0)
 	_, err := h.Try(runtimetest.Command("true")) // after which the worker knows the cgroup
 	require.Error(t, err)

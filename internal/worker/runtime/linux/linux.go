@@ -79,6 +79,11 @@ type linuxRuntime struct {
 
 	containers containers
 
+	spareFiles     spareFiles
+	lingeringFiles atomic.Int64 // of the connections of sandboxes that have ended
+	diskMiB        atomic.Int64
+	processLimit   atomic.Int64
+
 	returning                  bool // it has run before, and has yet to catch up on its chores
 	moving                     atomic.Bool
 	moves                      *os.File // nil unless it has moved
@@ -101,12 +106,11 @@ func (r *linuxRuntime) open(config Config) (err error) {
 	if r.lean && r.rootless {
 		return errors.New("lean sandboxes need root")
 	}
-	spareFiles, err := prepareForSlots(config.Slots)
+	r.spareFiles, err = prepareForSlots(config.Slots)
 	if err != nil {
 		return err
 	}
-	// The rest are for starts, results, the lease and sandboxes' own connections.
-	r.calls = semaphore.NewWeighted(spareFiles / 3 / filesPerCall)
+	r.calls = semaphore.NewWeighted(r.spareFiles.calls())
 	config.Dir, err = filepath.Abs(config.Dir)
 	if err != nil {
 		return err
@@ -214,7 +218,7 @@ func NeedsAllowNoLimits() bool {
 
 // prepareForSlots checks the limit on descriptors, and grows their table now: a process with
 // threads stalls for milliseconds each time that it doubles. It returns how many the slots leave.
-func prepareForSlots(slots int) (spareFiles int64, err error) {
+func prepareForSlots(slots int) (spareFiles, error) {
 	if slots < 1 || slots > uidsPerDock {
 		return 0, fmt.Errorf("slots must be between 1 and %d", uidsPerDock)
 	}
@@ -229,7 +233,7 @@ func prepareForSlots(slots int) (spareFiles int64, err error) {
 	if fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, needed-1); err == nil {
 		unix.Close(fd)
 	}
-	return int64(min(limit.Cur, math.MaxInt32)) - int64(needed) + reservedFiles, nil
+	return spareFiles(min(limit.Cur, math.MaxInt32)) - spareFiles(needed) + reservedFiles, nil
 }
 
 // loadHelper returns the helper as a sealed file in memory, which no disk has to let us execute

@@ -70,6 +70,13 @@ func (p *process) Dial(ctx context.Context, port uint16) (tunnel.End, error) {
 func (p *process) serveNetwork(plan egress.Plan, sockets []*os.File) {
 	connected, disconnect := p.connected()
 	defer disconnect()
+	// Its connections can outlast its place on the worker.
+	context.AfterFunc(p.live, func() {
+		files := egress.MostDescriptors(len(sockets))
+		p.enclosure.lingeringFiles.Add(files)
+		<-connected.Done()
+		p.enclosure.lingeringFiles.Add(-files)
+	})
 	plan.Serve(connected, egress.Sandbox{
 		Live: p.live,
 		End:  func(conn *net.TCPConn) tunnel.End { return p.endOf(connected, conn) },

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
 	"slices"
 	"strconv"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -88,12 +90,14 @@ func (d *scratchDisk) close() {
 
 // A scratchPool is one worker's unused disks.
 type scratchPool struct {
-	dir   string
-	slots int
-	busy  sync.WaitGroup // disks that are being made or emptied
+	dir     string
+	slots   int
+	maxFree int
+	busy    sync.WaitGroup // disks that are being made or emptied
 
 	mu         sync.Mutex
-	free       []*scratchDisk // oldest first
+	free       []*scratchDisk        // oldest first
+	inUse      map[*scratchDisk]bool // by sandboxes
 	restocking bool
 	closed     bool
 	blanks     map[uint32]func() (blank, error) // by size
@@ -108,6 +112,36 @@ func (p *scratchPool) take(sizeMiB uint32) (*scratchDisk, error) {
 		p.give(d, false)
 	}
 	return p.make(sizeMiB)
+}
+
+func (p *scratchPool) noteUse(d *scratchDisk, inUse bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if inUse {
+		p.inUse[d] = true
+	} else {
+		delete(p.inUse, d)
+	}
+}
+
+// roomMiB is what sandboxes' quotas may add up to: the free room on the host's disk, and what they have already taken.
+// It is 0 if that cannot be known. The free room is read last, so that what they write meanwhile is not counted twice.
+func (p *scratchPool) roomMiB() int64 {
+	p.mu.Lock()
+	inUse := slices.Collect(maps.Keys(p.inUse))
+	p.mu.Unlock()
+	var bytes int64
+	for _, d := range inUse {
+		info, err := d.file.Stat()
+		if err == nil { // or else it has been closed
+			bytes += info.Sys().(*syscall.Stat_t).Blocks * 512
+		}
+	}
+	var disk unix.Statfs_t
+	if unix.Statfs(p.dir, &disk) != nil {
+		return 0
+	}
+	return (bytes + int64(disk.Bavail)*int64(disk.Bsize)) >> 20
 }
 
 func (p *scratchPool) takeFree(sizeMiB uint32) *scratchDisk {
@@ -146,7 +180,7 @@ func (p *scratchPool) keep(d *scratchDisk) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.free = append(p.free, d)
-	if len(p.free) > p.slots+spareDisks {
+	if len(p.free) > p.maxFree {
 		p.busy.Go(p.free[0].close)
 		p.free = slices.Delete(p.free, 0, 1)
 	}

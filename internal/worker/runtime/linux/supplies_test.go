@@ -1,0 +1,100 @@
+package linux_test
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+func TestTheDiskThatCanBePromisedIsWhatIsFreeOrAlreadyASandboxes(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	disk := smallDisk(t)
+	r := open(t, linux.Config{Dir: disk + "/worker", Slots: 1})
+	if err := r.CheckImages(); err != nil {
+		t.Skip("this host cannot run images:", err)
+	}
+	pinned, h := mountBusybox(t, r), runtimetest.Enclose(t, r, runtimetest.Patience*10)
+	require.InDelta(t, 170, r.Supplies().DiskMiB, 20)
+
+	spec := &sandbox.Spec{Idle: true, Image: "busybox", MemoryMib: 16, DiskMib: 100}
+	require.NoError(t, sandbox.Normalize(spec))
+	spec.PinnedImage = pinned
+	s, err := h.TryNormalized(spec)
+	require.NoError(t, err)
+	s.Output("dd if=/dev/zero of=log bs=1M count=80") // all but what its memory holds is written out
+	defer fill(t, disk)()
+	require.Eventually(t, func() bool { return r.Supplies().DiskMiB < 100 }, runtimetest.Patience, pollInterval)
+	require.Greater(t, r.Supplies().DiskMiB, int64(50))
+}
+
+func TestTheProcessesThatCanBePromisedAreWithinThePidsLimit(t *testing.T) {
+	r, _, _, pids := encloseWithPids(t)
+	needs := r.Needs(runtimetest.Command("true")).Processes
+	for _, sandboxes := range []int64{2, 0} {
+		pids.set(sandboxes*linux.MaxProcesses + 200)
+		require.Eventually(t, func() bool { return r.Supplies().Processes/needs == sandboxes }, runtimetest.Patience, pollInterval)
+	}
+}
+
+func TestTheMemoryThatCanBePromisedIsWithinTheCgroupsLimit(t *testing.T) {
+	needRoot(t)
+	if !inOwnProcess(t) {
+		return
+	}
+	own := cgroupOf(os.Getpid(), "memory")
+	pod, err := os.MkdirTemp(own, "pod-")
+	require.NoError(t, err)
+	defer os.Remove(pod)
+	if os.WriteFile(pod+"/memory.limit_in_bytes", []byte("2G"), 0) != nil {
+		t.Skip("this needs the memory controller of cgroup v1")
+	}
+	require.NoError(t, os.WriteFile(pod+"/cgroup.procs", []byte("0"), 0))
+	defer os.WriteFile(own+"/cgroup.procs", []byte("0"), 0)
+	require.EqualValues(t, 2048-256, linux.MemoryMiB())
+}
+
+// Each sandbox that the descriptors allow holds all the connections that it may, and all of them are served.
+func TestNoSandboxsConnectionsWaitForAnothers(t *testing.T) {
+	if !inOwnProcess(t) {
+		return
+	}
+	// The server has its own process, and so its own descriptors.
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	file, err := listener.(*net.TCPListener).File()
+	require.NoError(t, err)
+	server := exec.Command("python3", "-c", `
+import os, socket
+listener, kept = socket.socket(fileno=3), []
+listener.setblocking(True)
+while True: kept.append(listener.accept()[0]), kept[-1].send(b"hi")`)
+	server.ExtraFiles = []*os.File{file}
+	require.NoError(t, server.Start())
+	defer func() { _, _ = server.Process.Kill(), server.Wait() }()
+
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 1400, Max: 1400}))
+	r := open(t, linux.Config{Slots: 4})
+	h := runtimetest.Enclose(t, r, runtimetest.Patience*10)
+	spec := &sandbox.Spec{Idle: true, AllowNetwork: []string{listener.Addr().String()}}
+	allowed := r.Supplies().Descriptors / r.Needs(spec).Descriptors
+	require.EqualValues(t, 2, allowed)
+	for range allowed {
+		converse(t, h.Begin(spec), &apiv1.ExecRequest{Command: []string{"python3", "-c", fmt.Sprintf(`
+import socket, time
+kept = [socket.create_connection(("127.0.0.1", %d)) for _ in range(128)]
+print(sum(c.recv(2) == b"hi" for c in kept), flush=True), time.sleep(1000)`, listener.Addr().(*net.TCPAddr).Port)}}).hear("128")
+	}
+	h.Output(runtimetest.Command("true"))
+}

@@ -1,0 +1,18 @@
+# A worker promised disk, memory, processes and descriptors that it had not got
+
+**How it showed.** A program within its own limits filled a small disk or met a `pids` limit, and so got itself and a neighbour `lost` (`sandbox_fills_small_disk_and_is_lost`, `sandbox_meets_pids_limit_and_loses_neighbour`).
+Starts with many destinations found no descriptor (`destinations_use_up_descriptors`). One sandbox held all of a worker's connections, and a neighbour read `timeout` (`neighbour_takes_every_connection`).
+
+**Cause.** Admission counted only slots, CPU, declared memory and the disk's whole size.
+
+**Mend.** The runtime says what each sandbox can draw and what the host has (`supplies.go`), and admission refuses what does not fit. The pool of connections that sandboxes shared is gone, since each has its own 128 reserved.
+The default `--memory-mib` is bounded by the host and the cgroup. A flag that is given is still believed.
+
+**Test.** `TestAWorkerPromisesNoMoreThanItsHostHas`, the three `TestThe...ThatCanBePromised...`, and `TestNoSandboxsConnectionsWaitForAnothers`.
+
+**Cost.** Availability. A disk with under 4 GiB free runs no image with the default quota. A `pids` limit of 4,096 allows 7 sandboxes. A `ulimit -n` of 20,000 allows 37 with a network, 1,024 allows one, and the lowest that a worker accepts allows none.
+
+**Reproductions that were adapted.** Four put quotas of 4 GiB on a disk of 1.4 GiB, which is now refused: `full_disk_loses_output`, `full_disk_spoils_later_sandboxes`, `full_disk_spoils_live_sandbox` and `platform_fault_reads_failed_to_start`.
+Their copies give the worker a large `--scratch-mib`, which makes the same case as before. Under a `pids` limit of 200 a worker takes no sandbox, so that copy has a limit of 700 and a neighbour with 450 processes.
+
+**Left.** Workers that share a disk, memory or a `pids` limit each promise all of it (`workers_share_one_disk`). Reserving each quota with `fallocate` would mend that for the disk. It was not tried: each worker's 8 spare disks would take 32 GiB.
