@@ -23,6 +23,7 @@ var errBacklog = errors.New("the other end is not reading")
 type socket struct {
 	net.Conn
 	direct  direct
+	acks    ackWatch
 	greeted bool
 	// openHold is set if the other end is not trusted, and so pays for the backlog.
 	openHold func(bytes int64) *budget.Hold
@@ -46,7 +47,7 @@ func newSocket(conn net.Conn, deadAfter time.Duration) *socket {
 		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveAfter, Interval: deadAfter})
 	}
 	s.direct.init(conn)
-	s.direct.dropAfter(deadAfter)
+	s.acks.init(&s.direct, deadAfter)
 	return s
 }
 
@@ -66,6 +67,7 @@ func (s *socket) Write(p []byte) (int, error) {
 	if s.err != nil {
 		return 0, s.err
 	}
+	s.acks.watch()
 	if s.writing {
 		s.queue(p)
 		return len(p), nil

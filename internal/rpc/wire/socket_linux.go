@@ -92,6 +92,21 @@ func (d *direct) dropAfter(silence time.Duration) {
 	}
 }
 
+// acks returns the zero value if the connection is closed, or is not TCP.
+func (d *direct) acks() (state ackState) {
+	if d.raw != nil {
+		_ = d.raw.Control(func(fd uintptr) {
+			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+			if err == nil && info.State != unix.BPF_TCP_CLOSE {
+				state.awaited = info.Unacked > 0
+				state.retransmitting = state.awaited && (info.Retrans > 0 || info.Backoff > 0 || info.Ca_state != 0)
+				state.lastAgo = time.Duration(info.Last_ack_recv) * time.Millisecond
+			}
+		})
+	}
+	return state
+}
+
 func (d *direct) useCongestion(name string) {
 	if d.raw != nil && name != "" {
 		_ = d.raw.Control(func(fd uintptr) { _ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) })

@@ -16,3 +16,4 @@ func (*direct) writeSome([]byte) int         { return 0 }
 func (*direct) dropAfter(time.Duration)      {}
 
 func (*direct) useCongestion(string) {}
+func (*direct) acks() ackState       { return ackState{} }
