@@ -42,8 +42,8 @@ type cell struct {
 	requests   int      // the number that are undecided
 	// votedAt is when a witness last voted on one of those requests, or else when the first of them began.
 	votedAt time.Time
-	// seatSilent is set when a round gives up waiting for a vote, and cleared when a round gets every vote. While it is
-	// set, rounds ask the ledger without waiting.
+	// seatSilent is set when a round gives up waiting for a vote, and cleared when a round gets every vote in time.
+	// While it is set, rounds ask the ledger without waiting. On slow links they would all ask it in the end.
 	seatSilent bool
 }
 

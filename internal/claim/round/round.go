@@ -65,8 +65,9 @@ func (r *round) takeVote(resp *nodev1.ClaimResponse) {
 	r.cell.heard(resp.GetPanel())
 	r.Count(resp)
 	if len(r.votes) == len(r.panel.Seats) {
-		r.cell.seatSilent = false
-		r.cell.votes.Answered(r.began, r.cell.world.Now())
+		now := r.cell.world.Now()
+		r.cell.votes.Answered(r.began, now)
+		r.cell.seatSilent = now.Sub(r.began) > r.cell.waitForVotes()
 	}
 	for i := range r.claims {
 		r.decide(i, r.Winner(i))
@@ -86,12 +87,15 @@ func (r *round) goOn() {
 	case r.waiting == 0 || !r.panel.Fast || r.cell.seatSilent:
 		r.askLedger()
 	case r.stop == nil:
-		r.stop = r.cell.world.After(r.cell.votes.Patience()/2, func() {
+		r.stop = r.cell.world.After(r.cell.waitForVotes(), func() {
 			r.cell.seatSilent = true
 			r.askLedger()
 		})
 	}
 }
+
+// waitForVotes is how long a round that has one vote waits for the rest, before it asks the ledger too.
+func (c *cell) waitForVotes() time.Duration { return c.votes.Patience() / 2 }
 
 func (r *round) askLedger() {
 	if r.slow || r.left == 0 {

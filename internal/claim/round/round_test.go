@@ -32,6 +32,7 @@ type script struct {
 	logged       map[string]*nodev1.Binding
 	ledgerFrozen bool
 	lateBy       time.Duration // is added to each hop
+	ownSeatQuick bool          // the first seat's votes take no time, as a relay's own do
 	minted       uint64
 	largestVote  int
 }
@@ -117,6 +118,10 @@ func (s *script) Relay(seat *nodev1.Seat, req *nodev1.RelayRequest, then func(*n
 
 func (s *script) Vote(seat *nodev1.Seat, req *nodev1.ClaimRequest, then func(*nodev1.ClaimResponse)) {
 	s.largestVote = max(s.largestVote, len(req.Claims))
+	if s.ownSeatQuick && seat.Boot == 0 {
+		s.After(0, func() { then(s.vote(req)) })
+		return
+	}
 	call(s, "vote", seat.Boot, s.paused[seat.Boot], then, func(reply func(*nodev1.ClaimResponse)) { reply(s.vote(req)) })
 }
 
@@ -214,6 +219,29 @@ func TestOnSlowLinksAKeyThatNeedsTheLedgerIsNotAskedAboutTwice(t *testing.T) {
 	s.run(7 * s.lateBy)
 	require.NotContains(t, winners, uint64(0))
 	require.Equal(t, 1, s.calls["relay"])
+}
+
+// Its rounds would ask the ledger in the end, and a raced key has no time for that after the votes.
+func TestOnTheSlowestLinksTheLedgerIsAskedWithTheFirstVote(t *testing.T) {
+	s := newScript()
+	s.lateBy, s.ownSeatQuick = 700*time.Millisecond, true
+	c := s.worker()
+	for i := range 40 {
+		s.claim(c, fmt.Sprint(i))
+		s.run(timing.CreateWithin)
+	}
+	s.held[1]["split"] = &nodev1.Binding{Key: []byte("split"), Id: &nodev1.ID{Seq: 99}}
+	winners := s.claim(c, "split")
+	s.run(4*s.lateBy + 10*hop)
+	require.NotZero(t, winners[0])
+
+	s.lateBy = 0
+	s.claim(c, "the links are quick again")
+	s.run(time.Second)
+	s.calls = map[string]int{}
+	s.claim(c, "key")
+	s.run(time.Second)
+	require.Zero(t, s.calls["decide"])
 }
 
 func TestASilentSeatIsWaitedForOnlyOnce(t *testing.T) {
