@@ -116,7 +116,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [command-blamed-for-host](bug-command-blamed-for-host.md) | Commands and file calls were blamed for the host |
 | [copy-of-a-workers-disk](bug-copy-of-a-workers-disk.md) | A copy of a worker's directory made live sandboxes read lost |
 | [costly-death-test-fails-by-chance](bug-costly-death-test-fails-by-chance.md) | `TestAVerdictDoesNotWaitForACostlyDeath` failed by chance |
-| [creates-time-out-as-links-turn-slow](bug-creates-time-out-as-links-turn-slow.md) | Creates time out in the first seconds after links turn slow (open) |
+| [creates-time-out-as-links-turn-slow](bug-creates-time-out-as-links-turn-slow.md) | Creates timed out in the first seconds after links turned slow |
 | [cut-output-succeeds](bug-cut-output-succeeds.md) | Output that was cut or unread passed for a success |
 | [damaged-cached-image-runs](bug-damaged-cached-image-runs.md) | A damaged image ran from a worker's cache |
 | [drain-leaves-refused-results](bug-drain-leaves-refused-results.md) | A drain exited with code 0 while its disk had the only copy of results |

@@ -1,17 +1,30 @@
-# Creates time out in the first seconds after links turn slow
+# Creates timed out in the first seconds after links turned slow
 
-**This is open, and it can fail `make test`.**
+**How it showed.** *workers-late-creates-go-on* failed about 1 run in 15, with a p99 of 7 to 10 s to accepted against 6. Nothing was lost or run twice.
 
-**How it showed.** With [the window](bug-window-on-slow-links.md) and [the relay](bug-relay-asked-twice-on-slow-links.md) mended, at `b7dbdf3`, both scenarios were run ten times, five of each side by side.
-*workers-late-and-load-rises* passed 10 of 10. *workers-late-creates-go-on* passed 9 of 10, and then 34 of 36 side by side with simulated sandboxes.
-Each failure was the limit of 6 s on the p99 of a create: 9.9, 7.1 and 6.7 s. Nothing was refused, lost or run twice.
+**Cause.** We traced every call and sampled `ss` in 20 runs side by side. There were three causes.
 
-**Cause.** It is not proven. In the four histories that were read, every create that timed out was sent in the delay's first 6 s. They are mostly of two kinds.
+1. **The kernel ended a healthy connection.** In each run with over 15 timeouts, one worker's connection to the relay ended with `connection timed out`, 3.25 s into the delay. A new one takes two round trips, so its creates waited until 8 s.
+   `TCP_USER_TIMEOUT` counts from the first of a series of retransmissions, whatever is acknowledged meanwhile. When the round trip jumps, TCP retransmits needlessly for two or three of them.
+2. **A relay forgot that the votes were late.** It waits up to 1 s for them before it asks the ledger too, and then stops waiting. But any round that got all its votes, however late, made it wait again.
+   So a key with split votes, or one that TCP had held for a round trip, passed its 6 s.
+3. **Clients left schedulers for no reason.** A scheduler said that its workers were silent after any gap of 100 ms between responses, which on slow links is chance. Its clients then sent all their open creates again,
+   in bursts of up to 200. On a crowded host those candidates filled the slots, and a few creates were refused.
 
-- Those sent 1 to 2 s into the delay are nearly all of one worker, which is no witness. That worker's next creates end together, 8 s into the delay, so something held them and then let go.
-  A guess is its one connection to the relay: when the round trip jumps to 1.9 s, TCP times out several times and shrinks its window. No packets were captured.
-- Those sent 3 to 4 s into the delay are of several workers, and most of their keys were also being sent by another call. A key that splits the votes needs a sixth hop, which leaves 0.3 s.
+**Mend.**
 
-**Mend.** None has been tried. First look at that connection's window and retransmissions in a run that fails.
+1. While packets are unacknowledged, `wire/acks.go` looks at the connection once a second. It moves the timeout past each acknowledgement that came during a series. A true cut is noticed as soon as before.
+2. A relay goes on asking the ledger at once until a round's votes come in time. That adds no work, since those rounds would all ask it a second later.
+3. The silence must also outlast a worker's usual time to respond.
 
-**Test.** The scenario itself, unchanged. Many runs side by side, with `--runtime simulated --keep`, give a failure within a minute.
+**A failed attempt.** A timeout of 4 s, which is two round trips, still ended 12 connections of 90 in a sweep of delays and sending patterns. With 3 s it was about 20, and with the mend none of 180.
+
+**Test.** `TestAConnectionOutlivesItsLinkTurningSlow` (it failed 10 times of 12 without the mend), `TestOnTheSlowestLinksTheLedgerIsAskedWithTheFirstVote`, `TestOnSlowLinksAShortGapIsNoSilence`, and the scenario itself, unchanged.
+
+| 20 to 24 runs side by side, simulated sandboxes | runs | failed | p99, s: least, median, most | runs with a create that timed out; the most in one |
+|---|---|---|---|---|
+| before | 44 | 3 | 4.9, 5.1, 9.0 | 5 of the 20 that were traced; 45 |
+| with 1 and 2 | 20 | 0 | 4.3, 4.7, 5.1 | none |
+
+**Cost.** One timer and one system call a second for each connection that is sending. If a cut follows retransmissions that have lasted for seconds, as on a lossy link, the connection is dropped up to 6 s later.
+Clients' gRPC connections keep the kernel's plain timeout: one that it ends costs a retry.

@@ -27,7 +27,7 @@ type placer struct {
 
 func (p *placer) Offer(home uint32, offer *placement.Offer, replied func(*nodev1.PlaceResponse, bool)) (cancel func()) {
 	ctx, cancel := context.WithTimeout(context.Background(), timing.CreateWithin)
-	p.silence.offered(time.Now())
+	p.silence.offered(time.Now(), p.core.UsualResponse())
 	goruntime.Go(func() {
 		defer cancel()
 		metrics.Attempts.Add(float64(len(offer.Specs)))

@@ -17,15 +17,18 @@ const (
 type silence struct {
 	mu                    sync.Mutex
 	firstOffer, lastOffer time.Time // zero if there has been none since the last response
+	// usual is how long a response takes. On slow links a shorter silence is chance, and a client that left because of
+	// it would send all its open creates again.
+	usual time.Duration
 }
 
-func (s *silence) offered(now time.Time) {
+func (s *silence) offered(now time.Time, usual time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if now.Sub(s.lastOffer) > forgetSilenceAfter {
 		s.firstOffer = now
 	}
-	s.lastOffer = now
+	s.lastOffer, s.usual = now, usual
 }
 
 func (s *silence) heard() {
@@ -37,5 +40,5 @@ func (s *silence) heard() {
 func (s *silence) lasts(now time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return now.Sub(s.firstOffer) >= silentAfter && now.Sub(s.lastOffer) <= forgetSilenceAfter
+	return now.Sub(s.firstOffer) >= silentAfter+s.usual && now.Sub(s.lastOffer) <= forgetSilenceAfter
 }

@@ -116,6 +116,9 @@ func (p *Placer) Place(creates []*Create) {
 	p.advance()
 }
 
+// UsualResponse is about how long a worker takes to respond to an offer.
+func (p *Placer) UsualResponse() time.Duration { return p.workers.Usual() }
+
 // GiveUp answers those of the creates that have no answer.
 func (p *Placer) GiveUp(creates []*Create) {
 	for _, c := range creates {
