@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -67,6 +68,22 @@ func (c *Client) CreateEach(ctx context.Context, requests []*apiv1.CreateRequest
 	}
 	b.settle(ctx)
 	_ = batches.Wait() // the errors are in the answers
+}
+
+// Void keeps a create whose outcome is unknown from starting later. It needs no room. It returns the key's sandbox, which
+// may be live if the create had got through, and otherwise ends at once as killed.
+func (c *Client) Void(ctx context.Context, req *apiv1.CreateRequest) (*apiv1.Sandbox, error) {
+	void := func(s *scheduler, ctx context.Context, req *apiv1.CreateRequest, options ...grpc.CallOption) (*apiv1.Sandbox, error) {
+		resp, err := s.CreateBatch(ctx, &apiv1.CreateBatchRequest{Requests: []*apiv1.CreateRequest{req}, Void: true}, options...)
+		if err != nil {
+			return nil, err
+		}
+		if failure := resp.Answers[0].Error; failure != nil {
+			return nil, failure
+		}
+		return resp.Answers[0].Sandbox, nil
+	}
+	return call(ctx, c, void, req, manner{})
 }
 
 func withKey(req *apiv1.CreateRequest) *apiv1.CreateRequest {

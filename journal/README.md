@@ -135,6 +135,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [full-disk-and-restart-stop-a-ledger](bug-full-disk-and-restart-stop-a-ledger.md) | A full disk and a restart stopped a ledger |
 | [full-disk-spoils-output](bug-full-disk-spoils-output.md) | A full disk spoiled files under exit 0, and then spoiled later sandboxes |
 | [full-publish-drops-a-sandbox](bug-full-publish-drops-a-sandbox.md) | A full publish left out a sandbox that its mark had passed |
+| [given-up-create-starts](bug-given-up-create-starts.md) | A create that was given up on started later, or ran on with no owner |
 | [held-publish-reads-running](bug-held-publish-reads-running.md) | A publish that was held up across a restart read `running` (S13) |
 | [host-failure-reads-failed-to-start](bug-host-failure-reads-failed-to-start.md) | A failure of the host at a start read `failed_to_start` |
 | [host-out-of-memory-blames-program](bug-host-out-of-memory-blames-program.md) | The host's want of memory was the program's |
@@ -182,6 +183,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [renewal-waits-behind-changes](bug-renewal-waits-behind-changes.md) | On a slow link, a renewal waited behind its own changes |
 | [reopened-run-needs-store](bug-reopened-run-needs-store.md) | A trainer that restarted could not create while the store was down |
 | [replica-trims-its-checkpoint-record](bug-replica-trims-its-checkpoint-record.md) | A replica trimmed the record of its checkpoint |
+| [resume-misses-a-try](bug-resume-misses-a-try.md) | A trainer that resumed missed a job's later try, or believed a false `result_lost` |
 | [resume-runs-job-twice](bug-resume-runs-job-twice.md) | A resume ran a job twice |
 | [reused-key-gets-expired-id](bug-reused-key-gets-expired-id.md) | A reused key got its expired ID |
 | [rootless-worker-loses-last-output](bug-rootless-worker-loses-last-output.md) | Without root, a command's last output was dropped |
@@ -189,6 +191,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [run-numbers-wrap](bug-run-numbers-wrap.md) | Run numbers wrapped onto a run that existed |
 | [salvaged-results-lost-at-next-restart](bug-salvaged-results-lost-at-next-restart.md) | Intact results after a damaged one were lost at the second restart |
 | [sdk-takes-forged-result](bug-sdk-takes-forged-result.md) | The SDK took a forged result |
+| [sdk-takes-forged-tag](bug-sdk-takes-forged-tag.md) | A worker that knew a job's request could forge its result |
 | [slow-clock-reads-running](bug-slow-clock-reads-running.md) | A replica whose clock had fallen behind said `running` late |
 | [slow-disks-depose-a-working-leader](bug-slow-disks-depose-a-working-leader.md) | Slow disks deposed a leader that was committing |
 | [slow-registry-blocks-other-images](bug-slow-registry-blocks-other-images.md) | One slow registry blocked every other image |

@@ -13,3 +13,5 @@
 **Read by a non-author,** who looked for hangs in `close` and `cancel`, and found none. The independent check found that a cancelled `start` of a job with a key runs on after `close`. That is left: no answer says who made a key's sandbox, and a kill would destroy the work of a caller that retries the key, in this process or another.
 
 They also measured the cost. With 2,000 creates in doubt and 16 slots, a cancel started and killed 255 of them in 20 s, and then raised (`sdk_cancel_with_many_doubts_raises`). A cure needs a call that bars a key without starting it.
+
+The three cases that were left are [mended](bug-given-up-create-starts.md).

@@ -6,8 +6,8 @@
 
 **Mend.** The three adapters give such a command the result of one that could not start. For the path, Inspect's raises the `ValueError` that Inspect shows to the model.
 
-A file call that fails for a reason that Inspect has no name for, such as a full disk or a FIFO, still raises a plain `OSError`, which fails the sample.
+A file call that fails for a reason that Inspect has no name for, such as a full disk or a FIFO, raised a plain `OSError`, which failed the sample (`sdk_inspect_full_disk_fails_sample`). It is now a `ToolError` too, which the model is shown.
 
-**Test.** The two tests of "text that is no command" in `test_adapters.py`. Harbor's line has no test.
+**Test.** The two tests of "text that is no command" in `test_adapters.py`. `test_a_model_cannot_fail_its_sample_with_a_full_disk_or_a_fifo`. Harbor's line has no test.
 
 **Cost.** None.

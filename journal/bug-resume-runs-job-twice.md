@@ -13,3 +13,5 @@ A try is still missed if its job's labels leave no room for 50 bytes, or if it i
 **Cost.** One list for each named run that has keys. After a repair, or over 100,000 idle runs in a cell, named runs need the store for a day.
 
 **Read by a non-author,** who looked for a result that is never delivered and for a job that runs twice, and found no new case.
+
+The tries that it missed are [found now](bug-resume-misses-a-try.md).

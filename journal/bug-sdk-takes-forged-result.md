@@ -13,3 +13,5 @@ The key or tag is still trusted where no create can give the ID: once the key ma
 **Cost.** Up to four results are kept for each open job.
 
 **Read by a non-author,** who looked for a result that is never delivered and for a job that runs twice, and found no new case.
+
+A tag is [now sealed](bug-sdk-takes-forged-tag.md), so the request is not enough.

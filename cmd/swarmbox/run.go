@@ -143,7 +143,7 @@ func (r *runFlags) run(ctx context.Context, s session, command []string) error {
 	if err != nil {
 		return err
 	}
-	if r.detach || req.Idle {
+	if (r.detach || req.Idle) && ctx.Err() == nil {
 		s.show.Created(sb)
 		return nil
 	}
@@ -163,8 +163,8 @@ func (r *runFlags) run(ctx context.Context, s session, command []string) error {
 	return exitError{code: int(result.ExitCode)}
 }
 
-// createDespiteInterrupt asks once more, briefly, if ctx ends while the outcome is unknown. The
-// sandbox may have started by then, and cannot be killed without its ID.
+// createDespiteInterrupt voids the key if ctx ends while the outcome is unknown. The sandbox may have
+// started by then, and cannot be killed without its ID. Or the create may still be on its way.
 func createDespiteInterrupt(ctx context.Context, s session, req *apiv1.CreateRequest) (*apiv1.Sandbox, error) {
 	sb, err := s.Create(ctx, req)
 	failure, failed := errors.AsType[*client.Error](err)
@@ -174,5 +174,5 @@ func createDespiteInterrupt(ctx context.Context, s session, req *apiv1.CreateReq
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), client.DefaultAttemptTimeout)
 	defer cancel()
 	req.Key = failure.Key
-	return s.Create(ctx, req)
+	return s.Void(ctx, req)
 }

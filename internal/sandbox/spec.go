@@ -43,6 +43,10 @@ const (
 	MaxGetBatch     = 10_000
 )
 
+// TryLabel is what the Python SDK adds to a job that it runs again. It must always fit, so up to MaxTryLabelBytes it does
+// not count towards MaxLabelBytes.
+const TryLabel, MaxTryLabelBytes = "swarmbox.try", 64
+
 // Normalize checks a request and fills in its defaults.
 func Normalize(spec *Spec) error {
 	spec.Run = cmp.Or(spec.Run, DefaultRun)
@@ -147,7 +151,9 @@ func checkLabels(labels map[string]string) error {
 		if name == "" || !isText(name) || !isText(value) {
 			return BadRequest("label %.64q must have a name, and be text with no NUL", name)
 		}
-		size += len(name) + len(value)
+		if name != TryLabel || len(name)+len(value) > MaxTryLabelBytes {
+			size += len(name) + len(value)
+		}
 	}
 	if size > MaxLabelBytes {
 		return BadRequest("labels are %d bytes, and the limit is %d", size, MaxLabelBytes)

@@ -39,7 +39,7 @@ func unwrap(answer *apiv1.Sandbox, err *apiv1.Error) (*apiv1.Sandbox, error) {
 
 func (s *Scheduler) CreateBatch(ctx context.Context, req *apiv1.CreateBatchRequest) (*apiv1.Answers, error) {
 	answers := &apiv1.Answers{Answers: make([]*apiv1.Answer, len(req.Requests)), Cells: uint32(len(s.ledgers))}
-	err := s.createAll(ctx, req.Requests, func(some *apiv1.SomeAnswers) error {
+	err := s.createAll(ctx, req, func(some *apiv1.SomeAnswers) error {
 		for n, i := range some.Indexes {
 			answers.Answers[i] = some.Answers[n]
 		}
@@ -52,7 +52,7 @@ func (s *Scheduler) CreateBatch(ctx context.Context, req *apiv1.CreateBatchReque
 }
 
 func (s *Scheduler) CreateStream(req *apiv1.CreateBatchRequest, stream apiv1.Swarmbox_CreateStreamServer) error {
-	return s.createAll(stream.Context(), req.Requests, stream.Send)
+	return s.createAll(stream.Context(), req, stream.Send)
 }
 
 // A create is one request of a call.
@@ -63,7 +63,8 @@ type create struct {
 }
 
 // createAll sends one answer for each request, as they come, unless it fails as a whole.
-func (s *Scheduler) createAll(ctx context.Context, specs []*sandbox.Spec, send func(*apiv1.SomeAnswers) error) error {
+func (s *Scheduler) createAll(ctx context.Context, req *apiv1.CreateBatchRequest, send func(*apiv1.SomeAnswers) error) error {
+	specs := req.Requests
 	if len(specs) > sandbox.MaxCreateBatch {
 		return sandbox.BadRequest("a batch may have %d requests, and this has %d", sandbox.MaxCreateBatch, len(specs))
 	}
@@ -80,6 +81,10 @@ func (s *Scheduler) createAll(ctx context.Context, specs []*sandbox.Spec, send f
 		c.Key, c.Done = sandbox.KeyOf(spec), func() { ended <- c }
 		valid = append(valid, &c.Create)
 	}
+	if req.Void { // it starts nothing, so it is safe however late it comes
+		go s.void(ctx, valid)
+		return s.answerAll(ctx, ended, len(specs), send)
+	}
 	deadline := time.Now().Add(timing.CreateWithin)
 	s.pinImages(ctx, valid)
 	if err := s.checkCaller(ctx); err != nil {
@@ -88,8 +93,16 @@ func (s *Scheduler) createAll(ctx context.Context, specs []*sandbox.Spec, send f
 	s.placer.Do(func() { s.placer.core.Place(valid) })
 	giveUp := func() { s.placer.Do(func() { s.placer.core.GiveUp(valid) }) }
 	defer time.AfterFunc(time.Until(deadline), giveUp).Stop()
+	err := s.answerAll(ctx, ended, len(specs), send)
+	if err != nil {
+		giveUp()
+	}
+	return err
+}
 
-	for left := len(specs); left > 0; {
+// answerAll sends the answers of so many creates, as they end.
+func (s *Scheduler) answerAll(ctx context.Context, ended <-chan *create, left int, send func(*apiv1.SomeAnswers) error) error {
+	for left > 0 {
 		var ready, retries []*create
 		for _, c := range gather(ctx, ended, left) {
 			left--
@@ -101,7 +114,6 @@ func (s *Scheduler) createAll(ctx context.Context, specs []*sandbox.Spec, send f
 			}
 		}
 		if err := cmp.Or(ctx.Err(), sendAnswers(ready, send), sendAnswers(s.findStates(ctx, retries), send)); err != nil {
-			giveUp()
 			return err
 		}
 	}

@@ -97,7 +97,7 @@ func (s *Scheduler) List(ctx context.Context, req *apiv1.ListRequest) (*apiv1.Li
 	defer cancel()
 	resp := &apiv1.ListResponse{}
 	for _, cell := range s.ledgers[after.Cell:] {
-		page := &nodev1.ListRequest{Run: req.Run, State: req.State, After: after.Proto(), Limit: limit - uint32(len(resp.Sandboxes))}
+		page := &nodev1.ListRequest{Run: req.Run, State: req.State, Label: req.Label, After: after.Proto(), Limit: limit - uint32(len(resp.Sandboxes))}
 		found, err := ledgerclient.Call(ctx, cell, nodev1.LedgerClient.List, page)
 		if err != nil {
 			return nil, err

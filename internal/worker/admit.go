@@ -21,7 +21,7 @@ func (w *worker) Place(req *nodev1.PlaceRequest, stream nodev1.Worker_PlaceServe
 	var home uint32
 	for i, spec := range req.Specs {
 		boxes[i] = newBox(spec)
-		if len(spec.Command) == 0 && !spec.Idle { // the runtimes count on this much of what schedulers check
+		if len(spec.Command) == 0 && !spec.Idle && !req.Void { // the runtimes count on this much of what schedulers check
 			return sandbox.BadRequest("command must name a program")
 		}
 		cell := boxes[i].key.Home(len(w.cfg.Ledgers))

@@ -93,7 +93,7 @@ func (w *worker) Inspect(ctx context.Context, req *apiv1.SandboxRequest) (*apiv1
 }
 
 func (w *worker) details(b *box) *apiv1.Details {
-	details := &apiv1.Details{CpuMillis: b.cpuMillis, MemoryMib: b.memoryMiB}
+	details := &apiv1.Details{CpuMillis: b.cpuMillis, MemoryMib: b.memoryMiB, Tag: b.tag}
 	details.StartedUs, details.DeadlineUs = b.process.Lifetime()
 	if table := w.liveTable(b); table != nil {
 		details.Commands = table.Running()

@@ -41,7 +41,7 @@ func (w *worker) beginDrain() {
 // drained reports whether the worker has handed over all that it can.
 func (w *worker) drained(inc *incarnation) bool {
 	w.mu.Lock()
-	empty := w.desk.Used().Slots == 0 && inc.lease.AllTaken() && !w.hasEarlierNews(inc)
+	empty := w.desk.Used().Slots == 0 && len(inc.boxes) == 0 && inc.lease.AllTaken() && !w.hasEarlierNews(inc)
 	w.mu.Unlock()
 	return empty && w.spool.Bytes() == 0 && !w.keeper.Needed()
 }

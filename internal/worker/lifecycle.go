@@ -126,13 +126,20 @@ func (w *worker) decide(inc *incarnation, b *box, winner *nodev1.Binding) *nodev
 	w.mu.Lock()
 	placed := w.desk.Decide(w.conditions(), b.ticket, winner)
 	w.mu.Unlock()
-	if placed.Fresh {
+	switch {
+	case placed.Fresh && b.ticket.Void:
+		w.finish(inc, b, killedBeforeStart())
+	case placed.Fresh:
 		goruntime.Go(func() { w.start(inc, b) })
-	} else {
+	default:
 		w.noteEnd(inc, b)
 		w.release(inc, b, nil)
 	}
 	return placed
+}
+
+func killedBeforeStart() *apiv1.Result {
+	return &apiv1.Result{Reason: apiv1.Reason_killed, ExitCode: runtime.KilledExitCode, EndedUs: time.Now().UnixMicro()}
 }
 
 func (w *worker) start(inc *incarnation, b *box) {
@@ -173,7 +180,7 @@ func (w *worker) start(inc *incarnation, b *box) {
 		w.noteLoss(inc, b)
 		w.release(inc, b, nil)
 	case process == nil && killed:
-		w.finish(inc, b, &apiv1.Result{Reason: apiv1.Reason_killed, ExitCode: runtime.KilledExitCode, EndedUs: time.Now().UnixMicro()})
+		w.finish(inc, b, killedBeforeStart())
 	case errors.Is(err, runtime.ErrProgramsFault):
 		w.finish(inc, b, runtime.FailedToStart(err))
 	case err != nil:

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -63,6 +64,14 @@ func (inc *incarnation) keepLabels(c *nodev1.Change) {
 		inc.labels = map[uint64][]byte{}
 	}
 	inc.labels[c.Seq], _ = (&ledgerv1.Labels{Labels: c.Labels}).MarshalVT() // it cannot fail
+}
+
+func (inc *incarnation) hasLabel(r *record, name string) bool {
+	if !bytes.Contains(inc.labels[r.seq], []byte(name)) { // which spares most records the decoding
+		return false
+	}
+	_, has := inc.labelsOf(r)[name]
+	return has
 }
 
 func (inc *incarnation) labelsOf(r *record) map[string]string {

@@ -69,7 +69,7 @@ func (s *State) List(req *nodev1.ListRequest, w *Walk, now time.Time) (found []*
 		return nil
 	}
 	wanted := func(inc *incarnation, r *record) bool {
-		if r.run != run.Number {
+		if r.run != run.Number || req.Label != "" && !inc.hasLabel(r, req.Label) {
 			return false
 		}
 		if s.overdue(inc, r, now) { // whatever state is asked for, since it may belong in any

@@ -68,6 +68,8 @@ type Desk struct {
 type Ticket struct {
 	ID    sandbox.ID
 	WonAt time.Time // zero while its key is undecided
+	// Void says that it holds no room, and that its sandbox is to end as killed without being started.
+	Void bool
 
 	lease       *lease.Lease
 	decideBy    time.Time
@@ -91,6 +93,7 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 	case closed != "":
 	case claimsStuck: // more would only tie up more room
 		closed, resp.Behind = "its claims are stuck", nodev1.PlaceResponse_CLAIMS
+	case req.Void:
 	case late || waited > lateAfter:
 		resp.Behind = nodev1.PlaceResponse_STARTS
 		if !req.LastResort || waited > stuckAfter {
@@ -100,11 +103,16 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 
 	for i, spec := range req.Specs {
 		shape, shortage := sandbox.Shape(spec), d.shortage(c, d.needs(spec))
-		d.wanted.note(shape, d.cfg.Capacity, c.Now)
+		if !req.Void {
+			d.wanted.note(shape, d.cfg.Capacity, c.Now)
+		}
 		refusal := closed
 		var fetching *apiv1.Error
 		switch free := d.cfg.Capacity.Minus(d.used); {
 		case closed != "":
+		case req.Void:
+			tickets[i] = newTicket(c, d.cfg.Cell)
+			tickets[i].Void = true
 		case !free.Fits(shape):
 			refusal = "it is full"
 			if free.Plus(others).Fits(shape) {
@@ -181,11 +189,17 @@ func (d *Desk) reserve(c Conditions, spec *sandbox.Spec) *Ticket {
 	shape, resultBytes, needs := sandbox.Shape(spec), int64(spec.MaxResultBytes), d.needs(spec)
 	d.promised = d.promised.plus(needs)
 	d.used, d.undecided, d.resultBytes = d.used.Plus(shape), d.undecided.Plus(shape), d.resultBytes+resultBytes
-	id := sandbox.ID{Cell: d.cfg.Cell, Incarnation: c.Incarnation, Seq: c.Lease.Mint()}
-	return &Ticket{ID: id, lease: c.Lease, decideBy: c.Now.Add(timing.DecideWithin), shape: shape, resultBytes: resultBytes, needs: needs}
+	t := newTicket(c, d.cfg.Cell)
+	t.shape, t.resultBytes, t.needs = shape, resultBytes, needs
+	return t
 }
 
-// Decide takes the winner of a ticket's key. If the answer is fresh the sandbox must be started, and
+func newTicket(c Conditions, cell uint32) *Ticket {
+	id := sandbox.ID{Cell: cell, Incarnation: c.Incarnation, Seq: c.Lease.Mint()}
+	return &Ticket{ID: id, lease: c.Lease, decideBy: c.Now.Add(timing.DecideWithin)}
+}
+
+// Decide takes the winner of a ticket's key. If the answer is fresh the sandbox must be started, unless it is void, and
 // this is the only way to a start. Otherwise the ticket must be released. A nil winner
 // says that the worker has given up waiting.
 func (d *Desk) Decide(c Conditions, t *Ticket, winner *nodev1.Binding) *nodev1.Placement {
@@ -201,6 +215,8 @@ func (d *Desk) Decide(c Conditions, t *Ticket, winner *nodev1.Binding) *nodev1.P
 		t.lease.Void(t.ID.Seq)
 	case c.Lease != t.lease || !c.Now.Before(t.lease.Deadline()):
 		return &nodev1.Placement{} // it is fenced, and will read lost
+	case t.Void:
+		t.WonAt = c.Now
 	default:
 		t.WonAt, t.waitsSince = c.Now, c.Now
 		d.undecided, d.starting = d.undecided.Minus(t.shape), append(d.starting, t)

@@ -1062,8 +1062,11 @@ func (x *Sandbox) GetLabels() map[string]string {
 }
 
 type CreateBatchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*CreateRequest       `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Requests []*CreateRequest       `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Starts no program. A key that has no sandbox gets one that needs no room and ends at once as killed, so that a create
+	// which was given up on cannot start later. A key that has a sandbox is answered with that, which is left as it is.
+	Void          bool `protobuf:"varint,120,opt,name=void,proto3" json:"void,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1103,6 +1106,13 @@ func (x *CreateBatchRequest) GetRequests() []*CreateRequest {
 		return x.Requests
 	}
 	return nil
+}
+
+func (x *CreateBatchRequest) GetVoid() bool {
+	if x != nil {
+		return x.Void
+	}
+	return false
 }
 
 // Answer holds a sandbox or an error.
@@ -2475,7 +2485,9 @@ type Details struct {
 	CpuMillis  uint32 `protobuf:"varint,3,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
 	MemoryMib  uint32 `protobuf:"varint,4,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
 	// In order of start.
-	Commands      []*Details_Command `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
+	Commands []*Details_Command `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
+	// Of the request that made the sandbox.
+	Tag           []byte `protobuf:"bytes,120,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2541,6 +2553,13 @@ func (x *Details) GetMemoryMib() uint32 {
 func (x *Details) GetCommands() []*Details_Command {
 	if x != nil {
 		return x.Commands
+	}
+	return nil
+}
+
+func (x *Details) GetTag() []byte {
+	if x != nil {
+		return x.Tag
 	}
 	return nil
 }
@@ -3033,8 +3052,10 @@ type ListRequest struct {
 	// Only sandboxes in this state, if set.
 	State State `protobuf:"varint,2,opt,name=state,proto3,enum=swarmbox.v1.State" json:"state,omitempty"`
 	// Default 1,000, at most 10,000.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	Cursor        string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Limit  uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Only sandboxes that have a label of this name, if set.
+	Label         string `protobuf:"bytes,120,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3093,6 +3114,13 @@ func (x *ListRequest) GetLimit() uint32 {
 func (x *ListRequest) GetCursor() string {
 	if x != nil {
 		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListRequest) GetLabel() string {
+	if x != nil {
+		return x.Label
 	}
 	return ""
 }
@@ -4256,9 +4284,10 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
 	"\n" +
-	"_exit_code\"L\n" +
+	"_exit_code\"`\n" +
 	"\x12CreateBatchRequest\x126\n" +
-	"\brequests\x18\x01 \x03(\v2\x1a.swarmbox.v1.CreateRequestR\brequests\"~\n" +
+	"\brequests\x18\x01 \x03(\v2\x1a.swarmbox.v1.CreateRequestR\brequests\x12\x12\n" +
+	"\x04void\x18x \x01(\bR\x04void\"~\n" +
 	"\x06Answer\x12.\n" +
 	"\asandbox\x18\x01 \x01(\v2\x14.swarmbox.v1.SandboxR\asandbox\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\x12\x1a\n" +
@@ -4374,7 +4403,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x11SetTimeoutRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\ttimeout_s\x18\x02 \x01(\x01R\btimeoutS\x12'\n" +
-	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\xb8\x02\n" +
+	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\xca\x02\n" +
 	"\aDetails\x12\x1d\n" +
 	"\n" +
 	"started_us\x18\x01 \x01(\x03R\tstartedUs\x12\x1f\n" +
@@ -4384,7 +4413,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"cpu_millis\x18\x03 \x01(\rR\tcpuMillis\x12\x1d\n" +
 	"\n" +
 	"memory_mib\x18\x04 \x01(\rR\tmemoryMib\x128\n" +
-	"\bcommands\x18\x05 \x03(\v2\x1c.swarmbox.v1.Details.CommandR\bcommands\x1au\n" +
+	"\bcommands\x18\x05 \x03(\v2\x1c.swarmbox.v1.Details.CommandR\bcommands\x12\x10\n" +
+	"\x03tag\x18x \x01(\fR\x03tag\x1au\n" +
 	"\aCommand\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\rR\x03pid\x12\x18\n" +
@@ -4429,12 +4459,13 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tH\x02R\x06cursor\x88\x01\x01B\x0e\n" +
 	"\f_keys_kept_sB\b\n" +
 	"\x06_staleB\t\n" +
-	"\a_cursor\"w\n" +
+	"\a_cursor\"\x8d\x01\n" +
 	"\vListRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.swarmbox.v1.StateR\x05state\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"p\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05label\x18x \x01(\tR\x05label\"p\n" +
 	"\fListResponse\x122\n" +
 	"\tsandboxes\x18\x01 \x03(\v2\x14.swarmbox.v1.SandboxR\tsandboxes\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +

@@ -254,7 +254,9 @@ type PlaceRequest struct {
 	// No worker that has been prompt has room, so this one is to accept even if its starts are late.
 	LastResort bool `protobuf:"varint,3,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
 	// How long the worker may keep what it knows to itself. Zero means until every key is decided.
-	LingerMs      uint32 `protobuf:"varint,4,opt,name=linger_ms,json=lingerMs,proto3" json:"linger_ms,omitempty"`
+	LingerMs uint32 `protobuf:"varint,4,opt,name=linger_ms,json=lingerMs,proto3" json:"linger_ms,omitempty"`
+	// As in the API's CreateBatchRequest.
+	Void          bool `protobuf:"varint,120,opt,name=void,proto3" json:"void,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,6 +317,13 @@ func (x *PlaceRequest) GetLingerMs() uint32 {
 		return x.LingerMs
 	}
 	return 0
+}
+
+func (x *PlaceRequest) GetVoid() bool {
+	if x != nil {
+		return x.Void
+	}
+	return false
 }
 
 // Placement is the answer for one spec. With no winner and no refusal, the outcome is unknown.
@@ -2596,6 +2605,7 @@ type ListRequest struct {
 	State         v1.State               `protobuf:"varint,2,opt,name=state,proto3,enum=swarmbox.v1.State" json:"state,omitempty"`
 	After         *ID                    `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
 	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Label         string                 `protobuf:"bytes,120,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2656,6 +2666,13 @@ func (x *ListRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListRequest) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
 }
 
 type ListResponse struct {
@@ -5469,13 +5486,14 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x02ID\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xad\x01\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xc1\x01\n" +
 	"\fPlaceRequest\x120\n" +
 	"\x05specs\x18\x01 \x03(\v2\x1a.swarmbox.v1.CreateRequestR\x05specs\x12-\n" +
 	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x1f\n" +
 	"\vlast_resort\x18\x03 \x01(\bR\n" +
 	"lastResort\x12\x1b\n" +
-	"\tlinger_ms\x18\x04 \x01(\rR\blingerMs\"\xa9\x01\n" +
+	"\tlinger_ms\x18\x04 \x01(\rR\blingerMs\x12\x12\n" +
+	"\x04void\x18x \x01(\bR\x04void\"\xa9\x01\n" +
 	"\tPlacement\x121\n" +
 	"\x06winner\x18\x01 \x01(\v2\x19.swarmbox.node.v1.BindingR\x06winner\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
@@ -5700,12 +5718,13 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x06result\x18\x04 \x01(\v2\x18.swarmbox.node.v1.ExtentR\x06result\"i\n" +
 	"\x0eStatusResponse\x124\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x18.swarmbox.node.v1.StatusR\bstatuses\x12!\n" +
-	"\fverdict_near\x18\x02 \x01(\bR\vverdictNear\"\x8b\x01\n" +
+	"\fverdict_near\x18\x02 \x01(\bR\vverdictNear\"\xa1\x01\n" +
 	"\vListRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.swarmbox.v1.StateR\x05state\x12*\n" +
 	"\x05after\x18\x03 \x01(\v2\x14.swarmbox.node.v1.IDR\x05after\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"X\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x14\n" +
+	"\x05label\x18x \x01(\tR\x05label\"X\n" +
 	"\fListResponse\x122\n" +
 	"\tsandboxes\x18\x01 \x03(\v2\x14.swarmbox.v1.SandboxR\tsandboxes\x12\x14\n" +
 	"\x05stale\x18F \x01(\bR\x05stale\"=\n" +

@@ -79,18 +79,22 @@ class Cluster:
 
     # The API.
 
-    def create(self, request: pb.CreateRequest, *, full: bool) -> tuple[pb.Answer, Sandbox | None]:
+    def create(
+        self, request: pb.CreateRequest, *, full: bool, void: bool = False
+    ) -> tuple[pb.Answer, Sandbox | None]:
         """Return the answer, and the sandbox if it is new."""
         old = self.keys.get(request.key)
         if old and self.now < old.closed_at + KEY_FREE_AFTER_S:
             if self._expired(old):
                 return _error(pb.Error.expired), None
             return pb.Answer(sandbox=pb.Sandbox(id=old.id, state=old.state)), None
-        if full:
+        if full and not void:
             return _error(pb.Error.refused, retryable=True), None
         new = Sandbox(f"s{len(self.sandboxes)}", request)
         self.sandboxes[new.id] = self.keys[request.key] = new
-        return pb.Answer(sandbox=pb.Sandbox(id=new.id, state=new.state)), new
+        if void:
+            self.kill(new)
+        return pb.Answer(sandbox=pb.Sandbox(id=new.id, state=pb.accepted)), new
 
     def status(self, sandbox_id: str) -> pb.Answer:
         sandbox = self.sandboxes[sandbox_id]

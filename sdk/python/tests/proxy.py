@@ -17,7 +17,8 @@ class Proxy:
         self.url = ""
         self.marker = b""
         self.holding = asyncio.Event()
-        self.answer_delay_s = 0.0
+        self.passing_answers = asyncio.Event()
+        self.passing_answers.set()
         self.fault_share = fault_share
         """Of the pieces that pass, so many are delayed, held or lost with their connection."""
         self._host, _, self._port = target.rpartition("/")[2].partition(":")
@@ -66,7 +67,7 @@ class Proxy:
         self, answers: asyncio.StreamReader, client: asyncio.StreamWriter
     ) -> None:
         while piece := await answers.read(1 << 20):
-            await asyncio.sleep(self.answer_delay_s)
+            await self.passing_answers.wait()
             if await self._breaks():
                 client.transport.abort()
             if not client.is_closing():

@@ -5,9 +5,11 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from inspect_ai.tool import ToolError
 from inspect_ai.util._sandbox.registry import registry_find_sandboxenv
 
 import swarmbox
+from swarmbox.inspect_provider import SwarmboxConfig
 
 from .cluster import Cluster, up
 
@@ -85,3 +87,23 @@ def test_mini_swe_agent_shows_its_model_text_that_is_no_command(
             assert environment.execute({"command": text})["returncode"] == 127, name
     finally:
         environment.cleanup()
+
+
+@pytest.mark.anyio
+async def test_a_model_cannot_fail_its_sample_with_a_full_disk_or_a_fifo(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("SWARMBOX_URL", ",".join(cluster.urls))
+    provider = registry_find_sandboxenv("swarmbox")
+    environments = await provider.sample_init("full", SwarmboxConfig(memory_mib=128), {})
+    environment = environments["default"]
+    try:
+        await environment.exec(["sh", "-c", "mkfifo fifo; ln -s loop loop; cat /dev/zero >big"])
+        for path in "answer", "fifo", "loop", "big/below", "x" * 5000:
+            with pytest.raises(ToolError):  # which the model is shown
+                await environment.write_file(path, "x" * 100_000)
+        for path in "fifo", "loop":
+            with pytest.raises(ToolError):
+                await environment.read_file(path)
+    finally:
+        await provider.sample_cleanup("full", None, environments, False)

@@ -137,12 +137,12 @@ class Training(RuleBasedStateMachine):
 
     @event()
     def leave_the_block(self) -> None:
-        self.full = False  # a refusal would say nothing of an earlier call
         self.state.cancel(self._now())
         self._until(lambda: not self.state.offers.unanswered, self._answer_all)
         if self.named or self.state.may_have_sandboxes:
             for sandbox in self.cluster.sandboxes.values():
                 self.cluster.kill(sandbox)
+        self.full = False
         for call in self.abandoned:
             if call in self.own_calls:
                 self._serve(call)
@@ -313,10 +313,10 @@ class Training(RuleBasedStateMachine):
         own_sandboxes = self.own_sandboxes
 
         def serve() -> pb.SomeAnswers:
-            requests = pb.CreateBatchRequest.FromString(batch.encoded).requests
-            some = pb.SomeAnswers(indexes=range(len(requests)))
-            for request in requests:
-                answer, new = self.cluster.create(request, full=self.full)
+            sent = pb.CreateBatchRequest.FromString(batch.encoded)
+            some = pb.SomeAnswers(indexes=range(len(sent.requests)))
+            for request in sent.requests:
+                answer, new = self.cluster.create(request, full=self.full, void=sent.void)
                 some.answers.append(answer)
                 if new:
                     own_sandboxes.add(new)

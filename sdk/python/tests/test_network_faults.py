@@ -10,7 +10,7 @@ import pytest
 
 import swarmbox
 
-from .cluster import Cluster, eventually
+from .cluster import Cluster, eventually, up
 from .proxy import Proxy, proxy_to
 from .test_run import counts
 
@@ -103,6 +103,51 @@ async def test_a_cancelled_start_leaves_no_sandbox(cluster: Cluster) -> None:
         await proxy.release()
     await asyncio.to_thread(eventually, lambda: counts(cluster, "cancelled").get("exited") == 1)
     assert counts(cluster, "cancelled")["running"] == 0
+
+
+async def test_what_is_cancelled_on_a_full_fleet_never_starts() -> None:
+    with up("--workers=1", "--schedulers=1", "--slots=1") as full:
+        async with proxy_to(full.urls[0]) as proxy, swarmbox.AsyncClient(full.urls) as other:
+            async with await other.start(), swarmbox.AsyncClient(proxy.url) as client:
+                for key in "", "k":
+                    job = swarmbox.Job(["sleep", "600.25"], key=key)
+                    await hold(proxy, b"600.25", client.start(job, run="late"), give_up=True)
+                run = client.run("late")
+                await run.submit([swarmbox.Job(["sleep", "600.5"]) for _ in range(300)])
+                proxy.marker = b"600.5"
+                proxy.holding.clear()
+                await proxy.holding.wait()
+                await run.cancel()
+            async with await other.start():  # the scheduler has heard of the room
+                pass
+            await proxy.release()
+            async with await other.start():
+                assert counts(full, "late")["running"] == 0
+                assert counts(full, "late")["exited"] > 2
+
+
+async def test_a_cancelled_start_with_a_key_kills_only_what_it_made_and_nobody_took(
+    cluster: Cluster,
+) -> None:
+    jobs = {key: swarmbox.Job([], idle=True, key=key) for key in ("made", "found", "taken")}
+    async with proxy_to(cluster.urls[0]) as proxy, swarmbox.AsyncClient(cluster.urls) as other:
+        found = await other.start(jobs["found"], run="keyed")
+        async with swarmbox.AsyncClient(proxy.url) as client:
+            await client.read_feed("keyed")  # so that it is connected
+            proxy.passing_answers.clear()
+            starts = [asyncio.create_task(client.start(job, run="keyed")) for job in jobs.values()]
+            await asyncio.to_thread(
+                eventually, lambda: counts(cluster, "keyed").get("running") == 3
+            )
+            for start in starts:
+                start.cancel()
+            await asyncio.wait(starts)
+            proxy.passing_answers.set()
+            taken = await client.start(jobs["taken"], run="keyed")
+        async with found, other.attach(taken.id) as taken:
+            assert (await found.exec(["true"])).ok and (await taken.exec(["true"])).ok
+            made = await other.start(jobs["made"], run="keyed")
+            assert (await made.result()).reason is swarmbox.Reason.KILLED
 
 
 async def test_closing_a_client_leaves_the_blocks_that_are_open(cluster: Cluster) -> None:

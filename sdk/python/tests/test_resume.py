@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import signal
 import time
 import urllib.request
 from typing import Any
@@ -15,6 +16,7 @@ from swarmbox._driver import Driver
 from swarmbox._loop import wait
 from swarmbox._proto import api_pb2 as pb
 from swarmbox._request import RequestMaker
+from swarmbox._transport import Transport
 
 from .cluster import Cluster, eventually, up
 from .test_run import counts, echoes, outputs
@@ -171,3 +173,37 @@ def test_a_run_that_is_opened_again_creates_while_its_feed_cannot_be_read(
         with client.run("young", cursor=run.cursor) as again:
             again.submit([Job(["true"], key="new")])
             eventually(lambda: counts(cluster, "young")["exited"] == 2)
+
+
+def test_a_resumed_job_finds_a_try_that_has_full_labels_and_is_not_stored_yet(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """The first lists lack it, and say that they are stale. The first key seems to have gone."""
+    job = Job(["true"], key="k", labels={"a": "b" * 1023})
+    call, stale_lists = Transport.call, [pb.ListResponse(stale=True)] * 2
+
+    async def call_old_run(transport: Transport, method: str, *args: Any) -> Any:
+        if method == "ListRuns":
+            return pb.ListRunsResponse(runs=[pb.Run(name="step")], keys_kept_s=0)
+        if method == "List" and stale_lists:
+            return stale_lists.pop()
+        return await call(transport, method, *args)
+
+    with up("--workers=1", "--schedulers=1") as cluster, swarmbox.Client(cluster.urls) as client:
+        second_try = RequestMaker("step", named=True).make(job).as_try("k", 1)
+        request = pb.CreateRequest.FromString(b"".join(second_try.pieces()))
+        cluster.signal("collector", 0, signal.SIGSTOP)
+        try:
+            box = client.attach(
+                wait(client._twin._transport.call("Create", request, pb.Sandbox)).id
+            )
+            eventually(lambda: box.state() == "exited")
+            monkeypatch.setattr(Transport, "call", call_old_run)
+            monkeypatch.setattr("swarmbox._driver._LIST_LAG_S", 0)
+            run = client.run("step")
+            run.submit([job])
+            run.flush()
+        finally:
+            cluster.signal("collector", 0, signal.SIGCONT)
+        assert list(run._twin._state.jobs.by_id) == [box.id]
+        assert [(o.id, o.labels) for o in run.results()] == [(box.id, job.labels)]

@@ -1,5 +1,6 @@
 """Short stories for a run's state machine, which a cluster cannot be made to tell on demand."""
 
+import math
 from typing import Any
 
 import pytest
@@ -8,11 +9,12 @@ from swarmbox import BadRequest, Conflict, Job, Lost, Refused, SandboxLost
 from swarmbox._offers import Batch
 from swarmbox._progress import to_outcome
 from swarmbox._proto import api_pb2 as pb
-from swarmbox._request import RequestMaker
+from swarmbox._request import RequestMaker, Sealer
 from swarmbox._shelf import Shelf
 from swarmbox._state import Limits, RunState
 
 EXPIRED = pb.Answer(error=pb.Error(code=pb.Error.expired))
+SEALER = Sealer(b"the token")
 REFUSED = pb.Answer(error=pb.Error(code=pb.Error.refused, retryable=True))
 
 
@@ -21,11 +23,11 @@ class Story:
 
     def __init__(self, *keys: str, max_reruns: int = 0, cursor: str = "", named: bool = False):
         self.now = 0.0
-        self.state = RunState(cursor, Limits(max_reruns, 120, 900), Shelf())
+        self.state = RunState(cursor, Limits(max_reruns, 120, 900), Shelf(), SEALER)
         self.state.results_wanted, self.state.may_have_past = True, False
         self.sent: list[pb.CreateRequest] = []
         self._unanswered: dict[str, tuple[Batch, int]] = {}
-        make = RequestMaker("run", named=named).make
+        make = RequestMaker("run", named=named, sealer=SEALER).make
         self.state.submit([make(Job(["true"], key=key)) for key in keys], self.now)
         self.wait(0)
 
@@ -286,3 +288,64 @@ def test_a_page_that_comes_after_a_cancel_runs_no_job_again() -> None:
     story.state.cancel(story.now)
     story.page(pb.Result(id="a", key="k", reason=pb.killed))
     assert story.keys_sent == "k"
+
+
+@pytest.mark.parametrize("when", ["before it is submitted", "in its second try", "its key is gone"])
+@pytest.mark.parametrize("sealed", [False, True])
+def test_an_earlier_trainers_result_is_believed_only_if_it_is_sealed(
+    when: str, sealed: bool
+) -> None:
+    job = Job(["true"], key="k")
+    earlier = RequestMaker("run", named=True, sealer=SEALER if sealed else Sealer(b"a guess"))
+    result = completed("earlier", "k", earlier.make(job).tag)
+    story = Story(named=True, max_reruns=1)
+    if when == "before it is submitted":
+        story.page(result)
+    story.state.submit([RequestMaker("run", named=True, sealer=SEALER).make(job)], story.now)
+    story.wait(0)
+    if when == "in its second try":
+        story.accept("k", "a")
+        story.page(lost=["a"])
+    story.answer("k", EXPIRED)
+    story.page(result)
+    assert story.outcomes() == ("Result earlier" if sealed else "")
+
+
+def test_a_result_with_only_a_jobs_key_is_not_believed_once_that_has_expired() -> None:
+    story = Story("k", "other")
+    story.answer("k", EXPIRED)
+    story.page(completed("forged"), completed("forged too", "k", story.sent[1].tag))
+    story.page(completed("a", "k", story.sent[0].tag))
+    assert story.outcomes() == "Result a"
+
+
+@pytest.mark.parametrize(
+    ("fetched", "outcome"), [(completed("a"), "Result a"), (SandboxLost("spoiled"), "Lost a")]
+)
+def test_a_result_that_the_feed_calls_lost_is_asked_for(
+    fetched: pb.Result | SandboxLost, outcome: str
+) -> None:
+    story = Story("k")
+    story.accept("k", "a")
+    story.page(result_lost=["a"])
+    assert story.look_up(status(pb.exited, result_stored=True, result_lost=True)) == 1
+    story.page(caught_up=True)
+    assert story.state.next_fetch() == "a"
+    story.state.on_fetched("a", fetched, story.now)
+    assert story.outcomes() == outcome
+
+
+def test_a_list_that_may_lack_tries_is_made_again_before_keys_can_expire() -> None:
+    story = Story(named=True)
+    story.state.may_have_past = True
+    story.state.on_live_tries({}, story.now + 100, story.now)
+    story.wait(101)
+    story.page(caught_up=True)
+    request = RequestMaker("run", named=True).make(Job(["true"], key="k"))
+    story.state.submit([request], story.now)
+    story.wait(0)
+    assert story.state.wants_live_tries and not story.sent
+    story.state.on_live_tries({request.fingerprint: 2}, math.inf, story.now)
+    story.wait(0)
+    story.page(caught_up=True)
+    assert story.keys_sent == "k~rerun2"

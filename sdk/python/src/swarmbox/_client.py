@@ -1,25 +1,24 @@
 """The way in to a cluster."""
 
-import asyncio
 import contextlib
 import json
 import os
-import secrets
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
 
-from ._errors import SwarmboxError, Unavailable, describe_progress
+from ._errors import describe_progress
 from ._execs import Execs
 from ._inside import Inside
 from ._progress import ImageProgress
 from ._proto import api_pb2 as pb
-from ._request import Request
+from ._request import Sealer
 from ._run import AsyncRun
 from ._sandbox import AsyncSandbox
-from ._scheduler import Credentials, Scheduler
+from ._scheduler import Credentials
+from ._starts import Starts
 from ._state import Limits
-from ._transport import QUICK, SETTLE_CREATES_S, Transport, reading
+from ._transport import Transport, reading
 from ._types import Job, Page, from_result
 
 IDLE = Job([], idle=True)
@@ -58,6 +57,8 @@ class AsyncClient:
         self._transport = Transport(schedulers, Credentials(token, ca), patience_s)
         self._inside = Inside(self._transport)
         self._execs = Execs(self._inside)
+        self._starts = Starts(self._transport, self.attach)
+        self._sealer = Sealer((token or "").encode())  # which no worker ever sees
 
     def run(
         self,
@@ -77,7 +78,7 @@ class AsyncClient:
             key_retention_s: The cluster's `--retention`, if that is less than its default.
         """
         limits = Limits(max_reruns, self._transport.patience_s, key_retention_s)
-        return AsyncRun(self._transport, name, cursor, limits)
+        return AsyncRun(self._transport, name, cursor, limits, self._sealer)
 
     async def start(
         self, job: Job = IDLE, *, run: str = "default", progress: bool | None = None
@@ -85,38 +86,12 @@ class AsyncClient:
         """Start one sandbox. By default it idles for up to an hour, waiting for `exec`.
 
         `progress` says whether to show a wait for its image; by default, only in a terminal.
-        If this fails or is cancelled, any sandbox that it made is killed, unless the job has a key.
+        If this fails or is cancelled, any sandbox that it made is killed. A job that has a key can
+        be started again to find it. So its sandbox is killed only if this was cancelled, and the
+        client is closed before that.
         """
-        request = Request(job, run, job.key or secrets.token_urlsafe(16))
-        unrefused = 0
-
-        async def attempt(scheduler: Scheduler) -> pb.Sandbox:
-            nonlocal unrefused
-            encoded, request.first_attempt = b"".join(request.pieces()), False
-            unrefused += 1
-            try:
-                with self._transport.pool.creating(scheduler) as accepted:
-                    sandbox = await scheduler.call("Create", encoded, pb.Sandbox, QUICK)
-                    accepted()
-            except SwarmboxError as error:
-                unrefused -= not isinstance(error, Unavailable)
-                raise
-            return sandbox
-
-        async def undo() -> None:
-            with contextlib.suppress(SwarmboxError, TimeoutError):  # its own timeout ends it then
-                async with asyncio.timeout(min(SETTLE_CREATES_S, self._transport.patience_s)):
-                    await self.attach((await self._transport.retry(attempt)).id).kill()
-
-        with self._transport.starting(), contextlib.closing(ImageProgress(progress)) as line:
-            try:
-                sandbox = await self._transport.retry(attempt, line.show, creates=True)
-                self._transport.check_not_closing()
-            except BaseException:
-                if unrefused and request.minted:
-                    self._transport.clean_up(undo())
-                raise
-        return self.attach(sandbox.id)
+        with contextlib.closing(ImageProgress(progress)) as line:
+            return await self._starts.start(job, run, line.show)
 
     async def pull(
         self,

@@ -11,8 +11,9 @@ from ._offers import Batch
 from ._proto import api_pb2 as pb
 from ._request import labelled_try
 from ._scheduler import Manner, Scheduler
-from ._state import RunState
+from ._state import RunState, trusted_until
 from ._transport import Transport, reading
+from ._types import TRY_LABEL
 
 _BULK_BYTES = 256 << 10
 _MAX_FETCHES_IN_FLIGHT = 32
@@ -26,6 +27,11 @@ _GLANCE_S = 1.0
 # If the run has a past, its feed has this much longer, since it spares finished jobs their calls.
 _FEED_PATIENCE_S = 8.0
 _ERROR_STANDS_S = 1.0
+# A list that is not stale has every sandbox that began this long before.
+_LIST_LAG_S = 5.0
+# A list that may lack some is of no use unless it is good for this long.
+_LEAST_GOOD_S = 5.0
+_RELIST_S = 0.5
 _LIST_LIMIT = 10_000  # the platform's
 
 
@@ -37,6 +43,7 @@ class Driver:
         self._state = state
         self._run = run
         self._may_glance = True
+        self._opened_at = time.monotonic()
         state.tries_listed_at = math.inf
         self._tasks: dict[object, asyncio.Task[None]] = {}  # by what each does
         self._fetching = 0
@@ -143,30 +150,51 @@ class Driver:
         state = self._state
         await self.wait(lambda: not state.creates_wait_for_feed, _GLANCE_S)
         with contextlib.suppress(SwarmboxError):
-            request = pb.ListRunsRequest(run=self._run, with_keys_kept=True)
-            asked_at = time.monotonic()
-            reply = await self._transport.call("ListRuns", request, pb.ListRunsResponse)
+            asked_at, reply = time.monotonic(), await self._count_run()
             if reply.keys_kept_s and not reply.runs:
                 state.on_run_unknown()
             await self.wait(lambda: not state.creates_wait_for_feed, _FEED_PATIENCE_S)
             state.on_keys_kept(reply.keys_kept_s, asked_at)
 
-    async def _list_live_tries(self) -> None:
-        request = pb.ListRequest(run=self._run, state=pb.running, limit=_LIST_LIMIT)
+    async def _count_run(self) -> pb.ListRunsResponse:
+        request = pb.ListRunsRequest(run=self._run, with_keys_kept=True)
+        return await self._transport.call("ListRuns", request, pb.ListRunsResponse)
+
+    async def _find_live_tries(self) -> None:
+        """Wait for a whole list, unless the cluster keeps all the run's keys."""
+        give_up_at = time.monotonic() + _LIST_LAG_S + self._transport.patience_s
+        while (asked_at := time.monotonic()) < give_up_at:
+            tries, stale = await self._list_tries()
+            good_until = math.inf
+            if stale or asked_at < self._opened_at + _LIST_LAG_S:
+                counted = await self._count_run()
+                if counted.runs or not counted.keys_kept_s:  # or else the run has no past
+                    good_until = trusted_until(counted.keys_kept_s, asked_at)
+            if good_until > time.monotonic() + _LEAST_GOOD_S:
+                self._state.on_live_tries(tries, good_until, time.monotonic())
+                return
+            await asyncio.sleep(max(_RELIST_S, self._opened_at + _LIST_LAG_S - time.monotonic()))
+        raise Unavailable(f"the list of run {self._run} is stale, so a job could run twice")
+
+    async def _list_tries(self) -> tuple[dict[bytes, int], bool]:
+        """Return the last try of each job that had several, and whether the list is stale."""
+        request = pb.ListRequest(run=self._run, label=TRY_LABEL, limit=_LIST_LIMIT)
         tries: dict[bytes, int] = {}
+        stale = False
         while True:
             page = await self._transport.call("List", request, pb.ListResponse, reading(0))
-            tries.update(filter(None, (labelled_try(box.labels) for box in page.sandboxes)))
+            stale |= page.stale
+            for mark, number in filter(None, (labelled_try(b.labels) for b in page.sandboxes)):
+                tries[mark] = max(number, tries.get(mark, 0))
             if not page.cursor:
-                break
+                return tries, stale
             request.cursor = page.cursor
-        self._state.on_live_tries(tries, time.monotonic())
 
     async def _read_feed(self) -> None:
         state = self._state
         try:
             if state.wants_live_tries:
-                await self._list_live_tries()
+                await self._find_live_tries()
             await self._transport.retry(self._read_stream)
         except SwarmboxError as error:
             self.feed_error = error

@@ -2,8 +2,8 @@
 
 A job is tried under its own key, and then under new ones, since a key stays bound to a sandbox that
 was lost or killed. A result belongs to a job if it has an ID that one of the job's creates was
-answered with. Its key and its tag are only its worker's word. They are trusted only where no create
-can give the ID any more, or for what an earlier trainer ran.
+answered with. Where no create can give the ID any more, and for what an earlier trainer ran, it
+must have the job's sealed tag. Only a worker that was offered the job can know that.
 """
 
 from collections.abc import Callable
@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from ._errors import Conflict, SwarmboxError
 from ._proto import api_pb2 as pb
-from ._request import Request, fingerprint, key_of_try
+from ._request import Request, Sealer, fingerprint, key_of_try
 from ._shelf import Shelf, Shelved
 from ._types import LossCause, Lost
 
@@ -45,7 +45,9 @@ class OpenJob:
 
 
 class Jobs:
-    def __init__(self, max_reruns: int, shelf: Shelf, offer: Callable[[Request], None]) -> None:
+    def __init__(
+        self, max_reruns: int, shelf: Shelf, sealer: Sealer, offer: Callable[[Request], None]
+    ) -> None:
         self.ready: list[Ready] = []
         self.by_id: dict[str, OpenJob] = {}
         """The open jobs whose latest try was accepted."""
@@ -57,6 +59,7 @@ class Jobs:
         """For any reason."""
         self._max_reruns = max_reruns
         self._shelf = shelf
+        self._sealer = sealer
         self._offer = offer
         self._by_key: dict[str, OpenJob] = {}  # of every try
         self._by_fingerprint: dict[bytes, OpenJob | None] = {}  # None once it has its outcome
@@ -84,9 +87,9 @@ class Jobs:
         self.open += 1
         job = self._by_key[key] = OpenJob(key, request)
         early = None
-        if request.tag:
-            self._by_fingerprint[fingerprint(request.tag)] = job
-            early = self._early.pop(fingerprint(request.tag), None)
+        if request.fingerprint:
+            self._by_fingerprint[request.fingerprint] = job
+            early = self._early.pop(request.fingerprint, None)
         if isinstance(early, str):
             job.sandbox_id, self.by_id[early] = early, job
             self._passed.add(job)
@@ -106,7 +109,7 @@ class Jobs:
                 self._skip_to_live_try(job)
 
     def _skip_to_live_try(self, job: OpenJob) -> None:
-        number = self._live_tries.pop(fingerprint(job.request.tag), 0)
+        number = self._live_tries.pop(job.request.fingerprint, 0)
         while job.tries < number and not job.sandbox_id and not job.request.withdrawn:
             self.try_again(job)
 
@@ -138,7 +141,7 @@ class Jobs:
         job = self.by_id.get(result.id) or self._match(result)
         if not job:
             return
-        if _belongs(job, result):
+        if self._belongs(job, result):
             self._close(job, ((to_disk and self._shelf.put(result)) or result, job.key))
         elif len(job.candidates or ()) < _MAX_CANDIDATES:
             job.candidates = (job.candidates or {}) | {result.id: result}
@@ -147,7 +150,7 @@ class Jobs:
     def _take_candidate(self, job: OpenJob) -> bool:
         """Close a job, if one of its candidates has turned out to be its result."""
         for result in (job.candidates or {}).values():
-            if _belongs(job, result):
+            if self._belongs(job, result):
                 self._close(job, (result, job.key))
                 return True
         return False
@@ -161,7 +164,7 @@ class Jobs:
             return
         if cause != "killed":
             job.losses += 1
-        elif tag == job.request.tag:
+        elif tag == job.request.tag or not job.request.fingerprint:
             # A trainer that crashes kills its run, which is no reason to give up on a job. But
             # somebody who kills what this trainer started should not have to go on for ever.
             job.kills += 1
@@ -185,10 +188,12 @@ class Jobs:
 
     def _match(self, result: pb.Result) -> OpenJob | None:
         """Find the job of a result whose ID is not known. Keep it if that job may come later."""
-        if not result.tag:
-            job = self._by_key.get(result.key)
-            return job if job and not job.request.tag else None
         mark = fingerprint(result.tag)
+        if not mark:
+            job = self._by_key.get(result.key)
+            return job if job and not job.request.fingerprint else None
+        if not self._sealer.has_sealed(result.tag):
+            return self._by_fingerprint.get(mark)  # which believes it only if it gets its ID
         if mark not in self._by_fingerprint and mark not in self._early:
             self._early[mark] = self._shelf.put(result) or result.id
         return self._by_fingerprint.get(mark)
@@ -201,8 +206,8 @@ class Jobs:
         del self._by_key[job.key]
         for number in range(job.tries):
             del self._by_key[key_of_try(job.key, number + 1)]
-        if job.request.tag:
-            self._by_fingerprint[fingerprint(job.request.tag)] = None
+        if job.request.fingerprint:
+            self._by_fingerprint[job.request.fingerprint] = None
         if outcome:
             self.ready.append(outcome)
 
@@ -211,11 +216,13 @@ class Jobs:
         error.add_note(f"This is about the job with the key {key!r}. The rest of the run goes on.")
         self.ready.append(error)
 
-
-def _belongs(job: OpenJob, result: pb.Result) -> bool:
-    """Whether to believe a result that has a job's ID, key or fingerprint."""
-    if result.id == job.sandbox_id or result.id in job.earlier_ids or job.key_may_be_gone:
-        return True
-    # Sending an earlier trainer's key to learn its ID could start the job again.
-    is_from_the_past = result.tag != job.request.tag
-    return is_from_the_past and (job.tries > 0 or not job.request.sent)
+    def _belongs(self, job: OpenJob, result: pb.Result) -> bool:
+        """Whether to believe a result that has a job's ID, key or fingerprint."""
+        if result.id == job.sandbox_id or result.id in job.earlier_ids:
+            return True
+        if result.tag == job.request.tag:
+            return job.key_may_be_gone
+        if not (job.request.fingerprint and self._sealer.has_sealed(result.tag)):
+            return False
+        # It is an earlier trainer's. Sending its key to learn its ID could start the job again.
+        return job.key_may_be_gone or job.tries > 0 or not job.request.sent

@@ -12,7 +12,7 @@ from collections import deque
 from dataclasses import dataclass
 
 from ._proto import api_pb2 as pb
-from ._request import Request, field_head
+from ._request import VOID, Request, field_head
 
 MAX_BATCH_JOBS = 1000
 _MIN_BATCH_JOBS = 16  # and the window that one token buys
@@ -72,7 +72,7 @@ class Offers:
             return []
         return list(itertools.islice(self._queue, count))
 
-    def take(self, count: int, now: float) -> Batch:
+    def take(self, count: int, now: float, *, void: bool) -> Batch:
         """Take up to so many of the upcoming requests. The batch may be empty."""
         requests: list[Request] = []
         fields: list[bytes] = []
@@ -93,6 +93,8 @@ class Offers:
             requests.append(request)
             fields.append(field_head(pb.CreateBatchRequest.REQUESTS_FIELD_NUMBER, length))
             fields += pieces
+        if void:
+            fields.append(VOID)
         batch = Batch(dict(enumerate(requests)), b"".join(fields), now)
         self._in_flight += len(requests)
         self._bytes_in_flight += len(batch.encoded)

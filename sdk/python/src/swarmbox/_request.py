@@ -1,12 +1,14 @@
 """A job as it goes on the wire, and what its tag says to a trainer that resumes.
 
-A feed outlives its keys, so it may hold the result of another program under the same key. A tag
-begins with a fingerprint of the whole request, which tells them apart, and ends with who sent it.
+A feed outlives its keys, so it may hold the result of another program under the same key. So the
+tag of a job that can be resumed has a fingerprint of the whole request, which tells them apart, and
+then says who sent it. Every tag ends with a seal, which no worker can make for itself.
 """
 
 import copy
 import functools
 import hashlib
+import hmac
 import itertools
 import math
 import re
@@ -16,13 +18,15 @@ from collections.abc import Mapping
 from ._proto import api_pb2 as pb
 from ._types import TRY_LABEL, Job, to_argv, to_bytes
 
-_FINGERPRINT_BYTES = 16
+_FINGERPRINT_BYTES, _LIFE_BYTES, _SEAL_BYTES = 16, 8, 8
 _RERUN_MARK = "~rerun"
-_MAX_KEY_BYTES, _MAX_LABEL_BYTES = 512, 1024  # the platform's limits
+_MAX_KEY_BYTES = 512  # the platform's limit
 
 _KEY, _TAG = pb.CreateRequest.KEY_FIELD_NUMBER, pb.CreateRequest.TAG_FIELD_NUMBER
 _STDIN, _FILES = pb.CreateRequest.STDIN_FIELD_NUMBER, pb.CreateRequest.FILES_FIELD_NUMBER
 _FIRST_ATTEMPT = pb.CreateRequest(first_attempt=True).SerializeToString()
+VOID = pb.CreateBatchRequest(void=True).SerializeToString()
+"""Appended to a batch, it makes that bar its keys and start nothing."""
 _CONTENT = pb.File.CONTENT_FIELD_NUMBER
 
 
@@ -47,6 +51,7 @@ class Request:
         "_try_label",
         "batch_limit",
         "doubtful_since",
+        "fingerprint",
         "first_attempt",
         "key",
         "minted",
@@ -58,6 +63,8 @@ class Request:
     def __init__(self, job: Job, run: str, key: str) -> None:
         self.key = key
         self.tag = b""
+        self.fingerprint = b""
+        """Set if it may be submitted again after a crash."""
         self.minted = not job.key
         """The SDK made up its key, so nobody else can have sent it."""
         self.first_attempt = self.minted
@@ -89,54 +96,81 @@ class Request:
     def labels(self) -> Mapping[str, str]:
         return pb.CreateRequest.FromString(self._pieces[0]).labels
 
-    def stamp(self, life: bytes) -> None:
-        """Give it a tag. `life` is different each time that a run is opened."""
+    def take_fingerprint(self) -> None:
         digest = hashlib.sha256()
         for piece in self._asked():
             digest.update(piece)
-        self.tag = digest.digest()[:_FINGERPRINT_BYTES] + life
+        self.fingerprint = digest.digest()[:_FINGERPRINT_BYTES]
 
     def as_try(self, job_key: str, number: int) -> "Request":
         """Return a later try of the same job."""
         again = copy.copy(self)
         again.key, again.first_attempt = key_of_try(job_key, number), self.minted
         again.doubtful_since, again.withdrawn, again.sent = math.inf, False, False
-        if self.tag:
-            labels = {TRY_LABEL: f"{fingerprint(self.tag).hex()} {number}"}
-            texts = itertools.chain(*self.labels.items(), *labels.items())
-            fits = sum(len(text.encode()) for text in texts) <= _MAX_LABEL_BYTES
-            again._try_label = pb.CreateRequest(labels=labels).SerializeToString() if fits else b""
+        if self.fingerprint:
+            labels = {TRY_LABEL: f"{self.fingerprint.hex()} {number}"}
+            again._try_label = pb.CreateRequest(labels=labels).SerializeToString()
         return again
 
     def pieces(self) -> tuple[bytes, ...]:
-        pieces = self._asked() + self._credentials
-        if self.first_attempt:
-            return *pieces, _FIRST_ATTEMPT  # a minted key has no tag
-        return (*pieces, field_head(_TAG, len(self.tag)), self.tag) if self.tag else pieces
+        pieces = (*self._asked(), *self._credentials, field_head(_TAG, len(self.tag)), self.tag)
+        return (*pieces, _FIRST_ATTEMPT) if self.first_attempt else pieces
+
+    def as_void_batch(self) -> bytes:
+        encoded = b"".join(self.pieces())
+        return (
+            field_head(pb.CreateBatchRequest.REQUESTS_FIELD_NUMBER, len(encoded)) + encoded + VOID
+        )
 
     def _asked(self) -> tuple[bytes, ...]:
         key = self.key.encode()
         return (*self._pieces, self._try_label, field_head(_KEY, len(key)), key)
 
 
+class Sealer:
+    """Seals tags with a secret that no worker has, so that none can forge a job's result."""
+
+    def __init__(self, secret: bytes = b"") -> None:
+        self._has_secret = bool(secret)
+        self._key = hashlib.sha256(b"the seal of a tag: " + secret).digest()
+
+    def seal(self, text: bytes) -> bytes:
+        return hashlib.blake2s(text, key=self._key, digest_size=_SEAL_BYTES).digest()
+
+    def has_sealed(self, tag: bytes) -> bool:
+        """For a tag that has a fingerprint. A cluster with no credentials trusts its workers."""
+        text, seal = tag[:-_SEAL_BYTES], tag[-_SEAL_BYTES:]
+        return not self._has_secret or hmac.compare_digest(self.seal(text), seal)
+
+
+NO_SECRET = Sealer()
+
+
 class RequestMaker:
     """Makes the requests of one opening of a run. Any thread may use it."""
 
-    def __init__(self, run: str, *, named: bool) -> None:
+    def __init__(self, run: str, *, named: bool, sealer: Sealer = NO_SECRET) -> None:
+        """`sealer` is for the jobs that can be resumed, so the next trainer must have it too."""
         self._run = run
         self._named = named
-        self._life = secrets.token_bytes(8)
+        self._life = secrets.token_bytes(_LIFE_BYTES)
+        self._sealer = sealer
+        self._own_sealer = Sealer(secrets.token_bytes())
         self._key_prefix = secrets.token_urlsafe(12)
         self._key_numbers = itertools.count()
 
     def make(self, job: Job) -> Request:
-        if not job.key:
-            return Request(job, self._run, f"{self._key_prefix}-{next(self._key_numbers)}")
-        if _RERUN_MARK in job.key:
+        if job.key and _RERUN_MARK in job.key:
             raise ValueError(f"the key {job.key!r} has {_RERUN_MARK!r}, which is kept for reruns")
-        request = Request(job, self._run, job.key)
-        if self._named:  # so it may be submitted again after a crash
-            request.stamp(self._life)
+        request = Request(
+            job, self._run, job.key or f"{self._key_prefix}-{next(self._key_numbers)}"
+        )
+        if job.key and self._named:
+            request.take_fingerprint()
+            text = request.fingerprint + self._life
+            request.tag = text + self._sealer.seal(text)
+        else:
+            request.tag = self._own_sealer.seal(request.key.encode())
         return request
 
 
@@ -174,7 +208,8 @@ def _settings(job: Job, run: str) -> pb.CreateRequest:
 
 
 def fingerprint(tag: bytes) -> bytes:
-    return tag[:_FINGERPRINT_BYTES]
+    """Return the fingerprint in a tag, or nothing if it has none."""
+    return tag[:_FINGERPRINT_BYTES] if len(tag) >= _FINGERPRINT_BYTES else b""
 
 
 def labelled_try(labels: Mapping[str, str]) -> tuple[bytes, int] | None:

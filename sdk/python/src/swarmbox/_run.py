@@ -13,7 +13,7 @@ from ._jobs import Ready
 from ._offers import MAX_BATCH_JOBS
 from ._progress import Progress
 from ._proto import api_pb2 as pb
-from ._request import Request, RequestMaker
+from ._request import Request, RequestMaker, Sealer
 from ._scheduler import Manner
 from ._shelf import Shelf
 from ._state import Limits, RunState
@@ -21,21 +21,23 @@ from ._transport import SETTLE_CREATES_S, Block, Transport
 from ._types import Job, Outcome
 
 MAX_UNANSWERED_JOBS = 100_000  # submit waits above this
-_ROOM_HEARD_S = 0.5  # about when schedulers know of the room that a kill has made
+_VOID_AGAIN_S = 0.5
 _KILLING = Manner(wait_s=1)  # it waits to hear from every worker
 
 
 class AsyncRun(Block):
     """Made by `AsyncClient.run`. Leaving its `with` block cancels it."""
 
-    def __init__(self, transport: Transport, name: str | None, cursor: str, limits: Limits) -> None:
+    def __init__(
+        self, transport: Transport, name: str | None, cursor: str, limits: Limits, sealer: Sealer
+    ) -> None:
         self.name = name or f"run-{secrets.token_hex(8)}"
         self.cursor = cursor
         """Save this beside the outcomes that you have, to resume from after a crash."""
         self._named = bool(name)
         self._transport = transport
-        self._maker = RequestMaker(self.name, named=self._named)
-        self._state = RunState(cursor, limits, Shelf())
+        self._maker = RequestMaker(self.name, named=self._named, sealer=sealer)
+        self._state = RunState(cursor, limits, Shelf(), sealer)
         self._driver = Driver(transport, self._state, self.name)
         self._taken: deque[Ready] = deque()  # from the state, and not yet by the trainer
         self._cursor_after_taken = cursor
@@ -151,7 +153,7 @@ class AsyncRun(Block):
                 if time.monotonic() > give_up_at:
                     count = len(state.unsettled)
                     raise Unavailable(f"{count} creates of run {self.name} may still start")
-                await asyncio.sleep(_ROOM_HEARD_S)
+                await asyncio.sleep(_VOID_AGAIN_S)
                 state.send_unsettled()
                 self._driver.step()
                 await self._kill_once()

@@ -28,7 +28,7 @@ from ._errors import (
 from ._jobs import Jobs, OpenJob, Ready
 from ._offers import Batch, Offers
 from ._proto import api_pb2 as pb
-from ._request import Request
+from ._request import NO_SECRET, Request, Sealer
 from ._shelf import Shelf
 
 _KEY_MARGIN = 3  # a key is trusted for this many times less than the cluster keeps it
@@ -60,10 +60,16 @@ class Limits(NamedTuple):
     key_retention_s: float
 
 
+def trusted_until(keys_kept_s: float, asked_at: float) -> float:
+    return asked_at + keys_kept_s / _KEY_MARGIN
+
+
 class RunState:
-    def __init__(self, cursor: str, limits: Limits, shelf: Shelf) -> None:
+    def __init__(
+        self, cursor: str, limits: Limits, shelf: Shelf, sealer: Sealer = NO_SECRET
+    ) -> None:
         self.offers = Offers()
-        self.jobs = Jobs(limits.max_reruns, shelf, self._offer)
+        self.jobs = Jobs(limits.max_reruns, shelf, sealer, self._offer)
         self.cancelled = False
         self.results_wanted = False
         """The trainer has asked for outcomes. Until then the feed is read only if creates wait."""
@@ -71,9 +77,9 @@ class RunState:
         self.may_have_past = True
         """An earlier trainer may have run some of the jobs."""
         self.tries_listed_at = -math.inf
-        """When an earlier trainer's live tries were listed. While infinite, creates wait for it."""
+        """When an earlier trainer's tries were listed. While infinite, creates wait for that."""
         self.unsettled: list[Request] = []
-        """After a cancel, the creates that could still start, and that got no sandbox again."""
+        """After a cancel, the creates that could still start, since their keys were not voided."""
         self.image_progress = ""
         """The latest news of an image that some job has waited for."""
         self._cursor = cursor
@@ -83,6 +89,7 @@ class RunState:
         self._feed_had_results = False
         self._caught_up_at = -math.inf  # all that was in the feed at this time has been read
         self._keys_kept_until = -math.inf  # until then, no earlier trainer's key is forgotten
+        self._tries_good_until = math.inf  # after that, they must be listed again
         self._lookups: list[tuple[float, list[str]]] = []  # a heap of IDs, by when they are due
         self._overdue: deque[_Overdue] = deque()
         self._fetches: deque[str] = deque()
@@ -119,8 +126,8 @@ class RunState:
     def cancel(self, now: float) -> None:
         """Start nothing more. Kill the run once `offers.unanswered` is 0.
 
-        A create whose outcome is unknown is sent once more, or it could start after the kill.
-        If that gives no sandbox either, it is `unsettled`.
+        A create whose outcome is unknown could start after the kill, so its key is voided. If that
+        fails too, it is `unsettled`.
         """
         if not self.cancelled:
             self.cancelled, self._cancelled_at = True, now
@@ -149,13 +156,15 @@ class RunState:
     # Creates.
 
     def next_batch(self, now: float) -> Batch | None:
+        if now >= self._tries_good_until:
+            self.tries_listed_at = self._tries_good_until = math.inf
         while upcoming := self.offers.upcoming(now):
             self.creates_wait_for_feed = self._any_key_may_be_forgotten(upcoming, now)
             if self.creates_wait_for_feed:
                 return None
             if self._any_doubt:
                 self._trust_feed_for_old_doubts(upcoming, now)
-            batch = self.offers.take(len(upcoming), now)
+            batch = self.offers.take(len(upcoming), now, void=self.cancelled)
             if batch.unanswered:
                 return batch
         return None
@@ -254,12 +263,12 @@ class RunState:
         horizon = now - self._key_trusted_s
         feed_is_old = self._caught_up_at <= horizon
         past_is_unread = feed_is_old or self._caught_up_at <= self.tries_listed_at
-        if not past_is_unread or self.cancelled:  # then what starts will be killed
+        if not past_is_unread or self.cancelled:  # then nothing is started
             return False
         past_matters = self.may_have_past and now >= self._keys_kept_until
         return any(
             not r.withdrawn
-            and ((feed_is_old and r.doubtful_since <= horizon) or (r.tag and past_matters))
+            and ((feed_is_old and r.doubtful_since <= horizon) or (r.fingerprint and past_matters))
             for r in requests
         )
 
@@ -297,8 +306,8 @@ class RunState:
             jobs.result(result, to_disk=to_disk)
         for sandbox_id in page.lost:
             jobs.no_result(sandbox_id, "lost")
-        for sandbox_id in page.result_lost:
-            jobs.no_result(sandbox_id, "result_lost")
+        # The store may only have failed one read. A job that has no ID yet is looked up later.
+        self._look_up([i for i in page.result_lost if i in jobs.by_id], now)
         self._feed_had_results |= bool(page.results)
         self._pages_ready += len(jobs.ready) > ready_before
         if len(jobs.by_id) < live_before:
@@ -331,10 +340,14 @@ class RunState:
 
     def on_keys_kept(self, kept_s: float, asked_at: float) -> None:
         """While the cluster keeps all the run's keys, creates need not wait for the feed."""
-        self._keys_kept_until = asked_at + kept_s / _KEY_MARGIN
+        self._keys_kept_until = trusted_until(kept_s, asked_at)
 
-    def on_live_tries(self, tries: dict[bytes, int], now: float) -> None:
-        """The feed is then read once more, for those that ended while they were being listed."""
+    def on_live_tries(self, tries: dict[bytes, int], good_until: float, now: float) -> None:
+        """The feed is then read once more, for those that expired while they were being listed.
+
+        A list that may lack some is good only for as long as each job's first key leads to them.
+        """
+        self._tries_good_until = good_until
         self.jobs.found_live_tries(tries)
         self.tries_listed_at = now
 

@@ -19,7 +19,7 @@ T = TypeVar("T")
 
 QUICK = Manner()
 SETTLE_CREATES_S = 20.0
-"""How long a create that was given up on is sent again, so that its sandbox can be killed."""
+"""How long a create that was given up on is voided, before that is given up on too."""
 
 
 def reading(wait_s: float) -> Manner:
@@ -38,6 +38,7 @@ class Transport:
         self.closed = False
         self.blocks: set[Block] = set()
         """Those that are open."""
+        self.undo_at_close: dict[object, Callable[[], Coroutine[None, None, None]]] = {}
         self._starts: set[asyncio.Future[None]] = set()
         self.budget = Budget()
         self._addresses = addresses
@@ -171,8 +172,12 @@ class Transport:
         """Leave the open blocks first, since after this they could kill nothing."""
         self.closing = True
         leaving = [self.clean_up(block._leave()) for block in list(self.blocks)]
-        while self._finishing or self._starts:
-            await asyncio.wait([*self._finishing, *self._starts])
+        while self._starts:
+            await asyncio.wait(self._starts)
+        leaving += (self.clean_up(undo()) for undo in self.undo_at_close.values())
+        self.undo_at_close.clear()
+        while self._finishing:
+            await asyncio.wait(self._finishing)
         self.closed = True
         for task in self._tasks:
             task.cancel()

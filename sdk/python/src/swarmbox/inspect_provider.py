@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Iterator
 from typing import Any, Literal, overload
 
 import anyio
+from inspect_ai.tool import ToolError
 from inspect_ai.util import (
     ExecResult,
     OutputLimitExceededError,
@@ -168,6 +169,13 @@ class SwarmboxEnvironment(SandboxEnvironment):
             raise SandboxUnavailableError(str(error)) from error
 
 
+class _FileUnusableError(ToolError, OSError):
+    """The sandbox's own state is at fault, such as a full disk or a FIFO where a file is wanted.
+
+    Inspect shows a `ToolError` to the model. A plain `OSError` would fail the sample, unscored.
+    """
+
+
 @contextlib.contextmanager
 def _file_errors(path: str) -> Iterator[None]:
     """Raise what `open` would. OSError picks its own subclass from the number."""
@@ -188,7 +196,7 @@ def _file_errors(path: str) -> Iterator[None]:
         elif _mentions(str(error), errno.EISDIR):
             number = errno.EISDIR
         else:
-            raise OSError(errno.EINVAL, str(error), path) from error
+            raise _FileUnusableError(f"{path}: {error}") from error
         raise OSError(number, os.strerror(number), path) from error
 
 

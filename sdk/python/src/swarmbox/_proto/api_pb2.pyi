@@ -239,10 +239,12 @@ class Sandbox(_message.Message):
     def __init__(self, id: _Optional[str] = ..., worker: _Optional[str] = ..., state: _Optional[_Union[State, str]] = ..., stale: bool = ..., run: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., result_stored: bool = ..., result_lost: bool = ..., labels: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class CreateBatchRequest(_message.Message):
-    __slots__ = ("requests",)
+    __slots__ = ("requests", "void")
     REQUESTS_FIELD_NUMBER: _ClassVar[int]
+    VOID_FIELD_NUMBER: _ClassVar[int]
     requests: _containers.RepeatedCompositeFieldContainer[CreateRequest]
-    def __init__(self, requests: _Optional[_Iterable[_Union[CreateRequest, _Mapping]]] = ...) -> None: ...
+    void: bool
+    def __init__(self, requests: _Optional[_Iterable[_Union[CreateRequest, _Mapping]]] = ..., void: bool = ...) -> None: ...
 
 class Answer(_message.Message):
     __slots__ = ("sandbox", "error", "attempts")
@@ -503,7 +505,7 @@ class SetTimeoutRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ..., timeout_s: _Optional[float] = ..., call: _Optional[_Union[CallID, _Mapping]] = ...) -> None: ...
 
 class Details(_message.Message):
-    __slots__ = ("started_us", "deadline_us", "cpu_millis", "memory_mib", "commands")
+    __slots__ = ("started_us", "deadline_us", "cpu_millis", "memory_mib", "commands", "tag")
     class Command(_message.Message):
         __slots__ = ("key", "pid", "command", "cwd", "terminal")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -522,12 +524,14 @@ class Details(_message.Message):
     CPU_MILLIS_FIELD_NUMBER: _ClassVar[int]
     MEMORY_MIB_FIELD_NUMBER: _ClassVar[int]
     COMMANDS_FIELD_NUMBER: _ClassVar[int]
+    TAG_FIELD_NUMBER: _ClassVar[int]
     started_us: int
     deadline_us: int
     cpu_millis: int
     memory_mib: int
     commands: _containers.RepeatedCompositeFieldContainer[Details.Command]
-    def __init__(self, started_us: _Optional[int] = ..., deadline_us: _Optional[int] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., commands: _Optional[_Iterable[_Union[Details.Command, _Mapping]]] = ...) -> None: ...
+    tag: bytes
+    def __init__(self, started_us: _Optional[int] = ..., deadline_us: _Optional[int] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., commands: _Optional[_Iterable[_Union[Details.Command, _Mapping]]] = ..., tag: _Optional[bytes] = ...) -> None: ...
 
 class ExecBatchRequest(_message.Message):
     __slots__ = ("requests",)
@@ -617,16 +621,18 @@ class ListRunsResponse(_message.Message):
     def __init__(self, runs: _Optional[_Iterable[_Union[Run, _Mapping]]] = ..., keys_kept_s: _Optional[float] = ..., stale: bool = ..., cursor: _Optional[str] = ...) -> None: ...
 
 class ListRequest(_message.Message):
-    __slots__ = ("run", "state", "limit", "cursor")
+    __slots__ = ("run", "state", "limit", "cursor", "label")
     RUN_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    LABEL_FIELD_NUMBER: _ClassVar[int]
     run: str
     state: State
     limit: int
     cursor: str
-    def __init__(self, run: _Optional[str] = ..., state: _Optional[_Union[State, str]] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ...) -> None: ...
+    label: str
+    def __init__(self, run: _Optional[str] = ..., state: _Optional[_Union[State, str]] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ..., label: _Optional[str] = ...) -> None: ...
 
 class ListResponse(_message.Message):
     __slots__ = ("sandboxes", "cursor", "stale")

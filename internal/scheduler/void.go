@@ -1,0 +1,87 @@
+package scheduler
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/scheduler/dispatch"
+	"github.com/swarmbox/swarmbox/internal/timing"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// A void create takes no room, so it needs neither placement nor the control of overload. Any worker of its home cell will do.
+
+const (
+	// One offer has so many creates, and more than one only up to so many bytes.
+	voidsPerOffer, voidOfferBytes = 256, 1 << 20
+	// voidOfferTimeout leaves time for a second worker.
+	voidOfferTimeout = timing.CreateWithin * 2 / 3
+	voidRetryPause   = 50 * time.Millisecond
+)
+
+// void answers each create within timing.CreateWithin.
+func (s *Scheduler) void(ctx context.Context, creates []*dispatch.Create) {
+	ctx, cancel := context.WithTimeout(ctx, timing.CreateWithin)
+	defer cancel()
+	homes := make([]int, len(creates))
+	for i, c := range creates {
+		c.Spec.RegistryAuth = nil // no worker may see it
+		homes[i] = int(c.Key.Home(len(s.ledgers)))
+	}
+	s.byCell(homes, func(home uint32, indexes []int) {
+		var left []*dispatch.Create
+		for _, i := range indexes {
+			left = append(left, creates[i])
+		}
+		for len(left) > 0 && ctx.Err() == nil {
+			before := len(left)
+			s.offerVoids(ctx, home, left)
+			left = slices.DeleteFunc(left, func(c *dispatch.Create) bool { return c.Winner != nil })
+			if len(left) == before {
+				ctxtime.Sleep(ctx, voidRetryPause)
+			}
+		}
+		for _, c := range left {
+			c.Error = sandbox.Unavailable("the workers or the key's witnesses did not answer in time, so the key may still be free")
+			c.Done()
+		}
+	})
+}
+
+// offerVoids offers the first of the creates to a worker that it draws at random, and answers those whose keys are decided.
+func (s *Scheduler) offerVoids(ctx context.Context, home uint32, creates []*dispatch.Create) {
+	_, workers := s.view.Describe(time.Now(), home, true, nil)
+	if len(workers) == 0 {
+		return
+	}
+	req, bytes := &nodev1.PlaceRequest{Panel: s.claimant.Panel(home), Void: true}, 0
+	for _, c := range creates[:min(len(creates), voidsPerOffer)] {
+		bytes += c.Spec.SizeVT()
+		if len(req.Specs) > 0 && bytes > voidOfferBytes {
+			break
+		}
+		req.Specs = append(req.Specs, c.Spec)
+	}
+	ctx, cancel := context.WithTimeout(ctx, voidOfferTimeout)
+	defer cancel()
+	worker := rpc.Target{Address: workers[rand.N(len(workers))].Address, Cell: home}
+	stream, err := nodev1.NewWorkerClient(s.peers.Conn(worker)).Place(ctx, req)
+	for err == nil {
+		var resp *nodev1.PlaceResponse
+		resp, err = stream.Recv()
+		if len(resp.GetPlacements()) != len(req.Specs) {
+			return
+		}
+		for i, placed := range resp.Placements {
+			if c := creates[i]; c.Winner == nil && placed.GetWinner().GetId() != nil {
+				c.Winner, c.Fresh = placed.Winner, placed.Fresh
+				c.Done()
+			}
+		}
+	}
+}

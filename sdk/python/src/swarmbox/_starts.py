@@ -1,0 +1,104 @@
+"""Starts single sandboxes, and undoes the starts that were given up on."""
+
+import asyncio
+import contextlib
+import functools
+import secrets
+from collections.abc import Callable
+
+from ._errors import (
+    BadRequest,
+    Conflict,
+    Expired,
+    Forbidden,
+    SandboxLost,
+    SwarmboxError,
+    Unavailable,
+    from_answer,
+)
+from ._proto import api_pb2 as pb
+from ._request import Request
+from ._sandbox import AsyncSandbox
+from ._scheduler import Scheduler
+from ._transport import QUICK, SETTLE_CREATES_S, Transport
+from ._types import Job
+
+_TAG_BYTES = 8
+
+
+class Starts:
+    def __init__(self, transport: Transport, attach: Callable[[str], AsyncSandbox]) -> None:
+        self._transport = transport
+        self._attach = attach
+        # By run and key, until a start has given that sandbox to its caller. The tag tells a
+        # sandbox that these starts made from one that they only found.
+        self._tags: dict[tuple[str, str], bytes] = {}
+
+    async def start(self, job: Job, run: str, on_image: Callable[[str], None]) -> AsyncSandbox:
+        transport = self._transport
+        request = Request(job, run, job.key or secrets.token_urlsafe(16))
+        name = run, request.key
+        unrefused = 0
+
+        async def attempt(scheduler: Scheduler) -> pb.Sandbox:
+            nonlocal unrefused
+            encoded, request.first_attempt = b"".join(request.pieces()), False
+            unrefused += 1
+            try:
+                with transport.pool.creating(scheduler) as accepted:
+                    sandbox = await scheduler.call("Create", encoded, pb.Sandbox, QUICK)
+                    accepted()
+            except SwarmboxError as error:
+                unrefused -= not isinstance(error, Unavailable)
+                raise
+            return sandbox
+
+        with transport.starting():
+            request.tag = self._tags.setdefault(name, secrets.token_bytes(_TAG_BYTES))
+            try:
+                sandbox = await transport.retry(attempt, on_image, creates=True)
+                transport.check_not_closing()
+            except BaseException as error:
+                # After a failure, a caller that has a key is to send it again.
+                given_up = request.minted or transport.closing or not isinstance(error, Exception)
+                if unrefused and given_up and self._tags.get(name) == request.tag:
+                    self._give_up(name, request)
+                elif request.minted:
+                    self._forget(name)
+                raise
+        self._forget(name)
+        return self._attach(sandbox.id)
+
+    def _give_up(self, name: tuple[str, str], request: Request) -> None:
+        """The caller's own key may yet be started again, so that is undone only at the close."""
+        self._transport.undo_at_close[name] = functools.partial(self._undo, request)
+        if request.minted and not self._transport.closing:
+            self._transport.clean_up(self._try_to_undo(name, request))
+
+    async def _try_to_undo(self, name: tuple[str, str], request: Request) -> None:
+        with contextlib.suppress(SwarmboxError):  # the close tries again
+            await self._undo(request)
+            self._forget(name)
+
+    def _forget(self, name: tuple[str, str]) -> None:
+        self._tags.pop(name, None)
+        self._transport.undo_at_close.pop(name, None)
+
+    async def _undo(self, request: Request) -> None:
+        """Keep the request from starting later, and kill the sandbox if it has made one."""
+
+        async def void(scheduler: Scheduler) -> pb.Sandbox:
+            reply = await scheduler.call("CreateBatch", request.as_void_batch(), pb.Answers, QUICK)
+            if reply.answers[0].HasField("error"):
+                raise from_answer(reply.answers[0].error)
+            return reply.answers[0].sandbox
+
+        try:
+            async with asyncio.timeout(min(SETTLE_CREATES_S, self._transport.patience_s)):
+                # These say that the sandbox has ended, is another request's, or could never be.
+                with contextlib.suppress(BadRequest, Conflict, Forbidden, Expired, SandboxLost):
+                    sandbox = self._attach((await self._transport.retry(void)).id)
+                    if request.minted or (await sandbox._inspect()).tag == request.tag:
+                        await sandbox.kill()
+        except TimeoutError:
+            raise Unavailable(f"the start of key {request.key!r} could not be undone") from None
