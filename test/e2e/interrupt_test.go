@@ -13,6 +13,7 @@ import (
 )
 
 // A lateScheduler holds back its answer to a key's first create. It names each sandbox after its key.
+// It then has no room, so only a void create finds the sandbox.
 type lateScheduler struct {
 	apiv1.UnimplementedSwarmboxServer
 	keys            sync.Map
@@ -24,6 +25,8 @@ func (s *lateScheduler) CreateBatch(ctx context.Context, req *apiv1.CreateBatchR
 	if _, known := s.keys.LoadOrStore(key, true); !known {
 		s.started <- key
 		<-ctx.Done()
+	} else if !req.Void {
+		return nil, apiv1.Errorf(apiv1.Error_refused, "no room")
 	}
 	return &apiv1.Answers{Answers: []*apiv1.Answer{{Sandbox: &apiv1.Sandbox{Id: key}}}}, ctx.Err()
 }
