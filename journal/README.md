@@ -194,6 +194,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [sdk-takes-forged-tag](bug-sdk-takes-forged-tag.md) | A worker that knew a job's request could forge its result |
 | [slow-clock-reads-running](bug-slow-clock-reads-running.md) | A replica whose clock had fallen behind said `running` late |
 | [slow-disks-depose-a-working-leader](bug-slow-disks-depose-a-working-leader.md) | Slow disks deposed a leader that was committing |
+| [slow-host-drops-last-output](bug-slow-host-drops-last-output.md) | A slow host dropped a command's last output |
 | [slow-registry-blocks-other-images](bug-slow-registry-blocks-other-images.md) | One slow registry blocked every other image |
 | [slow-registry-gives-old-image](bug-slow-registry-gives-old-image.md) | A slow registry made a tag give the image from before a push |
 | [small-images-kill-collector](bug-small-images-kill-collector.md) | Four small images killed a collector |

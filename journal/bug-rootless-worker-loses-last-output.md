@@ -11,4 +11,4 @@ A first attempt doubled the socket's size to finish a blocked frame, but that do
 
 **Cost.** One `poll` for each piece of output.
 
-**Left.** Output is still given up if a visitor cannot read it within 0.5 s of its sandbox's end. The command then reads `killed`, with no other sign.
+**Later.** [A slow host dropped it too](bug-slow-host-drops-last-output.md).

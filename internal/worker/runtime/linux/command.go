@@ -150,7 +150,7 @@ func (c *command) forwardOutput(emit func(*apiv1.ExecEvent) error) (*apiv1.ExecE
 		}
 	}()
 	var f frame
-	err := c.startErr
+	err, drained := c.startErr, false
 	for err == nil && f.kind != frameEnded {
 		f, err = c.next()
 		switch f.kind {
@@ -158,7 +158,12 @@ func (c *command) forwardOutput(emit func(*apiv1.ExecEvent) error) (*apiv1.ExecE
 			err = emit(outputEvent(f.body, f.kind == frameStderr))
 		case frameLastOutput:
 			last = append(last, f)
+		case frameDrained:
+			drained = true
 		}
+	}
+	if errors.Is(err, runtime.ErrEnded) && c.startErr == nil && !drained {
+		return nil, sandbox.Unavailable("the sandbox has ended, and its host was too slow to pass on the command's last output and exit")
 	}
 	if err == nil || errors.Is(err, runtime.ErrEnded) {
 		err = cmp.Or(forwardLastOutput(last, emit), err)

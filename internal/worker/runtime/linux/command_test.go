@@ -163,6 +163,37 @@ time.sleep(%d)`
 	}
 }
 
+// A visitor that is stopped stands for one that its host does not run.
+func TestACommandsLastOutputIsNotDroppedByASlowHost(t *testing.T) {
+	t.Parallel()
+	h := enclose(t, linux.Config{})
+	for _, resumes := range []bool{true, false} {
+		s, mark := h.Begin(&sandbox.Spec{Idle: true}), marker()
+		command, err := s.Process.Exec(t.Context(), shell("sleep "+mark+"; echo last words"))
+		require.NoError(t, err)
+		sleeper := awaitSleepers(t, mark, 1)[0]
+		program := parent(sleeper)
+		visitor := []int{parent(program)}
+		hasState := func(pid int, state string) func() bool {
+			return func() bool { return strings.Contains(procFile(pid, "status"), "\nState:\t"+state) }
+		}
+		signalAll(visitor, syscall.SIGSTOP)
+		require.Eventually(t, hasState(visitor[0], "T"), runtimetest.Patience, pollInterval)
+		signalAll([]int{sleeper}, syscall.SIGINT)
+		require.Eventually(t, hasState(program, "Z"), runtimetest.Patience, pollInterval)
+		s.Kill()
+		if !resumes {
+			runtimetest.RequireCode(t, apiv1.Error_unavailable, command.Follow(func(*apiv1.ExecEvent) error { return nil }))
+			continue
+		}
+		time.Sleep(time.Second)
+		signalAll(visitor, syscall.SIGCONT)
+		d := follow(t, command)
+		d.requireEnding(apiv1.Reason_completed, 0)
+		require.Equal(t, "last words\n", string(d.result.Stdout))
+	}
+}
+
 func TestTerminals(t *testing.T) {
 	t.Parallel()
 	h := enclose(t, linux.Config{})

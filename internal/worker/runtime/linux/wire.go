@@ -92,6 +92,7 @@ const (
 	frameRejected   // as frameFailed, at a step that the request or the sandbox decides
 	frameOverlay    // a container's root
 	frameLastOutput // a file that gets the rest of a command's stdout if the value is 0, and of its stderr if 1
+	frameDrained    // a command has been killed with its sandbox, and all its output that can be read has been sent
 )
 
 type orderKind int64

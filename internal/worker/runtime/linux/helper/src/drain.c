@@ -5,8 +5,9 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 
-// A drain takes under a millisecond, unless the sandbox holds the lock of a pipe (output.c).
-enum { DRAIN_MS = 500 };
+// A drain takes under a millisecond. A visitor gives it up by itself if the sandbox holds the lock of a pipe
+// (output.c). So this bound is met only by a visitor that its host does not run, whose call then fails.
+enum { DRAIN_US = 5 * 1000 * 1000 };
 
 static int init_end = -1;
 int drain_request = -1;
@@ -23,7 +24,8 @@ void drain_visitors(void) {
     if (init_end < 0) return;
     shutdown(init_end, SHUT_WR);
     leave_drain();
-    poll(&(struct pollfd){init_end, POLLIN, 0}, 1, DRAIN_MS);
+    for (int64_t until_us = running_us() + DRAIN_US; running_us() < until_us;)
+        if (poll(&(struct pollfd){init_end, POLLIN, 0}, 1, TICK_MS) != 0) return;
 }
 
 bool is_draining(void) { return poll(&(struct pollfd){drain_request, POLLIN, 0}, 1, 0) > 0; }

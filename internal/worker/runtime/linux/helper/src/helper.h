@@ -78,7 +78,8 @@ enum frame_kind {
     FRAME_SLOW_TO_DIE,
     FRAME_REJECTED,
     FRAME_OVERLAY,
-    FRAME_LAST_OUTPUT
+    FRAME_LAST_OUTPUT,
+    FRAME_DRAINED
 };
 // Sends a frame whose body is the parts joined, with fd unless that is -1.
 void send_parts(enum frame_kind, int64_t value, const struct iovec *parts, int count, int fd);

@@ -128,7 +128,7 @@ static enum reason await_reason(struct program *program) {
         struct timespec wait = {wait_us / 1000000, wait_us % 1000000 * 1000};
         must(ppoll(events, EVENTS, &wait, NULL), "poll");
 
-        if (events[STOP].revents) return KILLED;
+        if (events[STOP].revents) return has_completed(program) ? COMPLETED : KILLED;
         if (events[CHILDREN].revents && await_child(0)) {
             if (has_completed(program)) return COMPLETED;
             reap_in_background(&program->children);

@@ -6,6 +6,8 @@ enum visit { EXEC, READ_FILE, WRITE_FILE, CONNECT };
 // A command's ending waits this many rounds for descendants that will not die, and as many for
 // output that cannot be read. Rounds, unlike a time, allow for a host that is slow to run us.
 enum { PATIENT_ROUNDS = 100, ROUND_MS = 20 };
+// A sandbox's end waits for fewer, since its other processes run on meanwhile.
+enum { DRAIN_ROUNDS = 25 };
 
 static pthread_mutex_t sending = PTHREAD_MUTEX_INITIALIZER; // held while output waits for the worker
 
@@ -89,7 +91,9 @@ static bool finish_forwarding(struct program *command) {
             continue;
         }
         bool time_is_up = running_us() > command->deadline_us || worker_has_hung_up();
-        if (++stuck_rounds > PATIENT_ROUNDS && time_is_up) return false;
+        stuck_rounds++;
+        if (stuck_rounds > PATIENT_ROUNDS && time_is_up) return false;
+        if (stuck_rounds > DRAIN_ROUNDS && is_draining()) return false;
         pthread_mutex_unlock(&sending);
     }
 }
@@ -135,7 +139,11 @@ static void serve_exec(struct request *request) {
     for (int round = 0; killing && round < PATIENT_ROUNDS && !is_draining(); round++)
         killing = kill_children(&command, ROUND_MS);
     bool whole = finish_forwarding(&command);
-    if (reason == KILLED && is_draining()) return; // the worker reports that once the init has killed the rest
+    if ((reason == KILLED || !whole) && is_draining()) {
+        send_frame(FRAME_DRAINED, 0, NULL, 0); // the worker reports a kill once the init has killed the rest
+        leave_drain();
+        return;
+    }
     send_ending(&command, whole ? reason : TIMEOUT, false, (struct iovec[2]){0});
     leave_drain();
     close(channel);
