@@ -174,6 +174,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [one-ledger-down-and-one-restarts](bug-one-ledger-down-and-one-restarts.md) | With one ledger node down, a restart of another lost the cell's sandboxes |
 | [one-repair-begins-two-lives](bug-one-repair-begins-two-lives.md) | One founding or repair began two lives |
 | [paused-scheduler-runs-keys-again](bug-paused-scheduler-runs-keys-again.md) | A scheduler woke from a pause, and ran keys again |
+| [paused-worker-holds-up-network](bug-paused-worker-holds-up-network.md) | A paused worker made a program fail for want of its network |
 | [platform-delay-reads-timeout](bug-platform-delay-reads-timeout.md) | The platform's delays read as timeouts |
 | [pulled-digest-needs-registry](bug-pulled-digest-needs-registry.md) | The digest that a pull had printed needed the registry |
 | [registry-outage-forgets-image](bug-registry-outage-forgets-image.md) | A registry's outage gave a final 400, and deleted an image's record |

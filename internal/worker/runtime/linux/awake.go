@@ -11,11 +11,15 @@ import (
 // Up to lateTick of a pause counts as time awake.
 const awakeTick, lateTick = 250 * time.Millisecond, 300 * time.Millisecond
 
+// longPause is long enough to make a program give up on its network.
+const longPause = lateTick + 500*time.Millisecond
+
 // An awakeClock stands still while the worker's process is paused. See helper/src/clock.c.
 type awakeClock struct {
 	mu       sync.Mutex
 	lookedAt time.Time
 	awake    time.Duration
+	pauses   int64 // long ones
 }
 
 func (c *awakeClock) run(ctx context.Context) {
@@ -28,9 +32,20 @@ func (c *awakeClock) now() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
+	if now.Sub(c.lookedAt) > longPause {
+		c.pauses++
+	}
 	c.awake += min(now.Sub(c.lookedAt), lateTick)
 	c.lookedAt = now
 	return c.awake
+}
+
+// longPauses counts them, up to one that has only just ended.
+func (c *awakeClock) longPauses() int64 {
+	c.now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.pauses
 }
 
 // sleep reports whether the worker has been awake for so long before ctx ended.

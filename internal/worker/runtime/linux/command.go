@@ -20,12 +20,13 @@ const defaultRows, defaultColumns = 24, 80
 // A command is the worker's end of one Exec.
 type command struct {
 	*visit
-	pid         uint32
-	startErr    error // for Follow to report
-	killsBefore int64
-	stopTimer   func()
-	stdin       channel       // to the visitor, if the command has any input
-	fed         chan struct{} // closed once the request's own stdin has been written
+	pid          uint32
+	startErr     error // for Follow to report
+	killsBefore  int64
+	pausesBefore int64
+	stopTimer    func()
+	stdin        channel       // to the visitor, if the command has any input
+	fed          chan struct{} // closed once the request's own stdin has been written
 }
 
 // Exec writes what serve_exec reads, in helper/src/visitor.c.
@@ -37,7 +38,7 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 	if err != nil {
 		return nil, err
 	}
-	c, q := &command{killsBefore: kills, stopTimer: func() {}, fed: make(chan struct{})}, newRequest()
+	c, q := &command{killsBefore: kills, pausesBefore: p.enclosure.awake.longPauses(), stopTimer: func() {}, fed: make(chan struct{})}, newRequest()
 	defer q.close()
 	q.number(visitExec)
 	stdinStaysOpen := req.OpenStdin || req.Terminal != nil
@@ -207,7 +208,7 @@ func (c *command) parseExit(body []byte) (*apiv1.ExecEvent_Exit, error) {
 	if err != nil {
 		return nil, err
 	}
-	kills, err := c.process.vouch()
+	kills, err := c.process.vouchForCommand(result, c.pausesBefore)
 	if err != nil {
 		return nil, err
 	}

@@ -66,6 +66,35 @@ func TestAPauseOfTheWorkerIsNotACommandsTimeout(t *testing.T) {
 	follow(t, sleeper).requireEnding(apiv1.Reason_timeout, runtime.KilledExitCode) // an open stdin is no escape
 }
 
+func TestAFailureWhileTheWorkerHeldUpTheNetworkIsNotThePrograms(t *testing.T) {
+	if !inOwnProcess(t) {
+		return
+	}
+	h := enclose(t, linux.Config{})
+	network := []string{"192.0.2.1:80"}
+	const wait = "until [ -e go ]; do sleep 0.05; done; "
+	begin := func(script string, destinations []string) *runtimetest.Sandbox {
+		spec := runtimetest.Shell(wait + script)
+		spec.AllowNetwork = destinations
+		return h.Begin(spec)
+	}
+	fails, timesOut, succeeds, offline := begin("exit 1", network), begin("", network), begin("exit 0", network), begin("exit 1", nil)
+	busy := h.Begin(&sandbox.Spec{Idle: true, AllowNetwork: network})
+	command, err := busy.Process.Exec(t.Context(), shell(wait+"exit 1"))
+	require.NoError(t, err)
+
+	require.NoError(t, exec.Command("sh", "-c", fmt.Sprintf("kill -STOP %d; sleep 1.5; kill -CONT %[1]d", os.Getpid())).Run())
+	require.NoError(t, timesOut.SetTimeout(time.Millisecond))
+	for _, s := range []*runtimetest.Sandbox{fails, succeeds, offline, busy} {
+		_ = s.WriteFile(t.Context(), &apiv1.File{Path: "go"}) // it may end before the answer
+	}
+	require.Nil(t, fails.Wait())
+	require.Nil(t, timesOut.Wait())
+	runtimetest.RequireCode(t, apiv1.Error_lost, command.Follow(func(*apiv1.ExecEvent) error { return nil }))
+	runtimetest.RequireEnding(t, succeeds.Wait(), apiv1.Reason_completed, 0)
+	runtimetest.RequireEnding(t, offline.Wait(), apiv1.Reason_completed, 1)
+}
+
 func TestASlowStartIsNotATimeout(t *testing.T) {
 	needRoot(t)
 	t.Parallel()

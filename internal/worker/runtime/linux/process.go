@@ -39,17 +39,18 @@ var defaultEnv = map[string]string{
 
 // A process is the worker's end of one sandbox.
 type process struct {
-	enclosure   *enclosure
-	id          sandbox.ID
-	env         map[string]string
-	outputFiles []string
-	berth       *berth
-	container   *container // nil unless it has an image
-	init        channel
-	startedUs   int64
-	visits      atomic.Int32
-	dialled     atomic.Int32
-	standing    standing
+	enclosure        *enclosure
+	id               sandbox.ID
+	env              map[string]string
+	outputFiles      []string
+	idle, hasNetwork bool
+	berth            *berth
+	container        *container // nil unless it has an image
+	init             channel
+	startedUs        int64
+	visits           atomic.Int32
+	dialled          atomic.Int32
+	standing         standing
 
 	timing     sync.Mutex // guards deadlineUs, and is held while the init is asked to move it
 	deadlineUs int64
@@ -82,9 +83,9 @@ func (e *enclosure) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec
 }
 
 func (e *enclosure) startProcess(ctx context.Context, id sandbox.ID, spec *sandbox.Spec) (*process, error) {
-	p := &process{enclosure: e, id: id, env: spec.Env, outputFiles: spec.OutputFiles}
+	p := &process{enclosure: e, id: id, env: spec.Env, outputFiles: spec.OutputFiles, idle: spec.Idle, hasNetwork: len(spec.AllowNetwork) > 0}
 	p.live, p.end = context.WithCancelCause(context.Background())
-	p.standing.refusedForks = e.forks.refused()
+	p.standing.refusedForks, p.standing.pauses = e.forks.refused(), e.awake.longPauses()
 	err := p.start(ctx, spec)
 	if err == nil {
 		return p, nil

@@ -15,7 +15,7 @@ import (
 
 // A standing is what the worker has found out about one sandbox's host.
 type standing struct {
-	refusedForks int64 // the enclosure's count at the start
+	refusedForks, pauses int64 // the enclosure's counts at the start
 
 	mu          sync.Mutex // held while looking, so that the berth cannot pass to another sandbox meanwhile
 	settled     bool       // there is nothing more to find out
@@ -38,12 +38,25 @@ func (p *process) vouch() (memoryKills int64, lost error) {
 	return s.memoryKills, s.lost
 }
 
+// vouchForCommand is vouch for a command that has ended.
+func (p *process) vouchForCommand(result *apiv1.Result, pausesBefore int64) (memoryKills int64, lost error) {
+	s := &p.standing
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p.examineLocked()
+	p.doubtLocked(result, pausesBefore)
+	return s.memoryKills, s.lost
+}
+
 // settle returns the sandbox's last result, or nil if it is lost.
 func (p *process) settle(result *apiv1.Result) *apiv1.Result {
 	s := &p.standing
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p.examineLocked()
+	if !p.idle {
+		p.doubtLocked(result, s.pauses)
+	}
 	s.settled = true
 	p.end(runtime.ErrEnded)
 	if s.lost != nil {
@@ -75,6 +88,19 @@ func (p *process) examineLocked() {
 		p.loseLocked(err)
 	}
 }
+
+// doubtLocked loses a sandbox whose program or command has failed, if that may be for want of its network. All its traffic
+// passes through the worker, so a pause of the worker can use up its timeout, or the patience of the program itself.
+// Nothing in a sandbox can cause such a pause.
+func (p *process) doubtLocked(result *apiv1.Result, pausesBefore int64) {
+	failed := result.Reason == apiv1.Reason_timeout || result.Reason == apiv1.Reason_completed && result.ExitCode != 0
+	if failed && p.hasNetwork && !p.standing.settled && p.enclosure.awake.longPauses() > pausesBefore {
+		p.logLoss(errPausedNetwork)
+		p.loseLocked(errPausedNetwork)
+	}
+}
+
+var errPausedNetwork = errors.New("a pause of its worker held up its network")
 
 func (p *process) logLoss(why error) {
 	p.enclosure.logger.Warn("a sandbox is lost", "id", p.id, "because", why)
