@@ -202,6 +202,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [small-sandbox-loses-output](bug-small-sandbox-loses-output.md) | A small sandbox's output was lost with a scheduler |
 | [socket-options-take-host-memory](bug-socket-options-take-host-memory.md) | A sandbox took the host's memory with socket options |
 | [stale-view-gives-final-refusal](bug-stale-view-gives-final-refusal.md) | A scheduler with a stale view gave a final 400 |
+| [stalled-kernel](bug-stalled-kernel.md) | On a stalled kernel a restarted worker exited, and an accepted sandbox waits |
 | [status-keeps-result-lost](bug-status-keeps-result-lost.md) | A status kept `result_lost` after a repair |
 | [stdin-dropped](bug-stdin-dropped.md) | Input was dropped or doubled |
 | [stuck-cell-stalls-others](bug-stuck-cell-stalls-others.md) | One cell that could not decide keys stalled the others |

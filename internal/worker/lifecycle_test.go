@@ -55,6 +55,19 @@ func TestASandboxThatHasExitedKeepsItsRoomUntilItIsGone(t *testing.T) {
 	require.EqualValues(t, 1, place(t, worker).Free.Slots)
 }
 
+func TestAWorkerOutwaitsTheProcessesOfItsLastRun(t *testing.T) {
+	startWorker(t, yesLedger{}, sandbox.Resources{Slots: 1, CPUMillis: 1000, MemoryMiB: 512}, func(cfg *Config) {
+		open, tries := cfg.OpenRuntime, 0
+		cfg.OpenRuntime = func(dir string) (runtime.Runtime, error) {
+			tries++
+			if tries < 3 {
+				return nil, runtime.ErrStillDying
+			}
+			return open(dir)
+		}
+	})
+}
+
 // slowToStart is a runtime that starts each sandbox only once it has been killed, and then lets it finish.
 type slowToStart struct {
 	runtime.Runtime

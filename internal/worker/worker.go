@@ -7,6 +7,7 @@ package worker
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -117,7 +118,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer w.disk.close()
-	w.runtime, err = cfg.OpenRuntime(filepath.Join(cfg.Dir, "runtime"))
+	w.runtime, err = openRuntime(ctx, cfg)
 	if err != nil {
 		return fmt.Errorf("opening the runtime: %w", err)
 	}
@@ -159,6 +160,25 @@ func Run(ctx context.Context, cfg Config) error {
 	w.keeper = claim.NewKeeper(keys, w.claimant, uint32(cfg.Cell), cfg.Logger, w.tell)
 	w.keeper.BeforeRelay = w.letVotesGoFirst
 	return w.serve(ctx)
+}
+
+// openRuntime waits for as long as the host takes to end what the worker's last run left, as when its kernel has stalled.
+// No other worker can be using the directory, since this one has its lock.
+func openRuntime(ctx context.Context, cfg Config) (runtime.Runtime, error) {
+	for {
+		opened, err := cfg.OpenRuntime(filepath.Join(cfg.Dir, "runtime")) // which waits for some seconds itself
+		if !errors.Is(err, runtime.ErrStillDying) {
+			return opened, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, err
+		case <-cfg.Terminated:
+			return nil, err
+		default:
+			cfg.Logger.Warn("still waiting to start", "because", err)
+		}
+	}
 }
 
 func (w *worker) serve(ctx context.Context) error {

@@ -25,6 +25,9 @@ var ErrEnded = sandbox.Conflict("the sandbox has ended")
 // directory or command.
 var ErrProgramsFault = errors.New("the program cannot be started")
 
+// ErrStillDying matches the error of opening a runtime while processes of its worker's earlier run are alive.
+var ErrStillDying = errors.New("processes of this worker's last run have yet to die")
+
 // A Runtime belongs to one worker. By the time it is open, whatever an earlier run of that worker
 // left behind is dead.
 type Runtime interface {

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 )
 
 const (
@@ -84,6 +86,9 @@ func retakeDock(hostDir, owner string) (taken *dock, err error) {
 			}
 			return err
 		})
+	}
+	if errors.Is(err, unix.EWOULDBLOCK) || errors.Is(err, unix.EBUSY) {
+		return nil, fmt.Errorf("%w: %w", runtime.ErrStillDying, err)
 	}
 	if err != nil && !errors.Is(err, os.ErrNotExist) { // which is past the last dock
 		return nil, fmt.Errorf("wait for the last run's sandboxes to die: %w", err)

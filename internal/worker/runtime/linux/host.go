@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 )
 
 // The workers of one host agree on uids and cgroup names through file locks, which the kernel
@@ -58,7 +60,7 @@ func lockDir(dir string) (lock *os.File, err error) {
 		return err
 	})
 	if errors.Is(err, unix.EWOULDBLOCK) {
-		return nil, fmt.Errorf("%s is in use by another worker, or by its frozen sandboxes", dir)
+		return nil, fmt.Errorf("%s is in use: %w", dir, runtime.ErrStillDying)
 	}
 	return lock, err
 }

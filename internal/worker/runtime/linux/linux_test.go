@@ -49,6 +49,7 @@ func TestWithoutRoot(t *testing.T) {
 	output, err := cmd.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "--- PASS: TestCannotGainPrivileges")
+	require.Contains(t, string(output), "--- PASS: TestRunsWithoutLimitsOnlyIfAllowed")
 }
 
 func TestSaysWhatIsNotEnforced(t *testing.T) {
@@ -67,6 +68,14 @@ func TestRunsWithoutLimitsOnlyIfAllowed(t *testing.T) {
 	}
 	_, err := linux.Open(linux.Config{Dir: t.TempDir(), Slots: 1})
 	require.ErrorContains(t, err, "--allow-no-limits")
+}
+
+func TestSaysThatTheLastRunIsStillDying(t *testing.T) {
+	t.Parallel()
+	config := linux.Config{Dir: t.TempDir(), Slots: 1}
+	open(t, config)
+	_, err := linux.Open(config)
+	require.ErrorIs(t, err, runtime.ErrStillDying)
 }
 
 const pollInterval = 20 * time.Millisecond
