@@ -13,8 +13,8 @@ const progressEvery = 500 * time.Millisecond
 // PrepareImage returns once sandboxes can be created in an image. A create waits for its image by itself,
 // so this is for getting ahead, or for seeing a tag that has just been pushed. auth may be nil.
 func (c *Client) PrepareImage(ctx context.Context, name string, auth *apiv1.RegistryAuth) (*apiv1.Image, error) {
-	req := &apiv1.PrepareImageRequest{Image: name, RegistryAuth: auth, WaitS: progressEvery.Seconds()}
-	for {
+	for began := time.Now(); ; {
+		req := &apiv1.PrepareImageRequest{Image: name, RegistryAuth: auth, WaitS: progressEvery.Seconds(), WaitedS: new(time.Since(began).Seconds())}
 		image, err := call(ctx, c, (*scheduler).PrepareImage, req, manner{wait: progressEvery})
 		if err != nil || image.Ready {
 			return image, err

@@ -176,6 +176,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [paused-scheduler-runs-keys-again](bug-paused-scheduler-runs-keys-again.md) | A scheduler woke from a pause, and ran keys again |
 | [paused-worker-holds-up-network](bug-paused-worker-holds-up-network.md) | A paused worker made a program fail for want of its network |
 | [platform-delay-reads-timeout](bug-platform-delay-reads-timeout.md) | The platform's delays read as timeouts |
+| [pull-takes-an-earlier-pulls-answer](bug-pull-takes-an-earlier-pulls-answer.md) | A pull gave the image from before a push |
 | [pulled-digest-needs-registry](bug-pulled-digest-needs-registry.md) | The digest that a pull had printed needed the registry |
 | [registry-outage-forgets-image](bug-registry-outage-forgets-image.md) | A registry's outage gave a final 400, and deleted an image's record |
 | [relay-asked-twice-on-slow-links](bug-relay-asked-twice-on-slow-links.md) | On slow links, a key that needed the ledger was asked about twice |

@@ -12,4 +12,4 @@ A check that has failed counts too, so runs go on in an outage. A pull starts a 
 **Cost.** A tag in use is checked every 10 s, and not 15. The first creates of a tag that has been idle for 30 s get 429 until the registry answers, or for 10 s if it is silent. `PrepareImageResponse` has a new field.
 
 **Attacked by a non-author.** A pull that came during another's conversion got that image, though the tag had been pushed again. Now a conversion of over a second is followed by one more check (`TestAPullSeesAPushThatCameDuringAConversion`).
-Left: a collector cannot tell a new pull from one that comes back, so for 5 s after a pull has been abandoned, the next gets its answer (`pull_after_abandoned_pull_gives_old_image`). Pulls would have to say when they began.
+What that left was [mended later](bug-pull-takes-an-earlier-pulls-answer.md).

@@ -346,3 +346,8 @@ These rules replaced nothing. Someone who wrote neither them nor the mends read 
 |---|---|---|---|
 | `TestSandboxesArePromisedNoMoreThanTheDiskHolds` | Its function is gone: the default goes by free room, and not by the disk's size. | `TestAWorkerPromisesNoMoreThanItsHostHas` and `TestTheDiskThatCanBePromisedIsWhatIsFreeOrAlreadyASandboxes` | |
 | The set-up of the bench and of the SDK's tests | The defaults of `--memory-mib` and `--scratch-mib` now depend on the machine. | The bench gives the old default memory, and the SDK's clusters a large `--scratch-mib`. | |
+## Session 2: images
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| `collector/images`, `site.pull` and `site.settle` | They no longer sleep for a second before a pull, and they say when the pull began, as a scheduler does. | |

@@ -22,10 +22,13 @@ func (s *Scheduler) PrepareImage(ctx context.Context, req *apiv1.PrepareImageReq
 	if !(req.WaitS >= 0 && req.WaitS <= maxWaitS) {
 		return nil, sandbox.BadRequest("wait_s must be between 0 and %d", maxWaitS)
 	}
+	if !(req.GetWaitedS() >= 0 && req.GetWaitedS() <= sandbox.MaxTimeout.Seconds()) {
+		return nil, sandbox.BadRequest("waited_s must be between 0 and %.0f", sandbox.MaxTimeout.Seconds())
+	}
 	if err := sandbox.CheckImage(req.Image, req.RegistryAuth); err != nil {
 		return nil, err
 	}
-	return s.images.Prepare(ctx, req.Image, req.RegistryAuth, sandbox.Seconds(req.WaitS))
+	return s.images.Prepare(ctx, req)
 }
 
 // pinImages blocks the creates whose images cannot be had now. Their keys are still looked up, so that a

@@ -19,7 +19,8 @@ const (
 )
 
 // check finds out what a name stands for now, and has that converted.
-func (l *Library) check(n *name) {
+func (l *Library) check(n *name, after time.Duration) {
+	time.Sleep(after)
 	began := time.Now()
 	movedTo, rest, err := l.resolve(n)
 	// Before anybody hears that it is ready, so that the name outlives this collector and the registry.
@@ -29,10 +30,6 @@ func (l *Library) check(n *name) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	// A pull that came during a long conversion may have followed another push.
-	if n.pull != nil && err == nil && time.Since(began) > recheckEvery {
-		n.recheckSince = time.Now()
-	}
 	n.pull, n.err, n.movedTo = nil, apiv1.ErrorOf(err), movedTo
 	n.checkBegan, n.checkEnded = began, time.Now()
 	n.restUntil = n.checkEnded.Add(rest)
@@ -64,6 +61,8 @@ func (l *Library) resolve(n *name) (movedTo string, rest time.Duration, err erro
 		return "", 0, sandbox.Unavailable("the store cannot say now whether the image has been pulled: %s", apiv1.ErrorOf(err).Message)
 	case err != nil:
 		return "", 0, err
+	case digest == n.movedTo && time.Now().Before(n.restUntil): // only a check changes these
+		return digest, time.Until(n.restUntil), n.err
 	case !usable || digest != last.Digest:
 		image, rest, err = l.obtain(n, digest)
 		if err != nil {

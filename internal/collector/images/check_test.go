@@ -13,6 +13,7 @@ import (
 	"time"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/lab/imagetest"
@@ -64,17 +65,17 @@ func (s *site) push(note string) string {
 // settle asks until the answer is an image or an error.
 func (s *site) settle(l *Library, req *nodev1.PrepareImageRequest) (answer *nodev1.PrepareImageResponse) {
 	s.t.Helper()
+	began := time.Now()
 	require.Eventually(s.t, func() bool {
+		req.WaitedMs = uint32(time.Since(began).Milliseconds())
 		answer = l.Prepare(req)
 		return answer.Image != nil || answer.Error != nil
 	}, time.Minute, 10*time.Millisecond)
 	return answer
 }
 
-// pull waits until the last check is too old to answer a pull.
 func (s *site) pull(l *Library) *nodev1.PrepareImageResponse {
 	s.t.Helper()
-	time.Sleep(recheckEvery)
 	answer := s.settle(l, &nodev1.PrepareImageRequest{Image: s.tag, Recheck: true})
 	// A refusal does not wait long for its record, and the disk may be slow.
 	require.Eventually(s.t, func() bool {
@@ -100,7 +101,7 @@ func TestASlowRegistryDoesNotGiveTheOldImage(t *testing.T) {
 	newest := s.push("newest")
 	l.mu.Lock()
 	for _, n := range l.names {
-		n.checkBegan, n.recheckSince = n.checkBegan.Add(-followPushWithin), time.Time{}
+		n.checkBegan = n.checkBegan.Add(-followPushWithin)
 	}
 	l.mu.Unlock()
 	require.Equal(t, newest, s.settle(l, &nodev1.PrepareImageRequest{Image: s.tag}).Image.GetDigest(), "after a while unused")
@@ -185,9 +186,9 @@ func TestAPullWaitsForItsRecordAndCreatesDoNot(t *testing.T) {
 	s.push("second")
 	s.pull(l)
 	s.readOnly.Store(true)
-	first := s.push("first")
+	first, began := s.push("first"), time.Now()
 	require.Eventually(t, func() bool {
-		answer := l.Prepare(&nodev1.PrepareImageRequest{Image: s.tag, Recheck: true})
+		answer := l.Prepare(&nodev1.PrepareImageRequest{Image: s.tag, Recheck: true, WaitedMs: uint32(time.Since(began).Milliseconds())})
 		return answer.Status.GetStep() == "waiting for the store"
 	}, time.Minute, 10*time.Millisecond)
 	require.Equal(t, first, s.settle(l, &nodev1.PrepareImageRequest{Image: s.tag}).Image.GetDigest())
@@ -215,7 +216,6 @@ func TestAPullSeesAPushThatCameDuringAConversion(t *testing.T) {
 	l.Prepare(pull)
 	<-converting
 	digest := s.push("new")
-	time.Sleep(recheckEvery)
 	l.Prepare(pull)
 	close(finish)
 	require.Equal(t, digest, s.settle(l, pull).Image.GetDigest())
@@ -232,4 +232,49 @@ func TestAnOutageIsNotFinalWhileTheStoreCannotSayWhatWasPulled(t *testing.T) {
 	l := New(t.Context(), Config{}, s, func() (string, error) { return "", errors.New("down") }, slog.New(slog.DiscardHandler))
 	refusal := s.settle(l, &nodev1.PrepareImageRequest{Image: s.tag}).Error
 	require.True(t, refusal.GetRetryable(), refusal)
+}
+
+func TestAPullIsNotAnsweredFromTheCheckOfAnEarlierOne(t *testing.T) {
+	s := newSite(t)
+	l := s.newLibrary()
+	s.push("old")
+	s.pull(l)
+	require.Equal(t, s.push("at once"), s.pull(l).Image.GetDigest())
+
+	asked, answer := make(chan struct{}), make(chan struct{})
+	old := s.push("at once")
+	s.registry.Tamper(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method != http.MethodHead {
+			return false
+		}
+		s.registry.Tamper(nil)
+		close(asked)
+		<-answer
+		w.Header().Set("Content-Type", string(types.DockerManifestSchema2))
+		w.Header().Set("Content-Length", "1")
+		w.Header().Set("Docker-Content-Digest", old)
+		return true
+	})
+	l.Prepare(&nodev1.PrepareImageRequest{Image: s.tag, Recheck: true}) // and its caller leaves
+	<-asked
+	digest := s.push("new")
+	close(answer)
+	require.Equal(t, digest, s.pull(l).Image.GetDigest())
+}
+
+func TestAPullSeesAPushThatMendsABadImage(t *testing.T) {
+	s := newSite(t)
+	l := s.newLibrary()
+	s.push("bad")
+	s.registry.Tamper(func(w http.ResponseWriter, r *http.Request) bool {
+		if strings.Contains(r.URL.Path, "/blobs/") {
+			time.Sleep(time.Second) // so that the image is left alone for long
+			http.NotFound(w, r)
+			return true
+		}
+		return false
+	})
+	require.NotNil(t, s.pull(l).Error)
+	s.registry.Tamper(nil)
+	require.Equal(t, s.push("good"), s.pull(l).Image.GetDigest())
 }

@@ -30,13 +30,11 @@ import (
 const DefaultMaxBytes = 16 << 30
 
 const (
-	// The registry is asked what a name stands for at most this often: when it is in use, and when a
-	// client has asked for a recheck or the last answer was an error.
-	checkEvery, recheckEvery = 10 * time.Second, time.Second
+	// The registry is asked what a name stands for at most this often: when it is in use, when the last answer
+	// was an error, and when clients ask for rechecks.
+	checkEvery, checkAfterErrorEvery, recheckEvery = 10 * time.Second, time.Second, 100 * time.Millisecond
 	// followPushWithin is how long a check is good for, from its start. For a name that is in use, the next has ended by then.
 	followPushWithin = 29 * time.Second
-	// comeBackWithin is how long a check is kept for a client that was told to wait for it.
-	comeBackWithin = 5 * time.Second
 	// answerWithin is how long a call waits for the registry, or for a small image to be converted.
 	answerWithin = 500 * time.Millisecond
 	// maxNames bounds the names in memory. The store remembers the rest.
@@ -89,9 +87,7 @@ type name struct {
 	checked   chan struct{} // nil unless a check is in progress
 
 	checkBegan, checkEnded time.Time // of the last that has ended
-	restUntil              time.Time // set if it found that the image is bad
-	recheckSince           time.Time // a recheck is answered only by a check that began after this
-	recheckWaits           bool      // a client has been told to wait for that
+	restUntil              time.Time // until when movedTo is not converted again
 }
 
 // New returns a library that works until ctx ends. folder returns the cell's folder in the store.
@@ -117,14 +113,15 @@ func (l *Library) Prepare(req *nodev1.PrepareImageRequest) *nodev1.PrepareImageR
 		return &nodev1.PrepareImageResponse{Error: apiv1.ErrorOf(err)}
 	}
 	n.learn(req.Known)
+	var since time.Time // only a check that began after this will do
 	if req.Recheck {
-		n.wantRecheck()
+		since = time.Now().Add(-time.Duration(req.WaitedMs) * time.Millisecond)
 	}
-	if n.checked == nil && n.due() {
+	if n.checked == nil && n.due(since) {
 		n.checked = make(chan struct{})
-		go l.check(n)
+		go l.check(n, recheckEvery-time.Since(n.checkBegan))
 	}
-	if checked := n.checked; checked != nil && n.pull == nil && n.answer(req.Recheck).Image == nil {
+	if checked := n.checked; checked != nil && n.pull == nil && n.answer(since).Image == nil {
 		l.mu.Unlock()
 		select {
 		case <-checked:
@@ -132,11 +129,7 @@ func (l *Library) Prepare(req *nodev1.PrepareImageRequest) *nodev1.PrepareImageR
 		}
 		l.mu.Lock()
 	}
-	answer := n.answer(req.Recheck)
-	if req.Recheck {
-		n.recheckWaits = answer.Image == nil && answer.Error == nil
-	}
-	return answer
+	return n.answer(since)
 }
 
 // learn keeps the later of two answers, so that a tag never goes backwards. The other may be nil.
@@ -149,42 +142,28 @@ func (n *name) learn(image *nodev1.Image) {
 	}
 }
 
-// wantRecheck asks for a new check, unless the last one has only just ended or was made for a client that is still waiting.
-func (n *name) wantRecheck() {
-	keep := recheckEvery
-	if n.recheckWaits {
-		keep = comeBackWithin
-	}
-	if !n.recheckIsPending() && time.Since(n.checkEnded) >= keep {
-		n.recheckSince = time.Now().Add(-recheckEvery)
-	}
-}
-
-func (n *name) recheckIsPending() bool { return n.checkBegan.Before(n.recheckSince) }
-
-func (n *name) due() bool {
+func (n *name) due(since time.Time) bool {
 	switch {
-	case time.Now().Before(n.restUntil):
-		return false
-	case n.recheckIsPending():
+	case n.checkBegan.Before(since):
 		return true
-	case n.err != nil:
-		return time.Since(n.checkEnded) >= recheckEvery
+	case n.err != nil && time.Now().After(n.restUntil):
+		return time.Since(n.checkEnded) >= checkAfterErrorEvery
 	}
 	return time.Since(n.checkBegan) >= checkEvery
 }
 
 // answer gives an image only if the registry has been asked lately, whether or not it answered.
-func (n *name) answer(recheck bool) *nodev1.PrepareImageResponse {
+// since is zero unless a client has asked for a recheck.
+func (n *name) answer(since time.Time) *nodev1.PrepareImageResponse {
+	recheck := !since.IsZero()
 	goodFor := followPushWithin - time.Since(n.checkBegan)
 	if n.source.IsDigest() && !n.checkBegan.IsZero() {
 		goodFor = followPushWithin
 	}
-	resting := time.Now().Before(n.restUntil)
 	switch {
 	case n.pull != nil:
 		return &nodev1.PrepareImageResponse{Status: n.pull.status()}
-	case !resting && (goodFor <= 0 || recheck && n.recheckIsPending()):
+	case goodFor <= 0 || n.checkBegan.Before(since):
 		return &nodev1.PrepareImageResponse{Status: &apiv1.Image{Step: "asking its registry"}}
 	case n.err != nil:
 		return &nodev1.PrepareImageResponse{Error: n.err, Status: &apiv1.Image{Digest: n.movedTo}}

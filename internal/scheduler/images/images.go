@@ -27,6 +27,8 @@ const (
 	// the image gets longer, since the next would convert it too.
 	askTimeout, askUnreadyTimeout = 2 * time.Second, 8 * time.Second
 	collectorsAsked               = 2
+	// registryPatience outlasts a collector's question to a silent registry, and the one that was under way before it.
+	registryPatience = 30 * time.Second
 	// createPatience is how long a create waits for an answer.
 	createPatience   = 750 * time.Millisecond
 	retryAfterOutage = time.Second
@@ -127,14 +129,20 @@ func (a answer) pin(spec *sandbox.Spec) *apiv1.Error {
 }
 
 // Prepare asks afresh, and goes on asking until the image is ready or the wait is over.
-func (c *Cache) Prepare(ctx context.Context, image string, auth *apiv1.RegistryAuth, wait time.Duration) (*apiv1.Image, error) {
-	for until := time.Now().Add(wait); ; {
-		a := c.recheck(ctx, image, auth)
+func (c *Cache) Prepare(ctx context.Context, req *apiv1.PrepareImageRequest) (*apiv1.Image, error) {
+	called := time.Now()
+	began := called.Add(-sandbox.Seconds(req.GetWaitedS()))
+	for {
+		a := c.recheck(ctx, req.Image, req.RegistryAuth, began)
 		if a.err != nil {
 			return nil, a.err
 		}
-		if a.status.Ready || !time.Now().Before(until) {
-			return a.statusOf(image), nil
+		wait := sandbox.Seconds(req.WaitS)
+		if req.WaitedS == nil && a.status.Digest == "" { // or its next call would begin the question again
+			wait = max(wait, registryPatience)
+		}
+		if a.status.Ready || time.Since(called) >= wait {
+			return a.statusOf(req.Image), nil
 		}
 		select {
 		case <-time.After(renewUnreadyAfter):
@@ -145,12 +153,12 @@ func (c *Cache) Prepare(ctx context.Context, image string, auth *apiv1.RegistryA
 }
 
 // recheck gives the collector's own answer, and what the scheduler had only if the collector can give none.
-func (c *Cache) recheck(ctx context.Context, image string, auth *apiv1.RegistryAuth) answer {
+func (c *Cache) recheck(ctx context.Context, image string, auth *apiv1.RegistryAuth, began time.Time) answer {
 	full, _ := canonical(image)
 	c.mu.Lock()
 	n, req := c.find(full, auth)
 	c.mu.Unlock()
-	req.Recheck = true
+	req.Recheck, req.WaitedMs = true, uint32(time.Since(began).Milliseconds())
 	renewed := make(chan answer, 1)
 	go func() { renewed <- c.renew(n, req) }()
 	select {

@@ -23,7 +23,7 @@ func TestPasswordsAreNotKept(t *testing.T) {
 	const names, passwordBytes = 1000, 16 << 10
 	cache, before := New(Fleet{}), liveBytes()
 	for i := range names {
-		_, err := cache.Prepare(t.Context(), "image", &apiv1.RegistryAuth{Password: fmt.Sprint(i, strings.Repeat("x", passwordBytes))}, 0)
+		_, err := cache.Prepare(t.Context(), &apiv1.PrepareImageRequest{Image: "image", RegistryAuth: &apiv1.RegistryAuth{Password: fmt.Sprint(i, strings.Repeat("x", passwordBytes))}})
 		require.ErrorContains(t, err, "no collector")
 	}
 	require.Less(t, liveBytes()-before, int64(names*passwordBytes/4))

@@ -63,6 +63,9 @@ func ready(digest string, confirmedMs int64) *nodev1.PrepareImageResponse {
 	return &nodev1.PrepareImageResponse{Image: &nodev1.Image{Digest: digest, File: &nodev1.ImageFile{}, ConfirmedMs: confirmedMs}, GoodForMs: 29_000}
 }
 
+// glance is a pull that does not wait.
+var glance = &apiv1.PrepareImageRequest{Image: "task", WaitedS: new(0.0)}
+
 // pinned returns the digest that a create gets, or nothing if it is refused.
 func pinned(c *Cache, image string) string {
 	spec := &sandbox.Spec{Image: image, Command: []string{"true"}}
@@ -76,7 +79,7 @@ func TestAnImageIsNotUsedLongAfterItsRegistryWasAsked(t *testing.T) {
 		c := s.cache()
 		require.Equal(t, "old", pinned(c, "task"))
 		s.say(&nodev1.PrepareImageResponse{Status: &apiv1.Image{Step: "asking its registry"}})
-		status, err := c.Prepare(t.Context(), "task", nil, 0)
+		status, err := c.Prepare(t.Context(), glance)
 		require.NoError(t, err)
 		require.False(t, status.Ready, "a pull waits for the check")
 		time.Sleep(20 * time.Second)
@@ -122,7 +125,7 @@ func TestSpellingsOfANameAreOneName(t *testing.T) {
 func TestAStalledCollectorKeepsTheImageThatItMayBeConverting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &script{answer: ready("any", 1), delay: 2 * askTimeout}
-		_, err := s.cache().Prepare(t.Context(), "task", nil, 0)
+		_, err := s.cache().Prepare(t.Context(), glance)
 		require.NoError(t, err)
 		require.Equal(t, 1, s.calls)
 	})
@@ -136,7 +139,7 @@ func TestTheLastImageIsRememberedUntilItIsWithdrawn(t *testing.T) {
 		knownAfter := func(answer *nodev1.PrepareImageResponse) string {
 			s.say(answer)
 			for range 2 {
-				_, _ = c.Prepare(t.Context(), "task", nil, 0)
+				_, _ = c.Prepare(t.Context(), glance)
 			}
 			return s.known.GetDigest()
 		}
@@ -145,5 +148,16 @@ func TestTheLastImageIsRememberedUntilItIsWithdrawn(t *testing.T) {
 		require.Equal(t, "last", knownAfter(&nodev1.PrepareImageResponse{Status: next}))
 		require.Equal(t, "last", knownAfter(&nodev1.PrepareImageResponse{Status: next, Error: sandbox.BadRequest("it is damaged")}))
 		require.Empty(t, knownAfter(&nodev1.PrepareImageResponse{Error: sandbox.BadRequest("it does not exist")}))
+	})
+}
+
+// Each of its calls needs a check of its own, so it would otherwise never have an answer from a slow registry.
+func TestAPullThatDoesNotSayWhenItBeganWaitsForTheRegistry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &script{answer: &nodev1.PrepareImageResponse{Status: &apiv1.Image{Step: "asking its registry"}}}
+		time.AfterFunc(5*time.Second+time.Millisecond, func() { s.say(ready("new", 1)) })
+		status, err := s.cache().Prepare(t.Context(), &apiv1.PrepareImageRequest{Image: "task"})
+		require.NoError(t, err)
+		require.Equal(t, "new", status.Digest)
 	})
 }

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Self
@@ -105,7 +106,9 @@ class AsyncClient:
         if registry_auth:
             request.registry_auth.username, request.registry_auth.password = registry_auth
         with contextlib.closing(ImageProgress(progress)) as line:
+            began = time.monotonic()
             while True:
+                request.waited_s = time.monotonic() - began
                 how = reading(_PULL_WAIT_S)
                 status = await self._transport.call("PrepareImage", request, pb.Image, how)
                 if status.ready:
