@@ -173,11 +173,13 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [old-witness-disks-forget-published-keys](bug-old-witness-disks-forget-published-keys.md) | Old witness disks forgot published keys |
 | [one-ledger-down-and-one-restarts](bug-one-ledger-down-and-one-restarts.md) | With one ledger node down, a restart of another lost the cell's sandboxes |
 | [one-repair-begins-two-lives](bug-one-repair-begins-two-lives.md) | One founding or repair began two lives |
+| [outage-gives-new-scheduler-old-image](bug-outage-gives-new-scheduler-old-image.md) | In a registry's outage, a scheduler that had just started got an older image |
 | [paused-scheduler-runs-keys-again](bug-paused-scheduler-runs-keys-again.md) | A scheduler woke from a pause, and ran keys again |
 | [paused-worker-holds-up-network](bug-paused-worker-holds-up-network.md) | A paused worker made a program fail for want of its network |
 | [platform-delay-reads-timeout](bug-platform-delay-reads-timeout.md) | The platform's delays read as timeouts |
 | [pull-takes-an-earlier-pulls-answer](bug-pull-takes-an-earlier-pulls-answer.md) | A pull gave the image from before a push |
 | [pulled-digest-needs-registry](bug-pulled-digest-needs-registry.md) | The digest that a pull had printed needed the registry |
+| [refused-password-keeps-its-images](bug-refused-password-keeps-its-images.md) | A password that had been refused kept its images |
 | [registry-outage-forgets-image](bug-registry-outage-forgets-image.md) | A registry's outage gave a final 400, and deleted an image's record |
 | [relay-asked-twice-on-slow-links](bug-relay-asked-twice-on-slow-links.md) | On slow links, a key that needed the ledger was asked about twice |
 | [removed-token-still-works](bug-removed-token-still-works.md) | A token that was removed still worked |

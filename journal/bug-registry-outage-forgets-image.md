@@ -9,6 +9,6 @@ A withdrawal is written as a record, so that no other collector brings the image
 
 **Test.** `TestOnlyItsRegistryWithdrawsAnImage`.
 
-**Cost.** If a token server refuses an old password with a body of its own kind, that password keeps the image that it has already pulled.
+**Cost.** If a token server refuses an old password with a body of its own kind, that password kept the image that it had already pulled, which was [mended later](bug-refused-password-keeps-its-images.md).
 
 **Attacked by a non-author.** With the store down too, a collector that had restarted took a proxy's 404 for a name that was never pulled, and gave a final 400. Now that is retryable (`TestAnOutageIsNotFinalWhileTheStoreCannotSayWhatWasPulled`).

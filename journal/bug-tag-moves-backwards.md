@@ -9,7 +9,7 @@ A new time is always after the last one known, so clocks that differ cannot stop
 
 **Test.** `TestASecondCollectorDoesNotMoveATagBackwards`, `TestATagMayBePushedBack` and `TestATagDoesNotGoBackwardsAndOutlivesItsCollectors`.
 
-**Cost.** One more small read of the store for each check. Left: in an outage, a collector whose clock is ahead by more than the time since its last check can prefer its own older image, and give it to a scheduler that has none.
+**Cost.** One more small read of the store for each check.
 
 **Attacked by a non-author.** A scheduler forgot its image as soon as the tag had moved on, and so could not tell it to a second collector. Now it keeps it until a later one is ready, or the name is withdrawn (`TestTheLastImageIsRememberedUntilItIsWithdrawn`).
-Left, by reading: in an outage, a collector whose store takes over 1.5 s gives its own older image to a scheduler that has none.
+What that left was [mended later](bug-outage-gives-new-scheduler-old-image.md).

@@ -39,9 +39,8 @@ func (l *Library) check(n *name, after time.Duration) {
 
 // resolve brings n.latest up to date. If it fails to convert an image, it returns that digest, and how long to leave it alone.
 func (l *Library) resolve(n *name) (movedTo string, rest time.Duration, err error) {
-	last, storeErr := l.recall(n)
-	usable := last.GetFile() != nil && !l.tracker.isDamaged(last.File)
-	if usable && n.source.Fixed() {
+	last, awaitStore := l.recall(n)
+	if l.isUsable(last) && n.source.Fixed() {
 		return "", 0, nil
 	}
 	ctx, cancel := context.WithTimeout(l.ctx, checkTimeout)
@@ -49,21 +48,18 @@ func (l *Library) resolve(n *name) (movedTo string, rest time.Duration, err erro
 	// The next word must come after the last, whatever the collectors' clocks say.
 	askedMs := max(time.Now().UnixMilli(), last.GetConfirmedMs()+1)
 	digest, withdrawn, err := n.source.Digest(ctx)
+	if err != nil && !withdrawn {
+		return "", 0, l.doWithoutRegistry(n, awaitStore, err)
+	}
 	image := last
 	switch {
-	case withdrawn && last != nil: // or an outage would bring it back
-		image = &nodev1.Image{}
-	case err != nil && usable: // so runs go on while the registry is down
-		return "", 0, nil
-	case err != nil && last.GetFile() != nil:
-		return "", 0, sandbox.Unavailable("the image must be fetched again, which cannot be done now: %s", apiv1.ErrorOf(err).Message)
-	case err != nil && !withdrawn && last == nil && storeErr != nil:
-		return "", 0, sandbox.Unavailable("the store cannot say now whether the image has been pulled: %s", apiv1.ErrorOf(err).Message)
-	case err != nil:
+	case withdrawn && last == nil:
 		return "", 0, err
+	case withdrawn: // or an outage would bring it back
+		image = &nodev1.Image{}
 	case digest == n.movedTo && time.Now().Before(n.restUntil): // only a check changes these
 		return digest, time.Until(n.restUntil), n.err
-	case !usable || digest != last.Digest:
+	case !l.isUsable(last) || digest != last.Digest:
 		image, rest, err = l.obtain(n, digest)
 		if err != nil {
 			return digest, rest, err
@@ -75,22 +71,62 @@ func (l *Library) resolve(n *name) (movedTo string, rest time.Duration, err erro
 	return "", 0, err
 }
 
-// recall returns the later of what this collector and the store have for a name. If the store gives an error, the image is this collector's.
-func (l *Library) recall(n *name) (*nodev1.Image, error) {
-	record := n.record() // which can wait behind other passwords
-	patience := checkTimeout
-	l.mu.Lock()
-	if n.latest != nil {
-		patience = storePatience
+// doWithoutRegistry returns nil if n.latest can be used, so that runs go on while the registry is down.
+func (l *Library) doWithoutRegistry(n *name, awaitStore func() error, outage error) error {
+	if n.source.IsDigest() && l.isUsable(l.latest(n)) {
+		return nil
 	}
-	l.mu.Unlock()
-	ctx, cancel := context.WithTimeout(l.ctx, patience)
-	defer cancel()
-	stored, err := l.shelf.lookUp(ctx, record)
+	// Another collector may have followed a push. A scheduler that has an image goes on with that.
+	if awaitStore() != nil {
+		return sandbox.Unavailable("the store cannot say now which image has been pulled: %s", apiv1.ErrorOf(outage).Message)
+	}
+	switch last := l.latest(n); {
+	case l.isUsable(last):
+		return nil
+	case last.GetFile() != nil:
+		return sandbox.Unavailable("the image must be fetched again, which cannot be done now: %s", apiv1.ErrorOf(outage).Message)
+	}
+	return outage
+}
+
+func (l *Library) isUsable(image *nodev1.Image) bool {
+	return image.GetFile() != nil && !l.tracker.isDamaged(image.File)
+}
+
+func (l *Library) latest(n *name) *nodev1.Image {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	n.learn(stored)
-	return n.latest, err
+	return n.latest
+}
+
+// recall returns the later of what this collector and the store have for a name. If this collector has something, it does not
+// wait long for the store. awaitStore does, and then n.latest is up to date unless it fails.
+func (l *Library) recall(n *name) (last *nodev1.Image, awaitStore func() error) {
+	record := n.record() // which can wait behind other passwords
+	var err error
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		ctx, cancel := context.WithTimeout(l.ctx, checkTimeout)
+		defer cancel()
+		var stored *nodev1.Image
+		stored, err = l.shelf.lookUp(ctx, record)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		n.learn(stored)
+	}()
+	var impatience <-chan time.Time
+	if l.latest(n) != nil {
+		impatience = time.After(storePatience)
+	}
+	select {
+	case <-answered:
+	case <-impatience:
+	}
+	return l.latest(n), func() error {
+		<-answered
+		return err
+	}
 }
 
 // record writes a name's latest image to the store, and goes on trying until that is done. The channel is closed after the first try.
@@ -131,8 +167,7 @@ func (l *Library) tryToRecord(n *name) (done bool) {
 	if err == nil {
 		recorded = image
 	}
-	// A record that only needs its time of use brought forward can wait for the next check.
-	n.recorded, n.recording = recorded, !isSameImage(recorded, n.latest)
+	n.recorded, n.recording = recorded, err != nil || !isSameImage(recorded, n.latest)
 	return !n.recording
 }
 

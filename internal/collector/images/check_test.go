@@ -16,19 +16,22 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/lab/imagetest"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/store"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// A site is a registry, and a store that can be made read-only.
+// A site is a registry, and a store that can be made to fail.
 type site struct {
 	store.Store
 	t        *testing.T
 	registry *imagetest.Registry
 	tag      string
-	readOnly atomic.Bool
+
+	readOnly, slow, down atomic.Bool
 }
 
 func newSite(t *testing.T) *site {
@@ -46,6 +49,13 @@ func (s *site) Put(ctx context.Context, folder, name string, data []byte) error 
 		return errors.New("read-only")
 	}
 	return s.Store.Put(ctx, folder, name, data)
+}
+
+func (s *site) Get(ctx context.Context, folder, name string, offset int64, into []byte) error {
+	if s.down.Load() || s.slow.Load() && !ctxtime.Sleep(ctx, storePatience+100*time.Millisecond) {
+		return errors.New("down")
+	}
+	return s.Store.Get(ctx, folder, name, offset, into)
 }
 
 func (s *site) newLibrary() *Library {
@@ -277,4 +287,57 @@ func TestAPullSeesAPushThatMendsABadImage(t *testing.T) {
 	require.NotNil(t, s.pull(l).Error)
 	s.registry.Tamper(nil)
 	require.Equal(t, s.push("good"), s.pull(l).Image.GetDigest())
+}
+
+// toNew has a second collector follow a push, and then takes the registry down.
+func (s *site) toNew() string {
+	digest := s.push("new")
+	require.Equal(s.t, digest, s.pull(s.newLibrary()).Image.GetDigest())
+	s.registry.Close()
+	return digest
+}
+
+func TestInAnOutageACollectorWaitsForASlowStore(t *testing.T) {
+	s := newSite(t)
+	l := s.newLibrary()
+	s.push("old")
+	s.pull(l)
+	digest := s.toNew()
+	s.slow.Store(true)
+	require.Equal(t, digest, s.settle(l, &nodev1.PrepareImageRequest{Image: s.tag, Recheck: true}).Image.GetDigest())
+}
+
+func TestACollectorThatCanAskNobodyGivesNoImage(t *testing.T) {
+	s := newSite(t)
+	l := s.newLibrary()
+	s.push("old")
+	s.pull(l)
+	s.toNew()
+	s.down.Store(true)
+	answer := s.settle(l, &nodev1.PrepareImageRequest{Image: s.tag, Recheck: true})
+	require.True(t, answer.Error.GetRetryable(), answer)
+}
+
+func TestACollectorWhoseClockIsAheadDoesNotKeepItsOldImage(t *testing.T) {
+	s := newSite(t)
+	l := s.newLibrary()
+	s.push("old")
+	ahead := s.pull(l).Image
+	ahead.ConfirmedMs += time.Hour.Milliseconds()
+	l.Prepare(&nodev1.PrepareImageRequest{Image: s.tag, Known: ahead}) // as if its own clock had said so
+	s.pull(l)
+	require.Equal(t, s.toNew(), s.pull(l).Image.GetDigest())
+}
+
+func TestAnyRefusalOfAPasswordWithdrawsItsImage(t *testing.T) {
+	s := newSite(t)
+	l := s.newLibrary()
+	req := &nodev1.PrepareImageRequest{Image: s.tag, Recheck: true, RegistryAuth: &apiv1.RegistryAuth{Username: imagetest.Username, Password: "old"}}
+	require.Equal(t, s.push("any"), s.settle(l, req).Image.GetDigest())
+	s.registry.Tamper(func(w http.ResponseWriter, r *http.Request) bool {
+		w.Header().Set("WWW-Authenticate", `Bearer realm="http://localhost`+strings.TrimPrefix(s.registry.Host, "127.0.0.1")+`/token"`)
+		http.Error(w, `{"details": "incorrect username or password"}`, http.StatusUnauthorized)
+		return true
+	})
+	require.Contains(t, s.settle(l, req).Error.GetMessage(), "needs other credentials")
 }

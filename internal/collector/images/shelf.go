@@ -189,12 +189,14 @@ func (s *shelf) lookUp(ctx context.Context, name string) (*nodev1.Image, error) 
 }
 
 // keep records that some names stand for an image, and that it is in use. It leaves a later record as it is.
+// The first name's record gets the time of each check, so that the next collector's comes after it whatever their clocks say.
 func (s *shelf) keep(ctx context.Context, image *nodev1.Image, names ...string) error {
-	for _, name := range names {
+	for i, name := range names {
 		old, err := s.readRecord(ctx, name)
+		hasTime := i > 0 || old.GetImage().GetConfirmedMs() >= image.ConfirmedMs
 		switch {
 		case err != nil:
-		case isSameImage(old.GetImage(), image) && age(old.UsedS) <= touchEvery:
+		case isSameImage(old.GetImage(), image) && age(old.UsedS) <= touchEvery && hasTime:
 		case old.GetImage().GetConfirmedMs() > image.ConfirmedMs:
 			if isSameImage(old.Image, image) {
 				err = s.writeRecord(ctx, name, old.Image)

@@ -113,7 +113,9 @@ func (s *Source) Digest(ctx context.Context) (digest string, withdrawn bool, err
 	}
 	if err != nil {
 		s.puller = nil // it would remember a failed greeting
-		return "", isWithdrawal(err), s.Explain(err)
+		// A token server may refuse a password in words of its own, and no proxy would.
+		badPassword := s.auth != nil && statusOf(err) == http.StatusUnauthorized
+		return "", badPassword || isWithdrawal(err), s.Explain(err)
 	}
 	return digest, false, nil
 }
