@@ -106,6 +106,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [bad-sector-stops-a-spool](bug-bad-sector-stops-a-spool.md) | One bad sector stopped a whole spool |
 | [blocked-log-fences](bug-blocked-log-fences.md) | A log line that could not be written fenced a worker, or a cell |
 | [broken-connections](bug-broken-connections.md) | A broken connection looked whole, or was blamed on the program |
+| [caller-reaches-collectors-loopback](bug-caller-reaches-collectors-loopback.md) | A caller reached a collector's loopback |
 | [cancelled-run-reruns-killed-job](bug-cancelled-run-reruns-killed-job.md) | A cancelled run ran its killed job again |
 | [candidate-never-given-up](bug-candidate-never-given-up.md) | A worker never gave a candidate up |
 | [cgroup-v2-tests-fail](bug-cgroup-v2-tests-fail.md) | `make test-cgroup-v2` failed |
@@ -140,7 +141,9 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [host-failure-reads-failed-to-start](bug-host-failure-reads-failed-to-start.md) | A failure of the host at a start read `failed_to_start` |
 | [host-out-of-memory-blames-program](bug-host-out-of-memory-blames-program.md) | The host's want of memory was the program's |
 | [host-without-pids-blames-program](bug-host-without-pids-blames-program.md) | A program failed for its host's want of processes |
+| [image-changes-under-a-sandbox](bug-image-changes-under-a-sandbox.md) | A sandbox that was running read damage to its image |
 | [image-watches-neighbours](bug-image-watches-neighbours.md) | A sandbox with an image and a root watched its neighbours |
+| [inode-numbers-are-too-large](bug-inode-numbers-are-too-large.md) | An image's inode numbers are too large for JavaScript |
 | [join-with-a-witness-boot](bug-join-with-a-witness-boot.md) | A join with a witness's boot erased a cell's keys |
 | [joins-stop-schedulers](bug-joins-stop-schedulers.md) | One worker's joins stopped every scheduler |
 | [key-expiry-starts-again](bug-key-expiry-starts-again.md) | A key's expiry started again |
@@ -229,4 +232,5 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [worker-says-ended-of-lost-sandbox](bug-worker-says-ended-of-lost-sandbox.md) | A worker said "ended" of a sandbox that it had lost |
 | [worker-short-of-descriptors](bug-worker-short-of-descriptors.md) | A worker that was short of descriptors panicked, or broke its programs |
 | [workers-cut-from-witnesses](bug-workers-cut-from-witnesses.md) | Workers that were cut from the witnesses stalled creates |
+| [working-dir-in-dev](bug-working-dir-in-dev.md) | A working directory in `/dev`, or a user with a high number, read `failed_to_start` |
 | [write-cut-by-a-loss-reads-conflict](bug-write-cut-by-a-loss-reads-conflict.md) | A write to stdin that a loss cut short got 409 |

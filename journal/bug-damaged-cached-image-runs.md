@@ -8,6 +8,6 @@
 
 **Test.** `TestACachedImageThatHasChangedIsFetchedAgain`.
 
-**Cost.** One `stat` for each create with an image. **Not mended:** a sandbox that is already running sees the damage, and a disk that returns wrong bytes with no error is not noticed until the worker restarts.
+**Cost.** One `stat` for each create with an image. What that left is [another entry](bug-image-changes-under-a-sandbox.md).
 
-**Attacked by a non-author.** Read for leaks and double unmounts, and none was found. What is left has a reproduction, `running_sandbox_reads_damaged_image`.
+**Attacked by a non-author.** Read for leaks and double unmounts, and none was found.

@@ -9,6 +9,6 @@ The converter notes a user that no sandbox can have, and a create gets 400 unles
 
 **Test.** `TestAWorkingDirectoryIsEnteredAsDockerDoes` and `TestAUserThatNoSandboxHasIsRefusedAtTheCreate`.
 
-**Cost.** Three more system calls for each start or call in an image. Left: a create's own `user` that is a name for a high number still reads `failed_to_start`, as an unknown name does. So does a working directory elsewhere in `/dev` or `/proc`.
+**Cost.** Three more system calls for each start or call in an image.
 
-**Attacked by a non-author.** A user that replaced its working directory with a link into a closed one was refused. What is left has a reproduction, `working_dir_in_dev_fails_to_start`.
+**Attacked by a non-author.** A user that replaced its working directory with a link into a closed one was refused. What was left was [mended later](bug-working-dir-in-dev.md).

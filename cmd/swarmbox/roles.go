@@ -253,7 +253,7 @@ func collectorCommand() *cobra.Command {
 	cmd.Flags().StringVar(&cfg.Store, "store", "", "a directory, or s3://BUCKET/PREFIX?endpoint=URL; a cell's collectors must share it")
 	cmd.Flags().StringVar(&cfg.Advertise, "advertise", "", advertiseHelp)
 	cmd.Flags().Uint32Var(&maxImageMiB, "max-image-mib", images.DefaultMaxBytes>>20, "the largest image, unpacked; it is converted in $TMPDIR")
-	cmd.Flags().StringSliceVar(&cfg.Images.InsecureRegistries, "insecure-registry", nil, "HOST:PORT of a registry that may be plain HTTP, besides those on loopback")
+	cmd.Flags().StringSliceVar(&cfg.Images.InsecureRegistries, "insecure-registry", nil, "HOST:PORT of a registry that may be plain HTTP or on loopback; without credentials, any on loopback may")
 	_ = cmd.MarkFlagRequired("store")
 	return cmd
 }

@@ -14,7 +14,9 @@ func (c *collector) newLibrary() *images.Library {
 		_, _, err := c.folderAndClock()
 		return c.folder(), err
 	}
-	return images.New(c.ctx, c.Images, c.store, folder, c.Logger)
+	config := c.Images
+	config.CloseLoopback = c.Network.Node != nil // without credentials, the network is trusted
+	return images.New(c.ctx, config, c.store, folder, c.Logger)
 }
 
 func (c *collector) PrepareImage(_ context.Context, req *nodev1.PrepareImageRequest) (*nodev1.PrepareImageResponse, error) {

@@ -60,6 +60,12 @@ func CheckUser(user string) error {
 	return nil
 }
 
+// NamesIn splits USER[:GROUP] into USER and :GROUP.
+func NamesIn(userAndGroup string) []string {
+	user, group, _ := strings.Cut(userAndGroup, ":")
+	return []string{user, ":" + group}
+}
+
 // IsTooHighAnID reports whether some text is the number of a user or group that no sandbox has.
 func IsTooHighAnID(text string) bool {
 	id, err := strconv.ParseUint(text, 10, 64)

@@ -3,9 +3,11 @@ package images
 import (
 	"bytes"
 	"fmt"
+	"net"
 	"net/http"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/google/go-containerregistry/pkg/name"
@@ -124,4 +126,27 @@ func TestAnImageThatIsSlowToStartIsTheProgramsFault(t *testing.T) {
 		}
 		require.Equal(t, "here", l.open(t, req).sh("cat /link39/29"))
 	})
+}
+
+func TestWithCredentialsACallerCannotReachACollectorsLoopback(t *testing.T) {
+	config := workers(1, 1)
+	config.TLS = true
+	l := start(t, config)
+	private, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer private.Close()
+	var reached atomic.Bool
+	go func() {
+		if conn, err := private.Accept(); err == nil {
+			reached.Store(true)
+			conn.Close()
+			private.Close()
+		}
+	}()
+	for _, host := range []string{"127.0.0.1", "localhost", "0.0.0.0", "[::ffff:127.0.0.1]"} {
+		_, err := l.WithPatience(patience, -1).PrepareImage(t.Context(), fmt.Sprintf("%s:%d/admin/reset", host, private.Addr().(*net.TCPAddr).Port), nil)
+		require.False(t, reached.Load(), host)
+		require.ErrorIs(t, err, client.ErrBadRequest, host)
+		require.ErrorContains(t, err, "--insecure-registry", host)
+	}
 }

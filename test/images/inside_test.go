@@ -260,7 +260,7 @@ func TestAWorkingDirectoryIsEnteredAsDockerDoes(t *testing.T) {
 	own := imagetest.Dir("root/app", 0o755)
 	own.Uid = 1000
 	layer := imagetest.Layer(imagetest.Dir("root", 0o700), own, imagetest.File("root/secret", 0o644, "root's"))
-	for i, config := range []v1.Config{{WorkingDir: "/root/app", User: "1000"}, {WorkingDir: "/dev/shm/my/work"}} {
+	for i, config := range []v1.Config{{WorkingDir: "/root/app", User: "1000"}, {WorkingDir: "/dev/shm/my/work"}, {WorkingDir: "/dev/my/work"}} {
 		image := l.push(t, fmt.Sprint("task:v", i), config, busybox(t), layer)
 		req := shell(image, `cp in/put out; test $(id -u) = 0 || ! cat ../secret`)
 		req.Files, req.OutputFiles = []*apiv1.File{{Path: "in/put", Content: []byte("x")}}, []string{"out"}
@@ -280,12 +280,21 @@ func TestAUserThatNoSandboxHasIsRefusedAtTheCreate(t *testing.T) {
 		imagetest.File("etc/group", 0o644, "high:x:200001:\n"))
 	for i, user := range []string{"1000660000", "ldap", "staff", "1:high"} {
 		req := shell(l.push(t, fmt.Sprint("task:v", i), v1.Config{User: user}, busybox(t), layer), "true")
-		for _, req.User = range []string{"", "70000"} {
+		for _, req.User = range []string{"", "70000", "ldap", "root:high"} {
 			_, err := l.Create(t.Context(), req)
 			require.ErrorIs(t, err, client.ErrBadRequest, user)
 			require.ErrorContains(t, err, "above 65535")
 		}
 		req.User = "root"
 		l.output(t, req)
+	}
+}
+
+// /dev/fd is a link into the init's own descriptors.
+func TestAWorkingDirectoryIsNotMadeThroughWhatDevHasAlready(t *testing.T) {
+	l := start(t, workers(1, 4))
+	for i, dir := range []string{"/dev/fd/0/work", "/dev/null/work", "/dev/pts/work"} {
+		result := l.run(t, shell(l.push(t, fmt.Sprint("task:v", i), v1.Config{WorkingDir: dir}, busybox(t)), "true"))
+		require.Equal(t, apiv1.Reason_failed_to_start, result.Reason, dir)
 	}
 }

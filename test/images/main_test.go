@@ -42,6 +42,9 @@ func start(t *testing.T, config cluster.Config) lab {
 		config.Flags = map[cluster.Role][]string{}
 	}
 	config.Flags[cluster.Worker] = append([]string{cluster.UnboundedScratch}, config.Flags[cluster.Worker]...)
+	if config.TLS {
+		config.Flags[cluster.Collector] = []string{"--insecure-registry", registry.Host}
+	}
 	c := clustertest.Start(t, config)
 	return lab{connect(t, c, c.URLs()...), c, registry}
 }

@@ -3,6 +3,7 @@ package images
 import (
 	"crypto/rand"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -205,11 +206,8 @@ func TestWorkersThatCannotRunImagesSaySo(t *testing.T) {
 	require.ErrorContains(t, err, "can run images")
 }
 
-func TestACachedImageThatHasChangedIsFetchedAgain(t *testing.T) {
-	l := start(t, workers(1, 1))
-	const note = "the note as it was pushed"
-	image := l.busybox(t, "changed:v1", note)
-	l.output(t, shell(image, "true"))
+// changeCachedImage changes a byte of some text in the only worker's only image.
+func (l lab) changeCachedImage(t *testing.T, note string) {
 	path := files(t, l.cluster.Dir, "*.erofs")[0]
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -218,5 +216,29 @@ func TestACachedImageThatHasChangedIsFetchedAgain(t *testing.T) {
 	defer file.Close()
 	_, err = file.WriteAt([]byte("X"), int64(strings.Index(string(content), note)))
 	require.NoError(t, err)
+}
+
+func TestACachedImageThatHasChangedIsFetchedAgain(t *testing.T) {
+	l := start(t, workers(1, 1))
+	const note = "the note as it was pushed"
+	image := l.busybox(t, "changed:v1", note)
+	l.output(t, shell(image, "true"))
+	l.changeCachedImage(t, note)
 	require.Equal(t, note, l.output(t, shell(image, "cat /note")))
+}
+
+func TestASandboxWhoseImageChangesUnderItIsLost(t *testing.T) {
+	l := start(t, workers(1, 1))
+	const note = "the note as it was pushed"
+	image := l.busybox(t, "changed:v1", note)
+	s := l.open(t, &apiv1.CreateRequest{Image: image})
+	s.sh("true")
+	l.changeCachedImage(t, note)
+	_, err := l.Exec(t.Context(), &apiv1.ExecRequest{Id: s.id, Command: []string{"cat", "/note"}}, io.Discard, io.Discard)
+	require.ErrorIs(t, err, client.ErrLost)
+
+	s = l.open(t, &apiv1.CreateRequest{Image: image})
+	s.sh("true")
+	require.NoError(t, os.Remove(files(t, l.cluster.Dir, "*.erofs")[0]))
+	require.Equal(t, note, s.sh("cat /note"), "a file that is deleted is still whole")
 }

@@ -67,7 +67,7 @@ func (l *Library) resolve(n *name) (movedTo string, rest time.Duration, err erro
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	n.learn(&nodev1.Image{Digest: image.Digest, Config: image.Config, File: image.File, BadUser: image.BadUser, ConfirmedMs: askedMs})
+	n.learn(&nodev1.Image{Digest: image.Digest, Config: image.Config, File: image.File, HighNames: image.HighNames, ConfirmedMs: askedMs})
 	return "", 0, err
 }
 

@@ -32,6 +32,7 @@ type site struct {
 	tag      string
 
 	readOnly, slow, down atomic.Bool
+	writing              sync.RWMutex // a library writes in the background, which must stop before the store is removed
 }
 
 func newSite(t *testing.T) *site {
@@ -41,10 +42,18 @@ func newSite(t *testing.T) *site {
 	t.Cleanup(registry.Close)
 	objects, err := store.Open(t.TempDir())
 	require.NoError(t, err)
-	return &site{Store: objects, t: t, registry: registry, tag: registry.Host + "/task:latest"}
+	s := &site{Store: objects, t: t, registry: registry, tag: registry.Host + "/task:latest"}
+	t.Cleanup(func() {
+		s.writing.Lock()
+		defer s.writing.Unlock()
+		s.readOnly.Store(true)
+	})
+	return s
 }
 
 func (s *site) Put(ctx context.Context, folder, name string, data []byte) error {
+	s.writing.RLock()
+	defer s.writing.RUnlock()
 	if s.readOnly.Load() {
 		return errors.New("read-only")
 	}

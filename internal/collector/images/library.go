@@ -47,8 +47,10 @@ const (
 type Config struct {
 	// MaxBytes bounds an image, unpacked. 0 means DefaultMaxBytes.
 	MaxBytes int64
-	// InsecureRegistries are those, as HOST:PORT, that may be plain HTTP though they are not on loopback.
+	// InsecureRegistries are those, as HOST:PORT, that may be plain HTTP or at a local address.
 	InsecureRegistries []string
+	// CloseLoopback keeps callers from naming a registry on loopback that is not one of those.
+	CloseLoopback bool
 }
 
 // A Library is safe for concurrent use.
@@ -93,7 +95,7 @@ type name struct {
 // New returns a library that works until ctx ends. folder returns the cell's folder in the store.
 func New(ctx context.Context, config Config, objects store.Store, folder func() (string, error), logger *slog.Logger) *Library {
 	l := &Library{
-		ctx: ctx, maxBytes: cmp.Or(config.MaxBytes, DefaultMaxBytes), registry: registry.NewClient(config.InsecureRegistries),
+		ctx: ctx, maxBytes: cmp.Or(config.MaxBytes, DefaultMaxBytes), registry: registry.NewClient(config.InsecureRegistries, !config.CloseLoopback),
 		shelf: newShelf(objects, folder), logger: logger,
 		// Results come first, so conversions get half of the cores, and passwords a quarter.
 		places:  &places{count: min(max(runtime.NumCPU()/2, 2), maxPulls)},

@@ -161,7 +161,7 @@ func (l *Library) convert(ctx context.Context, source *registry.Source, p *pull,
 
 	p.begin("storing", filesystem.Bytes())
 	image := &nodev1.Image{Digest: p.digest, Config: remote.Config}
-	image.BadUser, err = tree.WhyNotUser(remote.Config.User)
+	image.HighNames, err = tree.HighNames(remote.Config.User)
 	if err != nil {
 		return nil, err
 	}

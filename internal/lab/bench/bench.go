@@ -116,7 +116,12 @@ func Run(ctx context.Context, config Config) (result *report.Report, err error) 
 
 // record does all that goes into the history.
 func (r *run) record(ctx context.Context) (err error) {
-	r.rig, err = faults.NewRig(r.clusterConfig(), r.Weed, r.Workload)
+	registry, err := images.Serve(ctx, "127.0.0.1:0", r.Workload)
+	if err != nil {
+		return err
+	}
+	defer registry.Close()
+	r.rig, err = faults.NewRig(r.clusterConfig(registry.Host()), r.Weed, r.Workload)
 	if err != nil {
 		return err
 	}
@@ -140,10 +145,10 @@ func (r *run) record(ctx context.Context) (err error) {
 	if peak, _ := r.Workload.PeakPhase(); peak.Flood || peak.CreatesPerS/float64(peak.Batch) > busyCallsPerS {
 		defer autogroup.Boost(os.Getpid())()
 	}
-	return r.offer(ctx)
+	return r.offer(ctx, registry)
 }
 
-func (r *run) clusterConfig() cluster.Config {
+func (r *run) clusterConfig(registry string) cluster.Config {
 	config := r.Cluster
 	config.Dir, config.Cells, config.Schedulers = r.dir.nodes(), r.Workload.Cells(), r.Workload.Fleet.Schedulers
 	config.LedgersPerCell, config.TLS = r.Workload.Fleet.LedgersPerCell, config.TLS || r.Workload.Does(workload.TakeOver)
@@ -163,6 +168,9 @@ func (r *run) clusterConfig() cluster.Config {
 	if r.Workload.Images != nil {
 		// Its sandboxes write next to nothing, so the size of this machine's disk must not decide how many may run.
 		config.Flags[cluster.Worker] = append([]string{cluster.UnboundedScratch}, config.Flags[cluster.Worker]...)
+	}
+	if registry != "" && config.TLS {
+		config.Flags[cluster.Collector] = append([]string{"--insecure-registry", registry}, config.Flags[cluster.Collector]...)
 	}
 	config.StillWaiting = func(reason error) { r.progress.say("still waiting: %v", reason) }
 	return config
@@ -233,7 +241,7 @@ func (r *run) rolesByDir() map[string]string {
 }
 
 // offer runs the load and the faults side by side.
-func (r *run) offer(ctx context.Context) error {
+func (r *run) offer(ctx context.Context, registry *images.Registry) error {
 	config := load.Config{
 		Workload: r.Workload, History: r.history, Clock: r.clock,
 		Tag: strings.ToLower(rand.Text()[:6]), Shards: 1, Readers: r.Readers, Faulty: len(r.Workload.Faults) > 0,
@@ -248,11 +256,6 @@ func (r *run) offer(ctx context.Context) error {
 			return err
 		}
 	}
-	registry, err := images.Serve(ctx, "127.0.0.1:0", r.Workload)
-	if err != nil {
-		return err
-	}
-	defer registry.Close()
 	defer func() { r.notes.Images = registry.Notes() }()
 	config.Registry = registry.Host()
 	if err := registry.BeforeLoad(ctx, config.Registry, client.Config{URLs: r.rig.URLs(), CAFile: config.CAFile, Token: config.Token}); err != nil {

@@ -10,6 +10,6 @@ import (
 
 func (simulator) CheckImages() error { return nil }
 
-func (simulator) MountImage(*nodev1.ImageFile, *os.File) (unmount func(), err error) {
+func (simulator) MountImage(*nodev1.ImageFile, *os.File, func() bool) (unmount func(), err error) {
 	return func() {}, nil
 }

@@ -45,6 +45,6 @@ func (b *bench) mountImage(r runtime.Runtime) (_ *nodev1.Image, unmount func(), 
 		return nil, nil, err
 	}
 	image := &nodev1.Image{Config: &apiv1.ImageConfig{WorkingDir: "/"}, File: &nodev1.ImageFile{Sha256: []byte("any")}}
-	unmount, err = r.MountImage(image.File, file)
+	unmount, err = r.MountImage(image.File, file, func() bool { return false })
 	return image, unmount, err
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"hash/fnv"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -121,8 +122,12 @@ func (a answer) pin(spec *sandbox.Spec) *apiv1.Error {
 		return sandbox.ImageOnItsWay(a.statusOf(spec.Image), time.Since(a.waitingSince))
 	case len(spec.Command)+len(a.status.Config.GetCommand()) == 0 && !spec.Idle:
 		return sandbox.BadRequest("command must name a program, since image %s has none of its own", spec.Image)
-	case spec.User == "" && a.image.BadUser != "":
-		return sandbox.BadRequest("user must name another user than that of image %s: %s", spec.Image, a.image.BadUser)
+	}
+	user := cmp.Or(spec.User, a.image.Config.GetUser())
+	for _, name := range sandbox.NamesIn(user) {
+		if slices.Contains(a.image.HighNames, name) || sandbox.IsTooHighAnID(strings.TrimPrefix(name, ":")) {
+			return sandbox.BadRequest("user must name another user than %.256q, which in image %s has a user or group above %d", user, spec.Image, sandbox.MaxID)
+		}
 	}
 	spec.PinnedImage = a.pinned
 	return nil
@@ -291,7 +296,9 @@ func (c *Cache) ask(req *nodev1.PrepareImageRequest, timeout time.Duration) answ
 			return answer{status: status}
 		}
 		resp.Image.Cell, resp.Image.Collectors = cell, slices.Concat(collectors[i:], collectors[:i])
-		pinned, _ := resp.Image.MarshalVT() // it has just been decoded
+		forWorkers := resp.Image.CloneVT()
+		forWorkers.HighNames = nil
+		pinned, _ := forWorkers.MarshalVT() // it has just been decoded
 		return answer{
 			status: &apiv1.Image{Ready: true, Digest: resp.Image.Digest, Config: resp.Image.Config},
 			image:  resp.Image, pinned: pinned, goodUntil: asked.Add(time.Duration(resp.GoodForMs) * time.Millisecond),

@@ -45,7 +45,7 @@ type Config struct {
 	Dir      string
 	MaxBytes int64
 	// Mount makes a file ready for sandboxes.
-	Mount func(*nodev1.ImageFile, *os.File) (unmount func(), err error)
+	Mount func(image *nodev1.ImageFile, file *os.File, changed func() bool) (unmount func(), err error)
 	// Self is where other workers reach this one.
 	Self      *nodev1.Peer
 	Collector func(*nodev1.Peer) nodev1.CollectorClient
@@ -256,7 +256,7 @@ func (c *Cache) fetchAndMount(e *entry, image *nodev1.Image) (unmount func(), er
 	if err != nil {
 		return nil, err
 	}
-	return c.Mount(image.File, file)
+	return c.Mount(image.File, file, func() bool { return c.hasChanged(e) })
 }
 
 // makeRoom sets room aside for an entry, by evicting images that no sandbox is using.

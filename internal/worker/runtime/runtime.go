@@ -38,8 +38,8 @@ type Runtime interface {
 	// CheckImages returns why it cannot run images, or nil.
 	CheckImages() error
 	// MountImage lets specs be started whose pinned image has that file, until unmount is called.
-	// The caller may close the file at once.
-	MountImage(*nodev1.ImageFile, *os.File) (unmount func(), err error)
+	// The caller may close the file at once. If changed reports that the file has been written to, its sandboxes are lost.
+	MountImage(image *nodev1.ImageFile, file *os.File, changed func() bool) (unmount func(), err error)
 	// Host counts the starts of all the workers that share this kernel.
 	Host() admission.Host
 	// Supplies is what the host has for all of this worker's sandboxes, as lately measured. It does not wait.

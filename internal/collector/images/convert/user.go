@@ -1,10 +1,10 @@
 package convert
 
 import (
-	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/sys/unix"
 
@@ -14,32 +14,38 @@ import (
 // maxTableBytes is as much of /etc/passwd or /etc/group as a sandbox's start reads.
 const maxTableBytes = 1 << 20
 
-// WhyNotUser says why no sandbox could run as USER[:GROUP] for the size of its numbers, or returns nothing. It is called after Finish.
-func (t *Tree) WhyNotUser(userAndGroup string) (string, error) {
+// maxHighNamesBytes bounds what HighNames adds to an image's record, besides the image's own user.
+const maxHighNamesBytes = 16 << 10
+
+// HighNames returns the users, and the groups as :GROUP, whose numbers are too high for a sandbox. If there are very many,
+// it leaves some out, but never those of own, which is USER[:GROUP]. It is called after Finish.
+func (t *Tree) HighNames(own string) (names []string, err error) {
 	const name, id, primaryGroup = 0, 2, 3 // the fields of a line
-	user, group, _ := strings.Cut(userAndGroup, ":")
-	ids := []string{user, group}
-	for table, wanted := range map[string]string{"passwd": user, "group": group} {
-		text, err := t.readTable(table)
+	room := maxHighNamesBytes
+	for _, table := range []struct{ name, prefix string }{{"passwd", ""}, {"group", ":"}} {
+		text, err := t.readTable(table.name)
 		if err != nil {
-			return "", err
+			return nil, err
 		}
+		seen := map[string]bool{"": true}
 		for line := range strings.Lines(text) {
 			fields := strings.Split(line, ":")
-			if wanted == "" || len(fields) <= primaryGroup || fields[name] != wanted {
+			if len(fields) <= primaryGroup || seen[fields[name]] || !utf8.ValidString(fields[name]) {
 				continue
 			}
-			ids = append(ids, fields[id])
-			if table == "passwd" {
-				ids = append(ids, fields[primaryGroup])
+			seen[fields[name]] = true
+			isHigh := sandbox.IsTooHighAnID(fields[id]) || table.name == "passwd" && sandbox.IsTooHighAnID(fields[primaryGroup])
+			found := table.prefix + fields[name]
+			if !isHigh {
+				continue
 			}
-			break
+			room -= len(found) + 4 // and its tag and length
+			if room >= 0 || slices.Contains(sandbox.NamesIn(own), found) {
+				names = append(names, found)
+			}
 		}
 	}
-	if slices.ContainsFunc(ids, sandbox.IsTooHighAnID) {
-		return fmt.Sprintf("%.256q has a user or group above %d, which no sandbox has", userAndGroup, sandbox.MaxID), nil
-	}
-	return "", nil
+	return names, nil
 }
 
 func (t *Tree) readTable(name string) (string, error) {

@@ -8,9 +8,11 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"path"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -29,28 +31,48 @@ var errSilent = fmt.Errorf("the registry sent nothing for %v", silenceLimit)
 // A guard is the HTTP transport. It keeps credentials off plain HTTP, bounds what a registry can make us do,
 // and marks the network's failures as outages, so that they can be told from a damaged image.
 type guard struct {
-	inner    *http.Transport
-	insecure []string
-	// local is set for a registry on loopback. No other may send us to the services there.
+	// outward is for hosts that nobody has vouched for. It connects to no address of this machine's loopback or link.
+	inner, outward *http.Transport
+	insecure       []string
+	// local is set for a registry on loopback, if those are allowed. No other may send us to the services there.
 	local bool
 }
 
 func newGuard(insecure []string) guard {
 	inner := http.DefaultTransport.(*http.Transport).Clone()
 	inner.MaxResponseHeaderBytes = maxHeadBytes
-	return guard{inner: inner, insecure: insecure}
+	outward := inner.Clone()
+	outward.DialContext = (&net.Dialer{Control: refuseLocal}).DialContext
+	return guard{inner: inner, outward: outward, insecure: insecure}
 }
 
-func (g guard) forRegistry(host string) guard {
-	g.local = isLoopback(&url.URL{Host: host})
-	return g
+var errLocal = errors.New("a registry at a loopback or link-local address needs the collectors' --insecure-registry")
+
+// refuseLocal goes by the address that is dialled, since any name can stand for one.
+func refuseLocal(_, address string, _ syscall.RawConn) error {
+	to, err := netip.ParseAddrPort(address)
+	if ip := to.Addr().Unmap(); ip.IsLoopback() || ip.IsUnspecified() || ip.IsLinkLocalUnicast() {
+		return errLocal
+	}
+	return err
+}
+
+// transportFor lets a request reach a local address if the operator has allowed its host, or has set a proxy for it.
+func (g guard) transportFor(req *http.Request) *http.Transport {
+	if g.trusts(req) {
+		return g.inner
+	}
+	if proxy, _ := http.ProxyFromEnvironment(req); proxy != nil { // if this fails, so will the request
+		return g.inner
+	}
+	return g.outward
 }
 
 func isLoopback(u *url.URL) bool {
 	return u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback()
 }
 
-func (g guard) allowsPlainHTTP(req *http.Request) bool {
+func (g guard) trusts(req *http.Request) bool {
 	return g.local && isLoopback(req.URL) || slices.Contains(g.insecure, req.URL.Host)
 }
 
@@ -64,7 +86,7 @@ func firstOf(req *http.Request) (first *http.Request, redirects int) {
 
 func (g guard) RoundTrip(req *http.Request) (*http.Response, error) {
 	errPlain := fmt.Errorf("%s speaks plain HTTP, which needs the collectors' --insecure-registry", req.URL.Host)
-	if req.URL.Scheme != "https" && !g.allowsPlainHTTP(req) {
+	if req.URL.Scheme != "https" && !g.trusts(req) {
 		return nil, errPlain
 	}
 	if len(req.URL.RawQuery) > maxHeadBytes {
@@ -76,7 +98,7 @@ func (g guard) RoundTrip(req *http.Request) (*http.Response, error) {
 	}
 	ctx, cancel := context.WithCancelCause(req.Context())
 	silence := time.AfterFunc(silenceLimit, func() { cancel(errSilent) })
-	resp, err := g.inner.RoundTrip(req.WithContext(ctx))
+	resp, err := g.transportFor(req).RoundTrip(req.WithContext(ctx))
 	silence.Stop()
 	if err == nil {
 		isBlob := path.Base(path.Dir(first.URL.Path)) == "blobs" // whose manifest bounds it
@@ -84,6 +106,9 @@ func (g guard) RoundTrip(req *http.Request) (*http.Response, error) {
 		return resp, nil
 	}
 	cancel(nil)
+	if errors.Is(err, errLocal) {
+		return nil, errLocal
+	}
 	if _, notTLS := errors.AsType[tls.RecordHeaderError](err); notTLS {
 		return nil, errPlain
 	}

@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"path"
 	"runtime"
 	"slices"
@@ -39,10 +40,16 @@ const (
 var platform = v1.Platform{OS: "linux", Architecture: runtime.GOARCH}
 
 // A Client reads from any registry.
-type Client struct{ transport guard }
+type Client struct {
+	transport    guard
+	openLoopback bool
+}
 
-// NewClient returns a client that uses plain HTTP only on loopback, and with the listed registries.
-func NewClient(insecure []string) *Client { return &Client{newGuard(insecure)} }
+// NewClient returns a client that uses plain HTTP and local addresses only for the listed registries, and for
+// any on loopback if openLoopback is set.
+func NewClient(insecure []string, openLoopback bool) *Client {
+	return &Client{newGuard(insecure), openLoopback}
+}
 
 // A Source is one image's name, and one client's credentials for it. It is not safe for concurrent use.
 type Source struct {
@@ -62,7 +69,9 @@ func (c *Client) Source(image string, auth *apiv1.RegistryAuth) (*Source, error)
 	if err != nil { // which would repeat the name, and a wrong one may have a password in it
 		return nil, sandbox.BadRequest("image must be [HOST[:PORT]/]NAME[:TAG|@DIGEST], with NAME in lower case")
 	}
-	return &Source{transport: c.transport.forRegistry(ref.Context().RegistryStr()), ref: ref, auth: auth}, nil
+	transport := c.transport
+	transport.local = c.openLoopback && isLoopback(&url.URL{Host: ref.Context().RegistryStr()})
+	return &Source{transport: transport, ref: ref, auth: auth}, nil
 }
 
 // Repository returns the name without its tag or digest, and with its registry.

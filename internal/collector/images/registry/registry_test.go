@@ -25,7 +25,7 @@ const remoteHost = "registry.example:5000"
 func hostile(t *testing.T, handler http.HandlerFunc) *Source {
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
-	client := NewClient([]string{remoteHost})
+	client := NewClient([]string{remoteHost}, true)
 	client.transport.inner.Proxy = nil
 	client.transport.inner.DialContext = func(context.Context, string, string) (net.Conn, error) {
 		return net.Dial("tcp", server.Listener.Addr().String())

@@ -30,7 +30,7 @@ var containerEnv = map[string]string{"PATH": defaultEnv["PATH"], "HOSTNAME": "sa
 // containers is what a worker's containers share.
 type containers struct {
 	unable  error    // why it cannot have any
-	images  sync.Map // the mounted volumes, by SHA-256
+	images  sync.Map // of *mountedImage, by SHA-256
 	scratch scratchPool
 
 	mu      sync.Mutex
@@ -76,7 +76,12 @@ func (r *linuxRuntime) checkForContainers() error {
 
 func (r *linuxRuntime) CheckImages() error { return r.containers.unable }
 
-func (r *linuxRuntime) MountImage(image *nodev1.ImageFile, file *os.File) (unmount func(), err error) {
+type mountedImage struct {
+	*volume
+	changed func() bool
+}
+
+func (r *linuxRuntime) MountImage(image *nodev1.ImageFile, file *os.File, changed func() bool) (unmount func(), err error) {
 	c := &r.containers
 	// This shows that a container can be given all that it needs, before one is accepted.
 	disk, err := c.scratch.take(sandbox.DefaultDiskMiB)
@@ -84,10 +89,11 @@ func (r *linuxRuntime) MountImage(image *nodev1.ImageFile, file *os.File) (unmou
 		return nil, err
 	}
 	c.scratch.keep(disk)
-	mounted, err := openVolume(file, "erofs", "ro")
+	volume, err := openVolume(file, "erofs", "ro")
 	if err != nil {
 		return nil, err
 	}
+	mounted := &mountedImage{volume, changed}
 	c.images.Store(string(image.Sha256), mounted)
 	return func() {
 		c.images.CompareAndDelete(string(image.Sha256), mounted)
@@ -113,7 +119,7 @@ func (c *containers) takeIDs() (int64, error) {
 
 type container struct {
 	pool       *scratchPool
-	image      *volume
+	image      *mountedImage
 	disk       *scratchDisk
 	user       string
 	workingDir string
@@ -135,7 +141,7 @@ func (c *containers) newContainer(spec *sandbox.Spec) (*container, error) {
 		return nil, err
 	}
 	c.scratch.noteUse(disk, true)
-	return &container{pool: &c.scratch, image: mounted.(*volume), disk: disk, user: spec.User, workingDir: image.Config.GetWorkingDir()}, nil
+	return &container{pool: &c.scratch, image: mounted.(*mountedImage), disk: disk, user: spec.User, workingDir: image.Config.GetWorkingDir()}, nil
 }
 
 // errDiskRefused is for a container whose root could not be made. The kernel mounts no overlay on a scratch
@@ -147,6 +153,9 @@ var errDiskRefused = errors.New("make the sandbox's root")
 func (c *container) checkDisk() error {
 	if c == nil || c.overlay == nil {
 		return nil
+	}
+	if c.image.changed() {
+		return errors.New("something has written to its worker's copy of its image")
 	}
 	if err := cmp.Or(c.overlay.Sync(), c.disk.checkMetadata()); err != nil {
 		return fmt.Errorf("a write to its scratch disk failed, perhaps because the worker's disk was full: %w", err)
@@ -187,7 +196,7 @@ func (q *request) container(c *container, showsRoot bool) error {
 	if c == nil {
 		return nil
 	}
-	for _, v := range []*volume{c.image, c.disk.volume} {
+	for _, v := range []*volume{c.image.volume, c.disk.volume} {
 		mount, err := v.mount()
 		if err != nil {
 			return err

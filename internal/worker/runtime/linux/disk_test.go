@@ -65,7 +65,7 @@ func mountBusybox(t *testing.T, r runtime.Runtime) (pinned []byte) {
 	require.NoError(t, err)
 
 	image := &nodev1.Image{File: &nodev1.ImageFile{Sha256: []byte("busybox")}, Config: &apiv1.ImageConfig{WorkingDir: "/"}}
-	unmount, err := r.MountImage(image.File, files[1])
+	unmount, err := r.MountImage(image.File, files[1], func() bool { return false })
 	require.NoError(t, err)
 	t.Cleanup(unmount)
 	pinned, err = image.MarshalVT()

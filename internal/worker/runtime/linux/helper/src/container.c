@@ -88,15 +88,20 @@ static void make_devices(void) {
     must(mkdir("pts", 0755), "/dev/pts");
 }
 
-// /dev covers what the converter has made there. The path is clean, and nothing has run that could put a link in it.
+// /dev covers what the converter has made there. The path is clean, and nothing has run yet. It never goes through
+// what /dev has already, but for shm, since that may be a link.
 static void make_working_dir_in_memory(void) {
     char path[PATH_MAX];
-    if (strncmp(sandbox.working_dir, "/dev/shm/", strlen("/dev/shm/"))) return;
+    if (strncmp(sandbox.working_dir, "/dev/", strlen("/dev/"))) return;
     snprintf(path, sizeof path, "%s/", sandbox.working_dir + strlen("/dev/"));
-    for (char *slash = strchr(path + strlen("shm/"), '/'); slash; slash = strchr(slash + 1, '/')) {
+    for (char *slash = strchr(path, '/'); slash; slash = strchr(slash + 1, '/')) {
         *slash = '\0';
-        must(mkdir(path, 0755), "make the working directory");
-        must(chown(path, sandbox.uid, sandbox.uid), "make the working directory");
+        if (strcmp(path, "shm")) {
+            int made = mkdir(path, 0755);
+            if (made < 0 && errno == EEXIST) return; // the program's start then says what is wrong
+            must(made, "make the working directory");
+            must(chown(path, sandbox.uid, sandbox.uid), "make the working directory");
+        }
         *slash = '/';
     }
 }
