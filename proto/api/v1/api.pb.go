@@ -716,7 +716,10 @@ type PrepareImageRequest struct {
 	Image        string                 `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
 	RegistryAuth *RegistryAuth          `protobuf:"bytes,2,opt,name=registry_auth,json=registryAuth,proto3" json:"registry_auth,omitempty"`
 	// How long to wait for it to be ready, at most 60.
-	WaitS         float64 `protobuf:"fixed64,3,opt,name=wait_s,json=waitS,proto3" json:"wait_s,omitempty"`
+	WaitS float64 `protobuf:"fixed64,3,opt,name=wait_s,json=waitS,proto3" json:"wait_s,omitempty"`
+	// For a caller that asks again and again: how long ago it first asked. The answer is never from before that.
+	// Without this, each call waits until the registry has been asked afresh, even if that takes longer than wait_s.
+	WaitedS       *float64 `protobuf:"fixed64,4,opt,name=waited_s,json=waitedS,proto3,oneof" json:"waited_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,6 +771,13 @@ func (x *PrepareImageRequest) GetRegistryAuth() *RegistryAuth {
 func (x *PrepareImageRequest) GetWaitS() float64 {
 	if x != nil {
 		return x.WaitS
+	}
+	return 0
+}
+
+func (x *PrepareImageRequest) GetWaitedS() float64 {
+	if x != nil && x.WaitedS != nil {
+		return *x.WaitedS
 	}
 	return 0
 }
@@ -4243,11 +4253,13 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"F\n" +
 	"\fRegistryAuth\x12\x1a\n" +
 	"\busername\x18\x01 \x01(\tR\busername\x12\x1a\n" +
-	"\bpassword\x18\x02 \x01(\tR\bpassword\"\x82\x01\n" +
+	"\bpassword\x18\x02 \x01(\tR\bpassword\"\xaf\x01\n" +
 	"\x13PrepareImageRequest\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12>\n" +
 	"\rregistry_auth\x18\x02 \x01(\v2\x19.swarmbox.v1.RegistryAuthR\fregistryAuth\x12\x15\n" +
-	"\x06wait_s\x18\x03 \x01(\x01R\x05waitS\"\xcf\x01\n" +
+	"\x06wait_s\x18\x03 \x01(\x01R\x05waitS\x12\x1e\n" +
+	"\bwaited_s\x18\x04 \x01(\x01H\x00R\awaitedS\x88\x01\x01B\v\n" +
+	"\t_waited_s\"\xcf\x01\n" +
 	"\x05Image\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x12\n" +
@@ -4785,6 +4797,7 @@ func file_api_v1_api_proto_init() {
 		return
 	}
 	file_api_v1_api_proto_msgTypes[1].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[5].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[8].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[24].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[37].OneofWrappers = []any{}

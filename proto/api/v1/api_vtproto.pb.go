@@ -193,6 +193,10 @@ func (m *PrepareImageRequest) CloneVT() *PrepareImageRequest {
 	r.Image = m.Image
 	r.RegistryAuth = m.RegistryAuth.CloneVT()
 	r.WaitS = m.WaitS
+	if rhs := m.WaitedS; rhs != nil {
+		tmpVal := *rhs
+		r.WaitedS = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1855,6 +1859,12 @@ func (m *PrepareImageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WaitedS != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(*m.WaitedS))))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.WaitS != 0 {
 		i -= 8
@@ -5228,6 +5238,9 @@ func (m *PrepareImageRequest) SizeVT() (n int) {
 	if m.WaitS != 0 {
 		n += 9
 	}
+	if m.WaitedS != nil {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7970,6 +7983,18 @@ func (m *PrepareImageRequest) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.WaitS = float64(math.Float64frombits(v))
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedS", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			v2 := float64(math.Float64frombits(v))
+			m.WaitedS = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17757,6 +17782,18 @@ func (m *PrepareImageRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.WaitS = float64(math.Float64frombits(v))
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedS", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			v2 := float64(math.Float64frombits(v))
+			m.WaitedS = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4662,8 +4662,8 @@ type Image struct {
 	ConfirmedMs int64 `protobuf:"varint,6,opt,name=confirmed_ms,json=confirmedMs,proto3" json:"confirmed_ms,omitempty"`
 	// The store has had the name's record of this.
 	Recorded bool `protobuf:"varint,7,opt,name=recorded,proto3" json:"recorded,omitempty"`
-	// Why no sandbox can run as the image's own user, if that is so.
-	BadUser       string `protobuf:"bytes,8,opt,name=bad_user,json=badUser,proto3" json:"bad_user,omitempty"`
+	// The names in it whose numbers no sandbox has: USER or :GROUP.
+	HighNames     []string `protobuf:"bytes,9,rep,name=high_names,json=highNames,proto3" json:"high_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4747,11 +4747,11 @@ func (x *Image) GetRecorded() bool {
 	return false
 }
 
-func (x *Image) GetBadUser() string {
+func (x *Image) GetHighNames() []string {
 	if x != nil {
-		return x.BadUser
+		return x.HighNames
 	}
-	return ""
+	return nil
 }
 
 // ImageFile is an image's whole filesystem, as one EROFS file.
@@ -4828,8 +4828,10 @@ type PrepareImageRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Image        string                 `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
 	RegistryAuth *v1.RegistryAuth       `protobuf:"bytes,2,opt,name=registry_auth,json=registryAuth,proto3" json:"registry_auth,omitempty"`
-	// A client has asked by name, and may just have pushed: ask the registry again, unless that was a moment ago.
+	// A client has asked by name, and may just have pushed: answer only from a check that began after it first asked.
 	Recheck bool `protobuf:"varint,3,opt,name=recheck,proto3" json:"recheck,omitempty"`
+	// How long ago that was.
+	WaitedMs uint32 `protobuf:"varint,5,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	// What the scheduler has for the name, if this cell keeps it. Another collector may have given it that.
 	Known         *Image `protobuf:"bytes,4,opt,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4885,6 +4887,13 @@ func (x *PrepareImageRequest) GetRecheck() bool {
 		return x.Recheck
 	}
 	return false
+}
+
+func (x *PrepareImageRequest) GetWaitedMs() uint32 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
 }
 
 func (x *PrepareImageRequest) GetKnown() *Image {
@@ -5881,7 +5890,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04runs\x18\x04 \x03(\aR\x04runs\x12\x1b\n" +
 	"\tlast_runs\x18\x05 \x03(\aR\blastRuns\x12%\n" +
 	"\x0elast_positions\x18\x06 \x03(\x04R\rlastPositions\x12\x12\n" +
-	"\x04ends\x18\a \x03(\rR\x04ends\"\x90\x02\n" +
+	"\x04ends\x18\a \x03(\rR\x04ends\"\x9a\x02\n" +
 	"\x05Image\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x120\n" +
 	"\x06config\x18\x02 \x01(\v2\x18.swarmbox.v1.ImageConfigR\x06config\x12/\n" +
@@ -5891,17 +5900,19 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"collectors\x18\x05 \x03(\tR\n" +
 	"collectors\x12!\n" +
 	"\fconfirmed_ms\x18\x06 \x01(\x03R\vconfirmedMs\x12\x1a\n" +
-	"\brecorded\x18\a \x01(\bR\brecorded\x12\x19\n" +
-	"\bbad_user\x18\b \x01(\tR\abadUser\"f\n" +
+	"\brecorded\x18\a \x01(\bR\brecorded\x12\x1d\n" +
+	"\n" +
+	"high_names\x18\t \x03(\tR\thighNamesJ\x04\b\b\x10\t\"f\n" +
 	"\tImageFile\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x15\n" +
 	"\x06made_s\x18\x03 \x01(\x03R\x05madeS\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"\xb4\x01\n" +
+	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"\xd1\x01\n" +
 	"\x13PrepareImageRequest\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12>\n" +
 	"\rregistry_auth\x18\x02 \x01(\v2\x19.swarmbox.v1.RegistryAuthR\fregistryAuth\x12\x18\n" +
-	"\arecheck\x18\x03 \x01(\bR\arecheck\x12-\n" +
+	"\arecheck\x18\x03 \x01(\bR\arecheck\x12\x1b\n" +
+	"\twaited_ms\x18\x05 \x01(\rR\bwaitedMs\x12-\n" +
 	"\x05known\x18\x04 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05known\"\xbb\x01\n" +
 	"\x14PrepareImageResponse\x12*\n" +
 	"\x06status\x18\x01 \x01(\v2\x12.swarmbox.v1.ImageR\x06status\x12-\n" +

@@ -1718,7 +1718,6 @@ func (m *Image) CloneVT() *Image {
 	r.Cell = m.Cell
 	r.ConfirmedMs = m.ConfirmedMs
 	r.Recorded = m.Recorded
-	r.BadUser = m.BadUser
 	if rhs := m.Config; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ImageConfig }); ok {
 			r.Config = vtpb.CloneVT()
@@ -1730,6 +1729,11 @@ func (m *Image) CloneVT() *Image {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Collectors = tmpContainer
+	}
+	if rhs := m.HighNames; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HighNames = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1773,6 +1777,7 @@ func (m *PrepareImageRequest) CloneVT() *PrepareImageRequest {
 	r := new(PrepareImageRequest)
 	r.Image = m.Image
 	r.Recheck = m.Recheck
+	r.WaitedMs = m.WaitedMs
 	r.Known = m.Known.CloneVT()
 	if rhs := m.RegistryAuth; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RegistryAuth }); ok {
@@ -6648,12 +6653,14 @@ func (m *Image) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.BadUser) > 0 {
-		i -= len(m.BadUser)
-		copy(dAtA[i:], m.BadUser)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BadUser)))
-		i--
-		dAtA[i] = 0x42
+	if len(m.HighNames) > 0 {
+		for iNdEx := len(m.HighNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HighNames[iNdEx])
+			copy(dAtA[i:], m.HighNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HighNames[iNdEx])))
+			i--
+			dAtA[i] = 0x4a
+		}
 	}
 	if m.Recorded {
 		i--
@@ -6811,6 +6818,11 @@ func (m *PrepareImageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WaitedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitedMs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Known != nil {
 		size, err := m.Known.MarshalToSizedBufferVT(dAtA[:i])
@@ -9032,9 +9044,11 @@ func (m *Image) SizeVT() (n int) {
 	if m.Recorded {
 		n += 2
 	}
-	l = len(m.BadUser)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.HighNames) > 0 {
+		for _, s := range m.HighNames {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9089,6 +9103,9 @@ func (m *PrepareImageRequest) SizeVT() (n int) {
 	if m.Known != nil {
 		l = m.Known.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WaitedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20653,9 +20670,9 @@ func (m *Image) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Recorded = bool(v != 0)
-		case 8:
+		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BadUser", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HighNames", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -20683,7 +20700,7 @@ func (m *Image) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.BadUser = string(dAtA[iNdEx:postIndex])
+			m.HighNames = append(m.HighNames, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -21001,6 +21018,25 @@ func (m *PrepareImageRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedMs", wireType)
+			}
+			m.WaitedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitedMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -33299,9 +33335,9 @@ func (m *Image) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Recorded = bool(v != 0)
-		case 8:
+		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BadUser", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HighNames", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -33333,7 +33369,7 @@ func (m *Image) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.BadUser = stringValue
+			m.HighNames = append(m.HighNames, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -33652,6 +33688,25 @@ func (m *PrepareImageRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedMs", wireType)
+			}
+			m.WaitedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitedMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -161,14 +161,16 @@ class RegistryAuth(_message.Message):
     def __init__(self, username: _Optional[str] = ..., password: _Optional[str] = ...) -> None: ...
 
 class PrepareImageRequest(_message.Message):
-    __slots__ = ("image", "registry_auth", "wait_s")
+    __slots__ = ("image", "registry_auth", "wait_s", "waited_s")
     IMAGE_FIELD_NUMBER: _ClassVar[int]
     REGISTRY_AUTH_FIELD_NUMBER: _ClassVar[int]
     WAIT_S_FIELD_NUMBER: _ClassVar[int]
+    WAITED_S_FIELD_NUMBER: _ClassVar[int]
     image: str
     registry_auth: RegistryAuth
     wait_s: float
-    def __init__(self, image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ..., wait_s: _Optional[float] = ...) -> None: ...
+    waited_s: float
+    def __init__(self, image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ..., wait_s: _Optional[float] = ..., waited_s: _Optional[float] = ...) -> None: ...
 
 class Image(_message.Message):
     __slots__ = ("ready", "digest", "step", "done_bytes", "total_bytes", "config", "name")
