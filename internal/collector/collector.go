@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/async/env"
+	"github.com/swarmbox/swarmbox/internal/async/progress"
 	"github.com/swarmbox/swarmbox/internal/collector/images"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/process/metrics"
@@ -22,12 +24,14 @@ import (
 	"github.com/swarmbox/swarmbox/internal/rpc/wire"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/store"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/topology"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 const (
-	announceEvery = time.Second
+	announceEvery   = time.Second
+	announceTimeout = 2 * timing.SlowRoundTrip
 	// warnEvery is how often a replica that does not answer is logged, since its address may be wrong.
 	warnEvery = 15 * time.Second
 	// announceSooner applies until the ledger has answered with a cell ID.
@@ -61,6 +65,8 @@ type collector struct {
 	cache   cache
 	turns   *turns
 	reads   *reads
+	shares  shares
+	sizes   *sizes
 	// A segment may have been committed since a receipt was last stored, and one has been since the collector started.
 	committed, hasCommitted atomic.Bool
 	// sweptEarlier says that a sweep has met segments of an earlier life, since they were last looked over.
@@ -103,7 +109,7 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 
-	c := &collector{Config: config, ctx: ctx, ledger: cells[config.Cell], turns: newTurns(), reads: newReads()}
+	c := &collector{Config: config, ctx: ctx, ledger: cells[config.Cell], turns: newTurns(), reads: newReads(), sizes: newSizes()}
 	c.store = &guardedStore{Store: objects, folder: c.folder(), cellID: c.cellID, foreign: c.storeFailed}
 	c.library = c.newLibrary()
 	c.server = config.Network.ForResults().NewServer(config.Cell)
@@ -127,7 +133,7 @@ func (c *collector) announceLoop(replica int) {
 	warnedAt := time.Now()
 	for pause := announceSooner; c.ctx.Err() == nil; {
 		next := time.Now().Add(pause)
-		ctx, cancel := context.WithTimeout(c.ctx, announceEvery)
+		ctx, cancel := progress.Watch(c.ctx, env.Env{}, announceTimeout)
 		req := &nodev1.AnnounceRequest{Address: c.Advertise, StoredCellIds: c.storedCellIDs(), Receipts: c.receipts()}
 		req.StoredFoundings, req.ListedUnder = c.storedFoundings()
 		resp, err := c.ledger.Replica(replica).Announce(ctx, req)

@@ -1,11 +1,12 @@
 package collector
 
 import (
-	"context"
 	"math/rand/v2"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/async/env"
+	"github.com/swarmbox/swarmbox/internal/async/progress"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/results/feedindex"
 	"github.com/swarmbox/swarmbox/internal/results/segment"
@@ -35,7 +36,7 @@ func (c *collector) fileLoop() {
 }
 
 func (c *collector) file(due *nodev1.AnnounceResponse) error {
-	ctx, cancel := context.WithTimeout(c.ctx, fileTimeout)
+	ctx, cancel := progress.Watch(c.ctx, env.Env{}, fileTimeout)
 	defer cancel()
 	var builder feedindex.Builder
 	for after := due.FileAfter; after < due.FileThrough; {
@@ -61,7 +62,7 @@ func (c *collector) file(due *nodev1.AnnounceResponse) error {
 			return err
 		}
 		id := &nodev1.Segment{BornMs: clockMs, Nonce: rand.Uint64(), Index: true, Folder: due.Folder}
-		if err := c.put(segment.Name(id), data); err != nil {
+		if err := c.putWhileMoving(ctx, putTimeout, segment.Name(id), data); err != nil {
 			return err
 		}
 		v.Copies = append(v.Copies, id)

@@ -17,7 +17,7 @@ const (
 	maxSegmentBytes = 2 * shipment.SegmentBytes
 	maxWrites       = 8
 	maxQueuedBytes  = 64 << 20
-	// stuckAfter is how long every write may go unfinished before new requests are refused.
+	// stuckAfter is how long every write may stand still before new requests are refused.
 	stuckAfter = 2 * time.Second
 )
 
@@ -40,7 +40,8 @@ type packer struct {
 	queuedBytes   int
 	queuedResults int
 	writes        int       // under way
-	progressAt    time.Time // when a write last ended, or began with none under way
+	progressAt    time.Time // when a write last moved or ended, or began with none under way
+	patientTo     time.Time // until when a write is expected to stand still
 	creditAt      time.Time // when a segment that is not full may next be written
 	loneAt        time.Time // when one result may be written by itself; zero unless the last was
 }
@@ -50,10 +51,15 @@ func (p *packer) refusal(now time.Time) string {
 	switch {
 	case p.queuedBytes >= maxQueuedBytes:
 		return "its queue is full"
-	case p.writes > 0 && now.Sub(p.progressAt) > stuckAfter:
+	case !p.moving(now):
 		return "its store or ledger is not answering"
 	}
 	return ""
+}
+
+// moving is false if writes are under way, and all of them are stuck.
+func (p *packer) moving(now time.Time) bool {
+	return p.writes == 0 || now.Sub(p.progressAt) <= stuckAfter || now.Before(p.patientTo)
 }
 
 func (p *packer) add(item parcel) {

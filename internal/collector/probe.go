@@ -1,11 +1,12 @@
 package collector
 
 import (
-	"context"
 	"errors"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/async/env"
+	"github.com/swarmbox/swarmbox/internal/async/progress"
 )
 
 const (
@@ -70,8 +71,10 @@ func (c *collector) probeLoop(cause error) {
 }
 
 // probe writes to the store, if that is the cell's. So no segment is written before its founding is marked.
-func (c *collector) probe() error {
-	ctx, cancel := context.WithTimeout(c.ctx, putTimeout)
+func (c *collector) probe() error { return c.probeWithin(putTimeout) }
+
+func (c *collector) probeWithin(patience time.Duration) error {
+	ctx, cancel := progress.Watch(c.ctx, env.Env{}, patience)
 	defer cancel()
 	if err := c.store.check(ctx); err != nil {
 		return err
@@ -79,5 +82,5 @@ func (c *collector) probe() error {
 	if err := c.markFounding(ctx); err != nil {
 		return err
 	}
-	return c.put(probeName, []byte("Collectors write this to learn whether the store is up.\n"))
+	return c.put(ctx, probeName, []byte("Collectors write this to learn whether the store is up.\n"))
 }

@@ -12,6 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/async/env"
+	"github.com/swarmbox/swarmbox/internal/async/progress"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/results/segment"
 	"github.com/swarmbox/swarmbox/internal/results/shipment"
@@ -27,7 +29,7 @@ const (
 	reindexPause = announceEvery / 2
 	// reindexAtOnce is how many segments a collector has in memory for this.
 	reindexAtOnce = 4
-	// reindexReadTimeout bounds the reading of one piece of a segment.
+	// reindexReadTimeout is how long the reading of a segment may stand still.
 	reindexReadTimeout = time.Minute
 	// unreadWait is how long the cell waits for segments that the store keeps failing to read.
 	unreadWait = 30 * time.Second
@@ -166,7 +168,7 @@ func (c *collector) recommit(req *nodev1.CommitRequest) error {
 			return fmt.Errorf("reading %s: %w", name, err)
 		}
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, commitTimeout)
+	ctx, cancel := progress.Watch(c.ctx, env.Env{}, commitTimeout)
 	defer cancel()
 	_, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Commit, req)
 	return err
@@ -191,7 +193,7 @@ func (c *collector) readWhole(name string, pieceBytes, maxBad int) ([]byte, erro
 	for {
 		offset := len(data)
 		data = slices.Grow(data, pieceBytes)[:offset+pieceBytes]
-		ctx, cancel := context.WithTimeout(c.ctx, reindexReadTimeout)
+		ctx, cancel := progress.Watch(c.ctx, env.Env{}, reindexReadTimeout)
 		piece, err := c.get(ctx, name, int64(offset), data[offset:])
 		cancel()
 		switch {

@@ -2,14 +2,10 @@ package collector
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
-	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/memory/budget"
-	"github.com/swarmbox/swarmbox/internal/process/metrics"
 	"github.com/swarmbox/swarmbox/internal/results/segment"
 	"github.com/swarmbox/swarmbox/internal/results/shipment"
 	"github.com/swarmbox/swarmbox/internal/rpc/wire"
@@ -18,10 +14,8 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-const (
-	putTimeout    = 15 * time.Second
-	commitTimeout = 10 * time.Second
-)
+// workingEvery is how often a worker that is waiting is told that the collector's writes are moving.
+const workingEvery = 500 * time.Millisecond
 
 // Ship returns once the results are stored and committed. A request with no results asks for a turn to send a backlog.
 func (c *collector) Ship(ctx context.Context, req *nodev1.ShipRequest) (*nodev1.ShipResponse, error) {
@@ -36,6 +30,9 @@ func (c *collector) Ship(ctx context.Context, req *nodev1.ShipRequest) (*nodev1.
 		}
 	}
 	if wire.PeerOf(ctx) != "" {
+		if err := c.shares.take(ctx, wire.PeerOf(ctx), p.exitBytes+exitCost*len(req.Shipments)); err != nil {
+			return nil, err
+		}
 		if err := c.checkResults(ctx, req); err != nil {
 			return nil, err
 		}
@@ -47,10 +44,9 @@ func (c *collector) Ship(ctx context.Context, req *nodev1.ShipRequest) (*nodev1.
 		return nil, err
 	}
 	if len(req.Shipments) == 0 {
-		return &nodev1.ShipResponse{NotYet: !c.turns.await(ctx, req.Worker, int64(req.WantsBytes))}, nil
+		return &nodev1.ShipResponse{NotYet: !c.turns.await(ctx, wire.PeerOf(ctx), req.Worker, int64(req.WantsBytes))}, nil
 	}
-	got := <-p.done // wait even if the caller has gone, since the queued results are charged to this call
-	return got.response, got.err
+	return c.awaitOutcome(ctx, p)
 }
 
 // checkResults requires that each result names the sandbox that it is shipped for. The ledger checks who owns that sandbox
@@ -116,74 +112,21 @@ func (c *collector) writeWhenDue() {
 	c.startWrites()
 }
 
-// deliver writes one segment and answers its parcels.
-func (c *collector) deliver(parcels []parcel) {
-	requests := make([]*nodev1.ShipRequest, len(parcels))
-	for i, p := range parcels {
-		requests[i] = p.request
-	}
-	refused, err := c.write(requests)
-	if err != nil {
-		err = c.unavailable(err)
-	}
-	for _, p := range parcels {
-		p.done <- outcome{&nodev1.ShipResponse{Crowded: len(parcels) > 1, RefusedIncarnations: refused[p.request.Worker]}, err}
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.packer.finished(time.Now())
-	c.startWrites()
-}
-
-// write stores a segment and commits it. Whatever fails, workers ship the results again, the ledger
-// keeps only the first commit of each, and a segment that was never committed is swept away. It returns
-// each worker's incarnations that the ledger refused.
-func (c *collector) write(requests []*nodev1.ShipRequest) (refused map[string][]uint32, err error) {
-	folder, clockMs, err := c.folderAndClock()
-	if err != nil {
-		return nil, err
-	}
-	id := &nodev1.Segment{BornMs: clockMs, Nonce: rand.Uint64(), Folder: folder}
-	data, entries := segment.Pack(requests)
-	if err := c.put(segment.Name(id), data); err != nil {
-		c.storeFailed(err)
-		return nil, err
-	}
-	// Readers may ask as soon as the ledger has the commit.
-	c.cache.add(id, data)
-	req := &nodev1.CommitRequest{Segment: id, Collector: c.Advertise, Entries: entries}
-	resp, err := c.commit(req)
-	return req.RefusedBy(resp), err
-}
-
-func (c *collector) put(name string, data []byte) error {
-	ctx, cancel := context.WithTimeout(c.ctx, putTimeout)
-	defer cancel()
-	began := time.Now()
-	err := c.store.Put(ctx, c.folder(), name, data)
-	if err == nil && name != probeName && name != receiptName { // which another collector may be writing too
-		// The write may have gone to another store, just before the cell's came back to pass the check.
-		if readErr := c.store.Get(ctx, c.folder(), name, 0, make([]byte, 1)); readErr != nil {
-			err = fmt.Errorf("reading %s back: %w", name, readErr)
+// awaitOutcome waits even if the caller has gone, since the queued results are charged to this call.
+func (c *collector) awaitOutcome(ctx context.Context, p parcel) (*nodev1.ShipResponse, error) {
+	ticker := time.NewTicker(workingEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case got := <-p.done:
+			return got.response, got.err
+		case <-ticker.C:
+		}
+		c.mu.Lock()
+		moving := c.packer.moving(time.Now())
+		c.mu.Unlock()
+		if moving && ctx.Err() == nil {
+			wire.StillWorking(ctx)
 		}
 	}
-	metrics.Store.Wrote(len(data), began, err)
-	return err
-}
-
-func (c *collector) commit(req *nodev1.CommitRequest) (*nodev1.CommitResponse, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, commitTimeout)
-	defer cancel()
-	resp, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Commit, req)
-	if err == nil && resp.TooOld {
-		err = errors.New("the segment took too long to write, or its cell has been rebuilt")
-	}
-	if err == nil {
-		c.hasCommitted.Store(true)
-	}
-	c.committed.Store(true)
-	if err != nil && c.ctx.Err() == nil {
-		c.Logger.Warn("cannot commit a segment", "segment", segment.Name(req.Segment), "error", err)
-	}
-	return resp, err
 }

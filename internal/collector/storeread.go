@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/async/env"
+	"github.com/swarmbox/swarmbox/internal/async/progress"
 	"github.com/swarmbox/swarmbox/internal/results/segment"
 	"github.com/swarmbox/swarmbox/internal/store"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -24,8 +26,9 @@ const (
 	maxReads, maxReadsOfObject = 32, 8
 	// A read whose caller leaves after this long goes on without it.
 	slowRead = 2 * time.Second
-	// A read may take this long, and another second for each minReadBytesPerS.
-	readTimeout, minReadBytesPerS = 25 * time.Second, 256 << 10
+	// A read may stand still for this long, and another second for each bufferedBytesPerS, since some stores fetch all of a range
+	// before they send any. One that moves can take any time.
+	readTimeout, bufferedBytesPerS = 25 * time.Second, 256 << 10
 	// A read in the background counts as at least minBackgroundBytes, until keptFor after it has succeeded.
 	maxBackgroundBytes, minBackgroundBytes = 128 << 20, 8 << 20
 	keptFor                                = 20 * time.Second
@@ -177,7 +180,7 @@ func (c *collector) readStore(ctx context.Context, extent *nodev1.Extent) ([]byt
 }
 
 func (c *collector) getInTime(ctx context.Context, key extentKey, into []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout+time.Duration(key.length/minReadBytesPerS)*time.Second)
+	ctx, cancel := progress.Watch(ctx, env.Env{}, readTimeout+time.Duration(key.length/bufferedBytesPerS)*time.Second)
 	defer cancel()
 	return c.get(ctx, key.name, int64(key.offset), into)
 }

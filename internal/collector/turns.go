@@ -19,6 +19,9 @@ const (
 	turnWait = time.Second
 	// A turn lapses if its results do not come.
 	turnLasts = 2 * time.Second
+	// maxUnusedTurns is how many turns one certificate may be in line for, or hold without having sent their results.
+	// A machine's certificate has names without end, so a limit for each name is none.
+	maxUnusedTurns = 2
 )
 
 // turns is a queue of the workers that have a backlog to send. They wait here before they read it from their disks, so a
@@ -26,14 +29,15 @@ const (
 type turns struct {
 	room    *semaphore.Weighted
 	waiting sync.Map // by worker, which has one place in line
+	unused  sync.Map // a *semaphore.Weighted for each name that wire.PeerOf has given
 
 	mu    sync.Mutex
 	given map[string]*turn // by worker, until its results come
 }
 
 type turn struct {
-	end   func()
-	lapse *time.Timer
+	used, end func()
+	lapse     *time.Timer
 }
 
 func newTurns() *turns {
@@ -41,7 +45,7 @@ func newTurns() *turns {
 }
 
 // await reports whether the worker may now send so many bytes.
-func (t *turns) await(ctx context.Context, worker string, bytes int64) bool {
+func (t *turns) await(ctx context.Context, peer, worker string, bytes int64) bool {
 	if _, waits := t.waiting.LoadOrStore(worker, true); waits {
 		return false
 	}
@@ -50,15 +54,21 @@ func (t *turns) await(ctx context.Context, worker string, bytes int64) bool {
 	ctx, cancel := context.WithTimeout(ctx, turnWait)
 	defer cancel()
 	cost := min(bytes, maxTurnBytes)
-	if t.room.Acquire(ctx, cost) != nil {
+	used, ok := t.awaitPlace(ctx, peer)
+	if !ok {
 		return false
 	}
-	given := &turn{end: sync.OnceFunc(func() { t.room.Release(cost) })}
+	if t.room.Acquire(ctx, cost) != nil {
+		used()
+		return false
+	}
+	given := &turn{used: used, end: sync.OnceFunc(func() { t.room.Release(cost) })}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	given.lapse = time.AfterFunc(turnLasts, func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
+		given.used()
 		given.end()
 		if t.given[worker] == given {
 			delete(t.given, worker)
@@ -66,6 +76,19 @@ func (t *turns) await(ctx context.Context, worker string, bytes int64) bool {
 	})
 	t.given[worker] = given
 	return true
+}
+
+// awaitPlace takes one of a certificate's places in line. A caller that is trusted needs none.
+func (t *turns) awaitPlace(ctx context.Context, peer string) (leave func(), ok bool) {
+	if peer == "" {
+		return func() {}, true
+	}
+	found, _ := t.unused.LoadOrStore(peer, semaphore.NewWeighted(maxUnusedTurns))
+	places := found.(*semaphore.Weighted)
+	if places.Acquire(ctx, 1) != nil {
+		return nil, false
+	}
+	return sync.OnceFunc(func() { places.Release(1) }), true
 }
 
 // begin notes that a worker's results have come, and returns what ends its turn, if it has one.
@@ -78,5 +101,6 @@ func (t *turns) begin(worker string) (end func()) {
 	}
 	delete(t.given, worker)
 	given.lapse.Stop()
+	given.used()
 	return given.end
 }

@@ -16,13 +16,13 @@ func TestTurnsBoundWhatIsOnItsWayAndLapseIfUnused(t *testing.T) {
 		turns := newTurns()
 		// atOnce gives out turns until one has to wait, and then ends them.
 		atOnce := func() (given int) {
-			for ; turns.await(t.Context(), fmt.Sprint(given), shipment.SegmentBytes); given++ {
+			for ; turns.await(t.Context(), "", fmt.Sprint(given), shipment.SegmentBytes); given++ {
 				defer turns.begin(fmt.Sprint(given))()
 			}
 			return given
 		}
 		require.Equal(t, maxWrites, atOnce())
-		require.True(t, turns.await(t.Context(), "dies in its turn", backlogBytes))
+		require.True(t, turns.await(t.Context(), "", "dies in its turn", backlogBytes))
 		time.Sleep(2 * turnLasts)
 		require.Equal(t, maxWrites, atOnce())
 		require.Empty(t, turns.given)
@@ -32,6 +32,6 @@ func TestTurnsBoundWhatIsOnItsWayAndLapseIfUnused(t *testing.T) {
 func TestAWorkerHasOnePlaceInLine(t *testing.T) {
 	turns := newTurns()
 	turns.waiting.Store("greedy", true)
-	require.False(t, turns.await(t.Context(), "greedy", 1))
-	require.True(t, turns.await(t.Context(), "other", 1))
+	require.False(t, turns.await(t.Context(), "", "greedy", 1))
+	require.True(t, turns.await(t.Context(), "", "other", 1))
 }

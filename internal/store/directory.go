@@ -10,8 +10,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/swarmbox/swarmbox/internal/async/progress"
 	"github.com/swarmbox/swarmbox/internal/wal"
 )
+
+const pieceBytes = 256 << 10
 
 // directory keeps each object in a file.
 type directory string
@@ -24,13 +27,13 @@ func (d directory) MakeFolder(_ context.Context, folder string) error {
 	return wal.OS.MakeDir(d.path(folder))
 }
 
-func (d directory) Put(_ context.Context, folder, name string, data []byte) error {
+func (d directory) Put(ctx context.Context, folder, name string, data []byte) error {
 	path := d.path(folder, name)
 	f, err := wal.OS.Create(path)
 	if err != nil {
 		return err
 	}
-	_, err = f.WriteAt(data, 0)
+	_, err = inPieces(ctx, f.WriteAt, data, 0)
 	if err == nil {
 		err = f.Sync()
 	}
@@ -42,7 +45,7 @@ func (d directory) Put(_ context.Context, folder, name string, data []byte) erro
 	return wal.OS.SyncDir(d.path(folder))
 }
 
-func (d directory) Get(_ context.Context, folder, name string, offset int64, into []byte) error {
+func (d directory) Get(ctx context.Context, folder, name string, offset int64, into []byte) error {
 	f, err := os.Open(d.path(folder, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return Short(0)
@@ -51,11 +54,24 @@ func (d directory) Get(_ context.Context, folder, name string, offset int64, int
 		return err
 	}
 	defer f.Close()
-	n, err := f.ReadAt(into, offset)
+	n, err := inPieces(ctx, f.ReadAt, into, offset)
 	if errors.Is(err, io.EOF) {
 		return Short(n)
 	}
 	return err
+}
+
+// inPieces reads or writes a piece at a time, so that a slow filesystem can be told from a hung one.
+func inPieces(ctx context.Context, move func([]byte, int64) (int, error), data []byte, offset int64) (moved int, err error) {
+	for piece := range slices.Chunk(data, pieceBytes) {
+		n, err := move(piece, offset+int64(moved))
+		moved += n
+		if err != nil {
+			return moved, err
+		}
+		progress.Note(ctx)
+	}
+	return moved, nil
 }
 
 func (d directory) List(_ context.Context, folder string, visit func(names []string) error) error {

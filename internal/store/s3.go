@@ -6,18 +6,30 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
 	"path"
 	"strings"
+	"syscall"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/async/progress"
 )
 
-// idleConnections is enough that a busy collector does not dial for each read.
-const idleConnections = 64
+const (
+	// idleConnections is enough that a busy collector does not dial for each read.
+	idleConnections = 64
+	// unsentBytes bounds what waits in the kernel, so that a body is read about as fast as the store takes it.
+	unsentBytes = 64 << 10
+	// These are for a caller that has no limit of its own.
+	dialTimeout, answerTimeout = 30 * time.Second, 10 * time.Minute
+)
 
 type s3 struct {
 	client *minio.Core
@@ -51,7 +63,8 @@ func openS3(u *url.URL) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport.MaxIdleConnsPerHost = idleConnections
+	transport.MaxIdleConnsPerHost, transport.ResponseHeaderTimeout = idleConnections, answerTimeout
+	transport.DialContext = (&net.Dialer{Timeout: dialTimeout, Control: limitUnsent}).DialContext
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:      credentials.NewChainCredentials(providers),
 		Secure:     secure,
@@ -65,6 +78,12 @@ func openS3(u *url.URL) (Store, error) {
 	return &s3{client: client, bucket: u.Host, prefix: strings.Trim(u.Path, "/")}, nil
 }
 
+func limitUnsent(_, _ string, conn syscall.RawConn) error {
+	return conn.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes) // without it, progress is only coarser
+	})
+}
+
 func (s *s3) key(folder, name string) string { return path.Join(s.prefix, folder, name) }
 
 // MakeFolder has nothing to do, since a folder is only a prefix. The bucket must exist.
@@ -73,7 +92,7 @@ func (*s3) MakeFolder(context.Context, string) error { return nil }
 func (s *s3) Put(ctx context.Context, folder, name string, data []byte) error {
 	// The server checks a CRC-32C, which costs a small part of what signing the body would.
 	sum := minio.ChecksumCRC32C
-	_, err := s.client.PutObject(ctx, s.bucket, s.key(folder, name), bytes.NewReader(data), int64(len(data)), "", "",
+	_, err := s.client.PutObject(ctx, s.bucket, s.key(folder, name), progress.Reader(ctx, bytes.NewReader(data)), int64(len(data)), "", "",
 		minio.PutObjectOptions{
 			DisableContentSha256: true,
 			UserMetadata:         map[string]string{sum.Key(): sum.ChecksumBytes(data).Encoded()},
@@ -96,10 +115,10 @@ func (s *s3) Get(ctx context.Context, folder, name string, offset int64, into []
 	defer body.Close()
 	// Only the declared length says that the object is short. A body that breaks off is an outage.
 	if info.Size < 0 || info.Size >= int64(len(into)) {
-		_, err = io.ReadFull(body, into)
+		_, err = io.ReadFull(progress.Reader(ctx, body), into)
 		return err
 	}
-	_, err = io.ReadFull(body, into[:info.Size])
+	_, err = io.ReadFull(progress.Reader(ctx, body), into[:info.Size])
 	if err != nil {
 		return err
 	}

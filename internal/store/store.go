@@ -17,6 +17,7 @@ import (
 const listPage = 1000
 
 // A Store holds objects in folders. A call to a hung filesystem may outlast its context.
+// Put and Get call progress.Note as their bytes move.
 type Store interface {
 	// MakeFolder makes a folder if it is missing. Nothing else ever does, so a store that has
 	// vanished fails until it is back, rather than start afresh.

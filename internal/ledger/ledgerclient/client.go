@@ -13,6 +13,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/async/batch"
 	"github.com/swarmbox/swarmbox/internal/async/env"
+	"github.com/swarmbox/swarmbox/internal/async/progress"
 	"github.com/swarmbox/swarmbox/internal/async/retry"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -26,6 +27,8 @@ const (
 	Patience = 500 * time.Millisecond
 	// retryAfter paces a call once every replica has failed it.
 	retryAfter = 100 * time.Millisecond
+	// A call that is timed by progress.Watch is not hedged for this long after it has moved.
+	movingFor = 2 * time.Second
 )
 
 // Cells has a client for each cell. Nothing is dialled until it is used.
@@ -171,6 +174,8 @@ func ask[Req, Resp any](ctx context.Context, c *Cell, patience time.Duration, ma
 	for failures, failed := 0, false; ; {
 		r, err := env.ReceiveBy(ctx, c.env, replies, askAt)
 		switch {
+		case err == env.ErrDeadline && !failed && progress.MovedWithin(ctx, movingFor):
+			askAt = c.env.Now().Add(patience) // a second copy would only share the narrow link with the first
 		case err == env.ErrDeadline:
 			if found := int(c.preferred.Load()); found != int(first) && !asking[found] && failures == 0 {
 				next = found // another call has paid to find a replica that answers

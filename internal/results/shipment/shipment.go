@@ -32,3 +32,15 @@ func Fit(shipments []*nodev1.Shipment) int {
 	}
 	return len(shipments)
 }
+
+// FitBytes returns how many of the shipments come to at most so many bytes. The first always fits.
+func FitBytes(shipments []*nodev1.Shipment, most int) int {
+	bytes := 0
+	for i, sh := range shipments {
+		bytes += sh.SizeVT()
+		if i > 0 && bytes > most {
+			return i
+		}
+	}
+	return len(shipments)
+}

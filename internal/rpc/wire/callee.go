@@ -48,7 +48,7 @@ func newSession(s *Server, l *link, conn *port.Conn) *session {
 		from.AuthInfo = credentials.TLSInfo{State: *l.other}
 	}
 	ctx := peer.NewContext(context.WithValue(context.Background(), peerKey{}, l.peer), from)
-	return &session{server: s, link: l, port: conn, ctx: ctx}
+	return &session{server: s, link: l, port: conn, ctx: context.WithValue(ctx, linkKey{}, l)}
 }
 
 func (s *session) take(f frame, c *call) error {

@@ -195,6 +195,10 @@ func (c *Conn) read(l *link) {
 		l.close(errClosed)
 	}
 	l.read(func(f frame, call *call) error {
+		if f.kind == kindMoving {
+			l.moving()
+			return nil
+		}
 		if f.kind != kindEnd {
 			return errProtocol
 		}

@@ -42,6 +42,8 @@ const (
 	kindCredit
 	kindPing
 	kindPong
+	// kindMoving says that the callee is receiving a request slowly, or is at work on one; see moving.go.
+	kindMoving
 )
 
 var order = binary.BigEndian

@@ -31,14 +31,15 @@ var errProtocol = errors.New("the other end does not speak Swarmbox's protocol b
 // A link is one connection, at either end.
 type link struct {
 	*Config
-	socket *socket
-	stream net.Conn             // the socket, or TLS on it
-	other  *tls.ConnectionState // nil without TLS
-	peer   string               // empty if the other end is trusted
-	evict  func()
-	wanted Identity      // at the callee's end: whom the caller means to reach
-	large  chan struct{} // holds a token while a large message is being sent
-	heard  atomic.Uint32 // counts frames
+	calling bool // this is the caller's end
+	socket  *socket
+	stream  net.Conn             // the socket, or TLS on it
+	other   *tls.ConnectionState // nil without TLS
+	peer    string               // empty if the other end is trusted
+	evict   func()
+	wanted  Identity      // at the callee's end: whom the caller means to reach
+	large   chan struct{} // holds a token while a large message is being sent
+	heard   atomic.Uint32 // counts frames
 
 	// The large message that is coming in. Only the reader uses this.
 	partial struct {
@@ -54,7 +55,7 @@ type link struct {
 
 // newLink returns once both ends have been greeted, or closes conn. The identity is the callee's.
 func newLink(config *Config, conn net.Conn, caller bool, callee Identity, deadAfter time.Duration) (*link, error) {
-	l := &link{Config: config, socket: newSocket(conn, deadAfter), large: make(chan struct{}, 1), calls: map[uint32]*call{}}
+	l := &link{Config: config, calling: caller, socket: newSocket(conn, deadAfter), large: make(chan struct{}, 1), calls: map[uint32]*call{}}
 	l.socket.direct.useCongestion(config.Congestion)
 	switch {
 	case config.TLS == nil:
@@ -106,7 +107,8 @@ func (l *link) write(frames ...frame) {
 // read handles frames until the link breaks, and waits for nothing else. Frames that are only for a caller or only for a
 // callee go to own, with their call if that is still open.
 func (l *link) read(own func(frame, *call) error) {
-	reader, header := bufio.NewReaderSize(l.stream, readBufferBytes), new([headerBytes]byte)
+	in := &arrivals{link: l}
+	reader, header := bufio.NewReaderSize(in, readBufferBytes), new([headerBytes]byte)
 	for {
 		f, buffer, err := readFrame(reader, header)
 		if err == nil {
@@ -116,6 +118,9 @@ func (l *link) read(own func(frame, *call) error) {
 		if err != nil {
 			l.lose(err)
 			return
+		}
+		if l.partial.call == nil {
+			in.since = time.Time{}
 		}
 	}
 }

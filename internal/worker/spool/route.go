@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	probeTimeout   = 2 * time.Second
+	// These bound how long a call may stand still. One that moves can take any time.
 	minShipTimeout = 3 * time.Second
 	maxShipTimeout = 24 * time.Second
 	minBackoff     = 50 * time.Millisecond
@@ -16,21 +16,24 @@ const (
 	// goHomeAfter is how long a worker stays with another collector than its own.
 	goHomeAfter    = 30 * time.Second
 	warnAtFailures = 6
+	// minBatchBytes is how far a batch shrinks while it keeps failing.
+	minBatchBytes = 64 << 10
 )
 
-// A route decides which collector to try, when, and for how long. It does no I/O.
+// A route decides which collector to try, when, for how long, and with how much. It does no I/O.
 type route struct {
-	home     uint32 // spreads workers over collectors, so that each needs one connection
-	detour   uint32
-	failedAt time.Time
-	failures int // in a row
-	timeout  time.Duration
-	jitter   *rand.Rand
+	home       uint32 // spreads workers over collectors, so that each needs one connection
+	detour     uint32
+	failedAt   time.Time
+	failures   int // in a row
+	timeout    time.Duration
+	batchBytes int
+	jitter     *rand.Rand
 }
 
 func newRoute(worker string) route {
 	jitter := rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(worker))), 0))
-	return route{home: jitter.Uint32(), timeout: minShipTimeout, jitter: jitter}
+	return route{home: jitter.Uint32(), timeout: minShipTimeout, batchBytes: bufferBytes, jitter: jitter}
 }
 
 func (r *route) pick(collectors []string, now time.Time) (address string, ok bool) {
@@ -55,7 +58,11 @@ func (r *route) waited(took time.Duration) {
 	r.timeout = min(max(r.timeout, 2*took), maxShipTimeout)
 }
 
+// shrink halves the batch after one has failed, for a link that breaks before a large one has crossed it.
+func (r *route) shrink() { r.batchBytes = max(r.batchBytes/2, minBatchBytes) }
+
 func (r *route) succeeded(took time.Duration) {
+	r.batchBytes = min(2*r.batchBytes, bufferBytes)
 	r.failures, r.timeout = 0, minShipTimeout
 	r.waited(took)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/env"
+	"github.com/swarmbox/swarmbox/internal/async/progress"
 	"github.com/swarmbox/swarmbox/internal/memory/buffers"
 	"github.com/swarmbox/swarmbox/internal/results/shipment"
 	"github.com/swarmbox/swarmbox/internal/rpc"
@@ -27,6 +28,8 @@ const (
 	crowdedFor = 20 * time.Second
 	// tidyAfter bounds how long shipped results stay on disk, to be shipped again after a restart.
 	tidyAfter = 20 * time.Second
+	// postponedPause keeps a result that the store never takes from being sent without a pause.
+	postponedPause = time.Second
 )
 
 // Shipping says where results go.
@@ -109,7 +112,7 @@ func (sh *shipper) shipBatch(ctx context.Context) error {
 	collector := nodev1.NewCollectorClient(sh.Peers.Conn(rpc.Target{Address: address, Cell: sh.Cell, Life: life}))
 	// Ask for a turn first, or a fleet would read and send its whole backlog at every try.
 	for waiting := sh.catchingUp; waiting; {
-		resp, err := sh.send(ctx, collector, &nodev1.ShipRequest{WantsBytes: uint32(min(sh.spool.Bytes(), fullBatchBytes))}, probeTimeout)
+		resp, err := sh.send(ctx, collector, &nodev1.ShipRequest{WantsBytes: uint32(min(sh.spool.Bytes(), fullBatchBytes, int64(sh.route.batchBytes)))})
 		if err != nil {
 			return err
 		}
@@ -117,35 +120,50 @@ func (sh *shipper) shipBatch(ctx context.Context) error {
 	}
 	buffer := buffers.Pool.Get(int(min(sh.spool.Bytes(), bufferBytes)))
 	defer buffers.Pool.Put(buffer)
-	b, err := sh.spool.readBatch(*buffer)
+	b, err := sh.spool.readBatch(*buffer, sh.route.batchBytes)
 	if err != nil {
 		return err
 	}
-	if len(b.shipments) > 0 {
-		start := sh.env.Now()
-		resp, err := sh.send(ctx, collector, &nodev1.ShipRequest{Shipments: b.shipments}, sh.route.timeout)
-		if err != nil {
-			sh.route.waited(sh.env.Since(start))
-			return err
-		}
-		sh.route.succeeded(sh.env.Since(start))
-		sh.crowdedAt = time.Time{}
-		if resp.Crowded {
-			sh.crowdedAt = sh.env.Now()
-		}
-		if err := sh.spool.setAside(b.shipments, resp.RefusedIncarnations); err != nil {
-			return err
-		}
+	if len(b.shipments) == 0 {
+		sh.acknowledged(b)
+		return nil
+	}
+	start := sh.env.Now()
+	resp, err := sh.send(ctx, collector, &nodev1.ShipRequest{Shipments: b.shipments})
+	if err != nil {
+		sh.route.shrink()
+		return err
+	}
+	sh.route.succeeded(sh.env.Since(start))
+	sh.crowdedAt = time.Time{}
+	if resp.Crowded {
+		sh.crowdedAt = sh.env.Now()
+	}
+	if err := sh.spool.setAside(b.shipments, resp.RefusedIncarnations); err != nil {
+		return err
+	}
+	if err := sh.spool.postpone(b, resp.Postponed); err != nil {
+		return err
 	}
 	sh.acknowledged(b)
+	if len(resp.Postponed) > 0 {
+		sh.route.failed(sh.env.Now()) // another collector may do better
+		sh.env.Sleep(ctx, postponedPause)
+	}
 	return nil
 }
 
-func (sh *shipper) send(ctx context.Context, to nodev1.CollectorClient, req *nodev1.ShipRequest, timeout time.Duration) (*nodev1.ShipResponse, error) {
-	ctx, cancel := sh.env.WithTimeout(ctx, timeout)
+// send gives a call up only once it has stood still for the route's timeout.
+func (sh *shipper) send(ctx context.Context, to nodev1.CollectorClient, req *nodev1.ShipRequest) (*nodev1.ShipResponse, error) {
+	ctx, cancel := progress.Watch(ctx, sh.env, sh.route.timeout)
 	defer cancel()
 	req.Worker = sh.Worker
-	return to.Ship(ctx, req)
+	resp, err := to.Ship(ctx, req)
+	err = progress.Explain(ctx, err)
+	if err == progress.ErrStalled {
+		sh.route.waited(sh.route.timeout)
+	}
+	return resp, err
 }
 
 func (sh *shipper) acknowledged(b batch) {
@@ -179,8 +197,8 @@ func (sh *shipper) trim() {
 	}
 }
 
-// readBatch reads the oldest unshipped records, which share buffer's memory.
-func (s *Spool) readBatch(buffer []byte) (batch, error) {
+// readBatch reads the oldest unshipped records, which share buffer's memory. One that is over maxBytes comes alone.
+func (s *Spool) readBatch(buffer []byte, maxBytes int) (batch, error) {
 	b := batch{end: wal.Pos(s.shipped.Load())}
 	_, durable, _ := s.log.Bounds()
 	for until := min(durable, b.end+fullBatchBytes); b.end < until && len(buffer) > 0; {
@@ -194,10 +212,44 @@ func (s *Spool) readBatch(buffer []byte) (batch, error) {
 		}
 		buffer, b.end = buffer[min(int(next-b.end), len(buffer)):], next
 	}
-	if n := shipment.Fit(b.shipments); len(b.shipments) > n {
+	if n := min(shipment.Fit(b.shipments), shipment.FitBytes(b.shipments, maxBytes)); len(b.shipments) > n {
 		return batch{b.shipments[:n], b.positions[:n], b.positions[n]}, nil
 	}
 	return b, nil
+}
+
+// postpone copies some of a batch's records to the end of the spool, so that they do not hold up those behind them.
+func (s *Spool) postpone(b batch, indexes []uint32) error {
+	if len(indexes) == 0 {
+		return nil
+	}
+	if err := s.log.Sync(); err != nil { // or each try would add the copies again
+		return err
+	}
+	s.mu.Lock()
+	for i, sh := range b.shipments {
+		if !slices.Contains(indexes, uint32(i)) {
+			continue
+		}
+		record, _ := sh.MarshalVT() // it cannot fail
+		at := s.log.Append(record)
+		if sh.Incarnation == s.incarnation {
+			s.unshipped = append(s.unshipped, exit{at, sh.Incarnation, cloneOf(sh.Exit)})
+		} else {
+			_, _, s.earlierEnd = s.log.Bounds()
+		}
+	}
+	s.mu.Unlock()
+	env.Wake(s.appended) // the writer goes on trying if this sync fails
+	return s.log.Sync()
+}
+
+// cloneOf is CloneVT for a change whose strings share a buffer's memory.
+func cloneOf(change *nodev1.Change) *nodev1.Change {
+	data, _ := change.MarshalVT()
+	clone := &nodev1.Change{}
+	_ = clone.UnmarshalVT(data) // neither can fail
+	return clone
 }
 
 // takeExits forgets the exits before a position, and returns them.

@@ -1819,7 +1819,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type CollectorClient interface {
-	// Ship returns once every result is durable in the store and committed to the ledger, or refused.
+	// Ship returns once every result is durable in the store and committed to the ledger, or refused or postponed.
 	Ship(ctx context.Context, in *ShipRequest, opts ...grpc.CallOption) (*ShipResponse, error)
 	// Read returns the bytes of one extent of a committed segment.
 	Read(ctx context.Context, in *Extent, opts ...grpc.CallOption) (*ReadResponse, error)
@@ -1914,7 +1914,7 @@ type Collector_ReadImageClient = grpc.ServerStreamingClient[ReadResponse]
 // All implementations must embed UnimplementedCollectorServer
 // for forward compatibility.
 type CollectorServer interface {
-	// Ship returns once every result is durable in the store and committed to the ledger, or refused.
+	// Ship returns once every result is durable in the store and committed to the ledger, or refused or postponed.
 	Ship(context.Context, *ShipRequest) (*ShipResponse, error)
 	// Read returns the bytes of one extent of a committed segment.
 	Read(context.Context, *Extent) (*ReadResponse, error)

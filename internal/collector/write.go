@@ -1,0 +1,197 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/async/env"
+	"github.com/swarmbox/swarmbox/internal/async/progress"
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/process/metrics"
+	"github.com/swarmbox/swarmbox/internal/results/segment"
+	"github.com/swarmbox/swarmbox/internal/results/shipment"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// How long a write to the store, and a commit, may stand still. One that moves can take any time.
+const putTimeout, commitTimeout = 15 * time.Second, 10 * time.Second
+
+var errTooLarge = errors.New("the store takes small objects, and has failed a large one")
+
+// A delivery is some parcels on their way to the store. They make one segment, unless that is too large.
+type delivery struct {
+	shipments []*nodev1.Shipment
+	workers   []string // of each shipment
+	committed []bool   // for each shipment
+	refused   map[string][]uint32
+}
+
+// deliver writes some parcels and answers them.
+func (c *collector) deliver(parcels []parcel) {
+	d := &delivery{refused: map[string][]uint32{}}
+	for _, p := range parcels {
+		for _, sh := range p.request.Shipments {
+			d.shipments, d.workers = append(d.shipments, sh), append(d.workers, p.request.Worker)
+		}
+	}
+	d.committed = make([]bool, len(d.shipments))
+	err := c.writeAll(d)
+	committed := d.committed
+	for _, p := range parcels {
+		resp := &nodev1.ShipResponse{Crowded: len(parcels) > 1, RefusedIncarnations: d.refused[p.request.Worker]}
+		n := len(p.request.Shipments)
+		for i := range n {
+			if !committed[i] {
+				resp.Postponed = append(resp.Postponed, uint32(i))
+			}
+		}
+		committed = committed[n:]
+		if err != nil && len(resp.Postponed) == n {
+			p.done <- outcome{err: c.unavailable(err)}
+		} else {
+			p.done <- outcome{response: resp}
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.packer.finished(time.Now())
+	c.startWrites()
+}
+
+// writeAll divides a segment that is too large, and passes over a result that is so by itself. It stops at any other failure.
+func (c *collector) writeAll(d *delivery) error {
+	for from := 0; from < len(d.shipments); {
+		limit, _ := c.sizes.get()
+		to := from + shipment.FitBytes(d.shipments[from:], limit)
+		err := c.write(d, from, to)
+		switch {
+		case err == nil:
+			from = to
+		case !errors.Is(err, errTooLarge):
+			return err
+		case to == from+1:
+			c.Logger.Error("cannot store a large result; its worker will ship its others, and try again",
+				"worker", d.workers[from], "bytes", len(d.shipments[from].Result), "error", err)
+			from = to
+		}
+	}
+	return nil
+}
+
+// write stores part of a delivery as a segment, and commits it. Whatever fails, workers ship the results again, the ledger
+// keeps only the first commit of each, and a segment that was never committed is swept away.
+func (c *collector) write(d *delivery, from, to int) error {
+	folder, clockMs, err := c.folderAndClock()
+	if err != nil {
+		return err
+	}
+	var requests []*nodev1.ShipRequest
+	bytes := 0
+	for i := from; i < to; i++ {
+		requests = append(requests, &nodev1.ShipRequest{Worker: d.workers[i], Shipments: d.shipments[i : i+1]})
+		bytes += d.shipments[i].SizeVT()
+	}
+	id := &nodev1.Segment{BornMs: clockMs, Nonce: rand.Uint64(), Folder: folder}
+	data, entries := segment.Pack(requests)
+	ctx := progress.Listen(c.ctx, c.writeMoved)
+	if err := c.putSegment(ctx, id, data, len(entries) == 1 && bytes > minSegmentBytes); err != nil {
+		if bytes <= minSegmentBytes || errors.Is(err, errForeignStore) || c.probeWithin(stuckAfter) != nil {
+			c.storeFailed(err)
+			return err
+		}
+		if len(entries) > 1 {
+			c.sizes.failed(bytes)
+		}
+		c.writeMoved()
+		return fmt.Errorf("%w: %w", errTooLarge, err)
+	}
+	// Readers may ask as soon as the ledger has the commit.
+	c.cache.add(id, data)
+	req := &nodev1.CommitRequest{Segment: id, Collector: c.Advertise, Entries: entries}
+	resp, err := c.commit(ctx, req)
+	if err != nil {
+		c.sizes.failed(bytes)
+		if resp.GetTooOld() && len(entries) == 1 && bytes > minSegmentBytes {
+			return fmt.Errorf("%w: %w", errTooLarge, err)
+		}
+		return err
+	}
+	c.sizes.stored()
+	c.writeMoved()
+	for worker, incarnations := range req.RefusedBy(resp) {
+		d.refused[worker] = append(d.refused[worker], incarnations...)
+	}
+	for i := from; i < to; i++ {
+		d.committed[i] = true
+	}
+	return nil
+}
+
+func (c *collector) writeMoved() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.packer.progressAt = time.Now()
+}
+
+// putSegment gives a large result that is alone more time after each try that stood still, since a store can hide its progress.
+func (c *collector) putSegment(ctx context.Context, id *nodev1.Segment, data []byte, largeAndAlone bool) error {
+	if !largeAndAlone {
+		return c.putWhileMoving(ctx, putTimeout, segment.Name(id), data)
+	}
+	_, patience := c.sizes.get()
+	began := time.Now()
+	if patience > putTimeout {
+		c.mu.Lock()
+		c.packer.patientTo = began.Add(patience)
+		c.mu.Unlock()
+		defer func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.packer.patientTo = time.Time{}
+		}()
+	}
+	err := c.putWhileMoving(ctx, patience, segment.Name(id), data)
+	if err == nil || err == progress.ErrStalled {
+		c.sizes.loneTook(time.Since(began))
+	}
+	return err
+}
+
+func (c *collector) putWhileMoving(ctx context.Context, patience time.Duration, name string, data []byte) error {
+	ctx, cancel := progress.Watch(ctx, env.Env{}, patience)
+	defer cancel()
+	return progress.Explain(ctx, c.put(ctx, name, data))
+}
+
+func (c *collector) put(ctx context.Context, name string, data []byte) error {
+	began := time.Now()
+	err := c.store.Put(ctx, c.folder(), name, data)
+	if err == nil && name != probeName && name != receiptName { // which another collector may be writing too
+		// The write may have gone to another store, just before the cell's came back to pass the check.
+		if readErr := c.store.Get(ctx, c.folder(), name, 0, make([]byte, 1)); readErr != nil {
+			err = fmt.Errorf("reading %s back: %w", name, readErr)
+		}
+	}
+	metrics.Store.Wrote(len(data), began, err)
+	return err
+}
+
+func (c *collector) commit(ctx context.Context, req *nodev1.CommitRequest) (*nodev1.CommitResponse, error) {
+	ctx, cancel := progress.Watch(ctx, env.Env{}, commitTimeout)
+	defer cancel()
+	resp, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Commit, req)
+	if err == nil && resp.TooOld {
+		err = errors.New("the segment took too long to write, or its cell has been rebuilt")
+	}
+	if err == nil {
+		c.hasCommitted.Store(true)
+	}
+	c.committed.Store(true)
+	if err != nil && c.ctx.Err() == nil {
+		c.Logger.Warn("cannot commit a segment", "segment", segment.Name(req.Segment), "error", err)
+	}
+	return resp, err
+}
