@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/store"
@@ -19,6 +20,8 @@ type guardedStore struct {
 	cellID func() string
 	// foreign is told whenever the store is found not to be the cell's.
 	foreign func(error)
+	// trusted is false until the store has passed many checks at once, and again after it has failed one.
+	trusted atomic.Bool
 }
 
 // listIDsAfter is how long the read of the cell ID has to itself. Some stores take nearly all of putTimeout to fail one.
@@ -57,13 +60,25 @@ func (g *guardedStore) check(ctx context.Context) error {
 	}
 }
 
+// checkClosely is check for a store that may be behind a balancer with another, and so pass every other time.
+func (g *guardedStore) checkClosely(ctx context.Context) error {
+	err := g.check(ctx)
+	if err != nil || g.trusted.Load() {
+		return err
+	}
+	err = askOften(func() error { return g.check(ctx) })
+	g.trusted.Store(err == nil)
+	return err
+}
+
 func (g *guardedStore) checkListing(ctx context.Context, id string) error {
 	found, err := findCellIDs(ctx, g.Store, g.folder)
 	if err != nil || slices.Contains(found, id) {
 		return err
 	}
 	err = fmt.Errorf("%w: the cell's ID is %s, and the store has %v. Bring the cell's store back, "+
-		"or to give up its results make the object %s/%s in this one", errForeignStore, id, found, g.folder, idPrefix+id)
+		"or to give up its results make the empty object %s/%s in this one", errForeignStore, id, found, g.folder, idPrefix+id)
+	g.trusted.Store(false)
 	g.foreign(err)
 	return err
 }

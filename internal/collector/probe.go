@@ -76,7 +76,7 @@ func (c *collector) probe() error { return c.probeWithin(putTimeout) }
 func (c *collector) probeWithin(patience time.Duration) error {
 	ctx, cancel := progress.Watch(c.ctx, env.Env{}, patience)
 	defer cancel()
-	if err := c.store.check(ctx); err != nil {
+	if err := c.store.checkClosely(ctx); err != nil {
 		return err
 	}
 	if err := c.markFounding(ctx); err != nil {

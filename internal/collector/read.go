@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,9 +31,15 @@ func (c *collector) Read(ctx context.Context, extent *nodev1.Extent) (*nodev1.Re
 	if _, _, err := c.folderAndClock(); err != nil {
 		return nil, err
 	}
-	data, err := c.readStore(ctx, extent)
+	key := extentKey{segment.Name(extent.Segment), extent.Offset, extent.Length}
+	if c.reads.failing.errorFor(key) != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, failingPatience)
+		defer cancel()
+	}
+	data, err := c.readStore(ctx, key, extent.Lengths)
 	if err != nil {
-		return nil, c.unavailable(fmt.Errorf("reading %s: %w", segment.Name(extent.Segment), err))
+		return nil, cmp.Or(c.reads.failing.errorFor(key), c.unavailable(fmt.Errorf("reading %s: %w", key.name, err)))
 	}
 	return &nodev1.ReadResponse{Data: data}, nil
 }

@@ -9,13 +9,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/async/env"
 	"github.com/swarmbox/swarmbox/internal/async/progress"
-	"github.com/swarmbox/swarmbox/internal/results/segment"
 	"github.com/swarmbox/swarmbox/internal/store"
-	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // A store can take longer to give an extent, or to fail it, than any reader waits. So a slow or failing read goes on in the
@@ -39,6 +38,8 @@ const (
 // reads bounds a collector's reads of the store.
 type reads struct {
 	places, backgroundBytes *semaphore.Weighted
+	failing                 failures
+	seldom                  rate.Sometimes
 
 	mu         sync.Mutex
 	objects    map[string]*objectPlaces
@@ -67,7 +68,7 @@ type storeRead struct {
 func newReads() *reads {
 	return &reads{
 		places: semaphore.NewWeighted(maxReads), backgroundBytes: semaphore.NewWeighted(maxBackgroundBytes),
-		objects: map[string]*objectPlaces{}, background: map[extentKey]*storeRead{},
+		objects: map[string]*objectPlaces{}, background: map[extentKey]*storeRead{}, seldom: rate.Sometimes{Interval: warnEvery},
 	}
 }
 
@@ -152,8 +153,7 @@ func (r *storeRead) wait(ctx context.Context) ([]byte, error) {
 }
 
 // readStore returns as much of an extent as the store has, with zeros for the records that it cannot give.
-func (c *collector) readStore(ctx context.Context, extent *nodev1.Extent) ([]byte, error) {
-	key := extentKey{segment.Name(extent.Segment), extent.Offset, extent.Length}
+func (c *collector) readStore(ctx context.Context, key extentKey, lengths []uint32) ([]byte, error) {
 	if r := c.reads.inBackground(key); r != nil {
 		return r.wait(ctx)
 	}
@@ -161,22 +161,43 @@ func (c *collector) readStore(ctx context.Context, extent *nodev1.Extent) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	r, began, lengths := &storeRead{extentKey: key, leave: leave, done: make(chan struct{})}, time.Now(), slices.Clone(extent.Lengths)
+	r, began, lengths := &storeRead{extentKey: key, leave: leave, done: make(chan struct{})}, time.Now(), slices.Clone(lengths)
 	readCtx, cancel := context.WithCancel(c.ctx)
 	go func() {
 		defer close(r.done)
 		defer leave()
 		defer cancel()
-		r.data, r.err = c.getInTime(readCtx, key, make([]byte, key.length))
-		if store.MayBeDamage(r.err) && c.reads.toBackground(r) {
-			r.data, r.err = c.salvage(c.ctx, key, lengths)
-		}
+		r.data, r.err = c.readAndJudge(readCtx, r, lengths)
 	}()
 	data, err := r.wait(ctx)
-	if ctx.Err() != nil && (time.Since(began) < slowRead || !c.reads.toBackground(r)) {
+	goesOn := time.Since(began) >= slowRead || c.reads.failing.errorFor(key) != nil
+	if ctx.Err() != nil && !(goesOn && c.reads.toBackground(r)) {
 		cancel()
 	}
 	return data, err
+}
+
+// readAndJudge reads an extent, and looks into any part that the store lacks or fails.
+func (c *collector) readAndJudge(ctx context.Context, r *storeRead, lengths []uint32) ([]byte, error) {
+	data, err := c.getInTime(ctx, r.extentKey, make([]byte, r.length))
+	if err == nil && len(data) < int(r.length) {
+		data, err = c.confirmShort(ctx, r.extentKey)
+	}
+	if err == nil {
+		c.reads.failing.forget(r.extentKey)
+	}
+	if !store.MayBeDamage(err) && !errors.Is(err, errNeverHad) {
+		return data, err
+	}
+	failedFor := c.reads.failing.note(r.extentKey, err)
+	c.reads.seldom.Do(func() {
+		c.Logger.Error("the store does not give an object; its results wait, and their feeds go on", "object", r.name, "error", err)
+	})
+	looksDamaged := store.IsIOError(err) || store.MayBeDamage(err) && failedFor >= serverErrorsFor
+	if looksDamaged && c.reads.toBackground(r) {
+		return c.salvage(c.ctx, r.extentKey, lengths)
+	}
+	return nil, err
 }
 
 func (c *collector) getInTime(ctx context.Context, key extentKey, into []byte) ([]byte, error) {
@@ -244,7 +265,10 @@ func (c *collector) readRecords(ctx context.Context, records []extentKey, data [
 	for _, record := range records {
 		group.Go(func() error {
 			into := data[record.offset-offset:][:record.length]
-			_, err := c.getInTime(ctx, record, into)
+			got, err := c.getInTime(ctx, record, into)
+			if err == nil && len(got) < len(into) {
+				err = errors.New("the object has gone or shrunk meanwhile")
+			}
 			if !store.MayBeDamage(err) {
 				return errors.Join(err, ctx.Err())
 			}

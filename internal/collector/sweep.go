@@ -38,6 +38,9 @@ func (c *collector) sweep() (kept int, err error) {
 	}
 	earlier := false
 	err = c.store.List(ctx, c.folder(), func(names []string) error {
+		if err := c.sweepMarks(ctx, names); err != nil {
+			return err
+		}
 		found := &nodev1.Segments{}
 		for _, name := range names {
 			if id, ok := segment.ParseName(name); ok {
@@ -64,4 +67,24 @@ func (c *collector) sweep() (kept int, err error) {
 		c.sweptEarlier.Store(true)
 	}
 	return kept, err
+}
+
+// sweepMarks deletes the marks of segments that are garbage, whether or not those are still there.
+func (c *collector) sweepMarks(ctx context.Context, names []string) error {
+	marked := &nodev1.Segments{}
+	for _, name := range names {
+		if id, ok := parseMark(name); ok {
+			marked.Segments = append(marked.Segments, id)
+		}
+	}
+	if len(marked.Segments) == 0 {
+		return nil
+	}
+	garbage, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Garbage, marked)
+	for _, id := range garbage.GetSegments() {
+		if err := c.store.Delete(ctx, c.folder(), markOf(segment.Name(id))); err != nil {
+			return err
+		}
+	}
+	return err
 }

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
+
+	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/async/env"
 	"github.com/swarmbox/swarmbox/internal/async/progress"
@@ -19,7 +22,13 @@ import (
 // How long a write to the store, and a commit, may stand still. One that moves can take any time.
 const putTimeout, commitTimeout = 15 * time.Second, 10 * time.Second
 
-var errTooLarge = errors.New("the store takes small objects, and has failed a large one")
+// A commit of over largeCommitBytes gets largeCommitPatience to show that it is moving, before it goes to another replica too.
+const largeCommitBytes, largeCommitPatience = 64 << 10, 2 * time.Second
+
+var (
+	errTooLarge = errors.New("the segment seems to be too large")
+	errCutShort = errors.New("a large commit failed on its way over a narrow link")
+)
 
 // A delivery is some parcels on their way to the store. They make one segment, unless that is too large.
 type delivery struct {
@@ -114,7 +123,7 @@ func (c *collector) write(d *delivery, from, to int) error {
 	resp, err := c.commit(ctx, req)
 	if err != nil {
 		c.sizes.failed(bytes)
-		if resp.GetTooOld() && len(entries) == 1 && bytes > minSegmentBytes {
+		if bytes > minSegmentBytes && (err == errCutShort || resp.GetTooOld() && len(entries) == 1) {
 			return fmt.Errorf("%w: %w", errTooLarge, err)
 		}
 		return err
@@ -163,6 +172,9 @@ func (c *collector) putSegment(ctx context.Context, id *nodev1.Segment, data []b
 func (c *collector) putWhileMoving(ctx context.Context, patience time.Duration, name string, data []byte) error {
 	ctx, cancel := progress.Watch(ctx, env.Env{}, patience)
 	defer cancel()
+	if _, isSegment := segment.ParseName(name); isSegment {
+		return progress.Explain(ctx, c.putAndMark(ctx, name, data))
+	}
 	return progress.Explain(ctx, c.put(ctx, name, data))
 }
 
@@ -182,7 +194,7 @@ func (c *collector) put(ctx context.Context, name string, data []byte) error {
 func (c *collector) commit(ctx context.Context, req *nodev1.CommitRequest) (*nodev1.CommitResponse, error) {
 	ctx, cancel := progress.Watch(ctx, env.Env{}, commitTimeout)
 	defer cancel()
-	resp, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Commit, req)
+	resp, err := c.sendCommit(ctx, req)
 	if err == nil && resp.TooOld {
 		err = errors.New("the segment took too long to write, or its cell has been rebuilt")
 	}
@@ -192,6 +204,28 @@ func (c *collector) commit(ctx context.Context, req *nodev1.CommitRequest) (*nod
 	c.committed.Store(true)
 	if err != nil && c.ctx.Err() == nil {
 		c.Logger.Warn("cannot commit a segment", "segment", segment.Name(req.Segment), "error", err)
+	}
+	return resp, err
+}
+
+// sendCommit does not begin a large commit again once it has broken off on a narrow link, where it might do so for ever.
+func (c *collector) sendCommit(ctx context.Context, req *nodev1.CommitRequest) (*nodev1.CommitResponse, error) {
+	if req.SizeVT() <= largeCommitBytes {
+		return ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Commit, req)
+	}
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	send := func(to nodev1.LedgerClient, ctx context.Context, req *nodev1.CommitRequest, _ ...grpc.CallOption) (*nodev1.CommitResponse, error) {
+		var slow atomic.Bool
+		resp, err := to.Commit(progress.Listen(ctx, func() { slow.Store(true) }), req)
+		if err != nil && slow.Load() {
+			giveUp(errCutShort)
+		}
+		return resp, err
+	}
+	resp, err := ledgerclient.Hedge(ctx, c.ledger, largeCommitPatience, send, req)
+	if err != nil && context.Cause(ctx) == errCutShort {
+		err = errCutShort
 	}
 	return resp, err
 }

@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/async/env"
+	"github.com/swarmbox/swarmbox/internal/async/progress"
 	"github.com/swarmbox/swarmbox/internal/memory/budget"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -137,7 +139,7 @@ func (s *Scheduler) GetResult(ctx context.Context, req *apiv1.WaitRequest) (*api
 		return nil, sandbox.NotFound("sandbox %s is %s, and has no stored result", req.Id, status.Sandbox.State)
 	}
 	id, _ := sandbox.ParseID(req.Id) // it has a status
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := progress.Watch(ctx, env.Env{}, callTimeout)
 	defer cancel()
 	result, err := s.feed.Result(ctx, id.Cell, status.Result)
 	if err == nil && status.Sandbox.ResultLost {

@@ -44,8 +44,12 @@ func (n Short) Error() string { return fmt.Sprintf("the store has only %d of tho
 // look the same. A refusal, a lost connection or a request to slow down is never damage.
 func MayBeDamage(err error) bool {
 	refusal, _ := errors.AsType[minio.ErrorResponse](err)
-	return refusal.StatusCode == http.StatusInternalServerError ||
-		errors.Is(err, unix.EIO) || errors.Is(err, unix.EBADMSG) || errors.Is(err, unix.EUCLEAN)
+	return refusal.StatusCode == http.StatusInternalServerError || IsIOError(err)
+}
+
+// IsIOError is MayBeDamage for what a filesystem says of its disk. A server's error says less, since it stands for any failure.
+func IsIOError(err error) bool {
+	return errors.Is(err, unix.EIO) || errors.Is(err, unix.EBADMSG) || errors.Is(err, unix.EUCLEAN)
 }
 
 // Open takes a directory, a file:// URL or s3://BUCKET/PREFIX?endpoint=http://HOST:PORT&region=R,

@@ -148,3 +148,22 @@ func TestADiskThatIsAwayForLongCostsNothing(t *testing.T) {
 		require.Equal(t, records[1:], readAll(t, log, 1<<20))
 	})
 }
+
+func TestADiskThatTakesWritesAndFailsEveryReadCostsNothing(t *testing.T) {
+	for _, freeBytes := range []int64{1 << 30, 0} {
+		synctest.Test(t, func(t *testing.T) {
+			disk, records := waltest.NewDisk(1), blockRecords(5)
+			log := openQueue(t, disk)
+			write(t, log, records...)
+			disk.SetFreeBytes(freeBytes)
+			disk.SetReadsFailing(true)
+			for range 60 {
+				_, err := log.Read(0, make([]byte, 1<<20), func(wal.Pos, []byte) {})
+				require.Error(t, err)
+				time.Sleep(time.Second)
+			}
+			disk.SetReadsFailing(false)
+			require.Equal(t, records, readAll(t, log, 1<<20))
+		})
+	}
+}

@@ -122,3 +122,6 @@ func (f osFile) Sync() error {
 	}
 	return nil
 }
+
+// dropCache makes the next read of what has been synced go to the disk.
+func (f osFile) dropCache() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }

@@ -178,13 +178,13 @@ func readBlocks(r io.ReaderAt, data []byte, offset int64) (failure error) {
 }
 
 // readPatiently returns a file's errors until they have lasted unreadableAfter. From then on it returns what can
-// be read, but only while the disk takes a write: one that is away has lost nothing.
+// be read, but only while the disk gives something else: one that is away has lost nothing.
 func (l *Log) readPatiently(f file, from, to Pos, buffer []byte) ([]byte, error) {
 	data, err := l.readFile(f, from, to, buffer)
 	if !isIOError(err) {
 		return data, err
 	}
-	if !l.hasFailedForLong(f) || !l.diskAnswers() {
+	if !l.hasFailedForLong(f) || !l.diskAnswers(f) {
 		return nil, err
 	}
 	data, err = l.readFile(f, from, to, buffer) // the disk may have come back just now
@@ -211,16 +211,39 @@ func (l *Log) hasFailedForLong(f file) bool {
 	return l.unreadable[f.start] || l.fs.Env().Since(since) >= unreadableAfter
 }
 
-// diskAnswers syncs a small file. A full disk counts, since the records behind a bad block may be what fills it.
-func (l *Log) diskAnswers() bool {
+// diskAnswers syncs a small file, and reads it back. A full disk has no room for that, and the records behind a bad block may be
+// what fills it. So there any block of the file that fails will do.
+func (l *Log) diskAnswers(failing file) bool {
 	path := filepath.Join(l.dir, probeName)
 	probe, err := l.fs.Create(path)
 	if err == nil {
-		_, err = probe.WriteAt(zeros[:1], 0)
+		defer func() { _ = l.fs.Remove(path) }() // one that is left is ignored
+		_, err = probe.WriteAt(make([]byte, blockBytes), 0)
 		err = errors.Join(err, probe.Sync(), probe.Close())
-		_ = l.fs.Remove(path) // one that is left is ignored
 	}
-	return err == nil || errors.Is(err, syscall.ENOSPC)
+	if errors.Is(err, syscall.ENOSPC) {
+		return l.givesABlock(l.path(failing))
+	}
+	return err == nil && l.givesABlock(path)
+}
+
+// givesABlock reports whether some block of a file can be read from the disk, and not only from the cache.
+func (l *Log) givesABlock(path string) bool {
+	r, err := l.fs.Open(path)
+	if err != nil {
+		return false
+	}
+	defer r.Close()
+	if cached, ok := r.(interface{ dropCache() }); ok {
+		cached.dropCache()
+	}
+	size, _ := r.Size()
+	for at := int64(0); at < size; at += blockBytes {
+		if _, err := r.ReadAt(make([]byte, 1), at); err == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // Read visits durable records from a position on, about as many as fit in buffer, and returns the

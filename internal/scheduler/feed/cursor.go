@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -21,12 +22,20 @@ type shard struct {
 	position          uint64
 	// With no origin: when the reader got its first page, in milliseconds since 1970. It is zero during that page.
 	unreadSinceMs int64
+	// through is set for a gap: an entry that another shard has passed over, because the store was failing it. It is that entry's position.
+	through uint64
 }
+
+// maxGaps bounds a cursor. A feed that has so many waits at the next entry that fails.
+const maxGaps = 32
+
+func (l shard) isGap() bool    { return l.through != 0 }
+func (l shard) isFilled() bool { return l.isGap() && l.position >= l.through }
 
 // A cursor is a reader's place in one partition of one run's feed.
 type cursor struct {
-	scope  string // what the checksum ties it to
-	shards []shard
+	scope  string  // what the checksum ties it to
+	shards []shard // one for each of its cells, and then the gaps
 }
 
 // shardsOf gives a partition whole cells while there are enough, and else part of one.
@@ -67,16 +76,34 @@ func parseCursor(req *apiv1.ReadFeedRequest, cells int) (cursor, error) {
 			l.unreadSinceMs, b = since, b[max(n, 0):]
 		}
 	}
+	for own := len(c.shards); len(b) > crc32.Size && len(c.shards) < own+maxGaps; {
+		var fields [3]uint64
+		for i := range fields {
+			value, n := binary.Uvarint(b)
+			fields[i], b = value, b[max(n, 0):]
+		}
+		gap := c.shards[fields[0]%uint64(own)]
+		gap.position, gap.through = fields[1], fields[2]
+		c.shards = append(c.shards, gap)
+	}
 	if c.String() != req.Cursor {
 		return cursor{}, sandbox.BadRequest("the cursor is not one that partition %d of %d of run %q gave out", req.Partition, partitions, req.Run)
 	}
 	return c, nil
 }
 
-// String returns each shard's position and origin, the time of one that is unread, and a checksum, in a form that is safe in a URL.
+// String returns each shard's position and origin, the time of one that is unread, the gaps, and a checksum, in a form that is safe in a URL.
 func (c cursor) String() string {
 	var b []byte
 	for _, l := range c.shards {
+		if l.isFilled() {
+			continue
+		}
+		if l.isGap() {
+			owner := slices.IndexFunc(c.shards, func(other shard) bool { return other.cell == l.cell })
+			b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, uint64(owner)), l.position), l.through)
+			continue
+		}
 		b = binary.BigEndian.AppendUint32(binary.AppendUvarint(b, l.position), l.origin)
 		if l.origin == 0 {
 			b = binary.AppendVarint(b, l.unreadSinceMs)
@@ -84,4 +111,13 @@ func (c cursor) String() string {
 	}
 	sum := crc32.Update(crc32.ChecksumIEEE([]byte(c.scope)), crc32.IEEETable, b)
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, sum))
+}
+
+func (c cursor) gaps() (n int) {
+	for _, l := range c.shards {
+		if l.isGap() {
+			n++
+		}
+	}
+	return n
 }

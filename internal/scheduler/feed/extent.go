@@ -3,11 +3,17 @@ package feed
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/swarmbox/swarmbox/internal/async/env"
+	"github.com/swarmbox/swarmbox/internal/async/progress"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/memory/budget"
 	"github.com/swarmbox/swarmbox/internal/results/feedindex"
@@ -21,7 +27,8 @@ import (
 const (
 	// collectorPatience is how long a read waits for one collector before it also asks the next.
 	collectorPatience = time.Second
-	fetchTimeout      = 8 * time.Second
+	// fetchTimeout is how long a read may stand still. One whose bytes are crossing a narrow link can take any time.
+	fetchTimeout = 8 * time.Second
 )
 
 // Result reads the one result that an extent holds.
@@ -29,7 +36,7 @@ func (r *Reader) Result(ctx context.Context, cell uint32, extent *nodev1.Extent)
 	if _, err := budget.Take(ctx, copiesHeld*int(extent.Bytes())); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := progress.Watch(ctx, env.Env{}, fetchTimeout)
 	defer cancel()
 	switch got := r.results(ctx, cell, extent); {
 	case got.err != nil:
@@ -45,6 +52,7 @@ type fetched struct {
 	results []*apiv1.Result
 	damaged []*nodev1.ID
 	err     error
+	failing bool // err is of this extent, and not of the whole store
 }
 
 // startFetch reads an extent's results in the background, unless the recalled bytes are intact. An entry that has only
@@ -67,12 +75,13 @@ func (r *Reader) startFetch(ctx context.Context, cell uint32, extent *nodev1.Ext
 
 // results reads an extent, and tells the ledger of those of its results that the store has spoiled.
 func (r *Reader) results(ctx context.Context, cell uint32, extent *nodev1.Extent) (best fetched) {
-	best.err = r.fetch(ctx, cell, extent, func(data []byte) bool {
+	failing, err := r.fetch(ctx, cell, extent, func(data []byte) bool {
 		if got := decode(cell, extent, data); best.damaged == nil || len(got.damaged) < len(best.damaged) {
 			best = got
 		}
 		return best.damaged == nil
 	})
+	best.failing, best.err = failing, err
 	if best.damaged != nil {
 		r.seldom.Do(func() {
 			slog.Error("the store has damaged or lost results", "cell", cell, "object", segment.Name(extent.Segment), "results", len(best.damaged))
@@ -126,7 +135,7 @@ func decode(cell uint32, extent *nodev1.Extent, data []byte) (got fetched) {
 // filed returns a run's entries in a chunk of an index file, from whichever copy is intact. It asks for the next copy if one is slow,
 // since a store can take longer to fail a read than a reader waits.
 func (r *Reader) filed(ctx context.Context, cell uint32, chunk *nodev1.FeedResponse_Chunk, run string) (entries []*nodev1.FeedEntry, outage error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := progress.Watch(ctx, env.Env{}, fetchTimeout)
 	defer cancel()
 	type outcome struct {
 		entries        []*nodev1.FeedEntry
@@ -135,7 +144,7 @@ func (r *Reader) filed(ctx context.Context, cell uint32, chunk *nodev1.FeedRespo
 	outcomes := make(chan outcome, len(chunk.Copies))
 	read := func(extent *nodev1.Extent) {
 		var o outcome
-		o.outage = r.fetch(ctx, cell, extent, func(data []byte) bool {
+		_, o.outage = r.fetch(ctx, cell, extent, func(data []byte) bool {
 			o.entries, o.damage = feedindex.Entries(data, run)
 			return o.damage == nil
 		})
@@ -165,8 +174,9 @@ func (r *Reader) filed(ctx context.Context, cell uint32, chunk *nodev1.FeedRespo
 }
 
 // fetch reads an extent from one collector after another, until intact accepts the bytes. A collector may have a good copy
-// in memory of what the store has damaged. It fails if no collector answers.
-func (r *Reader) fetch(ctx context.Context, cell uint32, extent *nodev1.Extent, intact func(data []byte) bool) error {
+// in memory of what the store has damaged. It fails if no collector answers, and then says whether
+// one of them found the store failing this extent.
+func (r *Reader) fetch(ctx context.Context, cell uint32, extent *nodev1.Extent, intact func(data []byte) bool) (failing bool, err error) {
 	type reply struct {
 		data []byte
 		err  error
@@ -175,8 +185,7 @@ func (r *Reader) fetch(ctx context.Context, cell uint32, extent *nodev1.Extent, 
 	defer cancel()
 	addresses := inOrder(extent.Collector, r.collectors(cell))
 	replies := make(chan reply, len(addresses))
-	var err error
-	answered := false
+	answered, began := false, time.Now()
 	for asked, ended := 0, 0; ended < len(addresses); {
 		if asked < len(addresses) {
 			go func(address string) {
@@ -188,19 +197,25 @@ func (r *Reader) fetch(ctx context.Context, cell uint32, extent *nodev1.Extent, 
 		select {
 		case got := <-replies:
 			if got.err == nil && intact(got.data) {
-				return nil
+				return false, nil
+			}
+			if got.err == nil && len(got.data) < int(extent.Length) && time.Since(began) > fetchTimeout {
+				got.err = errors.New("the answer came late, so the object may only have expired")
 			}
 			ended, answered, err = ended+1, answered || got.err == nil, cmp.Or(err, got.err)
+			if status.Code(got.err) == codes.DataLoss {
+				failing, err = true, got.err
+			}
 		case <-time.After(collectorPatience):
-			if answered && asked == len(addresses) {
-				return nil
+			if (answered || failing) && asked == len(addresses) {
+				ended = asked
 			}
 		}
 	}
 	if answered {
-		return nil
+		return false, nil
 	}
-	return sandbox.Unavailable("cannot read %s of cell %d: %s", segment.Name(extent.Segment), cell, cmp.Or(apiv1.ErrorOf(err).GetMessage(), "it has no collector"))
+	return failing, sandbox.Unavailable("cannot read %s of cell %d: %s", segment.Name(extent.Segment), cell, cmp.Or(apiv1.ErrorOf(err).GetMessage(), "it has no collector"))
 }
 
 // inOrder puts the writer first, since it may have the extent in memory, or last if it has gone.

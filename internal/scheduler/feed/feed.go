@@ -77,11 +77,12 @@ func (r *Reader) read(ctx context.Context, req *apiv1.ReadFeedRequest, loans *lo
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	n := len(at.shards)
+	n, gaps := len(at.shards), at.gaps()
 	p := &page{
-		reader: r, run: req.Run, catchUp: req.CatchUp, shareBytes: pageBytes / n, room: semaphore.NewWeighted(pageBytes), favoured: rand.N(n),
-		reports: make(chan report, 2*n), loans: loans, at: at, began: time.Now(), sights: make([]sight, n), shards: make([]progress, n),
+		reader: r, run: req.Run, catchUp: req.CatchUp, shareBytes: pageBytes / (n - gaps), room: semaphore.NewWeighted(pageBytes), favoured: rand.N(n),
+		reports: make(chan report, 2*n), loans: loans, at: at, began: time.Now(), sights: make([]sight, n), shards: make([]shardState, n),
 	}
+	p.roomForGaps.Store(int32(maxGaps - gaps))
 	wait := sandbox.Seconds(req.WaitS)
 	if req.CatchUp {
 		wait = 0

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -28,25 +29,29 @@ const (
 
 // A page is the state of one call of Read. Each shard that may have entries is read by its own goroutine.
 type page struct {
-	reader     *Reader
-	run        string
-	catchUp    bool
-	shareBytes int // what each shard asks for; it may get one entry that is larger
-	room       *semaphore.Weighted
-	favoured   int // this shard is exempt from room, so that the slowest cell cannot starve
-	reports    chan report
-	loans      *loans
+	reader      *Reader
+	run         string
+	catchUp     bool
+	shareBytes  int // what each shard asks for; it may get one entry that is larger
+	room        *semaphore.Weighted
+	favoured    int // this shard is exempt from room, so that the slowest cell cannot starve
+	reports     chan report
+	loans       *loans
+	roomForGaps atomic.Int32
 
 	// Only gather's goroutine uses these.
 	at     cursor
 	began  time.Time
 	watch  *watch // nil for a page that does not wait
 	sights []sight
-	shards []progress
+	shards []shardState
+	// newGaps are for the next page to read, and gapErr says why there is one.
+	newGaps []shard
+	gapErr  error
 }
 
-// progress is how far a page has got with one shard.
-type progress struct {
+// shardState is how far a page has got with one shard.
+type shardState struct {
 	reading bool
 	awaited bool      // the page waits for this shard even if others have given results
 	dry     bool      // its ledger has said, since the page began, that it has no more
@@ -72,7 +77,7 @@ func (p *page) gather(ctx context.Context, wait time.Duration) (*apiv1.ReadFeedR
 		if isEmpty(resp) {
 			news = p.startReads(ctx, over)
 		}
-		if len(p.reports) == 0 && !slices.ContainsFunc(p.shards, func(l progress) bool { return l.awaited || isEmpty(resp) && (l.reading || !over) }) {
+		if len(p.reports) == 0 && !slices.ContainsFunc(p.shards, func(l shardState) bool { return l.awaited || isEmpty(resp) && (l.reading || !over) }) {
 			return p.finish(resp)
 		}
 		select {
@@ -83,6 +88,10 @@ func (p *page) gather(ctx context.Context, wait time.Duration) (*apiv1.ReadFeedR
 				continue
 			}
 			l.reading, l.dry, l.err, p.at.shards[got.index] = false, got.dry, got.err, got.shard
+			p.newGaps = append(p.newGaps, got.gaps...)
+			if p.gapErr == nil && got.gapErr != nil { // only the next page tries that entry again, so this one ends soon
+				p.gapErr, timeUp = got.gapErr, time.After(min(cellPatience, wait-time.Since(p.began)))
+			}
 			if e := apiv1.ErrorOf(got.err); e != nil {
 				if !e.Retryable && (isEmpty(resp) || e.Code != apiv1.Error_result_lost) {
 					return nil, p.explain(e, got)
@@ -97,7 +106,7 @@ func (p *page) gather(ctx context.Context, wait time.Duration) (*apiv1.ReadFeedR
 			for i := range p.shards {
 				if l := &p.shards[i]; l.awaited {
 					l.awaited = false
-					p.reader.health[p.at.shards[i].cell].suspect.Store(true)
+					p.healthOf(p.at.shards[i]).suspect.Store(true)
 				}
 			}
 		case <-timeUp:
@@ -140,13 +149,13 @@ func (p *page) startReads(ctx context.Context, over bool) (news <-chan struct{})
 	}
 	for i, seen := range p.sights {
 		l, at := &p.shards[i], &p.at.shards[i]
-		if l.reading || l.err != nil && (over || time.Now().Before(l.retryAt)) {
+		if l.reading || at.isFilled() || l.err != nil && (over || time.Now().Before(l.retryAt)) {
 			continue
 		}
 		var listing *nodev1.FeedResponse
 		// A position beyond the tail is usually just newer. But it may be from another cluster, and only the ledger can
 		// tell.
-		if p.watch == nil || seen.behind || at.position > seen.reached && !l.dry {
+		if p.watch == nil || at.isGap() || seen.behind || at.position > seen.reached && !l.dry {
 			if l.dry && (over || l.sawHead == seen.head) {
 				continue
 			}
@@ -160,10 +169,18 @@ func (p *page) startReads(ctx context.Context, over bool) (news <-chan struct{})
 				}
 			}
 		}
-		*l = progress{reading: true, awaited: !p.reader.health[at.cell].suspect.Load(), sawHead: seen.head}
+		*l = shardState{reading: true, awaited: !p.healthOf(*at).suspect.Load(), sawHead: seen.head}
 		go p.read(ctx, i, *at, listing)
 	}
 	return news
+}
+
+// healthOf gives a gap a health of its own, since its failures say nothing of its cell.
+func (p *page) healthOf(l shard) *health {
+	if l.isGap() {
+		return new(health)
+	}
+	return &p.reader.health[l.cell]
 }
 
 // listRecent returns a shard's entries among those that its tail has, or nil if it has none.
@@ -190,7 +207,7 @@ func (p *page) explain(e *apiv1.Error, got report) error {
 }
 
 func (p *page) finish(resp *apiv1.ReadFeedResponse) (*apiv1.ReadFeedResponse, error) {
-	var failure error
+	failure := p.gapErr
 	for _, l := range p.shards {
 		failure = cmp.Or(failure, l.err)
 	}
@@ -203,7 +220,7 @@ func (p *page) finish(resp *apiv1.ReadFeedResponse) (*apiv1.ReadFeedResponse, er
 		p.reader.smallPages.Allow()
 	}
 	resp.Cursor = p.cursor()
-	resp.CaughtUp = isEmpty(resp) || !slices.ContainsFunc(p.shards, func(l progress) bool { return !l.dry })
+	resp.CaughtUp = isEmpty(resp) || len(p.newGaps) == 0 && !slices.ContainsFunc(p.shards, func(l shardState) bool { return !l.dry })
 	return resp, nil
 }
 
@@ -214,7 +231,7 @@ func (p *page) cursor() string {
 			l.unreadSinceMs = p.began.UnixMilli()
 		}
 	}
-	return p.at.String()
+	return cursor{p.at.scope, slices.Concat(p.at.shards, p.newGaps)}.String()
 }
 
 // patience is how long to wait for the slowest awaited cell. With a fixed limit, a cell that always took longer would be

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/async/env"
+	"github.com/swarmbox/swarmbox/internal/async/progress"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/memory/budget"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -33,12 +35,15 @@ type report struct {
 	err   error
 	// unreadableThrough is the end of a stretch of the feed whose index the store has lost.
 	unreadableThrough uint64
+	// gaps are the entries that it passed over, and gapErr is what the store said of one.
+	gaps   []shard
+	gapErr error
 }
 
 // read reads a shard once, and records its cell's health. If listing is nil, it gets one from the ledger. It sends at most
 // two reports.
 func (p *page) read(pageCtx context.Context, index int, l shard, listing *nodev1.FeedResponse) {
-	ctx, h := pageCtx, &p.reader.health[l.cell]
+	ctx, h := pageCtx, p.healthOf(l)
 	if h.suspect.Load() && h.probing.CompareAndSwap(false, true) {
 		defer h.probing.Store(false)
 		ctx = context.WithoutCancel(pageCtx)
@@ -78,7 +83,7 @@ func (p *page) read(pageCtx context.Context, index int, l shard, listing *nodev1
 }
 
 func (p *page) request(l shard) *nodev1.FeedRequest {
-	req := &nodev1.FeedRequest{Run: p.run, After: l.position, Origin: l.origin, Part: l.part, Parts: l.parts, MaxBytes: uint32(p.shareBytes), Linearizable: p.catchUp}
+	req := &nodev1.FeedRequest{Run: p.run, After: l.position, Origin: l.origin, Part: l.part, Parts: l.parts, MaxBytes: uint32(p.shareBytes), Linearizable: p.catchUp || l.isGap()}
 	if l.origin == 0 && l.unreadSinceMs != 0 {
 		req.UnreadMs = (time.Since(time.UnixMilli(l.unreadSinceMs)).Abs() + clockSkew).Milliseconds()
 	}
@@ -105,11 +110,13 @@ func (p *page) list(ctx context.Context, listing *nodev1.FeedResponse, got *repo
 			listing = &nodev1.FeedResponse{Position: listing.Filed.Through, More: true, Damaged: listing.Damaged}
 			listing.Fill(p.request(*l), slices.Values(entries))
 		}
+		if l.isGap() {
+			listing = upTo(listing, l.through)
+		}
 		if len(listing.Entries) > 0 {
 			// Skip the positions before the first entry. They are other runs', and their expiry must not expire this
 			// cursor.
-			first := listing.Entries[0]
-			l.position = max(l.position, first.Position-uint64(max(1, len(first.Results.GetSeqs()))))
+			l.position = max(l.position, positionBefore(listing.Entries[0]))
 			return listing, nil
 		}
 		l.position, got.dry = listing.Position, !listing.More
@@ -117,6 +124,29 @@ func (p *page) list(ctx context.Context, listing *nodev1.FeedResponse, got *repo
 			return listing, nil
 		}
 	}
+}
+
+func positionBefore(entry *nodev1.FeedEntry) uint64 {
+	return entry.Position - uint64(max(1, len(entry.Results.GetSeqs())))
+}
+
+// upTo cuts a listing off after a position.
+func upTo(listing *nodev1.FeedResponse, through uint64) *nodev1.FeedResponse {
+	entries := slices.DeleteFunc(slices.Clone(listing.Entries), func(e *nodev1.FeedEntry) bool { return e.Position > through })
+	return &nodev1.FeedResponse{
+		Entries: entries, Position: min(listing.Position, through), More: listing.More && listing.Position < through, Damaged: listing.Damaged,
+	}
+}
+
+// passOver makes a gap of an entry that the store is failing, if the cursor has room for one.
+func (p *page) passOver(entry *nodev1.FeedEntry, got *report) bool {
+	if got.shard.isGap() || p.roomForGaps.Add(-1) < 0 {
+		return false
+	}
+	gap := got.shard
+	gap.position, gap.through = max(gap.position, positionBefore(entry)), entry.Position
+	got.gaps, got.shard.position = append(got.gaps, gap), entry.Position
+	return true
 }
 
 func (p *page) ask(ctx context.Context, l shard) (*nodev1.FeedResponse, error) {
@@ -143,7 +173,7 @@ func sizeOf(entries []*nodev1.FeedEntry) (bytes int64) {
 	return bytes
 }
 
-// load fetches a listing's results in order, and stops at the first that fails or is slow. It starts with one fetch at a
+// load fetches a listing's results in order, and stops at the first that is slow, or fails and cannot be passed over. It starts with one fetch at a
 // time, and allows one more for each that succeeds. So an overloaded store still finishes the first, and does little work
 // that would be thrown away.
 func (p *page) load(ctx context.Context, listing *nodev1.FeedResponse, got *report) {
@@ -159,7 +189,7 @@ func (p *page) load(ctx context.Context, listing *nodev1.FeedResponse, got *repo
 			p.loans.add(give)
 		}
 	}()
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := progress.Watch(ctx, env.Env{}, fetchTimeout)
 	defer cancel()
 	got.found = &apiv1.ReadFeedResponse{}
 	recalled := p.reader.recall(ctx, got.shard.cell, listing.Entries)
@@ -172,6 +202,10 @@ func (p *page) load(ctx context.Context, listing *nodev1.FeedResponse, got *repo
 		}
 		select {
 		case f := <-fetches[i]:
+			if f.failing && p.passOver(entry, got) {
+				got.gapErr = f.err
+				continue
+			}
 			got.err = f.err
 			if f.err != nil {
 				return
@@ -186,7 +220,7 @@ func (p *page) load(ctx context.Context, listing *nodev1.FeedResponse, got *repo
 		}
 	}
 	got.shard.position = max(got.shard.position, listing.Position)
-	got.dry = p.catchUp && !listing.More
+	got.dry = (p.catchUp || got.shard.isGap()) && !listing.More
 }
 
 func names(ids []*nodev1.ID) []string {

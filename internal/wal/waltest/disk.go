@@ -30,6 +30,7 @@ type Disk struct {
 	synced    map[string]*inode // the names as of each directory's last sync
 	freeBytes int64
 	failing   bool
+	readsFail bool
 }
 
 type inode struct {
@@ -56,6 +57,13 @@ func (d *Disk) SetFailing(failing bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.failing = failing
+}
+
+// SetReadsFailing makes every read fail, while writes go on.
+func (d *Disk) SetReadsFailing(failing bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.readsFail = failing
 }
 
 // Edit changes a file's stored content, as a bad sector or a careless operator would.
@@ -218,7 +226,7 @@ func (f file) Size() (int64, error) {
 func (f file) ReadAt(into []byte, at int64) (int, error) {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
-	if int(at) < f.badTo && int(at)+len(into) > f.badFrom {
+	if f.disk.readsFail || int(at) < f.badTo && int(at)+len(into) > f.badFrom {
 		return 0, syscall.EIO
 	}
 	n := copy(into, f.cached[min(int(at), len(f.cached)):])

@@ -1821,7 +1821,8 @@ const (
 type CollectorClient interface {
 	// Ship returns once every result is durable in the store and committed to the ledger, or refused or postponed.
 	Ship(ctx context.Context, in *ShipRequest, opts ...grpc.CallOption) (*ShipResponse, error)
-	// Read returns the bytes of one extent of a committed segment.
+	// Read returns the bytes of one extent of a committed segment. The code DATA_LOSS says that the store is failing that extent,
+	// and that it is too soon to call it lost. Others may well be readable.
 	Read(ctx context.Context, in *Extent, opts ...grpc.CallOption) (*ReadResponse, error)
 	// Recall returns the bytes of many extents, as far as the collector has them in memory.
 	Recall(ctx context.Context, in *RecallRequest, opts ...grpc.CallOption) (*RecallResponse, error)
@@ -1916,7 +1917,8 @@ type Collector_ReadImageClient = grpc.ServerStreamingClient[ReadResponse]
 type CollectorServer interface {
 	// Ship returns once every result is durable in the store and committed to the ledger, or refused or postponed.
 	Ship(context.Context, *ShipRequest) (*ShipResponse, error)
-	// Read returns the bytes of one extent of a committed segment.
+	// Read returns the bytes of one extent of a committed segment. The code DATA_LOSS says that the store is failing that extent,
+	// and that it is too soon to call it lost. Others may well be readable.
 	Read(context.Context, *Extent) (*ReadResponse, error)
 	// Recall returns the bytes of many extents, as far as the collector has them in memory.
 	Recall(context.Context, *RecallRequest) (*RecallResponse, error)

@@ -1,0 +1,75 @@
+package collector
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// A store's error for one object may be damage or an outage, and only time tells them apart. Meanwhile a reader is told that the
+// extent is failing. Its feed then goes on, and comes back for that extent.
+
+const (
+	// serverErrorsFor is how long an extent must keep getting a server's error before it is looked at as damage. It outlasts the
+	// reboot of one of a store's machines. A filesystem's I/O error says more, and needs no such wait.
+	serverErrorsFor = 10 * time.Minute
+	// A failure is forgotten if nobody has met it again for this long.
+	forgetFailureAfter = 5 * time.Minute
+	// failingPatience is how long a reader waits for a new try at an extent that is failing.
+	failingPatience = 250 * time.Millisecond
+)
+
+// failures has the extents whose last read failed in a way that may be their own.
+type failures struct {
+	mu       sync.Mutex
+	byExtent map[extentKey]failure
+	prunedAt time.Time
+}
+
+type failure struct {
+	first, last time.Time
+	err         error
+}
+
+func (f failure) isOld() bool { return time.Since(f.last) > forgetFailureAfter }
+
+// note returns how long the extent has been failing.
+func (fs *failures) note(key extentKey, err error) time.Duration {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	now := time.Now()
+	if fs.byExtent == nil {
+		fs.byExtent = map[extentKey]failure{}
+	}
+	if now.Sub(fs.prunedAt) > forgetFailureAfter {
+		fs.prunedAt = now
+		maps.DeleteFunc(fs.byExtent, func(_ extentKey, f failure) bool { return f.isOld() })
+	}
+	f := fs.byExtent[key]
+	if f.isOld() {
+		f.first = now
+	}
+	f.last, f.err = now, err
+	fs.byExtent[key] = f
+	return now.Sub(f.first)
+}
+
+func (fs *failures) forget(key extentKey) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	delete(fs.byExtent, key)
+}
+
+// errorFor returns what to tell the reader of an extent that is failing, and otherwise nil.
+func (fs *failures) errorFor(key extentKey) error {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	f := fs.byExtent[key]
+	if f.isOld() {
+		return nil
+	}
+	return status.Errorf(codes.DataLoss, "reading %s: %v", key.name, f.err)
+}

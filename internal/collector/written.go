@@ -1,0 +1,93 @@
+package collector
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+
+	"github.com/swarmbox/swarmbox/internal/results/segment"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// An old copy of a store has the cell's ID, and lacks segments just as a store does that has lost them. So each segment is followed
+// by a mark, and a store is said to have lost only a segment whose mark it has.
+
+const (
+	// markSuffix takes the place of a segment's own. The content of a mark does not matter.
+	markSuffix = "written"
+	// askTimes is how often a question is put to the store, at once, where its address may lead to several stores in turn.
+	askTimes = 16
+)
+
+var errNeverHad = errors.New("the store shows no sign of having had this object, so it may be an old copy of the cell's")
+
+func markOf(name string) string { return name[:strings.LastIndex(name, ".")+1] + markSuffix }
+
+// parseMark returns the segment that a mark is for.
+func parseMark(name string) (*nodev1.Segment, bool) {
+	stem, isMark := strings.CutSuffix(name, markSuffix)
+	if !isMark {
+		return nil, false
+	}
+	return segment.ParseName(stem + "segment")
+}
+
+// putAndMark stores a segment or an index file.
+func (c *collector) putAndMark(ctx context.Context, name string, data []byte) error {
+	if err := c.put(ctx, name, data); err != nil {
+		return err
+	}
+	return c.store.Put(ctx, c.folder(), markOf(name), []byte("\n"))
+}
+
+// confirmShort is for an extent that the store has just said it lacks, wholly or in part. It returns as much as there is, if the rest is lost.
+func (c *collector) confirmShort(ctx context.Context, key extentKey) ([]byte, error) {
+	mark, err := c.getInTime(ctx, extentKey{name: markOf(key.name), length: 1}, make([]byte, 1))
+	if err != nil {
+		return nil, err
+	}
+	if len(mark) == 0 && !c.store.isGivenUp(ctx) {
+		return nil, fmt.Errorf("%w. Bring the right store back, or to give up all that this one lacks, empty the object %s/%s",
+			errNeverHad, c.folder(), idPrefix+c.cellID())
+	}
+	// The mark may have come from another store than the answer before it.
+	last := extentKey{key.name, key.offset + key.length - 1, 1}
+	err = askOften(func() error {
+		data, err := c.getInTime(ctx, last, make([]byte, 1))
+		if err == nil && len(data) > 0 {
+			return errors.New("the store has the object at one moment, and not at the next")
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.getInTime(ctx, key, make([]byte, key.length))
+}
+
+// askOften returns nil if every answer is. The calls are made at once, so that they do not all share a connection.
+func askOften(ask func() error) error {
+	errs := make([]error, askTimes)
+	var group sync.WaitGroup
+	for i := range errs {
+		group.Go(func() { errs[i] = ask() })
+	}
+	group.Wait()
+	return cmp.Or(errs...)
+}
+
+// isGivenUp reports whether an operator has said that what the store lacks is lost, by leaving the cell ID's object empty.
+func (g *guardedStore) isGivenUp(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	return askOften(func() error {
+		err := g.Get(ctx, g.folder, idPrefix+g.cellID(), 0, make([]byte, 1))
+		if isShort(err) {
+			return nil
+		}
+		return cmp.Or(err, errNeverHad)
+	}) == nil
+}
