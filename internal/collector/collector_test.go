@@ -38,6 +38,7 @@ type cell struct {
 	windowShut             atomic.Bool // segments that are not committed never will be
 	putHangs               atomic.Bool // after it has written the object
 	hungPuts, timedOutPuts atomic.Int32
+	breaksCommitsOver      atomic.Int32 // so many bytes, if set
 
 	mu      sync.Mutex
 	shown   [][]byte // the receipts in the latest announcement
@@ -66,7 +67,10 @@ func (c *cell) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*nodev1
 	return &nodev1.AnnounceResponse{ClockMs: 1234, Folder: 0xabc, Life: 0xabc, CellId: c.cellID, Founding: testFounding, Receipt: []byte("receipt"), Reindex: c.needsReindex.Load()}, nil
 }
 
-func (c *cell) Commit(_ context.Context, req *nodev1.CommitRequest) (*nodev1.CommitResponse, error) {
+func (c *cell) Commit(ctx context.Context, req *nodev1.CommitRequest) (*nodev1.CommitResponse, error) {
+	if most := int(c.breaksCommitsOver.Load()); most > 0 && req.SizeVT() > most {
+		return nil, breakOff(ctx)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.tooOld.Load() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -11,7 +12,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/swarmbox/swarmbox/internal/results/segment"
 	"github.com/swarmbox/swarmbox/internal/store"
@@ -66,9 +70,9 @@ func (s *ailingStore) Get(ctx context.Context, _, name string, offset int64, int
 }
 
 // readerOf needs synctest's time.
-func readerOf(t *testing.T, s *ailingStore) *collector {
-	c := &collector{Config: Config{Logger: slog.New(slog.DiscardHandler)}, ctx: t.Context(), reads: newReads(), latest: &nodev1.AnnounceResponse{CellId: "id"}}
-	c.store = &guardedStore{Store: s, cellID: c.cellID}
+func readerOf(t *testing.T, s store.Store) *collector {
+	c := &collector{Config: Config{Logger: slog.New(slog.DiscardHandler)}, ctx: t.Context(), reads: newReads(), sizes: newSizes(), latest: &nodev1.AnnounceResponse{CellId: "id"}}
+	c.store = &guardedStore{Store: s, folder: c.folder(), cellID: c.cellID, foreign: func(error) {}}
 	return c
 }
 
@@ -171,4 +175,23 @@ func TestAnObjectThatHangsLeavesRoomForOthers(t *testing.T) {
 		require.NotNil(t, keepReading(c, &nodev1.Extent{Segment: &nodev1.Segment{Nonce: 2}, Length: 1}))
 		require.Zero(t, time.Since(began))
 	})
+}
+
+func TestAServersErrorForOneObjectIsNotDamageUntilItHasOutlastedAReboot(t *testing.T) {
+	for _, takes := range []time.Duration{0, 13 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &ailingStore{takes: takes, err: minio.ErrorResponse{StatusCode: http.StatusInternalServerError}, others: otherSegments(20, 0)}
+			c := readerOf(t, s)
+			for began := time.Now(); time.Since(began) < serverErrorsFor-2*time.Minute; {
+				require.Nil(t, keepReading(c, ailing))
+			}
+			began := time.Now()
+			_, err := c.Read(t.Context(), ailing)
+			require.Equal(t, codes.DataLoss, status.Code(err), "so that the feed goes on")
+			require.LessOrEqual(t, time.Since(began), failingPatience)
+
+			time.Sleep(3 * time.Minute)
+			require.Equal(t, []byte{1, 1, 0, 0, 1, 1}, keepReading(c, ailing))
+		})
+	}
 }

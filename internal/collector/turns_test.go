@@ -35,3 +35,16 @@ func TestAWorkerHasOnePlaceInLine(t *testing.T) {
 	require.False(t, turns.await(t.Context(), "", "greedy", 1))
 	require.True(t, turns.await(t.Context(), "", "other", 1))
 }
+
+func TestOneCertificateCannotTakeEveryTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns := newTurns()
+		for i := range 100 {
+			go turns.await(t.Context(), "greedy", fmt.Sprint("greedy-", i), shipment.SegmentBytes)
+		}
+		synctest.Wait()
+		began := time.Now()
+		require.True(t, turns.await(t.Context(), "honest", "honest", shipment.SegmentBytes))
+		require.Zero(t, time.Since(began))
+	})
+}

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/swarmbox/swarmbox/internal/async/progress"
 	"github.com/swarmbox/swarmbox/internal/lab/seaweed"
 	"github.com/swarmbox/swarmbox/internal/store"
 )
@@ -38,7 +40,12 @@ func testContract(t *testing.T, s store.Store) {
 	rand.Read(data)
 	require.NoError(t, s.MakeFolder(ctx, "a"))
 	require.NoError(t, s.MakeFolder(ctx, "a"))
-	require.NoError(t, s.Put(ctx, "a", "large", data))
+	var notes atomic.Int32
+	noted := progress.Listen(ctx, func() { notes.Add(1) })
+	require.NoError(t, s.Put(noted, "a", "large", data))
+	require.Greater(t, notes.Swap(0), int32(8), "a write shows that it is moving")
+	require.NoError(t, s.Get(noted, "a", "large", 0, make([]byte, len(data))))
+	require.Greater(t, notes.Load(), int32(1), "so does a read")
 	for _, r := range [][2]int{{0, 1}, {0, len(data)}, {4<<20 - 5, 4<<20 + 5}, {len(data) - 1, len(data)}} {
 		got := make([]byte, r[1]-r[0])
 		require.NoError(t, s.Get(ctx, "a", "large", int64(r[0]), got))

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/results/feedindex"
@@ -30,13 +32,14 @@ const origin = 7
 type cell struct {
 	nodev1.UnimplementedLedgerServer
 	nodev1.UnimplementedCollectorServer
-	number          uint32
-	collector       string
-	hung, expired   atomic.Bool
-	damagedPosition atomic.Uint64
-	feeds, recalls  atomic.Int32
-	writerLives     bool
-	beforeRead      atomic.Pointer[func(context.Context)]
+	number                uint32
+	collector             string
+	hung, expired         atomic.Bool
+	damagedPosition       atomic.Uint64
+	feeds, recalls        atomic.Int32
+	failFrom, failThrough atomic.Uint64 // the positions that the store is failing
+	writerLives           bool
+	beforeRead            atomic.Pointer[func(context.Context)]
 
 	mu       sync.Mutex
 	entries  []*nodev1.FeedEntry
@@ -145,6 +148,9 @@ func (c *cell) Read(ctx context.Context, extent *nodev1.Extent) (*nodev1.ReadRes
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
+	}
+	if at := extent.Segment.Nonce; at >= c.failFrom.Load() && at <= c.failThrough.Load() && at > 0 {
+		return nil, status.Error(codes.DataLoss, "the store fails it")
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

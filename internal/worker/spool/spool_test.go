@@ -35,9 +35,12 @@ type collector struct {
 	notYet, crowded atomic.Bool
 	disowns         atomic.Uint32 // an incarnation
 	calls, loaded   atomic.Int32  // all calls, and those that had results
+	postpones       atomic.Int32  // results of over so many bytes, if set
 
-	mu   sync.Mutex
-	seqs []uint64
+	mu          sync.Mutex
+	seqs        []uint64
+	batches     []int // how many results each had
+	hadDeadline bool
 }
 
 func newCollector(t *testing.T) *collector {
@@ -58,14 +61,22 @@ func (c *collector) Ship(ctx context.Context, req *nodev1.ShipRequest) (*nodev1.
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, sh := range req.Shipments {
+	_, hasDeadline := ctx.Deadline()
+	c.batches, c.hadDeadline = append(c.batches, len(req.Shipments)), c.hadDeadline || hasDeadline
+	var postponed []uint32
+	for i, sh := range req.Shipments {
+		if most := int(c.postpones.Load()); most > 0 && len(sh.Result) > most {
+			postponed = append(postponed, uint32(i))
+			continue
+		}
 		if !bytes.HasPrefix(sh.Result, label(sh.Exit.Seq)) {
 			panic("a result came with the wrong exit")
 		}
 		c.seqs = append(c.seqs, sh.Exit.Seq)
 	}
 	return &nodev1.ShipResponse{
-		NotYet: len(req.Shipments) == 0 && c.notYet.Load(), Crowded: c.crowded.Load(), RefusedIncarnations: []uint32{c.disowns.Load()}[:min(1, c.disowns.Load())],
+		Postponed: postponed,
+		NotYet:    len(req.Shipments) == 0 && c.notYet.Load(), Crowded: c.crowded.Load(), RefusedIncarnations: []uint32{c.disowns.Load()}[:min(1, c.disowns.Load())],
 	}, nil
 }
 
@@ -378,4 +389,37 @@ func TestRefusedResultsAreOfferedAgainAfterEachJoin(t *testing.T) {
 	left, err := disk.List(dir + RefusedSuffix)
 	require.NoError(t, err)
 	require.Empty(t, left)
+}
+
+func TestALargeResultIsShippedAloneAndWithNoDeadline(t *testing.T) {
+	c, s := newCollector(t), open(t, waltest.NewDisk(1))
+	for seq, bytes := range []int{1, 4 << 20, sandbox.MaxResultBytes, 1, 1} {
+		<-record(s, uint64(seq), bytes)
+	}
+	stop := ship(t, s, c.address)
+	awaitShipped(t, s)
+	require.Empty(t, stop())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	require.Equal(t, 2, slices.Max(c.batches))
+	require.False(t, c.hadDeadline, "a narrow link or a slow store can need any time")
+}
+
+func TestAPostponedResultBlocksNoOtherAndIsKept(t *testing.T) {
+	disk, c := waltest.NewDisk(1), newCollector(t)
+	c.postpones.Store(1 << 20)
+	s := open(t, disk)
+	<-record(s, 1, 6<<20)
+	<-record(s, 2, 10)
+	s.Joined(8)
+	stop := ship(t, s, c.address)
+	require.Eventually(t, func() bool { return slices.Contains(c.got(), 2) }, patience, poll)
+	require.Empty(t, stop())
+	require.True(t, s.HasEarlier())
+
+	c.postpones.Store(0)
+	s = open(t, disk.PowerLoss())
+	ship(t, s, c.address)
+	awaitShipped(t, s)
+	require.Contains(t, c.got(), uint64(1))
 }

@@ -1,0 +1,96 @@
+package collector
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/results/segment"
+	"github.com/swarmbox/swarmbox/internal/store"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// copyStore returns a store that has the cell's ID, and none of what is written from now on.
+func (c *cell) copyStore(t *testing.T) (objects store.Store, id string) {
+	objects, folder := otherStore(t)
+	id = filepath.Join(folder, idPrefix+c.id())
+	require.NoError(t, os.WriteFile(id, []byte(idText), 0o600))
+	return objects, id
+}
+
+func TestAnOldCopyOfTheStoreLosesNothingUntilAnOperatorSaysSo(t *testing.T) {
+	c := newCell(t)
+	require.NoError(t, c.start(t).await(true).ship("a"))
+	objects, id := c.copyStore(t)
+	astray := c.startOn(t, objects).await(true)
+	require.NoError(t, astray.ship("later"))
+	_, err := astray.Read(t.Context(), c.committed()[0])
+	require.ErrorContains(t, err, "old copy")
+
+	require.NoError(t, os.Truncate(id, 0))
+	require.Eventually(t, func() bool {
+		resp, err := astray.Read(t.Context(), c.committed()[0])
+		return err == nil && len(resp.Data) == 0
+	}, patience, poll)
+}
+
+func TestAMarkIsSweptEvenIfItsSegmentHasGone(t *testing.T) {
+	id := &nodev1.Segment{BornMs: 1, Nonce: 2, Folder: 3}
+	c := newCell(t)
+	require.NoError(t, c.start(t).await(true).ship("a"))
+	require.NoError(t, c.objects.Put(t.Context(), "cell-0", markOf(segment.Name(id)), nil))
+	c.windowShut.Store(true)
+	marks := func() []string {
+		paths, _ := filepath.Glob(filepath.Join(c.dir, "cell-0", "*."+markSuffix))
+		return paths
+	}
+	require.Eventually(t, func() bool { return len(marks()) == 1 }, patience, poll)
+	require.Equal(t, markOf(c.stored()[0]), marks()[0])
+}
+
+// A balancer sends each call to the next of two stores.
+type balancer struct {
+	store.Store
+	other store.Store
+	calls atomic.Int32
+}
+
+func (b *balancer) next() store.Store {
+	if b.calls.Add(1)%2 == 0 {
+		return b.other
+	}
+	return b.Store
+}
+
+func (b *balancer) Put(ctx context.Context, folder, name string, data []byte) error {
+	return b.next().Put(ctx, folder, name, data)
+}
+
+func (b *balancer) Get(ctx context.Context, folder, name string, offset int64, into []byte) error {
+	return b.next().Get(ctx, folder, name, offset, into)
+}
+
+func (b *balancer) Find(ctx context.Context, folder, prefix string) ([]string, error) {
+	return b.next().Find(ctx, folder, prefix)
+}
+
+func TestABalancerBetweenTwoStoresMakesNothingReadAsLost(t *testing.T) {
+	c := newCell(t)
+	require.NoError(t, c.start(t).await(true).ship("a"))
+	empty, _ := otherStore(t)
+	old, _ := c.copyStore(t)
+	for _, other := range []store.Store{empty, old} {
+		b, extent := &balancer{Store: c.objects, other: other}, c.committed()[0]
+		reader := readerOf(t, b)
+		reader.latest.CellId = c.id()
+		for i := range int32(8) {
+			b.calls.Store(i)
+			resp, err := reader.Read(t.Context(), extent)
+			require.True(t, err != nil || len(resp.Data) == int(extent.Length))
+		}
+	}
+}
