@@ -112,6 +112,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [cgroup-v2-tests-fail](bug-cgroup-v2-tests-fail.md) | `make test-cgroup-v2` failed |
 | [cgroup-v2-worker-exits-or-has-no-limits](bug-cgroup-v2-worker-exits-or-has-no-limits.md) | Under cgroup v2 a worker exited, or silently had no limits |
 | [cgroup-v2-worker-fails-every-sandbox](bug-cgroup-v2-worker-fails-every-sandbox.md) | Under cgroup v2 a worker joined, and failed every sandbox |
+| [clone-of-a-running-machine](bug-clone-of-a-running-machine.md) | A clone of a running machine makes live sandboxes read `lost` (open) |
 | [closed-client](bug-closed-client.md) | A closed client, or a cancelled start, left sandboxes running |
 | [collector-uses-another-store](bug-collector-uses-another-store.md) | A collector used an empty or a different store |
 | [command-blamed-for-host](bug-command-blamed-for-host.md) | Commands and file calls were blamed for the host |
@@ -120,6 +121,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [creates-time-out-as-links-turn-slow](bug-creates-time-out-as-links-turn-slow.md) | Creates timed out in the first seconds after links turned slow |
 | [cut-output-succeeds](bug-cut-output-succeeds.md) | Output that was cut or unread passed for a success |
 | [damaged-cached-image-runs](bug-damaged-cached-image-runs.md) | A damaged image ran from a worker's cache |
+| [disk-that-fails-reads](bug-disk-that-fails-reads.md) | A disk that failed only its reads lost a spool's results |
 | [drain-leaves-refused-results](bug-drain-leaves-refused-results.md) | A drain exited with code 0 while its disk had the only copy of results |
 | [drain-never-ends-on-slow-link](bug-drain-never-ends-on-slow-link.md) | A drain never ended on a slow link |
 | [e2b-timeouts](bug-e2b-timeouts.md) | E2B's SDK took the platform's faults for timeouts |
@@ -173,10 +175,12 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [new-life-refuses-spooled-results](bug-new-life-refuses-spooled-results.md) | A new life refused the results in workers' spools |
 | [new-life-strands-stored-results](bug-new-life-strands-stored-results.md) | A new life stranded stored results, and then deleted them |
 | [new-life-turns-exited-into-lost](bug-new-life-turns-exited-into-lost.md) | A new life turned `exited` into `lost` |
+| [old-copy-of-store](bug-old-copy-of-store.md) | An old copy of a store, or a balancer, made results read `result_lost` |
 | [old-witness-disks-forget-published-keys](bug-old-witness-disks-forget-published-keys.md) | Old witness disks forgot published keys |
 | [one-ledger-down-and-one-restarts](bug-one-ledger-down-and-one-restarts.md) | With one ledger node down, a restart of another lost the cell's sandboxes |
 | [one-repair-begins-two-lives](bug-one-repair-begins-two-lives.md) | One founding or repair began two lives |
 | [outage-gives-new-scheduler-old-image](bug-outage-gives-new-scheduler-old-image.md) | In a registry's outage, a scheduler that had just started got an older image |
+| [outage-of-one-object](bug-outage-of-one-object.md) | An outage of one object read as `result_lost` |
 | [paused-scheduler-runs-keys-again](bug-paused-scheduler-runs-keys-again.md) | A scheduler woke from a pause, and ran keys again |
 | [paused-worker-holds-up-network](bug-paused-worker-holds-up-network.md) | A paused worker made a program fail for want of its network |
 | [platform-delay-reads-timeout](bug-platform-delay-reads-timeout.md) | The platform's delays read as timeouts |
@@ -214,6 +218,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [stuck-cell-stalls-others](bug-stuck-cell-stalls-others.md) | One cell that could not decide keys stalled the others |
 | [tag-moves-backwards](bug-tag-moves-backwards.md) | A second collector moved a tag backwards |
 | [tar-fails-in-an-overlay](bug-tar-fails-in-an-overlay.md) | `tar -x` failed at random in an image or a writable root |
+| [transfers-have-fixed-times](bug-transfers-have-fixed-times.md) | Large results, narrow links and slow stores kept results from ever arriving |
 | [two-collectors-convert-one-image](bug-two-collectors-convert-one-image.md) | Two collectors converted one image, and a test failed by chance |
 | [two-processes-as-one-replica](bug-two-processes-as-one-replica.md) | Two processes counted as one replica |
 | [two-spellings-give-two-images](bug-two-spellings-give-two-images.md) | Two spellings of one name gave two images |
@@ -231,6 +236,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [worker-promises-what-it-lacks](bug-worker-promises-what-it-lacks.md) | A worker promised disk, memory, processes and descriptors that it had not got |
 | [worker-says-ended-of-lost-sandbox](bug-worker-says-ended-of-lost-sandbox.md) | A worker said "ended" of a sandbox that it had lost |
 | [worker-short-of-descriptors](bug-worker-short-of-descriptors.md) | A worker that was short of descriptors panicked, or broke its programs |
+| [worker-takes-every-turn](bug-worker-takes-every-turn.md) | One worker's certificate took every turn, and shipped past its share |
 | [workers-cut-from-witnesses](bug-workers-cut-from-witnesses.md) | Workers that were cut from the witnesses stalled creates |
 | [working-dir-in-dev](bug-working-dir-in-dev.md) | A working directory in `/dev`, or a user with a high number, read `failed_to_start` |
 | [write-cut-by-a-loss-reads-conflict](bug-write-cut-by-a-loss-reads-conflict.md) | A write to stdin that a loss cut short got 409 |

@@ -17,4 +17,4 @@ The ID is in the same folder as the segments, so that nothing can take those awa
 
 **Attacked by a non-author, and broken.** One flipped bit in the cell ID's own object stopped every write to SeaweedFS (`failing_cell_id_stops_the_store`). Only its name counts, so the guard now looks in a listing
 if the read fails as damage does, or takes over a second (`TestACellIDThatCannotBeReadCountsIfItIsListed`). Each check then costs that second, until the object is written again.
-The old copy is `old_copy_of_store_reads_result_lost`.
+The old copy is [now mended](bug-old-copy-of-store.md).

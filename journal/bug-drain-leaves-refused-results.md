@@ -1,6 +1,6 @@
 # A drain exited with code 0 while its disk had the only copy of results
 
-**How it showed.** Finding 12 of the review of results: a worker with results in `spool-refused` drained with code 0, and the documented renaming did not ship them.
+**How it showed.** `drain_exits_clean_with_only_copy_of_results`, finding 12 of the review of results: a worker with results in `spool-refused` drained with code 0, and the documented renaming did not ship them.
 
 **Cause.** Nothing read that directory again, and a drain looked only at the spool.
 

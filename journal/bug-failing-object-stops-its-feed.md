@@ -17,5 +17,5 @@ The verdict is kept for 20 s, so a repair is noticed.
 (`partial_outage_loses_results`). Now a collector first reads one byte of up to 64 segments of about the same age. If two of them fail, or no fewer fail than are read, that is an outage and the reader waits
 (`collector/outage.go`, `TestAnOutageOfPartOfAStoreIsNotDamage`). It costs a listing and those reads for each failing extent, and three objects that are wholly damaged stop their feeds until an operator deletes them.
 
-**Left.** An outage that hits only one or two of those segments gives the same answers as damage, so no rule can tell them apart (`outage_of_one_object_reads_result_lost`).
+**Left.** An outage that hits only one or two of those segments gives the same answers as damage, so no rule can tell them apart ([what a feed now does](bug-outage-of-one-object.md)).
 The indexing after a repair never gave an object up, which is [now mended](bug-new-life-strands-stored-results.md).

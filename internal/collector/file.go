@@ -9,7 +9,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/async/progress"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/results/feedindex"
-	"github.com/swarmbox/swarmbox/internal/results/segment"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -62,7 +61,11 @@ func (c *collector) file(due *nodev1.AnnounceResponse) error {
 			return err
 		}
 		id := &nodev1.Segment{BornMs: clockMs, Nonce: rand.Uint64(), Index: true, Folder: due.Folder}
-		if err := c.putWhileMoving(ctx, putTimeout, segment.Name(id), data); err != nil {
+		err = c.putSegment(ctx, id, data, false)
+		if err != nil && len(data) > pieceBytes {
+			err = c.putSegment(ctx, id, data, true)
+		}
+		if err != nil {
 			return err
 		}
 		v.Copies = append(v.Copies, id)

@@ -41,7 +41,6 @@ type packer struct {
 	queuedResults int
 	writes        int       // under way
 	progressAt    time.Time // when a write last moved or ended, or began with none under way
-	patientTo     time.Time // until when a write is expected to stand still
 	creditAt      time.Time // when a segment that is not full may next be written
 	loneAt        time.Time // when one result may be written by itself; zero unless the last was
 }
@@ -59,7 +58,7 @@ func (p *packer) refusal(now time.Time) string {
 
 // moving is false if writes are under way, and all of them are stuck.
 func (p *packer) moving(now time.Time) bool {
-	return p.writes == 0 || now.Sub(p.progressAt) <= stuckAfter || now.Before(p.patientTo)
+	return p.writes == 0 || now.Sub(p.progressAt) <= stuckAfter
 }
 
 func (p *packer) add(item parcel) {

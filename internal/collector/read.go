@@ -3,13 +3,11 @@ package collector
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 
 	"github.com/swarmbox/swarmbox/internal/results/segment"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
-	"github.com/swarmbox/swarmbox/internal/store"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -53,15 +51,6 @@ func (c *collector) Recall(_ context.Context, req *nodev1.RecallRequest) (*nodev
 		}
 	}
 	return resp, nil
-}
-
-// get returns as much of an object's range as there is. Readers report the missing part as lost.
-func (c *collector) get(ctx context.Context, name string, offset int64, into []byte) ([]byte, error) {
-	err := c.store.Get(ctx, c.folder(), name, offset, into)
-	if n, short := errors.AsType[store.Short](err); short {
-		return into[:n], nil
-	}
-	return into, err
 }
 
 // A cache holds the latest segments. Feeds are read in order, so the oldest is dropped first.

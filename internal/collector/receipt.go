@@ -35,7 +35,7 @@ func (c *collector) receiptLoop() {
 		committed := c.committed.Swap(false)
 		receipt := c.receipts()[0]
 		if (due || committed) && len(receipt) > 0 && c.ready() == nil {
-			due = c.putWhileMoving(c.ctx, putTimeout, receiptName, receipt) != nil
+			due = c.putSmall(receiptName, receipt) != nil
 		}
 		due = due || committed // the next receipt is sure to cover the last of them
 	}

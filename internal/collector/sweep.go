@@ -69,22 +69,26 @@ func (c *collector) sweep() (kept int, err error) {
 	return kept, err
 }
 
-// sweepMarks deletes the marks of segments that are garbage, whether or not those are still there.
+// sweepMarks deletes the marks and the pieces of segments that are garbage, whether or not those are still there.
 func (c *collector) sweepMarks(ctx context.Context, names []string) error {
-	marked := &nodev1.Segments{}
+	owners, byStem := &nodev1.Segments{}, map[string][]string{}
 	for _, name := range names {
-		if id, ok := parseMark(name); ok {
-			marked.Segments = append(marked.Segments, id)
+		if id, ok := ownerOf(name); ok {
+			owners.Segments, byStem[stemOf(name)] = append(owners.Segments, id), append(byStem[stemOf(name)], name)
 		}
 	}
-	if len(marked.Segments) == 0 {
+	if len(byStem) == 0 {
 		return nil
 	}
-	garbage, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Garbage, marked)
+	garbage, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Garbage, owners)
 	for _, id := range garbage.GetSegments() {
-		if err := c.store.Delete(ctx, c.folder(), markOf(segment.Name(id))); err != nil {
-			return err
+		stem := stemOf(segment.Name(id))
+		for _, name := range byStem[stem] {
+			if err := c.store.Delete(ctx, c.folder(), name); err != nil {
+				return err
+			}
 		}
+		delete(byStem, stem)
 	}
 	return err
 }

@@ -70,18 +70,18 @@ func (c *collector) deliver(parcels []parcel) {
 	c.startWrites()
 }
 
-// writeAll divides a segment that is too large, and passes over a result that is so by itself. It stops at any other failure.
+// writeAll divides a segment that is too large, and passes over a result that fails even in pieces. It stops at any other failure.
 func (c *collector) writeAll(d *delivery) error {
 	for from := 0; from < len(d.shipments); {
-		limit, _ := c.sizes.get()
+		limit := c.sizes.get()
 		to := from + shipment.FitBytes(d.shipments[from:], limit)
-		err := c.write(d, from, to)
+		err := c.write(d, from, to, limit)
 		switch {
 		case err == nil:
 			from = to
 		case !errors.Is(err, errTooLarge):
 			return err
-		case to == from+1:
+		case to == from+1 && d.shipments[from].SizeVT() > limit:
 			c.Logger.Error("cannot store a large result; its worker will ship its others, and try again",
 				"worker", d.workers[from], "bytes", len(d.shipments[from].Result), "error", err)
 			from = to
@@ -92,7 +92,7 @@ func (c *collector) writeAll(d *delivery) error {
 
 // write stores part of a delivery as a segment, and commits it. Whatever fails, workers ship the results again, the ledger
 // keeps only the first commit of each, and a segment that was never committed is swept away.
-func (c *collector) write(d *delivery, from, to int) error {
+func (c *collector) write(d *delivery, from, to, limit int) error {
 	folder, clockMs, err := c.folderAndClock()
 	if err != nil {
 		return err
@@ -106,14 +106,13 @@ func (c *collector) write(d *delivery, from, to int) error {
 	id := &nodev1.Segment{BornMs: clockMs, Nonce: rand.Uint64(), Folder: folder}
 	data, entries := segment.Pack(requests)
 	ctx := progress.Listen(c.ctx, c.writeMoved)
-	if err := c.putSegment(ctx, id, data, len(entries) == 1 && bytes > minSegmentBytes); err != nil {
+	err = c.putSegment(ctx, id, data, bytes > limit)
+	if err != nil {
 		if bytes <= minSegmentBytes || errors.Is(err, errForeignStore) || c.probeWithin(stuckAfter) != nil {
 			c.storeFailed(err)
 			return err
 		}
-		if len(entries) > 1 {
-			c.sizes.failed(bytes)
-		}
+		c.sizes.failed(bytes)
 		c.writeMoved()
 		return fmt.Errorf("%w: %w", errTooLarge, err)
 	}
@@ -145,37 +144,11 @@ func (c *collector) writeMoved() {
 	c.packer.progressAt = time.Now()
 }
 
-// putSegment gives a large result that is alone more time after each try that stood still, since a store can hide its progress.
-func (c *collector) putSegment(ctx context.Context, id *nodev1.Segment, data []byte, largeAndAlone bool) error {
-	if !largeAndAlone {
-		return c.putWhileMoving(ctx, putTimeout, segment.Name(id), data)
-	}
-	_, patience := c.sizes.get()
-	began := time.Now()
-	if patience > putTimeout {
-		c.mu.Lock()
-		c.packer.patientTo = began.Add(patience)
-		c.mu.Unlock()
-		defer func() {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.packer.patientTo = time.Time{}
-		}()
-	}
-	err := c.putWhileMoving(ctx, patience, segment.Name(id), data)
-	if err == nil || err == progress.ErrStalled {
-		c.sizes.loneTook(time.Since(began))
-	}
-	return err
-}
-
-func (c *collector) putWhileMoving(ctx context.Context, patience time.Duration, name string, data []byte) error {
-	ctx, cancel := progress.Watch(ctx, env.Env{}, patience)
+// putSmall is for an object that is not a segment or an index file.
+func (c *collector) putSmall(name string, data []byte) error {
+	ctx, cancel := context.WithTimeout(c.ctx, putTimeout)
 	defer cancel()
-	if _, isSegment := segment.ParseName(name); isSegment {
-		return progress.Explain(ctx, c.putAndMark(ctx, name, data))
-	}
-	return progress.Explain(ctx, c.put(ctx, name, data))
+	return c.put(ctx, name, data)
 }
 
 func (c *collector) put(ctx context.Context, name string, data []byte) error {

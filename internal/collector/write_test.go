@@ -1,9 +1,11 @@
 package collector
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
-	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -12,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/async/progress"
+	"github.com/swarmbox/swarmbox/internal/results/segment"
 	"github.com/swarmbox/swarmbox/internal/rpc/wire"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/store"
@@ -40,16 +43,34 @@ func requestOf(exitBytes int, sizes ...int) *nodev1.ShipRequest {
 	return req
 }
 
-func TestASegmentThatIsTooLargeIsDividedAndAResultThatIsSoIsPostponed(t *testing.T) {
-	c := newCell(t)
-	collector := c.startOn(t, limitedStore{c.objects, 1 << 20}).await(true)
-	req := requestOf(0, 600<<10, 600<<10, 2<<20, 600<<10, 10)
-	// On a busy machine the store can be too slow to show that it takes small objects.
-	require.Eventually(t, func() bool {
-		resp, err := collector.Ship(t.Context(), req)
-		return err == nil && fmt.Sprint(resp.Postponed) == "[2]"
+// shipAll tries again if it must, since on a busy machine the store can be too slow to show that it takes small objects.
+func (c client) shipAll(req *nodev1.ShipRequest, postponed ...uint32) {
+	require.Eventually(c.t, func() bool {
+		resp, err := c.Ship(c.t.Context(), req)
+		return err == nil && slices.Equal(resp.Postponed, postponed)
 	}, patience, poll)
-	require.GreaterOrEqual(t, len(c.committed()), 4)
+}
+
+func TestAStoreWithALimitTakesResultsOfAnySize(t *testing.T) {
+	c := newCell(t)
+	req := requestOf(0, 600<<10, 600<<10, 2<<20, 600<<10, 10)
+	rand.Read(req.Shipments[2].Result)
+	c.startOn(t, limitedStore{c.objects, 1 << 20}).await(true).shipAll(req)
+
+	reader, found := c.start(t).await(true), false
+	for _, extent := range c.committed() {
+		resp, err := reader.Read(t.Context(), extent)
+		require.NoError(t, err)
+		result, _, err := segment.Cut(resp.Data)
+		require.NoError(t, err)
+		found = found || bytes.Equal(result, req.Shipments[2].Result)
+	}
+	require.True(t, found)
+}
+
+func TestAResultThatTheStoreNeverTakesIsPostponed(t *testing.T) {
+	c := newCell(t)
+	c.startOn(t, limitedStore{c.objects, pieceBytes / 2}).await(true).shipAll(requestOf(0, 10, 1<<20, 10), 1)
 }
 
 func TestACommitThatBreaksOffOnANarrowLinkIsDivided(t *testing.T) {
@@ -61,10 +82,9 @@ func TestACommitThatBreaksOffOnANarrowLinkIsDivided(t *testing.T) {
 	require.Len(t, c.committed(), 4)
 }
 
-// A slowStore moves 1 KiB a second, and may hide that it does.
+// A slowStore moves 1 KiB a second.
 type slowStore struct {
 	store.Store
-	hides bool
 }
 
 func (s *slowStore) move(ctx context.Context, bytes int) error {
@@ -74,9 +94,7 @@ func (s *slowStore) move(ctx context.Context, bytes int) error {
 			return ctx.Err()
 		case <-time.After(time.Second):
 		}
-		if !s.hides {
-			progress.Note(ctx)
-		}
+		progress.Note(ctx)
 	}
 	return nil
 }
@@ -94,17 +112,6 @@ func TestASlowStoreIsWaitedFor(t *testing.T) {
 		c := readerOf(t, &slowStore{})
 		require.NoError(t, c.putSegment(t.Context(), &nodev1.Segment{}, make([]byte, 300<<10), false))
 		require.Len(t, keepReading(c, &nodev1.Extent{Segment: &nodev1.Segment{}, Length: 50 << 10}), 50<<10)
-	})
-}
-
-func TestALargeResultGetsMoreTimeInAStoreThatHidesItsProgress(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := readerOf(t, &slowStore{hides: true})
-		put := func() error { return c.putSegment(t.Context(), &nodev1.Segment{}, make([]byte, 100<<10), true) }
-		for range 3 {
-			require.Equal(t, progress.ErrStalled, put())
-		}
-		require.NoError(t, put())
 	})
 }
 

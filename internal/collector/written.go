@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/swarmbox/swarmbox/internal/async/env"
+	"github.com/swarmbox/swarmbox/internal/async/progress"
 	"github.com/swarmbox/swarmbox/internal/results/segment"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -24,23 +26,30 @@ const (
 
 var errNeverHad = errors.New("the store shows no sign of having had this object, so it may be an old copy of the cell's")
 
-func markOf(name string) string { return name[:strings.LastIndex(name, ".")+1] + markSuffix }
+func markOf(name string) string { return stemOf(name) + markSuffix }
 
-// parseMark returns the segment that a mark is for.
-func parseMark(name string) (*nodev1.Segment, bool) {
-	stem, isMark := strings.CutSuffix(name, markSuffix)
-	if !isMark {
+// ownerOf returns the segment or index file that a mark or a piece belongs to.
+func ownerOf(name string) (*nodev1.Segment, bool) {
+	stem := stemOf(name)
+	if suffix := name[len(stem):]; suffix != markSuffix && !strings.HasPrefix(suffix, piecePrefix) {
 		return nil, false
 	}
 	return segment.ParseName(stem + "segment")
 }
 
-// putAndMark stores a segment or an index file.
-func (c *collector) putAndMark(ctx context.Context, name string, data []byte) error {
-	if err := c.put(ctx, name, data); err != nil {
-		return err
+// putSegment stores a segment or an index file, and then its mark.
+func (c *collector) putSegment(ctx context.Context, id *nodev1.Segment, data []byte, inPieces bool) error {
+	ctx, cancel := progress.Watch(ctx, env.Env{}, putTimeout)
+	defer cancel()
+	put, name := c.put, segment.Name(id)
+	if inPieces {
+		put = c.putPieces
 	}
-	return c.store.Put(ctx, c.folder(), markOf(name), []byte("\n"))
+	err := put(ctx, name, data)
+	if err == nil {
+		err = c.store.Put(ctx, c.folder(), markOf(name), []byte("\n"))
+	}
+	return progress.Explain(ctx, err)
 }
 
 // confirmShort is for an extent that the store has just said it lacks, wholly or in part. It returns as much as there is, if the rest is lost.

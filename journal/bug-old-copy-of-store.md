@@ -1,0 +1,17 @@
+# An old copy of a store, or a balancer, made results read `result_lost`
+
+**How it showed.** `old_copy_of_store_reads_result_lost`. Reading found the same for a balancer that alternates between two stores.
+
+**Cause.** A copy has the cell's ID, and lacks a segment just as a store does that has lost it. Behind a balancer, the read and the check of the ID could go to different stores.
+
+**Mend.** Each segment and index file is followed by a mark, before its commit (`collector/written.go`). A store has lost a segment only if it has the mark, and lacks the segment 16 times at once.
+Otherwise the reader waits, its feed goes on, and the log says how to give the results up. A store is first used, and used again after a failed check, only when 16 checks at once have passed.
+One mark for each collector would be cheaper, but a copy that is a second old would pass it.
+
+**Test.** `collector/written_test.go`.
+
+**Cost.** One more small write and one check for each segment, and twice as many names to sweep. A store that loses a segment together with its mark gives 503 until an operator empties the ID's object.
+A collector still writes to an old copy. Those results get 503 from the right store, until their objects are copied there.
+
+**Left** (`balancer_takes_one_segment`). No request to S3 both writes an object and shows another, so a balancer can send a write and its read-back one way, and every check the other.
+Strict alternation is caught at the first write. More checks would only lower the odds, at a cost to every segment.

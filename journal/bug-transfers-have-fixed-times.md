@@ -1,0 +1,25 @@
+# Large results, narrow links and slow stores kept results from ever arriving
+
+**How it showed.** `large_results_jam_spool`, `large_result_on_narrow_link_blocks_spool`, `slow_store_stores_nothing`, `slow_link_never_ships`, `store_with_size_limit_stores_nothing` and
+`narrow_link_to_ledger_commits_nothing`. Reading found the same in a read of the store, and in a scheduler's read from a collector.
+
+**Cause.** Each hop had a fixed time, and each try sent the same bytes again. A batch had no bound in bytes, so it could be more than a certificate may have in flight.
+
+**Mend.** Three rules, on every hop.
+
+- *A transfer is given up only when it stands still* (`async/progress`). A store notes its bytes as they move. A connection reports a message that is slow to cross (`rpc/wire/moving.go`), and a collector tells
+  its workers while its writes move. A commit that moves is not hedged. The time for a turn grows as a shipment's does.
+- *What fails gets smaller.* A batch is at most 5 MiB or one result, and halves after a failure. A collector halves a segment if the store fails it and takes a probe, or if its commit breaks off.
+  A single result or an index file then goes in pieces of 256 KiB, which also serves a store that hides its progress. Each success raises the size again.
+- *Nothing waits behind what still fails.* A collector confirms what it has committed, and postpones the rest, which the worker copies to the end of its spool.
+
+**Tried first.** Progress alone passed the narrow link to the ledger in one run of two. The commit was hedged, the copies shared the link, and each kept moving and starting again. So a large commit
+that breaks off is now divided. Doubling a lone result's time was replaced by pieces, which need no such state.
+
+**Test.** `collector/write_test.go`, `wire/moving_test.go`, `TestALargeResultIsShippedAloneAndWithNoDeadline`, `TestAPostponedResultBlocksNoOtherAndIsKept` and `TestAReadThatCrossesANarrowLinkHasNoDeadline`.
+
+**Cost.** A new frame between nodes, and a new kind of object. Segments are smaller for a while after a failure. A worker leaves a collector whose store hangs after about 5 s, and not 3.
+A read of a missing range of over 256 KiB asks for one more object.
+
+**Limits.** A segment must be committed within 10 minutes, so a result of 16 MiB needs a store of 28 KB/s. Results behind a large one wait while it moves.
+A reader's own timeout must allow for its page to cross from the collector.
