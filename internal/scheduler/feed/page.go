@@ -243,7 +243,7 @@ func (p *page) patience() time.Duration {
 			patience = max(patience, 2*time.Duration(p.reader.health[p.at.shards[i].cell].took.Load()))
 		}
 	}
-	return min(patience, fetchTimeout)
+	return patience // a read that stands still ends by itself
 }
 
 func add(to, from *apiv1.ReadFeedResponse) {
