@@ -3339,8 +3339,10 @@ type ShipResponse struct {
 	NotYet bool `protobuf:"varint,2,opt,name=not_yet,json=notYet,proto3" json:"not_yet,omitempty"`
 	// The ledger does not know these incarnations as the worker's, and has counted none of their results.
 	RefusedIncarnations []uint32 `protobuf:"varint,3,rep,packed,name=refused_incarnations,json=refusedIncarnations,proto3" json:"refused_incarnations,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The indexes of the shipments that could not be stored this time. They must be shipped again, after the worker's others.
+	Postponed     []uint32 `protobuf:"varint,4,rep,packed,name=postponed,proto3" json:"postponed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShipResponse) Reset() {
@@ -3390,6 +3392,13 @@ func (x *ShipResponse) GetNotYet() bool {
 func (x *ShipResponse) GetRefusedIncarnations() []uint32 {
 	if x != nil {
 		return x.RefusedIncarnations
+	}
+	return nil
+}
+
+func (x *ShipResponse) GetPostponed() []uint32 {
+	if x != nil {
+		return x.Postponed
 	}
 	return nil
 }
@@ -5782,11 +5791,12 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x128\n" +
 	"\tshipments\x18\x02 \x03(\v2\x1a.swarmbox.node.v1.ShipmentR\tshipments\x12\x1f\n" +
 	"\vwants_bytes\x18\x03 \x01(\rR\n" +
-	"wantsBytes\"t\n" +
+	"wantsBytes\"\x92\x01\n" +
 	"\fShipResponse\x12\x18\n" +
 	"\acrowded\x18\x01 \x01(\bR\acrowded\x12\x17\n" +
 	"\anot_yet\x18\x02 \x01(\bR\x06notYet\x121\n" +
-	"\x14refused_incarnations\x18\x03 \x03(\rR\x13refusedIncarnations\"f\n" +
+	"\x14refused_incarnations\x18\x03 \x03(\rR\x13refusedIncarnations\x12\x1c\n" +
+	"\tpostponed\x18\x04 \x03(\rR\tpostponed\"f\n" +
 	"\aSegment\x12\x17\n" +
 	"\aborn_ms\x18\x01 \x01(\x03R\x06bornMs\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
