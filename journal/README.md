@@ -130,6 +130,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [expired-key-gives-a-dead-id](bug-expired-key-gives-a-dead-id.md) | Around its expiry, a key gave an ID that never ran |
 | [expiry-of-many-runs-stalls-ledger](bug-expiry-of-many-runs-stalls-ledger.md) | The expiry of many runs stalled the ledger |
 | [failed-trim-damages-a-log](bug-failed-trim-damages-a-log.md) | One failed trim made a sound log read as damaged |
+| [failing-disk-blames-program](bug-failing-disk-blames-program.md) | A disk that failed a read, or stalled, was blamed on the program |
 | [failing-index-copy](bug-failing-index-copy.md) | One failing copy of an index hid the other |
 | [failing-object-stops-its-feed](bug-failing-object-stops-its-feed.md) | An object that failed, or was slow, stopped its feed for good |
 | [falling-numbers-stop-ledger](bug-falling-numbers-stop-ledger.md) | Falling sequence numbers stopped the ledger |
@@ -149,6 +150,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [join-with-a-witness-boot](bug-join-with-a-witness-boot.md) | A join with a witness's boot erased a cell's keys |
 | [joins-stop-schedulers](bug-joins-stop-schedulers.md) | One worker's joins stopped every scheduler |
 | [key-expiry-starts-again](bug-key-expiry-starts-again.md) | A key's expiry started again |
+| [kill-from-the-host-reads-137](bug-kill-from-the-host-reads-137.md) | A kill by a program of the host read as the program's own |
 | [kill-run-after-a-repair](bug-kill-run-after-a-repair.md) | `KillRun` returned early after a repair |
 | [killed-sandbox-runs-later](bug-killed-sandbox-runs-later.md) | A program began seconds after its kill was answered |
 | [labels-outgrow-ledger](bug-labels-outgrow-ledger.md) | Labels took a replica past its documented memory |

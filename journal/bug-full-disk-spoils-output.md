@@ -13,7 +13,7 @@ and after each command and file call. A lost sandbox's disk is closed, a spare i
 
 **Cost.** Two more descriptors for each sandbox with an image. A worker with a disk of 250 GiB now runs 62 of them with the default `disk_mib`, whatever its slots.
 
-**Left.** The default does not allow for other users of the disk, and a disk under 4 GiB sets no bound, or it would run no sandbox of the default size. There a sandbox can still get itself lost. A failed read by the program itself is not noticed.
+**Left.** A sandbox could still fill a small disk, and a failed read was not noticed. [The first](bug-worker-promises-what-it-lacks.md) and [the second](bug-failing-disk-blames-program.md) were mended later.
 
 **A non-author's attack.** A sandbox that used up its inodes, or its blocks with sparse files with and without extents, was not lost.
 The new default made the tests depend on the machine: with 8 GiB of `/dev/shm`, *images-nodes-fail* failed, since each worker admitted two sandboxes. The bench and `test/images` now set `--scratch-mib`, and it passes there.

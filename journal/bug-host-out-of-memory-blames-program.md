@@ -13,6 +13,7 @@ A sandbox whose init the host kills was lost already, and still is: all its proc
 
 **Cost.** A descriptor for each berth, so a worker asks for a higher `ulimit -n`.
 
-**Left.** Under v1, a kill by the whole host's OOM killer is missed in a sandbox that has also met its own limit. A kill by a program such as `earlyoom` reads as exit code 137.
+**Later.** The counts miss a kill by the whole host's OOM killer in a sandbox that has also met its own limit. The kernel's log words the two differently, so the worker reads it whenever a sandbox has had a kill (`oomlog.go`).
+`TestAKillForTheHostsMemoryIsToldFromTheSandboxsOwn` uses a fake log, since no test may exhaust the machine. A record that the kernel has overwritten by then is missed. [A kill by a program](bug-kill-from-the-host-reads-137.md) was mended too.
 
 **A non-author's attack.** Under v1, 200 processes at once, System V segments, sockets and a fork bomb never read `lost`, in programs or before file calls. Nor did 16 at once in berths that had earlier seen their pod run out.

@@ -352,3 +352,4 @@ These rules replaced nothing. Someone who wrote neither them nor the mends read 
 |---|---|---|
 | `collector/images`, `site.pull` and `site.settle` | They no longer sleep for a second before a pull, and they say when the pull began, as a scheduler does. | |
 | `test/images`, `start`; `swarmbox bench --tls` | With credentials, collectors are given their registry in `--insecure-registry`. The bench starts its registry before its cluster. | |
+| `TestAnExitBeforeTheFenceKeepsItsResult` | It ended a `sleep` with SIGKILL from outside, which now loses the sandbox. | It sends SIGINT, and checks the same. | |

@@ -23,7 +23,7 @@ type command struct {
 	pid          uint32
 	startErr     error // for Follow to report
 	killsBefore  int64
-	pausesBefore int64
+	delaysBefore delays
 	stopTimer    func()
 	stdin        channel       // to the visitor, if the command has any input
 	fed          chan struct{} // closed once the request's own stdin has been written
@@ -38,7 +38,7 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 	if err != nil {
 		return nil, err
 	}
-	c, q := &command{killsBefore: kills, pausesBefore: p.enclosure.awake.longPauses(), stopTimer: func() {}, fed: make(chan struct{})}, newRequest()
+	c, q := &command{killsBefore: kills, delaysBefore: p.delays(), stopTimer: func() {}, fed: make(chan struct{})}, newRequest()
 	defer q.close()
 	q.number(visitExec)
 	stdinStaysOpen := req.OpenStdin || req.Terminal != nil
@@ -208,7 +208,7 @@ func (c *command) parseExit(body []byte) (*apiv1.ExecEvent_Exit, error) {
 	if err != nil {
 		return nil, err
 	}
-	kills, err := c.process.vouchForCommand(result, c.pausesBefore)
+	kills, err := c.process.vouchForCommand(result, c.delaysBefore)
 	if err != nil {
 		return nil, err
 	}

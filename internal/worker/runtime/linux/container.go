@@ -41,7 +41,7 @@ type containers struct {
 func (r *linuxRuntime) openContainers(config Config) (err error) {
 	c := &r.containers
 	c.scratch.dir, c.scratch.slots, c.ids = config.Dir, config.Slots, map[int64]bool{}
-	c.scratch.maxFree, c.scratch.inUse = min(config.Slots+spareDisks, int(r.spareFiles.unusedDisks())), map[*scratchDisk]bool{}
+	c.scratch.maxFree, c.scratch.inUse = min(config.Slots+spareDisks, int(r.spareFiles.unusedDisks())), map[*container]bool{}
 	c.unable = r.checkForContainers()
 	if c.unable != nil {
 		return nil
@@ -140,8 +140,9 @@ func (c *containers) newContainer(spec *sandbox.Spec) (*container, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.scratch.noteUse(disk, true)
-	return &container{pool: &c.scratch, image: mounted.(*mountedImage), disk: disk, user: spec.User, workingDir: image.Config.GetWorkingDir()}, nil
+	made := &container{pool: &c.scratch, image: mounted.(*mountedImage), disk: disk, user: spec.User, workingDir: image.Config.GetWorkingDir()}
+	c.scratch.noteUse(made, true)
+	return made, nil
 }
 
 // errDiskRefused is for a container whose root could not be made. The kernel mounts no overlay on a scratch
@@ -174,7 +175,7 @@ func (c *container) releaseOverlay() {
 func (c *container) close(sound bool) {
 	if c != nil {
 		c.releaseOverlay()
-		c.pool.noteUse(c.disk, false)
+		c.pool.noteUse(c, false)
 		c.pool.give(c.disk, sound)
 	}
 }

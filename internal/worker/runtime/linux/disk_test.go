@@ -2,9 +2,11 @@ package linux_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -113,4 +115,82 @@ func TestAFullDiskLosesTheSandboxesThatWriteAndNoLaterOne(t *testing.T) {
 	own := begin(write, 48).Wait()
 	runtimetest.RequireEnding(t, own, apiv1.Reason_completed, 0)
 	require.Contains(t, string(own.Stderr), "No space left", "filling its own quota does not get it lost")
+}
+
+// A diskRig runs sandboxes with an image, whose scratch disks are on a filesystem of their own.
+type diskRig struct {
+	*runtimetest.Harness
+	t      *testing.T
+	disk   *os.File
+	pinned []byte
+}
+
+func newDiskRig(t *testing.T) diskRig {
+	needRoot(t)
+	t.Parallel()
+	disk, err := os.Open(smallDisk(t))
+	require.NoError(t, err)
+	t.Cleanup(func() { disk.Close() })
+	r := open(t, linux.Config{Dir: disk.Name() + "/worker", Slots: 3})
+	if err := r.CheckImages(); err != nil {
+		t.Skip("this host cannot run images:", err)
+	}
+	pinned := mountBusybox(t, r)
+	return diskRig{runtimetest.Enclose(t, r, runtimetest.Patience*10), t, disk, pinned}
+}
+
+func (r diskRig) begin(script string) *runtimetest.Sandbox {
+	spec := runtimetest.Shell(script)
+	spec.Image, spec.MemoryMib, spec.DiskMib = "busybox", 16, 100
+	require.NoError(r.t, sandbox.Normalize(spec))
+	spec.PinnedImage = r.pinned
+	s, err := r.TryNormalized(spec)
+	require.NoError(r.t, err)
+	return s
+}
+
+func TestASandboxWhoseDiskFailsAReadIsLost(t *testing.T) {
+	needTracing(t)
+	r := newDiskRig(t)
+	s := r.begin("sleep 1000")
+	// The second file is larger than its memory, so the first is on the disk alone.
+	s.Output("dd if=/dev/zero of=first bs=1M count=8 && dd if=/dev/zero of=second bs=1M count=32 && cat second second >/dev/null")
+	req := shell("read go; cat first >/dev/null || echo fail")
+	req.OpenStdin = true
+	command, err := s.Process.Exec(t.Context(), req)
+	require.NoError(t, err)
+	const shutDown, withoutFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, after which every read fails
+	require.NoError(t, unix.IoctlSetPointerInt(int(r.disk.Fd()), shutDown, withoutFlush))
+	_, err = command.WriteStdin(t.Context(), nil, true)
+	require.NoError(t, err)
+	err = command.Follow(func(*apiv1.ExecEvent) error { return nil })
+	runtimetest.RequireCode(t, apiv1.Error_lost, err)
+	require.ErrorContains(t, err, "failed a read")
+}
+
+func TestATimeoutAfterTheDiskStalledIsNotThePrograms(t *testing.T) {
+	r := newDiskRig(t)
+	writer := r.begin("until [ -e /dev/shm/go ]; do sleep 0.05; done; dd if=/dev/zero of=log bs=1M count=64; sleep 1000")
+	const freeze, thaw = 0xc0045877, 0xc0045878 // FIFREEZE and FITHAW
+	require.NoError(t, unix.IoctlSetInt(int(r.disk.Fd()), freeze, 0))
+	thawed := make(chan error)
+	time.AfterFunc(6*time.Second, func() { thawed <- unix.IoctlSetInt(int(r.disk.Fd()), thaw, 0) })
+	err := writer.WriteFile(t.Context(), &apiv1.File{Path: "/dev/shm/go"})
+	require.NoError(t, errors.Join(<-thawed, err))
+	require.NoError(t, writer.SetTimeout(time.Millisecond))
+	require.Nil(t, writer.Wait())
+
+	later := r.begin("sleep 1000")
+	require.NoError(t, later.SetTimeout(time.Millisecond))
+	runtimetest.RequireEnding(t, later.Wait(), apiv1.Reason_timeout, runtime.KilledExitCode)
+}
+
+func TestAKillFromTheHostOfAnyUserOfAnImageLosesIt(t *testing.T) {
+	needTracing(t)
+	r, mark := newDiskRig(t), marker()
+	s := r.begin("sleep 1000")
+	command, err := s.Process.Exec(t.Context(), &apiv1.ExecRequest{Command: []string{"sleep", mark}, User: "1234"})
+	require.NoError(t, err)
+	signalAll(awaitSleepers(t, mark, 1), unix.SIGKILL)
+	runtimetest.RequireCode(t, apiv1.Error_lost, command.Follow(func(*apiv1.ExecEvent) error { return nil }))
 }

@@ -53,6 +53,7 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 	e.measureProcesses()
 	e.measureDisk()
 	e.users.Go(func() { keepMeasuring(e.broken, e.measureProcesses) })
+	e.users.Go(func() { keepMeasuring(e.broken, e.noticeStalls) })
 	go keepMeasuring(e.broken, e.measureDisk)
 	e.users.Go(func() { e.awake.run(e.broken) })
 	e.users.Go(e.keepSpares)

@@ -181,6 +181,47 @@ func TestAWriterThatTheHostKillsIsNotTheCallersFault(t *testing.T) {
 	runtimetest.RequireCode(t, apiv1.Error_unavailable, err)
 }
 
+func needTracing(t *testing.T) {
+	needRoot(t)
+	if unix.Access("/sys/kernel/btf/vmlinux", unix.R_OK) != nil {
+		t.Skip("this needs a kernel that describes its types")
+	}
+}
+
+func TestASandboxInWhichAProgramOfTheHostKillsIsLost(t *testing.T) {
+	needTracing(t)
+	t.Parallel()
+	h := enclose(t, linux.Config{Slots: 2})
+	bystander := h.Begin(&sandbox.Spec{Idle: true})
+	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
+		for _, script := range []string{"exec sleep %s", "sleep %s && echo pass || echo fail"} {
+			mark := marker()
+			s := h.Begin(runtimetest.Shell(fmt.Sprintf(script, mark)))
+			signalAll(awaitSleepers(t, mark, 1), signal)
+			require.Nil(t, s.Wait(), "%v: %s", signal, script)
+		}
+	}
+	bystander.Output("true")
+	h.Output(runtimetest.Command("true")) // in the same berth
+}
+
+func TestASandboxCannotImitateAKillFromTheHost(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h := enclose(t, linux.Config{})
+	for name, script := range map[string]string{
+		"kill":               "os.kill(os.getpid(), 9)",
+		"tgkill":             "signal.raise_signal(9)",
+		"a limit on its CPU": "resource.setrlimit(resource.RLIMIT_CPU, (1, 1))\nwhile True: pass",
+		"a timer":            "t = ctypes.c_void_p(); libc.timer_create(1, struct.pack('qii48x', 0, 9, 0), ctypes.byref(t)); libc.timer_settime(t, 0, struct.pack('4q', 0, 0, 0, 10**7), None)",
+		"its parent's death": "\nif os.fork() == 0:\n  if os.fork() == 0: libc.prctl(1, 9); time.sleep(9)\n  time.sleep(0.2); os._exit(0)\nos.wait(); time.sleep(0.2); os.kill(os.getpid(), 9)",
+	} {
+		result := h.Run(runtimetest.Command("python3", "-c", "import ctypes, os, resource, signal, struct, time; libc = ctypes.CDLL(None)\n"+script+"\ntime.sleep(1000)"))
+		require.NotNil(t, result, name)
+		runtimetest.RequireEnding(t, result, apiv1.Reason_completed, runtime.KilledExitCode)
+	}
+}
+
 // Both are EIO to the kernel, as a failing disk is.
 func TestASandboxCannotImitateABadDisk(t *testing.T) {
 	t.Parallel()

@@ -25,6 +25,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/helper"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/tracing"
 )
 
 // Config describes one worker's runtime.
@@ -78,6 +79,8 @@ type linuxRuntime struct {
 	undo     []func() error
 
 	containers containers
+	tracer     *tracing.Tracer
+	oomLog     *oomLog
 
 	spareFiles     spareFiles
 	lingeringFiles atomic.Int64 // of the connections of sandboxes that have ended
@@ -130,6 +133,9 @@ func (r *linuxRuntime) open(config Config) (err error) {
 	if err := r.openContainers(config); err != nil {
 		return err
 	}
+	r.openTracer(config.Slots)
+	r.oomLog = openOOMLog()
+	r.undo = append(r.undo, r.oomLog.close)
 	cgroups, err := findCgroups()
 	if err != nil && !r.rootless {
 		return err

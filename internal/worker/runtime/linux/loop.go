@@ -4,6 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,6 +20,30 @@ type volume struct {
 	kind, device string
 	options      []string
 	root         *os.File // keeps the filesystem open between sandboxes
+	number       uint64   // the device's
+
+	stalls    atomic.Int64
+	waiting   bool  // requests were in flight when it was last measured
+	completed int64 // by then
+}
+
+// noticeStall counts a stall if the device has had requests in flight since the last call, and has completed none.
+// A sandbox can keep its disk busy, but not that.
+func (v *volume) noticeStall() {
+	// Documentation/block/stat.rst of Linux has the fields.
+	const reads, writes, inFlight = 0, 4, 8
+	text, _ := readStart("/sys/block/" + filepath.Base(v.device) + "/stat")
+	var numbers [inFlight + 1]int64 // which stay 0 if it cannot be read
+	for i, field := range strings.Fields(text) {
+		if i < len(numbers) {
+			numbers[i], _ = strconv.ParseInt(field, 10, 64)
+		}
+	}
+	waiting, completed := numbers[inFlight] > 0, numbers[reads]+numbers[writes]
+	if waiting && v.waiting && completed == v.completed {
+		v.stalls.Add(1)
+	}
+	v.waiting, v.completed = waiting, completed
 }
 
 // openVolume mounts a file, which is read-only if the options have "ro".
@@ -25,7 +53,11 @@ func openVolume(file *os.File, kind string, options ...string) (*volume, error) 
 		return nil, fmt.Errorf("attach a loop device: %w", err)
 	}
 	defer device.Close()
-	v := &volume{kind: kind, device: device.Name(), options: options}
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(device.Fd()), &stat); err != nil {
+		return nil, err
+	}
+	v := &volume{kind: kind, device: device.Name(), number: stat.Rdev, options: options}
 	v.root, err = v.mount()
 	return v, err
 }

@@ -12,13 +12,14 @@ import (
 
 // A cgroup counts its processes that were killed for want of memory, whether it was the cgroup's own limit
 // that was met, or the host's, or that of a cgroup above, such as a pod's. Only the first is the sandbox's doing.
-// So the kills are compared with the times that the cgroup itself ran out.
+// So the kills are compared with the times that the cgroup itself ran out. That misses a kill by the host in a sandbox that
+// has also met its own limit, so the kernel's log is read too.
 
 var errHostOutOfMemory = errors.New("its host ran out of memory, and killed one of its processes")
 
 // ownMemoryKills fails if any kill was the host's, or if that cannot be known. It counts from the sandbox's
 // start, because a cgroup that has had a kill is replaced.
-func (b *berth) ownMemoryKills() (kills int64, err error) {
+func (b *berth) ownMemoryKills(log *oomLog) (kills int64, err error) {
 	if b.cgroups == nil {
 		return 0, nil
 	}
@@ -30,6 +31,9 @@ func (b *berth) ownMemoryKills() (kills int64, err error) {
 		}
 		return err
 	})
+	if kills > 0 && (log.takeKill(int64(b.uid)) || log.takeKill(b.firstID)) {
+		byHost = true
+	}
 	if byHost && err == nil {
 		err = errHostOutOfMemory
 	}

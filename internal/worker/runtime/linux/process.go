@@ -85,7 +85,7 @@ func (e *enclosure) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec
 func (e *enclosure) startProcess(ctx context.Context, id sandbox.ID, spec *sandbox.Spec) (*process, error) {
 	p := &process{enclosure: e, id: id, env: spec.Env, outputFiles: spec.OutputFiles, idle: spec.Idle, hasNetwork: len(spec.AllowNetwork) > 0}
 	p.live, p.end = context.WithCancelCause(context.Background())
-	p.standing.refusedForks, p.standing.pauses = e.forks.refused(), e.awake.longPauses()
+	p.standing.refusedForks = e.forks.refused()
 	err := p.start(ctx, spec)
 	if err == nil {
 		return p, nil
@@ -107,6 +107,7 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec) (err error) {
 	if err != nil {
 		return err
 	}
+	p.standing.delays = p.delays()
 	pass := e.gate.enter()
 	p.berth, err = e.berths.take(limitsOf(spec.CpuMillis, spec.MemoryMib))
 	if err == nil {
@@ -121,6 +122,7 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec) (err error) {
 	case err == nil || p.berth == nil:
 		return err
 	case p.init.File == nil:
+		p.standing.traces.end()
 		e.berths.give(p.berth)
 	default:
 		p.init.hangUp()
@@ -151,6 +153,9 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root) (e
 	defer q.close()
 	uid, err := p.uidOf(p.berth)
 	if err != nil {
+		return err
+	}
+	if err := p.standing.traces.begin(e.tracer, uid, p.container); err != nil {
 		return err
 	}
 	network, err := egress.NewPlan(spec.AllowNetwork)

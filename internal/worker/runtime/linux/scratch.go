@@ -96,8 +96,8 @@ type scratchPool struct {
 	busy    sync.WaitGroup // disks that are being made or emptied
 
 	mu         sync.Mutex
-	free       []*scratchDisk        // oldest first
-	inUse      map[*scratchDisk]bool // by sandboxes
+	free       []*scratchDisk // oldest first
+	inUse      map[*container]bool
 	restocking bool
 	closed     bool
 	blanks     map[uint32]func() (blank, error) // by size
@@ -114,25 +114,28 @@ func (p *scratchPool) take(sizeMiB uint32) (*scratchDisk, error) {
 	return p.make(sizeMiB)
 }
 
-func (p *scratchPool) noteUse(d *scratchDisk, inUse bool) {
+func (p *scratchPool) noteUse(c *container, inUse bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if inUse {
-		p.inUse[d] = true
+		p.inUse[c] = true
 	} else {
-		delete(p.inUse, d)
+		delete(p.inUse, c)
 	}
+}
+
+func (p *scratchPool) users() []*container {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Collect(maps.Keys(p.inUse))
 }
 
 // roomMiB is what sandboxes' quotas may add up to: the free room on the host's disk, and what they have already taken.
 // It is 0 if that cannot be known. The free room is read last, so that what they write meanwhile is not counted twice.
 func (p *scratchPool) roomMiB() int64 {
-	p.mu.Lock()
-	inUse := slices.Collect(maps.Keys(p.inUse))
-	p.mu.Unlock()
 	var bytes int64
-	for _, d := range inUse {
-		info, err := d.file.Stat()
+	for _, c := range p.users() {
+		info, err := c.disk.file.Stat()
 		if err == nil { // or else it has been closed
 			bytes += info.Sys().(*syscall.Stat_t).Blocks * 512
 		}

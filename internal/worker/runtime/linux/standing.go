@@ -15,12 +15,14 @@ import (
 
 // A standing is what the worker has found out about one sandbox's host.
 type standing struct {
-	refusedForks, pauses int64 // the enclosure's counts at the start
+	refusedForks int64  // the enclosure's count at the start
+	delays       delays // likewise
 
 	mu          sync.Mutex // held while looking, so that the berth cannot pass to another sandbox meanwhile
 	settled     bool       // there is nothing more to find out
 	memoryKills int64      // at the sandbox's own limit
 	lost        error
+	traces      traces // until it is settled
 }
 
 func (s *standing) loss() error {
@@ -39,12 +41,12 @@ func (p *process) vouch() (memoryKills int64, lost error) {
 }
 
 // vouchForCommand is vouch for a command that has ended.
-func (p *process) vouchForCommand(result *apiv1.Result, pausesBefore int64) (memoryKills int64, lost error) {
+func (p *process) vouchForCommand(result *apiv1.Result, before delays) (memoryKills int64, lost error) {
 	s := &p.standing
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p.examineLocked()
-	p.doubtLocked(result, pausesBefore)
+	p.doubtLocked(result, before)
 	return s.memoryKills, s.lost
 }
 
@@ -55,9 +57,10 @@ func (p *process) settle(result *apiv1.Result) *apiv1.Result {
 	defer s.mu.Unlock()
 	p.examineLocked()
 	if !p.idle {
-		p.doubtLocked(result, s.pauses)
+		p.doubtLocked(result, s.delays)
 	}
 	s.settled = true
+	s.traces.end()
 	p.end(runtime.ErrEnded)
 	if s.lost != nil {
 		p.berth.spoil()
@@ -75,8 +78,11 @@ func (p *process) examineLocked() {
 	if s.settled {
 		return
 	}
-	kills, err := p.berth.ownMemoryKills()
+	kills, err := p.berth.ownMemoryKills(p.enclosure.oomLog)
 	s.memoryKills = kills
+	if err == nil {
+		err = s.traces.check()
+	}
 	if err == nil {
 		err = p.container.checkDisk()
 	}
@@ -89,18 +95,41 @@ func (p *process) examineLocked() {
 	}
 }
 
-// doubtLocked loses a sandbox whose program or command has failed, if that may be for want of its network. All its traffic
-// passes through the worker, so a pause of the worker can use up its timeout, or the patience of the program itself.
-// Nothing in a sandbox can cause such a pause.
-func (p *process) doubtLocked(result *apiv1.Result, pausesBefore int64) {
-	failed := result.Reason == apiv1.Reason_timeout || result.Reason == apiv1.Reason_completed && result.ExitCode != 0
-	if failed && p.hasNetwork && !p.standing.settled && p.enclosure.awake.longPauses() > pausesBefore {
-		p.logLoss(errPausedNetwork)
-		p.loseLocked(errPausedNetwork)
-	}
+// delays count the times that the host has kept a sandbox waiting for long.
+type delays struct {
+	pauses int64 // of the worker, through which all its traffic passes
+	stalls int64 // of its disks
 }
 
-var errPausedNetwork = errors.New("a pause of its worker held up its network")
+func (p *process) delays() (d delays) {
+	if p.hasNetwork {
+		d.pauses = p.enclosure.awake.longPauses()
+	}
+	if p.container != nil {
+		d.stalls = p.container.disk.stalls.Load() + p.container.image.stalls.Load()
+	}
+	return d
+}
+
+// doubtLocked loses a sandbox whose program or command has failed, if a delay may be why. One of the network can
+// use up its timeout, or the patience of the program itself.
+func (p *process) doubtLocked(result *apiv1.Result, before delays) {
+	now, timedOut := p.delays(), result.Reason == apiv1.Reason_timeout
+	failed := timedOut || result.Reason == apiv1.Reason_completed && result.ExitCode != 0
+	var why error
+	switch {
+	case p.standing.settled:
+		return
+	case failed && now.pauses > before.pauses:
+		why = errors.New("a pause of its worker held up its network")
+	case timedOut && now.stalls > before.stalls:
+		why = errors.New("its host's disk stalled")
+	default:
+		return
+	}
+	p.logLoss(why)
+	p.loseLocked(why)
+}
 
 func (p *process) logLoss(why error) {
 	p.enclosure.logger.Warn("a sandbox is lost", "id", p.id, "because", why)
@@ -119,6 +148,7 @@ func (p *process) loseLocked(why error) {
 		return
 	}
 	s.settled, s.lost = true, sandbox.Lost("sandbox %s was lost: %v", p.id, why)
+	s.traces.end()
 	p.Kill()
 	p.end(s.lost)
 }

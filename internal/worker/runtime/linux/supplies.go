@@ -60,6 +60,16 @@ func (e *enclosure) measureProcesses() {
 
 func (e *enclosure) measureDisk() { e.diskMiB.Store(e.containers.scratch.roomMiB()) }
 
+func (e *enclosure) noticeStalls() {
+	volumes := map[*volume]bool{}
+	for _, c := range e.containers.scratch.users() {
+		volumes[c.disk.volume], volumes[c.image.volume] = true, true
+	}
+	for v := range volumes {
+		v.noticeStall()
+	}
+}
+
 // keepMeasuring is called for each measure apart, since a disk can hang.
 func keepMeasuring(ctx context.Context, measure func()) {
 	for ctxtime.Sleep(ctx, measureEvery) {

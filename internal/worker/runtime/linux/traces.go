@@ -1,0 +1,61 @@
+package linux
+
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/tracing"
+)
+
+// helperName is the name that helper/src/holder.c takes.
+const helperName = "swarmbox-helper"
+
+// openTracer lets the runtime go on without one, since not every kernel can trace.
+func (r *linuxRuntime) openTracer(slots int) {
+	if r.rootless {
+		return
+	}
+	const keysPerSandbox = 3
+	sandboxes := tracing.Sandboxes{FirstUID: firstUID, FirstRangeUID: firstContainerID, UIDsPerRange: idsPerContainer, HelperName: helperName}
+	var err error
+	r.tracer, err = tracing.Open(sandboxes, keysPerSandbox*berthsFor(slots))
+	if err != nil {
+		r.logger.Warn("a kill by a program of this host, or a failed read of its disk, may be blamed on a sandbox", "because", err)
+	}
+	r.undo = append(r.undo, r.tracer.Close)
+}
+
+// traces are what the tracer watches for one sandbox.
+type traces struct{ kills, diskReads, imageReads *tracing.Watch }
+
+func (t *traces) begin(tracer *tracing.Tracer, uid int64, c *container) (err error) {
+	t.kills, err = tracer.Watch(tracing.Key(uid))
+	if err != nil || c == nil {
+		return err
+	}
+	t.diskReads, err = tracer.Watch(tracing.Key(unix.Minor(c.disk.number)))
+	if err != nil {
+		return err
+	}
+	t.imageReads, err = tracer.Watch(tracing.Key(unix.Minor(c.image.number)))
+	return err
+}
+
+func (t *traces) check() error {
+	switch {
+	case t.kills.Failed():
+		return errors.New("a program of its host killed one of its processes")
+	case t.diskReads.Failed() || t.imageReads.Failed():
+		return errors.New("its host's disk failed a read")
+	}
+	return nil
+}
+
+// end may be called more than once.
+func (t *traces) end() {
+	t.kills.End()
+	t.diskReads.End()
+	t.imageReads.End()
+	*t = traces{}
+}

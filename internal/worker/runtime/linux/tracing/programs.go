@@ -1,0 +1,195 @@
+package tracing
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// countKills runs in the sender of each signal, as signal_generate(signal, info, victim).
+// It counts SIGKILL and SIGTERM under the victim's uid, if a process that is neither a sandbox's nor a helper has sent them.
+func countKills(kernel layout, sandboxes Sandboxes, counts int) *program {
+	const (
+		signal, info, victim = 0, 1, 2
+		codeOffset           = 8     // of si_code
+		byKill, byTgkill     = 0, -6 // SI_USER and SI_TKILL
+	)
+	p := newProgram(kernel)
+	p.argument(signal)
+	isKill := p.jumpIf(unix.BPF_JEQ, uint32(unix.SIGKILL))
+	p.endIf(unix.BPF_JNE, uint32(unix.SIGTERM))
+	p.land(isKill)
+
+	p.call(helperCurrentUID)
+	p.endIf(unix.BPF_JGE, sandboxes.FirstUID)
+	p.endIfNamed(sandboxes.HelperName)
+
+	// What the kernel sends by itself, as for a timer or a limit, can come from any process, and a sandbox can cause it.
+	// Its info has another code, or cannot be read. A write to cgroup.kill has no info.
+	p.argument(info)
+	hasNoInfo := p.jumpIfNull()
+	p.read(codeOffset, 4)
+	isByKill := p.jumpIf(unix.BPF_JEQ, byKill)
+	p.endIf(unix.BPF_JNE, 1<<32+byTgkill)
+	p.land(hasNoInfo, isByKill)
+
+	p.argument(victim)
+	p.readField("task_struct.real_cred", 8)
+	p.readField("cred.uid", 4)
+	p.endIf(unix.BPF_JLT, sandboxes.FirstUID)
+	hasOneUID := p.jumpIf(unix.BPF_JLT, sandboxes.FirstRangeUID)
+	p.and(-sandboxes.UIDsPerRange)
+	p.land(hasOneUID)
+	return p.countAndEnd(counts)
+}
+
+// countFailedReads runs as block_rq_error(request), and counts under the minor number of a loop device.
+func countFailedReads(kernel layout, counts int) *program {
+	const request, operationMask, operationRead, loopMajor = 0, 0xff, 0, 7
+	p := newProgram(kernel)
+	p.argument(request)
+	p.readField("request.cmd_flags", 4)
+	p.and(operationMask)
+	p.endIf(unix.BPF_JNE, operationRead)
+
+	readOfDisk := func(field string) {
+		p.argument(request)
+		p.readField("request.q", 8)
+		p.readField("request_queue.disk", 8)
+		p.readField(field, 4)
+	}
+	readOfDisk("gendisk.major")
+	p.endIf(unix.BPF_JNE, loopMajor)
+	readOfDisk("gendisk.first_minor")
+	return p.countAndEnd(counts)
+}
+
+// A program works on one value, in register 0. Comparisons are of its low 32 bits.
+type program struct {
+	kernel layout
+	code   []instruction
+	toEnd  []jump
+	err    error
+}
+
+type instruction struct {
+	operation uint8
+	registers uint8 // the source's number times 16, plus the destination's
+	offset    int16
+	immediate uint32
+}
+
+// A jump is the index of an instruction whose target is yet to come.
+type jump int
+
+const (
+	value, first, second, third = 0, 1, 2, 3 // a helper's result and its arguments
+	arguments, stack            = 6, 10      // the tracepoint's, and the end of the stack
+
+	buffer, bufferBytes = -16, 16 // on the stack
+
+	helperLookup, helperCurrentUID, helperCurrentName, helperReadKernel = 1, 15, 16, 113
+
+	move      = unix.BPF_ALU64 | unix.BPF_MOV | unix.BPF_X
+	set       = unix.BPF_ALU64 | unix.BPF_MOV | unix.BPF_K
+	add       = unix.BPF_ALU64 | unix.BPF_ADD | unix.BPF_K
+	load      = unix.BPF_LDX | unix.BPF_MEM
+	store     = unix.BPF_STX | unix.BPF_MEM
+	atomicAdd = unix.BPF_STX | unix.BPF_XADD | unix.BPF_DW
+)
+
+func newProgram(kernel layout) *program {
+	p := &program{kernel: kernel}
+	p.emit(move, arguments, first, 0, 0)
+	return p
+}
+
+func (p *program) emit(operation, to, from uint8, offset int16, immediate int64) jump {
+	p.code = append(p.code, instruction{operation, from<<4 | to, offset, uint32(immediate)})
+	return jump(len(p.code) - 1)
+}
+
+func (p *program) argument(index int16) { p.emit(load|unix.BPF_DW, value, arguments, 8*index, 0) }
+
+func (p *program) call(helper int64) { p.emit(unix.BPF_JMP|unix.BPF_CALL, 0, 0, 0, helper) }
+
+func (p *program) and(mask uint32) { p.emit(unix.BPF_ALU|unix.BPF_AND, value, 0, 0, int64(mask)) }
+
+func (p *program) jumpIf(comparison uint8, number uint32) jump {
+	return p.emit(unix.BPF_JMP32|comparison, value, 0, 0, int64(number))
+}
+
+func (p *program) jumpIfNull() jump { return p.emit(unix.BPF_JMP|unix.BPF_JEQ, value, 0, 0, 0) }
+
+func (p *program) endIf(comparison uint8, number uint32) {
+	p.toEnd = append(p.toEnd, p.jumpIf(comparison, number))
+}
+
+// land makes the next instruction the target of the jumps.
+func (p *program) land(jumps ...jump) {
+	for _, j := range jumps {
+		p.code[j].offset = int16(len(p.code) - int(j) - 1)
+	}
+}
+
+func (p *program) pointAtBuffer(register uint8) {
+	p.emit(move, register, stack, 0, 0)
+	p.emit(add, register, 0, 0, buffer)
+}
+
+// read takes the value for an address, and replaces it with the 4 or 8 bytes at an offset from there. If it cannot, the program ends.
+func (p *program) read(offset, bytes int64) {
+	p.emit(move, third, value, 0, 0)
+	p.emit(add, third, 0, 0, offset)
+	p.emit(set, second, 0, 0, bytes)
+	p.pointAtBuffer(first)
+	p.call(helperReadKernel)
+	p.endIf(unix.BPF_JNE, 0)
+	if bytes == 8 {
+		p.emit(load|unix.BPF_DW, value, stack, buffer, 0)
+	} else {
+		p.emit(load|unix.BPF_W, value, stack, buffer, 0)
+	}
+}
+
+func (p *program) readField(name string, bytes int64) {
+	offset, found := p.kernel[name]
+	if !found {
+		p.err = fmt.Errorf("this kernel has no %s", name)
+	}
+	p.read(offset, bytes)
+}
+
+// endIfNamed ends the program if the current process has that name.
+func (p *program) endIfNamed(name string) {
+	p.pointAtBuffer(first)
+	p.emit(set, second, 0, 0, bufferBytes)
+	p.call(helperCurrentName)
+	var padded [bufferBytes]byte
+	copy(padded[:], name)
+	var differs []jump
+	for at := int16(0); at < bufferBytes; at += 4 {
+		p.emit(load|unix.BPF_W, value, stack, buffer+at, 0)
+		differs = append(differs, p.jumpIf(unix.BPF_JNE, binary.NativeEndian.Uint32(padded[at:])))
+	}
+	p.toEnd = append(p.toEnd, p.emit(unix.BPF_JMP|unix.BPF_JA, 0, 0, 0, 0))
+	p.land(differs...)
+}
+
+// countAndEnd adds 1 to the count whose key is the value, if the map has one.
+func (p *program) countAndEnd(counts int) *program {
+	p.emit(store|unix.BPF_W, stack, value, buffer, 0)
+	p.emit(unix.BPF_LD|unix.BPF_IMM|unix.BPF_DW, first, unix.BPF_PSEUDO_MAP_FD, 0, int64(counts))
+	p.emit(0, 0, 0, 0, 0) // the upper half of that number
+	p.pointAtBuffer(second)
+	p.call(helperLookup)
+	p.toEnd = append(p.toEnd, p.jumpIfNull())
+	p.emit(set, first, 0, 0, 1)
+	p.emit(atomicAdd, value, first, 0, 0)
+
+	p.land(p.toEnd...)
+	p.emit(set, value, 0, 0, 0)
+	p.emit(unix.BPF_JMP|unix.BPF_EXIT, 0, 0, 0, 0)
+	return p
+}

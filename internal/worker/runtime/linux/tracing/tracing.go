@@ -1,0 +1,163 @@
+// Package tracing hears from the kernel of two failures of a host that leave no other trace: a program of
+// the host has killed a sandbox's process, or a read from a loop device has failed. A small BPF program on
+// a tracepoint counts each, in one map.
+package tracing
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Key names what is watched. It is a sandbox's uid, which is the first if it has a range, or a loop device's minor number.
+type Key uint32
+
+// Sandboxes says how to tell them and their helpers from the rest of a host.
+type Sandboxes struct {
+	// FirstUID is the lowest of any sandbox. It is above every minor number.
+	FirstUID uint32
+	// From FirstRangeUID on, each sandbox has UIDsPerRange. Both are powers of two.
+	FirstRangeUID, UIDsPerRange uint32
+	// HelperName is the name of the processes that may kill them.
+	HelperName string
+}
+
+// A Tracer counts failures for the keys that are being watched. A nil Tracer hears of none.
+type Tracer struct {
+	counts int // the map
+	links  []int
+
+	mu       sync.Mutex
+	watchers map[Key]int
+}
+
+// Open needs root. If the kernel can report only one kind of failure, it returns a Tracer as well as an error.
+func Open(sandboxes Sandboxes, maxKeys int) (*Tracer, error) {
+	description, err := os.ReadFile("/sys/kernel/btf/vmlinux")
+	if err != nil {
+		return nil, err
+	}
+	kernel, err := readLayout(description, "task_struct", "cred", "request", "request_queue", "gendisk")
+	if err != nil {
+		return nil, err
+	}
+	counts, err := bpf(unix.BPF_MAP_CREATE, &struct{ kind, keyBytes, valueBytes, entries uint32 }{unix.BPF_MAP_TYPE_HASH, 4, 8, uint32(maxKeys)})
+	if err != nil {
+		return nil, err
+	}
+	t := &Tracer{counts: counts, watchers: map[Key]int{}}
+	return t, errors.Join(t.attach("signal_generate", countKills(kernel, sandboxes, counts)), t.attach("block_rq_error", countFailedReads(kernel, counts)))
+}
+
+// The kernel lets a program read its memory only under such a licence. It covers programs.go.
+const licence = "Dual MIT/GPL"
+
+func (t *Tracer) attach(tracepoint string, p *program) error {
+	if p.err != nil {
+		return fmt.Errorf("trace %s: %w", tracepoint, p.err)
+	}
+	loaded, err := bpf(unix.BPF_PROG_LOAD, &struct {
+		kind, length uint32
+		code         *instruction
+		licence      *byte
+	}{unix.BPF_PROG_TYPE_RAW_TRACEPOINT, uint32(len(p.code)), &p.code[0], cString(licence)})
+	if err != nil {
+		return fmt.Errorf("load the program for %s: %w", tracepoint, err)
+	}
+	defer unix.Close(loaded)
+	link, err := bpf(unix.BPF_RAW_TRACEPOINT_OPEN, &struct {
+		name    *byte
+		program uint64
+	}{cString(tracepoint), uint64(loaded)})
+	if err != nil {
+		return fmt.Errorf("trace %s: %w", tracepoint, err)
+	}
+	t.links = append(t.links, link)
+	return nil
+}
+
+// Close ends the tracing. So does the death of this process.
+func (t *Tracer) Close() error {
+	if t == nil {
+		return nil
+	}
+	for _, link := range t.links {
+		unix.Close(link)
+	}
+	return unix.Close(t.counts)
+}
+
+// A Watch is on one key. A nil Watch sees nothing.
+type Watch struct {
+	tracer *Tracer
+	key    Key
+	before uint64
+}
+
+// Watch begins to count a key's failures. The caller must call End.
+func (t *Tracer) Watch(key Key) (*Watch, error) {
+	if t == nil {
+		return nil, nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	w, command := &Watch{tracer: t, key: key}, unix.BPF_MAP_LOOKUP_ELEM
+	if t.watchers[key] == 0 {
+		command = unix.BPF_MAP_UPDATE_ELEM
+	}
+	if err := t.element(command, key, &w.before); err != nil {
+		return nil, err
+	}
+	t.watchers[key]++
+	return w, nil
+}
+
+// Failed reports whether there has been a failure since the watch began, or that cannot be known.
+func (w *Watch) Failed() bool {
+	var count uint64
+	return w != nil && (w.tracer.element(unix.BPF_MAP_LOOKUP_ELEM, w.key, &count) != nil || count != w.before)
+}
+
+// End is called once.
+func (w *Watch) End() {
+	if w == nil {
+		return
+	}
+	t := w.tracer
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.watchers[w.key]--
+	if t.watchers[w.key] == 0 {
+		delete(t.watchers, w.key)
+		_ = t.element(unix.BPF_MAP_DELETE_ELEM, w.key, nil) // it is there
+	}
+}
+
+func (t *Tracer) element(command int, key Key, value *uint64) error {
+	_, err := bpf(command, &struct {
+		counts uint64
+		key    *Key
+		value  *uint64
+	}{uint64(t.counts), &key, value})
+	return err
+}
+
+// bpf takes the first fields of union bpf_attr for that command.
+func bpf[T any](command int, attributes *T) (int, error) {
+	for {
+		result, _, errno := unix.Syscall(unix.SYS_BPF, uintptr(command), uintptr(unsafe.Pointer(attributes)), unsafe.Sizeof(*attributes))
+		switch errno {
+		case 0:
+			return int(result), nil
+		case unix.EAGAIN: // a signal has interrupted the verifier
+		default:
+			return 0, os.NewSyscallError("bpf", errno)
+		}
+	}
+}
+
+func cString(s string) *byte { return &append([]byte(s), 0)[0] }

@@ -1,0 +1,14 @@
+# A kill by a program of the host read as the program's own
+
+**How it showed.** A SIGKILL from outside, as from `earlyoom`, read `completed`, 137 (`kill_from_the_host_reads_137`). If it hit a child, a script printed `fail` and exited with 0.
+
+**Cause.** A wait status does not say who sent the signal, and the init does not even see the deaths of grandchildren.
+
+**Mend.** A BPF program on the tracepoint `signal_generate` counts each SIGKILL and SIGTERM that a process outside sandboxes and helpers sends to a sandbox's uid (package `tracing`). The worker reads the count with each verdict.
+Calling every unexplained SIGKILL `lost` would not do: a program could kill itself to escape its score, and a child's death would still be missed.
+
+**Test.** `TestASandboxInWhichAProgramOfTheHostKillsIsLost` and `TestAKillFromTheHostOfAnyUserOfAnImageLosesIt`. For the converse, `TestASandboxCannotImitateAKillFromTheHost`.
+
+**Cost.** Three system calls for each sandbox, and each signal on the host runs a few instructions for each worker. A worker reads 5 MB of the kernel's types as it starts. The kernel wants the two programs under a licence that is compatible with the GPL.
+
+**Left.** Without root, or on a kernel with no BTF, nothing tells the worker (`kill_reads_137_where_nothing_traces`). A seccomp filter could report the sandbox's own kills there, but not the host's kill of a child. Other signals are not counted.
