@@ -11,3 +11,5 @@
 **Cost.** A program that prints over 1 MiB runs twice. Asking for 16 MiB each time would have reserved that much spool for every call.
 
 **Broken by a non-author, and mended.** The second run had to fit in the first one's deadline. With `run_timeout` 30, a program that took 29 s and printed 2 MiB got a 504 every time. A request whose `run_timeout` is above its `compile_timeout` now asks for the largest limit at once, which reserves 16 MiB of spool for it (`TestASlowProgramThatPrintsMuchIsNoFaultOfThePlatform`). Two runs that each use all their time and are each slow to die can still miss the deadline.
+
+The second run has since been [removed](bug-run-code-runs-twice.md).

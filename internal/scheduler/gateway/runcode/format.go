@@ -70,24 +70,22 @@ func readRequest(body io.Reader) (request, error) {
 }
 
 // spec has a new key each time: two equal requests are two runs of the code.
-func (req request) spec(largeResult bool) (*sandbox.Spec, error) {
+func (req request) spec() (*sandbox.Spec, error) {
 	command := commands[req.Language]
 	spec := &sandbox.Spec{
-		Run:         runName,
-		Command:     command,
-		Stdin:       []byte(req.Stdin),
-		Files:       []*apiv1.File{{Path: command[len(command)-1], Content: []byte(*req.Code)}},
-		OutputFiles: req.FetchFiles,
-		MemoryMib:   uint32(min(max(req.MemoryLimitMB, 0), math.MaxUint32)), // -1 asks for the default
-		TimeoutS:    req.RunTimeout,
+		Run:            runName,
+		Command:        command,
+		Stdin:          []byte(req.Stdin),
+		Files:          []*apiv1.File{{Path: command[len(command)-1], Content: []byte(*req.Code)}},
+		OutputFiles:    req.FetchFiles,
+		MemoryMib:      uint32(min(max(req.MemoryLimitMB, 0), math.MaxUint32)), // -1 asks for the default
+		TimeoutS:       req.RunTimeout,
+		MaxResultBytes: sandbox.MaxResultBytes, // SandboxFusion's requests have no limit of their own
 	}
 	for path, content := range req.Files {
 		if content != nil {
 			spec.Files = append(spec.Files, &apiv1.File{Path: path, Content: content})
 		}
-	}
-	if largeResult {
-		spec.MaxResultBytes = sandbox.MaxResultBytes
 	}
 	return spec, sandbox.Normalize(spec)
 }

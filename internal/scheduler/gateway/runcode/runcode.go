@@ -74,21 +74,15 @@ func (h handler) serve(r *http.Request) (response, error) {
 	ctx, cancel := context.WithDeadline(r.Context(), Arrival(r).Add(sandbox.Seconds(req.CompileTimeout+req.RunTimeout)+timing.RunCodeGrace))
 	defer cancel()
 
-	// A worker reserves room for the whole limit, so the largest is asked for only when it is needed.
-	// Nothing is compiled, so a second run has the compiler's time, if that is enough.
-	large := len(req.FetchFiles) > 0 || req.RunTimeout > req.CompileTimeout
-	result, worker, err := h.run(ctx, req, large)
-	if err == nil && !large && result.Truncated && result.Reason == apiv1.Reason_completed && result.ExitCode == 0 {
-		result, worker, err = h.run(ctx, req, true)
-	}
+	result, worker, err := h.run(ctx, req)
 	if err != nil {
 		return response{}, err
 	}
 	return respond(result, worker)
 }
 
-func (h handler) run(ctx context.Context, req request, largeResult bool) (_ *apiv1.Result, worker string, _ error) {
-	spec, err := req.spec(largeResult)
+func (h handler) run(ctx context.Context, req request) (_ *apiv1.Result, worker string, _ error) {
+	spec, err := req.spec()
 	if err != nil {
 		return nil, "", err
 	}

@@ -181,13 +181,13 @@ func (s *slowTalker) Create(ctx context.Context, spec *sandbox.Spec) (*apiv1.San
 }
 
 func TestASlowProgramThatPrintsMuchIsNoFaultOfThePlatform(t *testing.T) {
-	for runTimeout, wantRuns := range map[string]int{"10": 2, "30": 1} {
+	for _, runTimeout := range []string{"10", "30"} {
 		synctest.Test(t, func(t *testing.T) {
 			api := &slowTalker{}
 			w := post(api, `{"code": "", "language": "python", "run_timeout": `+runTimeout+`}`)
 			require.Equal(t, http.StatusOK, w.Code, w.Body.String())
 			require.False(t, api.result.Truncated)
-			require.Len(t, api.keys, wantRuns)
+			require.Len(t, api.keys, 1, "it ran twice")
 		})
 	}
 }
