@@ -11,3 +11,5 @@
 **Cost.** A network namespace and its sockets can last 30 s longer. They count towards the worker's limit on connections out, and the schedulers' on connections in.
 
 **Attacked by a non-author.** A peer that pauses for 5 s gets every byte. One that pauses for 35 s loses the rest, and gets a reset (`slow_peer_loses_last_bytes`).
+
+That is [mended too](bug-slow-peer-loses-last-bytes.md).

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -119,4 +120,23 @@ func TestABrokenConnectionNeverLooksWhole(t *testing.T) {
 			require.Contains(t, []int{http.StatusServiceUnavailable, http.StatusGone}, <-status)
 		})
 	}
+}
+
+func TestADrainWaitsForAPeerToTakeItsLastBytes(t *testing.T) {
+	outside, destination := outsideServer(t)
+	c, a := start(t, cluster.Plan{Workers: workers(1, 1), Schedulers: 1, PermitNetwork: destination})
+	connect := "import socket, sys\ns = socket.create_connection(sys.argv[1].split(':'))"
+	r := a.run(object{"allow_network": destination, "command": []string{"python3", "-c", connect + fillAndExit, destination[0]}})
+	upload, err := outside.Accept()
+	require.NoError(t, err)
+	defer upload.Close()
+
+	worker := c.Role(cluster.Worker)[0]
+	ok[object](a, "POST", "/v1/workers/"+worker.Name+"/drain", nil)
+	require.Never(t, func() bool { return !worker.Running() }, 4*time.Second, 100*time.Millisecond)
+	got, err := io.Copy(io.Discard, upload)
+	require.NoError(t, err)
+	require.Equal(t, string(r.Stdout), fmt.Sprint(got))
+	upload.Close()
+	within(t, patience, "the drain's end", func() bool { return !worker.Running() })
 }

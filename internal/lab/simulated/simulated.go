@@ -81,6 +81,8 @@ type enclosure struct {
 // The caller holds mu.
 func (e *enclosure) fenced() bool { return e.closed || !time.Now().Before(e.deadline) }
 
+func (e *enclosure) Connected() bool { return false }
+
 func (e *enclosure) Extend(deadline time.Time) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()

@@ -15,7 +15,7 @@ import (
 const (
 	// pieceBytes is the buffer of each direction.
 	pieceBytes = 16 << 10
-	// Linger is how long the last bytes of a connection have to be taken.
+	// Linger is how long a connection that one side has left waits for the other.
 	Linger = 30 * time.Second
 )
 

@@ -74,6 +74,8 @@ type Enclosure interface {
 	//
 	// The runtime enforces the spec's timeout and max_result_bytes.
 	Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec, done func(*apiv1.Result), gone func()) (Process, error)
+	// Connected reports whether any sandbox, live or ended, has a connection open. Close would break it.
+	Connected() bool
 	// Close kills what is left as the fence would, and returns once every gone has been called.
 	Close() error
 }
@@ -95,7 +97,7 @@ type Process interface {
 	ReadFile(ctx context.Context, req *apiv1.ReadFileRequest, emit func(*nodev1.FilePiece) error) error
 	WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) error
 	// Dial connects to a port on the sandbox's loopback. The connection outlives ctx. It outlives the sandbox's own end
-	// for up to tunnel.Linger, so that its last bytes can be read, and breaks at once if the sandbox is lost.
+	// for as long as its last bytes are being read, and breaks at once if the sandbox is lost.
 	Dial(ctx context.Context, port uint16) (tunnel.End, error)
 }
 

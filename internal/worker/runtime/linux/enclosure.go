@@ -10,6 +10,7 @@ import (
 	goruntime "runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -38,6 +39,8 @@ type enclosure struct {
 	awake awakeClock
 	drawn chan struct{}  // a start has taken from the pools
 	users sync.WaitGroup // starts in flight, and calls of done that are still owed
+
+	connections atomic.Int64 // into and out of its sandboxes
 
 	renewing sync.Mutex // held while talking to the holder; taken before mu
 	mu       sync.Mutex

@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"time"
 
 	"github.com/swarmbox/swarmbox/internal/rpc/tunnel"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -56,8 +55,9 @@ func (p *process) Dial(ctx context.Context, port uint16) (tunnel.End, error) {
 		release()
 		return nil, err
 	}
-	connected, disconnect := p.connected()
-	inside := p.endOf(connected, conn)
+	flow := &outflow{}
+	connected, disconnect := p.connected(flow)
+	inside := p.endOf(connected, flow, conn)
 	// A socket of ours would keep the sandbox's network namespace alive.
 	context.AfterFunc(connected, func() { inside.Close() })
 	return dialled{inside, sync.OnceFunc(func() {
@@ -68,7 +68,8 @@ func (p *process) Dial(ctx context.Context, port uint16) (tunnel.End, error) {
 
 // serveNetwork serves the sandbox's way out.
 func (p *process) serveNetwork(plan egress.Plan, sockets []*os.File) {
-	connected, disconnect := p.connected()
+	flow := &outflow{}
+	connected, disconnect := p.connected(flow)
 	defer disconnect()
 	// Its connections can outlast its place on the worker.
 	context.AfterFunc(p.live, func() {
@@ -79,22 +80,20 @@ func (p *process) serveNetwork(plan egress.Plan, sockets []*os.File) {
 	})
 	plan.Serve(connected, egress.Sandbox{
 		Live: p.live,
-		End:  func(conn *net.TCPConn) tunnel.End { return p.endOf(connected, conn) },
+		End:  func(conn *net.TCPConn) tunnel.End { return p.endOf(connected, flow, conn) },
 	}, sockets)
 }
 
 // connected returns a context that ends when the sandbox's connections must be broken. That is at once if it is lost. After its
 // own end they have some time, since what its programs sent last may still be in the kernel.
-func (p *process) connected() (context.Context, func()) {
+func (p *process) connected(flow *outflow) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	stop := context.AfterFunc(p.live, func() {
 		if context.Cause(p.live) == runtime.ErrEnded {
-			select {
-			case <-ctx.Done():
-			case <-p.enclosure.broken.Done():
-			case <-time.After(tunnel.Linger):
-			}
-			cancel(sandbox.Unavailable("the last bytes of sandbox %s were not taken in time", p.id))
+			giveUp := func() { cancel(sandbox.Unavailable("the last bytes of sandbox %s were not taken in time", p.id)) }
+			defer context.AfterFunc(p.enclosure.broken, giveUp)()
+			flow.await(ctx)
+			giveUp()
 		}
 		cancel(context.Cause(p.live))
 	})
@@ -109,18 +108,37 @@ type insideEnd struct {
 	*tunnel.Socket
 	process   *process
 	connected context.Context
+	flow      *outflow
+	// These are safe to call twice.
+	noteFinished, noteClosed func()
 }
 
-func (p *process) endOf(connected context.Context, conn *net.TCPConn) tunnel.End {
-	return insideEnd{tunnel.NewSocket(conn, conn), p, connected}
+func (p *process) endOf(connected context.Context, flow *outflow, conn *net.TCPConn) tunnel.End {
+	flow.unfinished.Add(1)
+	p.enclosure.connections.Add(1)
+	return insideEnd{
+		Socket: tunnel.NewSocket(conn, conn), process: p, connected: connected, flow: flow,
+		noteFinished: sync.OnceFunc(func() { flow.unfinished.Add(-1) }),
+		noteClosed:   sync.OnceFunc(func() { p.enclosure.connections.Add(-1) }),
+	}
+}
+
+func (e *enclosure) Connected() bool { return e.connections.Load() > 0 }
+
+func (e insideEnd) Close() error {
+	defer e.noteClosed()
+	e.noteFinished()
+	return e.Socket.Close()
 }
 
 // Read tells what the program did from what the platform did. The kernel closes the sockets of a killed program in order.
 func (e insideEnd) Read(p []byte) (int, error) {
 	n, err := e.Socket.Read(p)
+	e.flow.reads.Add(1)
 	if err == nil {
 		return n, nil
 	}
+	e.noteFinished()
 	if lost := e.process.loss(); lost != nil {
 		return n, lost
 	}
