@@ -60,13 +60,6 @@ func (b *Budget) Used() int64 {
 	return b.used
 }
 
-// UsedBy is the sum of one named peer's holds.
-func (b *Budget) UsedBy(peer string) int64 {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.usedBy[peer]
-}
-
 // Open returns a hold on amount, or nil if there is no room. If the hold is evicted, evict is called, and must make the
 // owner free what the hold stood for.
 func (b *Budget) Open(amount int64, share Share, evict func()) *Hold {
@@ -83,12 +76,6 @@ func (b *Budget) OpenFor(peer string, amount int64, share Share, evict func()) *
 	h := &Hold{budget: b, peer: peer, evict: evict, index: len(b.holds)}
 	b.holds = append(b.holds, h)
 	b.set(h, amount)
-	return h
-}
-
-// OpenWhenFree is OpenFor, but waits for room until ctx ends.
-func (b *Budget) OpenWhenFree(ctx context.Context, peer string, amount int64, evict func()) (h *Hold) {
-	poll(ctx, func() bool { h = b.OpenFor(peer, amount, All, evict); return h != nil })
 	return h
 }
 

@@ -1,50 +1,116 @@
 package port
 
 import (
+	"cmp"
 	"net"
+	"net/netip"
+	"sync"
 	"time"
+
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 )
 
 // New connections wait in the kernel's accept queue in order, so a flood of handshakes would delay every client behind it.
-// An address is flooding if it has half of the limit on strangers, and keeps them open without being admitted. Its further
-// connections are then closed at once, which keeps that queue short.
-const (
-	// A stranger that closes sooner than this has delayed nobody.
-	briefVisit = time.Second
-	floodLasts = 2 * StrangerTimeout
-)
+// An address is flooding if it keeps floodSize strangers open, and none of its connections is admitted. While the port is
+// full, its further connections are closed at once, which keeps that queue short, and its strangers make way for others.
+const floodSize = 4
 
-type flood struct {
-	source string
-	until  time.Time
+// sources has the strangers of each address.
+type sources struct {
+	mu        sync.Mutex
+	byAddress map[string]*source
 }
 
-// sourceOf returns "" for loopback, where every caller has the same address.
+type source struct {
+	strangers map[*Conn]struct{}
+	// stalledAt is when it last had no stranger, or had one admitted.
+	stalledAt time.Time
+}
+
+var localhost = netip.MustParseAddr("127.0.0.1")
+
+// sourceOf returns "" for localhost, which every caller on this machine has.
 func sourceOf(conn net.Conn) string {
-	if remote, ok := conn.RemoteAddr().(*net.TCPAddr); ok && !remote.IP.IsLoopback() {
-		return remote.IP.String()
+	remote, ok := conn.RemoteAddr().(*net.TCPAddr)
+	if !ok {
+		return ""
 	}
-	return ""
+	address := remote.AddrPort().Addr().Unmap()
+	if address == localhost || address == netip.IPv6Loopback() {
+		return ""
+	}
+	return address.String()
 }
 
-func (l *listener) hasHalf(source string) bool {
-	return source != "" && 2*l.strangers.UsedBy(source) >= l.limits.Strangers
+func (s *sources) add(c *Conn) {
+	if c.source == "" {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.byAddress[c.source] == nil {
+		s.byAddress[c.source] = &source{map[*Conn]struct{}{}, time.Now()}
+	}
+	s.byAddress[c.source].strangers[c] = struct{}{}
 }
 
-// noteFailure is told of a stranger that is being closed.
-func (l *listener) noteFailure(c *Conn) {
-	if source := sourceOf(c); time.Since(c.came) >= briefVisit && l.hasHalf(source) {
-		l.flood.Store(&flood{source, time.Now().Add(floodLasts)})
+// remove is for a stranger that is admitted or closed.
+func (s *sources) remove(c *Conn, admitted bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	from := s.byAddress[c.source]
+	if from == nil {
+		return
+	}
+	delete(from.strangers, c)
+	if admitted {
+		from.stalledAt = time.Now()
+	}
+	if len(from.strangers) == 0 {
+		delete(s.byAddress, c.source)
 	}
 }
 
-func (l *listener) acceptUnlessFlooding() (net.Conn, error) {
-	for {
-		conn, err := l.Listener.Accept()
-		f := l.flood.Load()
-		if err != nil || f == nil || time.Now().After(f.until) || sourceOf(conn) != f.source || !l.hasHalf(f.source) || l.moving() {
-			return conn, err
+// toClose returns the newcomer if its address is flooding, or else a stranger of one that is, or nil.
+func (s *sources) toClose(newcomer net.Conn, floodAfter time.Duration) net.Conn {
+	flooding := func(from *source) bool {
+		return from != nil && len(from.strangers) >= floodSize && time.Since(from.stalledAt) >= floodAfter
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if flooding(s.byAddress[sourceOf(newcomer)]) {
+		return newcomer
+	}
+	for _, from := range s.byAddress {
+		if flooding(from) {
+			for c := range from.strangers {
+				return c
+			}
 		}
-		_ = conn.Close()
+	}
+	return nil
+}
+
+// place returns a new stranger once there is room for it. It returns nil if it has closed the connection instead.
+func (l *listener) place(plain net.Conn) *Conn {
+	for {
+		if !l.full() || !l.moving() {
+			if c := l.newStranger(plain); c != nil {
+				return c
+			}
+		}
+		var unwanted net.Conn
+		if !l.moving() {
+			unwanted = l.sources.toClose(plain, cmp.Or(l.limits.FloodAfter, l.limits.Grace))
+		}
+		if unwanted == nil && !ctxtime.Sleep(l.open, acceptPause) {
+			unwanted = plain
+		}
+		if unwanted != nil {
+			_ = unwanted.Close()
+		}
+		if unwanted == plain {
+			return nil
+		}
 	}
 }

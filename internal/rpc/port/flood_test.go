@@ -1,6 +1,7 @@
 package port
 
 import (
+	"fmt"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -30,11 +31,11 @@ type connFrom struct {
 func (c connFrom) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.source)} }
 func (connFrom) Close() error           { return nil }
 
-// waitBehindFlood returns how long a newcomer waits, while one address connects faster than strangers make way.
-func waitBehindFlood(flooder string) time.Duration {
+// waitBehindFlood returns how long a newcomer waits, while some addresses connect faster than strangers make way.
+func waitBehindFlood(flooders ...string) time.Duration {
 	const places, floodPerS = 64, 50
 	plain := backlog{queue: make(chan net.Conn, 4*places)}
-	guard := Guard(plain, Limits{Strangers: places, Known: 1, Grace: 5 * time.Second})
+	guard := Guard(plain, Limits{Strangers: places, Known: 1, Grace: 5 * time.Second, FloodAfter: time.Second})
 	served := make(chan time.Time, 1)
 	go func() {
 		for conn, err := guard.Accept(); err == nil; conn, err = guard.Accept() {
@@ -43,10 +44,10 @@ func waitBehindFlood(flooder string) time.Duration {
 			}
 		}
 	}()
-	for range 30 * floodPerS {
+	for i := range 30 * floodPerS {
 		time.Sleep(time.Second / floodPerS)
 		if len(plain.queue) < cap(plain.queue)-1 {
-			plain.queue <- connFrom{source: flooder}
+			plain.queue <- connFrom{source: flooders[i%len(flooders)]}
 		}
 	}
 	began := time.Now()
@@ -62,5 +63,15 @@ func TestAFloodFromOneAddressKeepsNoOtherWaiting(t *testing.T) {
 		t.Log("behind a flood that cannot be told apart:", unnamed)
 		require.Greater(t, unnamed, 10*time.Second)
 		require.Zero(t, waitBehindFlood("10.0.0.1"))
+	})
+}
+
+func TestAFloodFromManyAddressesKeepsNoOtherWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var flooders []string
+		for i := range 8 {
+			flooders = append(flooders, fmt.Sprint("10.1.0.", i))
+		}
+		require.Zero(t, waitBehindFlood(flooders...))
 	})
 }

@@ -38,6 +38,8 @@ type Limits struct {
 	// Grace is how long a stranger is safe from being closed for another. It must be long enough for many honest
 	// handshakes at once. But an attacker can hold each connection for as long.
 	Grace time.Duration
+	// FloodAfter is how long an address may keep strangers open, with none admitted, before it counts as flooding. The default is Grace.
+	FloodAfter time.Duration
 }
 
 type listener struct {
@@ -45,7 +47,7 @@ type listener struct {
 	strangers, known *budget.Budget
 	limits           Limits
 	admissions       *rate.Limiter // each admission takes a token, so it runs low while the port makes progress
-	flood            atomic.Pointer[flood]
+	sources          sources
 	open             context.Context
 	close            func()
 }
@@ -54,6 +56,7 @@ type listener struct {
 // stranger it accepts nothing, and newcomers wait in the kernel's queue.
 func Guard(plain net.Listener, limits Limits) net.Listener {
 	l := &listener{Listener: plain, strangers: budget.New(limits.Strangers), known: budget.NewPerPeer(limits.Known, limits.PerPeer), limits: limits}
+	l.sources.byAddress = map[string]*source{}
 	moving := limits.Strangers / movingPart
 	l.admissions = rate.NewLimiter(rate.Limit(moving), int(moving))
 	l.open, l.close = context.WithCancel(context.Background())
@@ -66,27 +69,34 @@ func (l *listener) Close() error {
 }
 
 func (l *listener) Accept() (net.Conn, error) {
-	plain, err := l.acceptUnlessFlooding()
-	for err != nil && !errors.Is(err, net.ErrClosed) && ctxtime.Sleep(l.open, acceptPause) {
-		plain, err = l.acceptUnlessFlooding()
+	for {
+		plain, err := l.Listener.Accept()
+		if err == nil {
+			if c := l.place(plain); c != nil {
+				return c, nil
+			}
+		} else if errors.Is(err, net.ErrClosed) || !ctxtime.Sleep(l.open, acceptPause) {
+			return nil, err
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	for l.strangers.Used() >= l.limits.Strangers && l.moving() && ctxtime.Sleep(l.open, acceptPause) {
-	}
-	c := &Conn{Conn: plain, listener: l, came: time.Now(), decided: make(chan struct{})}
+}
+
+// newStranger returns nil if there is no room.
+func (l *listener) newStranger(plain net.Conn) *Conn {
+	c := &Conn{Conn: plain, listener: l, came: time.Now(), source: sourceOf(plain), decided: make(chan struct{})}
 	c.mu.Lock() // or an eviction could close it before its fields are set
 	defer c.mu.Unlock()
-	c.hold = l.strangers.OpenWhenFree(l.open, sourceOf(plain), 1, c.Abort)
+	c.hold = l.strangers.Open(1, budget.All, c.Abort)
 	if c.hold == nil {
-		_ = plain.Close()
-		return nil, net.ErrClosed
+		return nil
 	}
+	l.sources.add(c)
 	c.hold.AwaitPeerFor(l.limits.Grace)
 	c.timeUp = time.AfterFunc(StrangerTimeout, c.Abort)
-	return c, nil
+	return c
 }
+
+func (l *listener) full() bool { return l.strangers.Used() >= l.limits.Strangers }
 
 func (l *listener) moving() bool { return l.admissions.Tokens() < float64(l.admissions.Burst())/2 }
 
@@ -95,6 +105,7 @@ type Conn struct {
 	net.Conn
 	listener *listener
 	came     time.Time
+	source   string
 	known    atomic.Bool
 	heard    atomic.Int64  // bytes, while it is a stranger
 	decided  chan struct{} // closed once it is known, or closed
@@ -130,6 +141,9 @@ func (c *Conn) Read(p []byte) (int, error) {
 	return c.Conn.Read(p)
 }
 
+// StrangerSince returns when the connection was accepted, and whether it has yet to be admitted.
+func (c *Conn) StrangerSince() (time.Time, bool) { return c.came, !c.known.Load() }
+
 // Admit says that the caller is known. It fails if there are too many, and all of them busy.
 func (c *Conn) Admit() error { return c.AdmitPeer("") }
 
@@ -149,6 +163,7 @@ func (c *Conn) AdmitPeer(name string) error {
 	}
 	hold.AwaitPeer()
 	c.listener.admissions.Allow()
+	c.listener.sources.remove(c, true)
 	c.timeUp.Stop()
 	c.hold.Close()
 	c.hold = hold
@@ -179,7 +194,7 @@ func (c *Conn) Close() error {
 	if !c.closed && c.hold != nil {
 		c.closed = true
 		if !c.known.Load() {
-			c.listener.noteFailure(c)
+			c.listener.sources.remove(c, false)
 		}
 		c.timeUp.Stop()
 		c.hold.Close()

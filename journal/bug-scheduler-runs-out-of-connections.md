@@ -1,0 +1,13 @@
+# Sandboxes, or a flood of handshakes, used up a scheduler's connections (partly open)
+
+**How it showed.** `sandboxes_take_schedulers_connections` and `handshake_flood_keeps_clients_out`.
+
+**Cause.** Connections into sandboxes were bounded only by memory, which under a low `ulimit -n` allows more than there are. And a port recognised a flood only if one address had half of its strangers.
+
+**Mend.** Such a connection now costs at least its share of the connections, so they take at most half, and the stalled ones are evicted as before. A full port that admits few takes any address for a flooder that has four strangers and no admission for a while. It closes that one's newcomers at once, and its strangers make way for others.
+
+**Open.** A flood with fewer than four connections from each address still delays new clients (`handshake_flood_keeps_clients_out`, now from 7,000 addresses). Each of those looks like a client on a slow link, whom the grace period is there to protect. That needs a filter in front of the scheduler.
+
+**Test.** `TestTunnelsLeaveHalfOfTheConnections` and `TestAFloodFromManyAddressesKeepsNoOtherWaiting`.
+
+**Cost.** Under a `ulimit -n` of 1,024 a scheduler has 320 connections into sandboxes. While a port is full and stalled, a host with many handshakes under way has some closed, and must dial again.
