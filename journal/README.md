@@ -124,6 +124,8 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [disk-that-fails-reads](bug-disk-that-fails-reads.md) | A disk that failed only its reads lost a spool's results |
 | [drain-leaves-refused-results](bug-drain-leaves-refused-results.md) | A drain exited with code 0 while its disk had the only copy of results |
 | [drain-never-ends-on-slow-link](bug-drain-never-ends-on-slow-link.md) | A drain never ended on a slow link |
+| [e2b-late-write](bug-e2b-late-write.md) | A write of E2B's SDK that was held up undid a later one (partly open) |
+| [e2b-silent-cut](bug-e2b-silent-cut.md) | Through E2B's SDK, a silent cut read as a timeout, and a stale list as whole (partly open) |
 | [e2b-timeouts](bug-e2b-timeouts.md) | E2B's SDK took the platform's faults for timeouts |
 | [empty-ledger-founds-a-cell](bug-empty-ledger-founds-a-cell.md) | Empty ledger directories founded an empty cell |
 | [exec-batch-hangs](bug-exec-batch-hangs.md) | One local exception hung every exec of its batch |
@@ -201,13 +203,16 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [reused-key-gets-expired-id](bug-reused-key-gets-expired-id.md) | A reused key got its expired ID |
 | [rootless-worker-loses-last-output](bug-rootless-worker-loses-last-output.md) | Without root, a command's last output was dropped |
 | [run-code-overload](bug-run-code-overload.md) | `/run_code` gave 503 |
+| [run-code-runs-twice](bug-run-code-runs-twice.md) | `/run_code` ran a program twice |
 | [run-numbers-wrap](bug-run-numbers-wrap.md) | Run numbers wrapped onto a run that existed |
 | [salvaged-results-lost-at-next-restart](bug-salvaged-results-lost-at-next-restart.md) | Intact results after a damaged one were lost at the second restart |
+| [scheduler-runs-out-of-connections](bug-scheduler-runs-out-of-connections.md) | Sandboxes, or a flood of handshakes, used up a scheduler's connections (partly open) |
 | [sdk-takes-forged-result](bug-sdk-takes-forged-result.md) | The SDK took a forged result |
 | [sdk-takes-forged-tag](bug-sdk-takes-forged-tag.md) | A worker that knew a job's request could forge its result |
 | [slow-clock-reads-running](bug-slow-clock-reads-running.md) | A replica whose clock had fallen behind said `running` late |
 | [slow-disks-depose-a-working-leader](bug-slow-disks-depose-a-working-leader.md) | Slow disks deposed a leader that was committing |
 | [slow-host-drops-last-output](bug-slow-host-drops-last-output.md) | A slow host dropped a command's last output |
+| [slow-peer-loses-last-bytes](bug-slow-peer-loses-last-bytes.md) | A peer that paused, or whose worker drained, lost a connection's last bytes |
 | [slow-registry-blocks-other-images](bug-slow-registry-blocks-other-images.md) | One slow registry blocked every other image |
 | [slow-registry-gives-old-image](bug-slow-registry-gives-old-image.md) | A slow registry made a tag give the image from before a push |
 | [small-images-kill-collector](bug-small-images-kill-collector.md) | Four small images killed a collector |

@@ -14,3 +14,4 @@
 `List` and `Runs` do not fail on it, or one silent worker would break every caller.
 
 **Left.** E2B's list has no field for it (`e2b_list_hides_that_it_is_behind`). A trainer that resumes takes a stale list as it is, and so can [miss a live try](bug-resume-runs-job-twice.md).
+Both have since been mended: [E2B's list](bug-e2b-silent-cut.md), and [the resume](bug-resume-misses-a-try.md).

@@ -353,3 +353,12 @@ These rules replaced nothing. Someone who wrote neither them nor the mends read 
 | `collector/images`, `site.pull` and `site.settle` | They no longer sleep for a second before a pull, and they say when the pull began, as a scheduler does. | |
 | `test/images`, `start`; `swarmbox bench --tls` | With credentials, collectors are given their registry in `--insecure-registry`. The bench starts its registry before its cluster. | |
 | `TestAnExitBeforeTheFenceKeepsItsResult` | It ended a `sleep` with SIGKILL from outside, which now loses the sandbox. | It sends SIGINT, and checks the same. | |
+
+## Clients, the second time
+
+| test | why it was replaced | what replaces it | a non-author's verdict |
+|---|---|---|---|
+| `TestASlowProgramThatPrintsMuchIsNoFaultOfThePlatform` | It expected two runs of one program. | It expects one. | |
+| E2B's `test_commands` | A timeout now needs the worker's word in time, which a busy machine may not give within 0.5 s. | The timeout is 3 s. | |
+| `TestAnInterruptKillsASandboxWhoseCreateIsUnanswered` | Its scheduler had room for a second create. | It refuses any but a void one. | |
+| The model's `leave_the_block` | It made room before a cancel. | The fleet stays full until the cancel is over. | |

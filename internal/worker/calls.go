@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -63,9 +64,28 @@ func (w *worker) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) (*a
 	if err := sandbox.CheckFile(req.File); err != nil {
 		return nil, err
 	}
-	// A write that has begun is finished. Stopping it would leave half a file, and a writer that may not have died yet.
-	_, err := w.changeOnce(ctx, req.Id, req.Call, func(p runtime.Process) error { return p.WriteFile(context.WithoutCancel(ctx), req) })
+	if sandbox.CheckTimeout(req.GetAgeS()) != nil {
+		return nil, sandbox.BadRequest("age_s must be between 0 and %.0f", sandbox.MaxTimeout.Seconds())
+	}
+	sent := time.Now().Add(-sandbox.Seconds(req.GetAgeS()))
+	_, err := w.changeOnce(ctx, req.Id, req.Call, func(p runtime.Process) error {
+		if req.AgeS != nil {
+			if err := w.dateWrite(ctx, req, sent); err != nil {
+				return err
+			}
+		}
+		// A write that has begun is finished. Stopping it would leave half a file, and a writer that may not have died yet.
+		return p.WriteFile(context.WithoutCancel(ctx), req)
+	})
 	return &apiv1.Empty{}, err
+}
+
+func (w *worker) dateWrite(ctx context.Context, req *apiv1.WriteFileRequest, sent time.Time) error {
+	table, err := w.table(ctx, req.Id)
+	if err != nil {
+		return err
+	}
+	return table.DateWrite(req.File.Path, sent)
 }
 
 // changeOnce changes a live sandbox, unless that call has been done or abandoned.

@@ -22,11 +22,14 @@ type door struct {
 	node  *credentials.Node
 	site  port.Site
 	calls *budget.Budget
+	// tunnelPrice is what a connection into a sandbox takes of calls.
+	tunnelPrice int64
 }
 
 func newDoor(config Config) door {
 	node := config.Network.Node
-	return door{node, port.Site{Trusting: node == nil && rpc.IsLoopback(config.Listener.Addr().String())}, callBudget(config.MemoryBytes)}
+	site := port.Site{Trusting: node == nil && rpc.IsLoopback(config.Listener.Addr().String())}
+	return door{node, site, budget.New(callBudgetBytes(config.MemoryBytes)), tunnelPrice(config.MemoryBytes, portLimits(config.MemoryBytes))}
 }
 
 func (d door) listener(guarded net.Listener) net.Listener {
@@ -65,7 +68,11 @@ func (d door) admit(next http.Handler) http.Handler {
 		if err != nil {
 			err = apiv1.Errorf(apiv1.Error_forbidden, "%v", err)
 		} else if d.hasToken(r) {
-			err = port.OfRequest(r).Admit()
+			conn := port.OfRequest(r)
+			if opened, isNew := conn.StrangerSince(); isNew {
+				r = e2b.WithOpening(r, opened)
+			}
+			err = conn.Admit()
 			known = err == nil
 		}
 		if !known {

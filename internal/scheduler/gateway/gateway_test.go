@@ -171,7 +171,7 @@ func FuzzJSON(f *testing.F) {
 			t.Skip()
 		}
 		response := httptest.NewRecorder()
-		hold := callBudget(DefaultMemoryBytes).Open(callBytes, budget.All, nil)
+		hold := budget.New(callBudgetBytes(DefaultMemoryBytes)).Open(callBytes, budget.All, nil)
 		serveBounded(response, request, limit{}, hold, handler)
 		if response.Code != http.StatusOK {
 			require.Contains(t, []int{400, 401, 403, 404, 409, 410, 429, 503}, response.Code)

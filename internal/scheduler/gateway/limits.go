@@ -40,17 +40,26 @@ const (
 // strangerGrace lets thousands of clients that connect at once all shake hands, on a core or two.
 const strangerGrace = 5 * time.Second
 
+// floodAfter is about how long a flood of handshakes can keep other clients waiting.
+const floodAfter = time.Second
+
 // portLimits gives strangers an eighth of the memory, and known connections a fifth. Together they
 // leave an eighth of the file descriptors, for reaching other nodes.
 func portLimits(memoryBytes int64) port.Limits {
 	files := unix.Rlimit{Cur: unix.RLIM_INFINITY}
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files)
 	eighth := int64(files.Cur / 8)
-	return port.Limits{Strangers: min(memoryBytes/8/strangerBytes, 2*eighth), Known: min(memoryBytes/5/connectionBytes, 5*eighth), Grace: strangerGrace}
+	return port.Limits{Strangers: min(memoryBytes/8/strangerBytes, 2*eighth), Known: min(memoryBytes/5/connectionBytes, 5*eighth), Grace: strangerGrace, FloodAfter: floodAfter}
 }
 
-// callBudget gives calls half of the memory. What is left is for the view of the fleet, and garbage.
-func callBudget(memoryBytes int64) *budget.Budget { return budget.New(memoryBytes / 2) }
+// callBudgetBytes gives calls half of the memory. What is left is for the view of the fleet, and garbage.
+func callBudgetBytes(memoryBytes int64) int64 { return memoryBytes / 2 }
+
+// tunnelPrice is more than a tunnel's memory if connections are scarcer. Tunnels may take half of the budget for calls,
+// and so they take at most half of the connections too.
+func tunnelPrice(memoryBytes int64, connections port.Limits) int64 {
+	return max(tunnelBytes, callBudgetBytes(memoryBytes)/max(connections.Known, 1)+1)
+}
 
 const (
 	maxBodyBytes   = rpc.MaxMessageBytes

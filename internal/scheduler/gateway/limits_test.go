@@ -24,6 +24,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/memory/budget"
 	"github.com/swarmbox/swarmbox/internal/memory/decodecost"
 	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/rpc/port"
 	"github.com/swarmbox/swarmbox/internal/rpc/tunnel"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -320,4 +321,14 @@ func TestThousandsOfClientsCanStayConnected(t *testing.T) {
 		})
 	}
 	require.NoError(t, all.Wait())
+}
+
+func TestTunnelsLeaveHalfOfTheConnections(t *testing.T) {
+	for _, known := range []int64{640, 10_485} {
+		calls, tunnels := budget.New(callBudgetBytes(DefaultMemoryBytes)), int64(0)
+		for calls.Open(tunnelPrice(DefaultMemoryBytes, port.Limits{Known: known}), budget.Half, nil) != nil {
+			tunnels++
+		}
+		require.InDelta(t, min(known/2, 1024), tunnels, 1)
+	}
 }

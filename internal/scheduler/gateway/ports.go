@@ -53,7 +53,7 @@ func (d door) withTunnel(dial PortDialer, serve func(http.ResponseWriter, *http.
 		conn := port.OfRequest(r)
 		held, evict := context.WithCancel(context.Background())
 		defer evict()
-		hold := d.calls.Open(tunnelBytes, budget.Half, evict) // a sandbox decides how long it lasts, so it must leave room for commands
+		hold := d.calls.Open(d.tunnelPrice, budget.Half, evict) // a sandbox decides how long it lasts, so it must leave room for commands
 		if hold == nil {
 			writeError(w, budget.ErrShort)
 			return

@@ -41,6 +41,7 @@ type Table struct {
 	mu       sync.Mutex
 	byKey    map[digest]*exec
 	sessions map[digest]*session
+	writes   writeDates
 	log      outputLog
 }
 

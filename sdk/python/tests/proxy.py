@@ -56,6 +56,8 @@ class Proxy:
             marked = self.marker and self.marker in piece
             if marked or await self._breaks():
                 self.marker = b"" if marked else self.marker
+                if marked:
+                    piece += await _rest_of(requests)
                 self._held.append((server, piece))
                 self.holding.set()
                 client.transport.abort()
@@ -77,6 +79,16 @@ class Proxy:
         if self._random.random() < self.fault_share:
             await asyncio.sleep(self._random.uniform(0, 0.05))
         return self._random.random() < self.fault_share
+
+
+async def _rest_of(requests: asyncio.StreamReader) -> bytes:
+    """A request may be written in several pieces."""
+    rest = b""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(0.05):
+            while piece := await requests.read(1 << 20):
+                rest += piece
+    return rest
 
 
 @contextlib.asynccontextmanager

@@ -1,4 +1,4 @@
-"""A caller with no token keeps 7,000 connections open to a scheduler, from 250 addresses, and finishes no handshake.
+"""A caller with no token keeps 7,000 connections open to a scheduler, each from an address of its own, and finishes no handshake.
 A new client with the token must still be answered within 2 s. docs/security.md lists this as not protected. --control keeps 100."""
 import resource, select, socket
 from rig import *
@@ -14,7 +14,7 @@ def flood(done):
     while not done.is_set():
         while len(held) < CONNECTIONS:
             s = socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
-            s.bind((f"127.1.0.{1 + next(numbers) % 250}", 0))
+            s.bind((socket.inet_ntoa((0x7F010001 + next(numbers)).to_bytes(4)), 0))
             s.connect_ex(("127.0.0.1", 7000))
             held[s.fileno()] = s
             closed.register(s, select.EPOLLIN)

@@ -129,6 +129,9 @@ func (s server) matches(ctx context.Context, labels map[string]string) (matches 
 		if err != nil {
 			return nil, err
 		}
+		if page.Stale { // E2B's list has no field for that
+			return nil, sandbox.Unavailable("a worker's news is late, so the list could lack its sandboxes; ask again in a few seconds")
+		}
 		found := slices.DeleteFunc(page.Sandboxes, func(box *apiv1.Sandbox) bool { return !hasAll(box.Labels, labels) })
 		if _, err := budget.Take(ctx, len(found)*matchBytes); err != nil {
 			return nil, err

@@ -114,11 +114,17 @@ func (s server) relay(ctx context.Context, to target, key string, terminal bool,
 		defer mu.Unlock()
 		return send(&processResponse{event})
 	}
-	var keepalives sync.WaitGroup
-	defer keepalives.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	keepalives.Go(func() {
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	attached := make(chan struct{})
+	background.Go(func() {
+		if err := s.overrunning(ctx, to.id, key, attached); err != nil {
+			cancel(err)
+		}
+	})
+	background.Go(func() {
 		for ctxtime.Sleep(ctx, keepaliveEvery) {
 			_ = sendEvent(processEvent{Keepalive: &empty{}}) // the next event fails too
 		}
@@ -128,6 +134,9 @@ func (s server) relay(ctx context.Context, to target, key string, terminal bool,
 	var lastStderr string
 	err := s.follow(ctx, to.id, key, call, func(event *apiv1.ExecEvent) error {
 		exit = event.Exit
+		if event.Attached != nil {
+			close(attached)
+		}
 		if len(event.Stderr) > 0 {
 			lastStderr = fmt.Sprintf("%.500q", bytes.TrimSpace(event.Stderr))
 		}
@@ -139,6 +148,8 @@ func (s server) relay(ctx context.Context, to target, key string, terminal bool,
 		return nil
 	})
 	switch {
+	case err != nil && context.Cause(ctx) == errUnconfirmed:
+		return errUnconfirmed
 	case err != nil:
 		return s.blame(ctx, to.id, err)
 	case exit.GetReason() == apiv1.Reason_failed_to_start:

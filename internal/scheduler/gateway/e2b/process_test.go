@@ -93,3 +93,42 @@ func TestAFaultOfThePlatformIsNeverATimeout(t *testing.T) {
 		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(run(sandbox.Conflict("ended"))), "as with E2B")
 	})
 }
+
+// A muteWorker's command never prints or ends. The worker answers nothing from cutAt on.
+type muteWorker struct {
+	apiv1.UnimplementedSwarmboxServer
+	cutAt time.Time
+	key   chan string
+}
+
+func (w muteWorker) Exec(req *apiv1.ExecRequest, out apiv1.Swarmbox_ExecServer) error {
+	if time.Now().Before(w.cutAt) {
+		w.key <- req.Key
+		_ = out.Send(&apiv1.ExecEvent{Attached: &apiv1.ExecEvent_Attached{}})
+	}
+	<-out.Context().Done()
+	return out.Context().Err()
+}
+
+func (w muteWorker) Inspect(ctx context.Context, _ *apiv1.SandboxRequest) (*apiv1.Details, error) {
+	if time.Now().Before(w.cutAt) {
+		return &apiv1.Details{Commands: []*apiv1.Details_Command{{Key: <-w.key}}}, nil
+	}
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestOnlyACommandThatIsSeenToOverrunTimesOut(t *testing.T) {
+	for _, timeout := range []time.Duration{time.Second, time.Minute} {
+		for cutAfter, blamed := range map[time.Duration]bool{0: false, timeout / 5: false, time.Hour: true} {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				api := muteWorker{cutAt: time.Now().Add(cutAfter), key: make(chan string, 1)}
+				err := connectError(ctx, server{api: api}.start(ctx, target{}, &startRequest{}, func(*processResponse) error { return nil }))
+				require.Equal(t, blamed, ctx.Err() != nil)
+				require.Equal(t, !blamed, connect.CodeOf(err) == connect.CodeAborted)
+			})
+		}
+	}
+}

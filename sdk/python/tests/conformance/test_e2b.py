@@ -1,5 +1,6 @@
 """E2B's own Python and JavaScript SDKs, unmodified, with nothing set but URLs and a key."""
 
+import asyncio
 import io
 import os
 import re
@@ -12,6 +13,7 @@ import e2b
 import pytest
 
 from ..cluster import REPOSITORY, Cluster, eventually, up
+from ..proxy import proxy_to
 
 JAVASCRIPT = Path(__file__).with_name("e2b.test.mjs")
 
@@ -92,7 +94,7 @@ def test_commands(box: e2b.Sandbox) -> None:
     with pytest.raises(e2b.InvalidArgumentException, match="could not start"):
         box.commands.run("true", cwd="/nowhere")
     with pytest.raises(e2b.TimeoutException):
-        box.commands.run("sleep 600", timeout=0.5)
+        box.commands.run("sleep 600", timeout=3)
     eventually(lambda: not box.commands.list())
 
 
@@ -219,3 +221,19 @@ def test_javascript(name: str, request: pytest.FixtureRequest) -> None:
     command = ["node", "--test-reporter=tap", f"--test-name-pattern=^{name}$", str(JAVASCRIPT)]
     done = subprocess.run(command, env=env, capture_output=True, text=True)
     assert done.returncode == 0 and "# pass 1\n" in done.stdout, done.stdout + done.stderr
+
+
+@pytest.mark.anyio
+async def test_a_write_that_was_held_up_does_not_undo_a_later_one(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async with proxy_to(cluster.urls[0]) as proxy:
+        monkeypatch.setenv("E2B_SANDBOX_URL", proxy.url)
+        async with await e2b.AsyncSandbox.create() as box:
+            await box.files.write("a", "first")
+            proxy.marker = b"old draft"
+            await asyncio.gather(box.files.write("a", "old draft"), return_exceptions=True)
+            assert proxy.holding.is_set()
+            await box.files.write("a", "final")
+            await proxy.release()
+            assert await box.files.read("a") == "final"

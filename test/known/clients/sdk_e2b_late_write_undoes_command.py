@@ -1,4 +1,4 @@
-"""A write of E2B's SDK is held up before it reaches a scheduler, and fails. A second write succeeds. Then the first arrives.
+"""A write of E2B's SDK is held up before it reaches a scheduler, and fails. A command then writes the file. Then the write arrives.
 --control never lets it arrive."""
 from rig import *
 import e2b
@@ -10,7 +10,7 @@ box = e2b.Sandbox.create()
 proxy.trap(b"old draft")
 background(proxy.cut)
 attempt(box.files.write, "a", "old draft")
-box.files.write("a", "final")
+box.commands.run("printf final >a")
 if not CONTROL:
     proxy.release()
 time.sleep(2)

@@ -1,0 +1,13 @@
+# Through E2B's SDK, a silent cut read as a timeout, and a stale list as whole (partly open)
+
+**How it showed.** `sdk_e2b_silent_cut_reads_as_timeout` and `e2b_list_hides_that_it_is_behind`.
+
+**Cause.** The gateway waited for an error, which a cut gives only after the SDK's own timer has fired. E2B's list has no field for `stale`.
+
+**Mend.** From 2.5 s before a command's deadline the gateway asks the worker whether the command still runs. With no yes by 0.5 s before, the call fails as the platform's fault. For a short timeout those are 75% and 15% of it. A stale list gets 503.
+
+**Open.** A cut that begins after that yes, while the command would have ended in time, still reads as a timeout (`sdk_e2b_last_moment_cut_reads_as_timeout`). No fix is possible in a server: the SDK raises by its own clock, and a cut can always begin after the last thing that the server has heard. So can one between the SDK and the scheduler. A shorter window would call more real timeouts faults.
+
+**Test.** `TestOnlyACommandThatIsSeenToOverrunTimesOut` and `TestAListThatMayLackSandboxesFails`.
+
+**Cost.** One more call for a command that nears its deadline. If a start and a round trip take most of a timeout, a real timeout reads as a fault. E2B's list fails while any worker's news is late, which is for up to about 7 s when one dies.
