@@ -31,7 +31,7 @@ class Cluster:
 @contextlib.contextmanager
 def up(*flags: str) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory(prefix="swarmbox-python-") as directory:
-        # Their sandboxes write little, so this machine's free disk must not decide how many may run.
+        # Their sandboxes write little, so the free disk must not decide how many may run.
         flags = ("--scratch-mib=1000000000", *flags)
         command = [str(REPOSITORY / "bin/swarmbox"), "up", "--dir", directory, *flags]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
