@@ -2728,6 +2728,9 @@ type WriteFileRequest struct {
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	File  *File                  `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	Call  *CallID                `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
+	// For a relay whose own callers cannot number their calls: how long ago this write was sent to it. It gives conflict
+	// if such a write to the same path, which was sent later, has been done.
+	AgeS *float64 `protobuf:"fixed64,120,opt,name=age_s,json=ageS,proto3,oneof" json:"age_s,omitempty"`
 	// As in ExecRequest.
 	User          string `protobuf:"bytes,30,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2783,6 +2786,13 @@ func (x *WriteFileRequest) GetCall() *CallID {
 		return x.Call
 	}
 	return nil
+}
+
+func (x *WriteFileRequest) GetAgeS() float64 {
+	if x != nil && x.AgeS != nil {
+		return *x.AgeS
+	}
+	return 0
 }
 
 func (x *WriteFileRequest) GetUser() string {
@@ -4444,12 +4454,14 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x0fReadFileRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
-	"\x04user\x18\x1e \x01(\tR\x04user\"\x86\x01\n" +
+	"\x04user\x18\x1e \x01(\tR\x04user\"\xaa\x01\n" +
 	"\x10WriteFileRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x04file\x18\x02 \x01(\v2\x11.swarmbox.v1.FileR\x04file\x12'\n" +
-	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\x12\x12\n" +
-	"\x04user\x18\x1e \x01(\tR\x04user\"f\n" +
+	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\x12\x18\n" +
+	"\x05age_s\x18x \x01(\x01H\x00R\x04ageS\x88\x01\x01\x12\x12\n" +
+	"\x04user\x18\x1e \x01(\tR\x04userB\b\n" +
+	"\x06_age_s\"f\n" +
 	"\x06Counts\x12\x18\n" +
 	"\arunning\x18\x01 \x01(\x04R\arunning\x12\x16\n" +
 	"\x06exited\x18\x02 \x01(\x04R\x06exited\x12\x12\n" +
@@ -4800,6 +4812,7 @@ func file_api_v1_api_proto_init() {
 	file_api_v1_api_proto_msgTypes[5].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[8].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[24].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[33].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

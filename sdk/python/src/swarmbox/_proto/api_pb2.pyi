@@ -567,16 +567,18 @@ class ReadFileRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ..., path: _Optional[str] = ..., user: _Optional[str] = ...) -> None: ...
 
 class WriteFileRequest(_message.Message):
-    __slots__ = ("id", "file", "call", "user")
+    __slots__ = ("id", "file", "call", "age_s", "user")
     ID_FIELD_NUMBER: _ClassVar[int]
     FILE_FIELD_NUMBER: _ClassVar[int]
     CALL_FIELD_NUMBER: _ClassVar[int]
+    AGE_S_FIELD_NUMBER: _ClassVar[int]
     USER_FIELD_NUMBER: _ClassVar[int]
     id: str
     file: File
     call: CallID
+    age_s: float
     user: str
-    def __init__(self, id: _Optional[str] = ..., file: _Optional[_Union[File, _Mapping]] = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., user: _Optional[str] = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., file: _Optional[_Union[File, _Mapping]] = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., age_s: _Optional[float] = ..., user: _Optional[str] = ...) -> None: ...
 
 class Counts(_message.Message):
     __slots__ = ("running", "exited", "lost", "stored")
