@@ -203,7 +203,7 @@ def test_a_resumed_job_finds_a_try_that_has_full_labels_and_is_not_stored_yet(
             run = client.run("step")
             run.submit([job])
             run.flush()
+            assert list(run._twin._state.jobs.by_id) == [box.id]
         finally:
             cluster.signal("collector", 0, signal.SIGCONT)
-        assert list(run._twin._state.jobs.by_id) == [box.id]
         assert [(o.id, o.labels) for o in run.results()] == [(box.id, job.labels)]
