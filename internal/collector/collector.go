@@ -71,6 +71,8 @@ type collector struct {
 	committed, hasCommitted atomic.Bool
 	// sweptEarlier says that a sweep has met segments of an earlier life, since they were last looked over.
 	sweptEarlier atomic.Bool
+	// notesDue says that the ledger may have notes to store.
+	notesDue atomic.Bool
 
 	mu        sync.Mutex
 	clockMs   int64
@@ -125,6 +127,7 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 	go c.receiptLoop()
 	go c.sweepLoop()
 	go c.fileLoop()
+	go c.notesLoop()
 	go c.reindexLoop()
 	return rpc.Serve(ctx, c.server, config.Listener)
 }
@@ -160,6 +163,9 @@ func (c *collector) heard(resp *nodev1.AnnounceResponse) {
 		return
 	}
 	c.search = search{}
+	if resp.NotesDue {
+		c.notesDue.Store(true)
+	}
 	// Until then there is nothing to vouch for, and the ledger may be a restored one whose latest disks will yet come back.
 	if len(resp.Receipt) > 0 && c.hasCommitted.Load() {
 		c.receipt = resp.Receipt

@@ -69,9 +69,9 @@ func (c *collector) tryReindex(r *reindexing, latest *nodev1.AnnounceResponse) {
 	case r.unreadSince.IsZero():
 		r.unreadSince = time.Now()
 	}
-	if latest.Reindex && (err == nil || unread && time.Since(r.unreadSince) >= unreadWait) {
-		_, doneErr := c.askReindex(&nodev1.ReindexRequest{Life: latest.Life, Done: true})
-		if doneErr == nil {
+	if err == nil || latest.Reindex && unread && time.Since(r.unreadSince) >= unreadWait {
+		_, doneErr := c.askReindex(&nodev1.ReindexRequest{Life: latest.Life, Done: err == nil, DoneInPart: err != nil})
+		if doneErr == nil && latest.Reindex {
 			c.Logger.Info("the results of the cell's earlier lives are indexed again", "all", err == nil)
 		}
 		err = cmp.Or(doneErr, err)
@@ -114,6 +114,21 @@ func (c *collector) reindex(life, folder uint64) error {
 	if err != nil {
 		return err
 	}
+	notes := 0
+	for notes < len(all) && all[notes].Segment.Notes {
+		notes++
+	}
+	notesErr := c.recommitAll(life, all[:notes])
+	if notesErr == nil {
+		_, notesErr = c.askReindex(&nodev1.ReindexRequest{Life: life, NotesRead: true})
+	}
+	if notesErr != nil && !errors.Is(notesErr, errUnread) {
+		return notesErr
+	}
+	return cmp.Or(c.recommitAll(life, all[notes:]), notesErr)
+}
+
+func (c *collector) recommitAll(life uint64, all []*nodev1.CommitRequest) error {
 	// One segment that cannot be read must not keep the others from their feeds.
 	var firstErr, firstUnread error
 	for commits := range slices.Chunk(all, reindexAtOnce) {
@@ -157,10 +172,14 @@ func (c *collector) recommit(req *nodev1.CommitRequest) error {
 		name := segment.Name(req.Segment)
 		data, err := c.readWhole(name, shipment.SegmentBytes, 0)
 		switch {
+		case store.MayBeDamage(err) && req.Segment.Notes:
+			req.Notes, err = c.readScratchedNotes(name)
 		case store.MayBeDamage(err):
 			req.Entries, err = c.readIndexAlone(name)
 		case err == nil && len(data) == 0:
 			return nil // it was deleted after the listing, or its write had hardly begun
+		case err == nil && req.Segment.Notes:
+			req.Notes = segment.ReadNotes(data)
 		case err == nil:
 			req.Entries = segment.Index(data)
 		}
@@ -185,6 +204,18 @@ func (c *collector) readIndexAlone(name string) ([]*nodev1.CommitRequest_Entry, 
 		return nil, errUnread
 	}
 	return entries, nil
+}
+
+func (c *collector) readScratchedNotes(name string) (*nodev1.Notes, error) {
+	data, err := c.readWhole(name, sectorBytes, maxBadSectors)
+	if err != nil && !store.MayBeDamage(err) {
+		return nil, err
+	}
+	notes := segment.ReadNotes(data)
+	if notes == nil {
+		return nil, errUnread
+	}
+	return notes, nil
 }
 
 // readWhole reads a segment piece by piece. It passes over up to maxBad pieces that may be damaged, and leaves them zero.

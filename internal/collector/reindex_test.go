@@ -26,7 +26,7 @@ import (
 )
 
 func (c *cell) Reindex(_ context.Context, req *nodev1.ReindexRequest) (*nodev1.Segments, error) {
-	if req.Done {
+	if req.Done || req.DoneInPart {
 		c.needsReindex.Store(false)
 	}
 	return &nodev1.Segments{Segments: slices.DeleteFunc(req.Segments, func(s *nodev1.Segment) bool {

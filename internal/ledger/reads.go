@@ -118,7 +118,7 @@ func (l *ledger) List(ctx context.Context, req *nodev1.ListRequest) (*nodev1.Lis
 	}
 	step := func(s *state.State, w *state.Walk) []*apiv1.Sandbox {
 		found := s.List(req, w, l.env.Now())
-		overdue = w.Overdue
+		overdue, stale = w.Overdue, stale || w.Unsure
 		return found
 	}
 	return within(ctx, l.env, l.longReads, func() (*nodev1.ListResponse, error) {

@@ -125,7 +125,7 @@ func (l *ledger) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*node
 	resp := peek(l, func(s *state.State) *nodev1.AnnounceResponse {
 		resp := &nodev1.AnnounceResponse{ClockMs: s.ClockMs(l.env.Now()), Folder: s.Folder(), Life: s.Life(), CellId: s.CellID()}
 		resp.FileAfter, resp.FileThrough = s.DueForFiling()
-		resp.Reindex = s.NeedsReindex()
+		resp.Reindex, resp.NotesDue = s.NeedsReindex(), s.NotesDue()
 		return resp
 	})
 	resp.Founding, resp.Receipt = l.log.Founding(), l.collectorsReceipt(req.Receipts)
@@ -143,9 +143,16 @@ func (l *ledger) Garbage(ctx context.Context, req *nodev1.Segments) (*nodev1.Seg
 	return read(ctx, l, func(s *state.State) *nodev1.Segments { return s.Garbage(req) })
 }
 
+func (l *ledger) DueNotes(ctx context.Context, _ *apiv1.Empty) (*nodev1.Notes, error) {
+	return read(ctx, l, (*state.State).DueNotes)
+}
+
 func (l *ledger) Reindex(ctx context.Context, req *nodev1.ReindexRequest) (*nodev1.Segments, error) {
 	if req.Done {
 		return &nodev1.Segments{}, l.submit(ctx, &ledgerv1.Command{Reindexed: req.Life})
+	}
+	if req.NotesRead || req.DoneInPart {
+		return &nodev1.Segments{}, l.submit(ctx, &ledgerv1.Command{PartlyReindexed: req})
 	}
 	unindexed, err := read(ctx, l, func(s *state.State) *nodev1.Segments {
 		if s.Life() != req.Life {

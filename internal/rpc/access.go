@@ -67,6 +67,7 @@ var callers = map[string][]credentials.Role{
 	nodev1.Ledger_NoteDamage_FullMethodName:    {scheduler},
 	nodev1.Ledger_Garbage_FullMethodName:       {collector},
 	nodev1.Ledger_Reindex_FullMethodName:       {collector},
+	nodev1.Ledger_DueNotes_FullMethodName:      {collector},
 
 	ledgerv1.Replica_Deliver_FullMethodName: {ledger},
 

@@ -30,7 +30,8 @@ func checkWorkerRequest(ctx context.Context, request any, _ *grpc.UnaryServerInf
 	var err error
 	switch r := request.(type) {
 	case *nodev1.JoinRequest:
-		err = cmp.Or(checkName(ctx, r.GetWorker().GetName()), atMost(r.SizeVT(), maxJoinBytes, "bytes of a join"))
+		err = cmp.Or(checkName(ctx, r.GetWorker().GetName()), atMost(r.SizeVT(), maxJoinBytes, "bytes of a join"),
+			atMost(len(r.Secret), maxNameBytes, "bytes of a secret"))
 	case *nodev1.PublishRequest:
 		err = cmp.Or(checkName(ctx, r.Name), atMost(r.SizeVT(), maxPublishBytes, "bytes of a publish"),
 			atMost(len(r.Wanted), maxWantedShapes, "wanted shapes"), each(r.Changes, checkChange))
@@ -40,6 +41,9 @@ func checkWorkerRequest(ctx context.Context, request any, _ *grpc.UnaryServerInf
 		err = checkBindings(r.Candidates)
 	case *nodev1.AdoptRequest:
 		err = checkBindings(r.Winners)
+		if err == nil && r.Fenced {
+			err = each(r.Winners, func(b *nodev1.Binding) error { return checkName(ctx, b.GetWorker()) })
+		}
 	case *nodev1.RelayRequest: // half, since the relay adds others' claims to them
 		err = cmp.Or(atMost(len(r.Claims), nodev1.MaxBindings/2, "claims"), checkBindings(r.Claims))
 	case *nodev1.ClaimRequest:

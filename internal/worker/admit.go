@@ -92,6 +92,12 @@ func (w *worker) conditions() admission.Conditions {
 	return c
 }
 
+func (w *worker) bindingOf(b *box) *nodev1.Binding {
+	key := b.key // a copy, or the binding would keep the whole box
+	binding := &nodev1.Binding{Key: key[:], Id: b.id.Proto(), SpecHash: b.specHash, Run: b.run, Worker: w.cfg.Name}
+	return binding.Sealed(w.secret)
+}
+
 type decision struct {
 	index     int
 	placement *nodev1.Placement
@@ -105,8 +111,7 @@ func (w *worker) claim(inc *incarnation, home uint32, boxes []*box, admitted []i
 	}
 	claims := make([]*nodev1.Binding, len(admitted))
 	for j, i := range admitted {
-		b := boxes[i]
-		claims[j] = &nodev1.Binding{Key: b.key[:], Id: b.id.Proto(), SpecHash: b.specHash, Run: b.run, Worker: w.cfg.Name}
+		claims[j] = w.bindingOf(boxes[i])
 	}
 	decisions := make(chan decision, len(admitted))
 	goruntime.Go(func() {

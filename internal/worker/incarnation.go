@@ -95,6 +95,7 @@ func (w *worker) live(ctx context.Context) error {
 // join returns nothing if ctx ends first.
 func (w *worker) join(ctx context.Context, previous uint32, mayLive bool) (*nodev1.JoinResponse, error) {
 	req := &nodev1.JoinRequest{Worker: w.info, Nonce: rand.Uint64(), Previous: previous, PreviousMayLive: mayLive, CellId: w.disk.cellID, Receipt: w.disk.receipt()}
+	req.Secret = w.secret
 	w.keeper.Introduce(req)
 	for {
 		tryCtx, cancel := context.WithTimeout(ctx, joinTimeout)

@@ -25,7 +25,7 @@ type loss struct {
 }
 
 func (w *worker) noteLoss(inc *incarnation, b *box) {
-	binding := &nodev1.Binding{Key: slices.Clone(b.key[:]), Id: b.id.Proto(), SpecHash: b.specHash, Run: b.run, Worker: w.cfg.Name}
+	binding := w.bindingOf(b)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if inc.ctx.Err() != nil || !inc.lease.Accepting(time.Now()) { // or else its host lost it, and a publish will say so
@@ -65,7 +65,7 @@ func (w *worker) reportSomeLosses(inc *incarnation) bool {
 	}
 	ctx, cancel := context.WithTimeout(inc.ctx, joinTimeout)
 	defer cancel()
-	if _, err := ledgerclient.Call(ctx, w.ledger, nodev1.LedgerClient.Adopt, &nodev1.AdoptRequest{Winners: bindings}); err != nil {
+	if _, err := ledgerclient.Call(ctx, w.ledger, nodev1.LedgerClient.Adopt, &nodev1.AdoptRequest{Winners: bindings, Fenced: true}); err != nil {
 		return false
 	}
 	w.mu.Lock()

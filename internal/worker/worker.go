@@ -7,6 +7,7 @@ package worker
 import (
 	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -76,6 +77,7 @@ type worker struct {
 	nodev1.UnimplementedWorkerServer
 	cfg        Config
 	info       *nodev1.WorkerInfo
+	secret     []byte // seals its bindings
 	server     *wire.Server
 	disk       *disk
 	runtime    runtime.Runtime
@@ -110,7 +112,7 @@ type worker struct {
 // A drain that is given up is an error.
 func Run(ctx context.Context, cfg Config) error {
 	cfg.SpoolBytes = cmp.Or(cfg.SpoolBytes, cfg.Capacity.Slots*sandbox.DefaultResultBytes+backlogBytes)
-	w := &worker{cfg: cfg, execs: execs.NewStore(), news: make(chan struct{}, 1)}
+	w := &worker{cfg: cfg, secret: []byte(cryptorand.Text()), execs: execs.NewStore(), news: make(chan struct{}, 1)}
 	w.collectors.Store(new([]string))
 	var err error
 	w.disk, err = openDisk(cfg)

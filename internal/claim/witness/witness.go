@@ -29,6 +29,7 @@ const (
 type entry struct {
 	id       sandbox.ID
 	specHash uint64
+	seal     uint64
 	names    unique.Handle[names]
 	term     uint32 // the latest in which it was voted for
 	// The number of the expiry that it is part of, once its sandbox has expired.
@@ -40,12 +41,12 @@ type entry struct {
 type names struct{ run, worker string }
 
 func entryOf(b *nodev1.Binding, term uint32) entry {
-	return entry{id: sandbox.IDOf(b.Id), specHash: b.SpecHash, names: unique.Make(names{b.Run, b.Worker}), term: term}
+	return entry{id: sandbox.IDOf(b.Id), specHash: b.SpecHash, seal: b.Seal, names: unique.Make(names{b.Run, b.Worker}), term: term}
 }
 
 func (e entry) binding(key sandbox.Key) *nodev1.Binding {
 	n := e.names.Value()
-	return &nodev1.Binding{Key: key[:], Id: e.id.Proto(), SpecHash: e.specHash, Run: n.run, Worker: n.worker, Term: e.term, Expired: e.expiry != 0}
+	return &nodev1.Binding{Key: key[:], Id: e.id.Proto(), SpecHash: e.specHash, Seal: e.seal, Run: n.run, Worker: n.worker, Term: e.term, Expired: e.expiry != 0}
 }
 
 // A Witness is one worker's map of keys, and the log that makes it durable. Every worker has one,

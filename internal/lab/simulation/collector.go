@@ -10,6 +10,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/results/segment"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -39,6 +40,7 @@ func (c *cell) runCollector(p *process) {
 		p.Go(func() { collector.announce(replica) })
 	}
 	p.Go(collector.reindexWhenAsked)
+	p.Go(collector.storeNotesWhenDue)
 	collector.doChores()
 }
 
@@ -133,6 +135,19 @@ func (c *collector) disown(entries []*nodev1.CommitRequest_Entry) {
 	}
 }
 
+func (c *collector) storeNotesWhenDue() {
+	for ; ; c.sleep(time.Second) {
+		if !c.latest.GetNotesDue() {
+			continue
+		}
+		if notes := query(c.process, c.cell.number, nodev1.LedgerClient.DueNotes, &apiv1.Empty{}); len(notes.GetIncarnations()) > 0 {
+			id := &nodev1.Segment{BornMs: c.clockMs, Nonce: c.random.Uint64(), Notes: true, Folder: c.latest.Folder}
+			c.cell.store[segment.Name(id)] = segment.PackNotes(notes)
+			query(c.process, c.cell.number, nodev1.LedgerClient.Commit, &nodev1.CommitRequest{Segment: id, Notes: notes})
+		}
+	}
+}
+
 func (c *collector) reindexWhenAsked() {
 	for ; ; c.sleep(time.Second) {
 		if due := c.latest; due.GetReindex() && c.reindex(due) {
@@ -146,8 +161,11 @@ func (c *collector) reindexWhenAsked() {
 func (c *collector) reindex(due *nodev1.AnnounceResponse) bool {
 	unindexed := query(c.process, c.cell.number, nodev1.LedgerClient.Reindex, &nodev1.ReindexRequest{Life: due.Life, Segments: c.list().Segments})
 	for _, req := range segment.Recommits(unindexed.GetSegments()) {
-		if !req.Segment.Index {
-			req.Entries = segment.Index(c.cell.store[segment.Name(req.Segment)])
+		switch data := c.cell.store[segment.Name(req.Segment)]; {
+		case req.Segment.Notes:
+			req.Notes = segment.ReadNotes(data)
+		case !req.Segment.Index:
+			req.Entries = segment.Index(data)
 		}
 		if query(c.process, c.cell.number, nodev1.LedgerClient.Commit, req) == nil {
 			return false

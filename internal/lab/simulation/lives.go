@@ -132,7 +132,7 @@ func (c *cell) unfeed(e fedEntry) {
 	for _, id := range slices.Concat(e.Lost, e.ResultLost) {
 		b := c.truth.boxes[sandbox.IDOf(id)]
 		b.losses--
-		b.lossExpired = c.expired(b)
+		b.lossOutlived = c.outlived(e)
 	}
 	for i, seq := range e.Results.GetSeqs() {
 		b := c.truth.boxes[sandbox.ID{Cell: c.number, Incarnation: e.Results.Incarnations[i], Seq: seq}]

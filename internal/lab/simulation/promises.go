@@ -55,8 +55,8 @@ type box struct {
 	keyLost, diskLost bool
 	// forgotten is set if it is of an earlier life of its cell, and disowned if a fault had its result refused.
 	forgotten, disowned bool
-	// Its loss went with a log, after its witnesses may have freed its key.
-	lossExpired bool
+	// Its loss went with a log, after it had been in the feed for a whole result retention.
+	lossOutlived bool
 
 	read            apiv1.State // the latest that a read has returned
 	readExpired     bool
@@ -342,7 +342,7 @@ func (w *world) undelivered() string {
 		switch {
 		case b.recordedAt != 0 && !b.diskLost && b.results == 0:
 			return fmt.Sprintf("the result of %s has not come", b.id)
-		case b.told && !b.void && !b.keyLost && !b.lossExpired && w.keptKey(b.key) && b.results+b.losses == 0:
+		case b.told && !b.void && !b.keyLost && !b.lossOutlived && w.keptKey(b.key) && b.results+b.losses == 0:
 			return fmt.Sprintf("%s is not in its feed", b.id)
 		}
 	}

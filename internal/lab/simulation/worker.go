@@ -161,7 +161,7 @@ func (w *worker) openDisk(disk wal.FS) (err error) {
 func (w *worker) tell() { w.news = true }
 
 func (w *worker) join() *incarnation {
-	req := &nodev1.JoinRequest{Worker: w.info, Nonce: w.random.Uint64(), Previous: w.host.previous, Receipt: w.host.receipt}
+	req := &nodev1.JoinRequest{Worker: w.info, Nonce: w.random.Uint64(), Previous: w.host.previous, Receipt: w.host.receipt, Secret: []byte(w.name)}
 	if w.Plant == SameLife { // receipts, and first sequence numbers that come from the nonce, would each hide that bug
 		req.Nonce, req.Receipt = req.Nonce%(1<<30), nil
 	}
@@ -358,7 +358,8 @@ func (w *worker) claim(b *box, ticket *admission.Ticket) *nodev1.Placement {
 	if w.Plant == EndlessClaim {
 		ctx = b.inc.ctx
 	}
-	winner := w.resolve(ctx, w.claimant, &nodev1.Binding{Key: b.key[:], Id: b.id.Proto(), Run: b.run, Worker: w.name})
+	claim := &nodev1.Binding{Key: b.key[:], Id: b.id.Proto(), Run: b.run, Worker: w.name}
+	winner := w.resolve(ctx, w.claimant, claim.Sealed([]byte(w.name)))
 	conditions := w.conditions()
 	if w.Plant == EndlessClaim && b.inc.enclosed() {
 		conditions.Now = began

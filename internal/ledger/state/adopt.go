@@ -10,8 +10,9 @@ import (
 )
 
 // If an incarnation ends before it has published a sandbox, the witnesses that hold the sandbox's key report it, and the
-// ledger adopts it as lost. Any worker can be a witness, and the ledger cannot check what one says. So an adoption takes
-// nothing from anyone: every run that is named is told of the loss, and the owner's result goes to the run that the owner names.
+// ledger adopts it as lost. Any worker can be a witness, so the report must have the seal of the sandbox's own worker. A new life
+// may lack the secret to check that with. So an adoption also takes nothing from anyone:
+// every run that is named is told of the loss, and the owner's result goes to the run that the owner names.
 
 // An adoption is one run's claim to one of an incarnation's sandboxes.
 type adoption struct {
@@ -26,6 +27,9 @@ func (s *State) adopt(req *nodev1.AdoptRequest) {
 		if inc == nil || !inc.Ended && !inc.isAbandoned(b.Id.GetSeq()) && !s.adoptedElsewhere(inc, adoption{b.Id.GetSeq(), b.Run}) {
 			continue
 		}
+		if len(inc.Secret) > 0 && b.Seal != b.SealFor(inc.Secret) {
+			continue
+		}
 		if claim := (adoption{b.Id.GetSeq(), b.Run}); s.adoptedElsewhere(inc, claim) {
 			if !inc.Recovering { // or else it is audited again
 				s.adoptAgain(inc, claim)
@@ -38,7 +42,10 @@ func (s *State) adopt(req *nodev1.AdoptRequest) {
 			continue
 		}
 		r.adopted = r.adopted || !known
-		if !inc.Recovering { // or else its result may yet come
+		switch {
+		case req.Fenced && b.Worker == inc.Worker.Name:
+			s.loseForSure(inc, r)
+		case !inc.Recovering: // or else its result may yet come
 			s.lose(inc, r)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 const (
 	recordBytes                 = 63
 	resultLostFlag, expiredFlag = 1, 2
-	adoptedFlag                 = 4
+	adoptedFlag, guessedFlag    = 4, 8
 )
 
 // Checkpoint encodes the whole state.
@@ -69,7 +69,7 @@ func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
 		records, recordsOK := decodeTable(saved.Records)
 		abandoned, abandonedOK := decodeTable(saved.Abandoned)
 		if saved.Incarnation.GetWorker() == nil || saved.Incarnation.Last == nil || len(saved.Incarnation.Arrivals) == 0 ||
-			!recordsOK || !abandonedOK || len(saved.Incarnation.CountedWords) != len(saved.Incarnation.CountedBits) ||
+			!recordsOK || !abandonedOK || !validSets(saved.Incarnation) ||
 			s.incarnations[saved.Incarnation.Worker.Incarnation] != nil {
 			return nil, errors.New("reading a checkpoint: an incarnation is incomplete or repeated")
 		}
@@ -113,13 +113,19 @@ func (s *State) check(runs []*ledgerv1.Run) error {
 			}
 			records[r.run]++
 		}
+		for seq := range inc.UnnotedLosses.All() {
+			if inc.records.get(seq) == nil {
+				return errors.New("a lost sandbox is missing")
+			}
+		}
 	}
 	for _, run := range runs {
 		if run.Counts == nil || run.Records != records[run.Number] || s.runs[run.Name].Run != run || s.runsByNumber[run.Number].Run != run {
 			return fmt.Errorf("run %.64q is inconsistent", run.Name)
 		}
 	}
-	if slices.ContainsFunc(s.head.Recovery.GetRecovering(), func(number uint32) bool { return s.incarnations[number] == nil }) {
+	awaited := slices.Concat(s.head.Recovery.GetRecovering(), s.head.Recovery.GetInDoubt())
+	if slices.ContainsFunc(awaited, func(number uint32) bool { return s.incarnations[number] == nil }) {
 		return errors.New("a recovering incarnation is missing")
 	}
 	if slices.ContainsFunc(s.head.Cancels, func(c *ledgerv1.Cancel) bool { return c.Request == nil }) {
@@ -145,6 +151,9 @@ func (r *record) appendTo(b []byte) []byte {
 	if r.adopted {
 		flags |= adoptedFlag
 	}
+	if r.guessed {
+		flags |= guessedFlag
+	}
 	return append(b, r.stateByte, r.reason, flags)
 }
 
@@ -154,6 +163,6 @@ func decodeRecord(b []byte) record {
 		run: le.Uint32(b[32:]), segment: le.Uint32(b[36:]), offset: le.Uint32(b[40:]), length: le.Uint32(b[44:]),
 		closedS: le.Uint32(b[48:]), exitCode: int32(le.Uint32(b[52:])),
 		size: le.Uint32(b[56:]), stateByte: b[60], reason: b[61], resultLost: b[62]&resultLostFlag != 0, expired: b[62]&expiredFlag != 0,
-		adopted: b[62]&adoptedFlag != 0,
+		adopted: b[62]&adoptedFlag != 0, guessed: b[62]&guessedFlag != 0,
 	}
 }

@@ -39,12 +39,11 @@ func (s *State) expireRecords() (dropped int) {
 	retention, surplus := s.Retention(), s.surplus()
 	for _, number := range s.Incarnations() {
 		inc := s.incarnations[number]
-		forgotten := !inc.Recovering && (inc.Ended && s.age(inc.EndedMs) > max(lateResultWindow, retention) || surplus[inc])
+		forgotten := inc.closed() && (s.age(inc.EndedMs) > max(lateResultWindow, retention) || surplus[inc])
 		for r := range inc.records.all() {
-			if r.closed() && !r.expired && s.age(int64(r.closedS)*1000) > retention {
-				r.expired = true
-				s.forgetDamage(r)
-				delete(inc.labels, r.seq)
+			if r.closed() && !r.expired && s.age(int64(r.closedS)*1000) > retention && !inc.UnnotedLosses.Has(r.seq) {
+				s.markExpired(inc, r)
+				inc.UnnotedExpiries = inc.UnnotedExpiries.With(r.seq)
 			}
 		}
 		inc.records.deleteFunc(func(r record) bool {
@@ -53,12 +52,13 @@ func (s *State) expireRecords() (dropped int) {
 			}
 			resultMayCome := r.segment == 0 && (inc.Ended || r.resultLost)
 			if inc.Earlier && r.expired && r.segment != 0 {
-				inc.noteCounted(r.seq)
+				inc.Counted = inc.Counted.With(r.seq)
 			}
 			if !forgotten && (!r.expired || resultMayCome || !inc.gone(r.seq)) {
 				return false
 			}
 			s.releaseRun(r.run)
+			inc.UnnotedLosses.Remove(r.seq)
 			dropped++
 			return true
 		})
@@ -69,6 +69,12 @@ func (s *State) expireRecords() (dropped int) {
 		}
 	}
 	return dropped
+}
+
+func (s *State) markExpired(inc *incarnation, r *record) {
+	r.expired = true
+	s.forgetDamage(r)
+	delete(inc.labels, r.seq)
 }
 
 func (s *State) expireResults(retention time.Duration) {

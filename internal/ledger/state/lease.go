@@ -113,6 +113,7 @@ func (s *State) join(req *nodev1.JoinRequest, certificate string, now time.Time)
 			Worker:      worker,
 			JoinNonce:   req.Nonce,
 			Certificate: certificate,
+			Secret:      req.Secret,
 			Last:        &nodev1.PublishRequest{Cancels: s.Cancels()},
 			Arrivals:    []*ledgerv1.Arrival{{AtMs: s.head.ClockMs}},
 		},
@@ -331,6 +332,10 @@ func (s *State) closeRecords(inc *incarnation) {
 			s.lose(inc, r)
 		case apiv1.State_exited:
 			s.loseResult(inc, r)
+		case apiv1.State_lost:
+			if !inc.InDoubt {
+				s.loseForSure(inc, r)
+			}
 		}
 	}
 }

@@ -30,12 +30,14 @@ type record struct {
 	expired bool
 	// An adopted record has only a witness's word for its run and key.
 	adopted bool
+	// A guessed loss is in the feed, but the sandbox may have read exited in an earlier life. So it has no status.
+	guessed bool
 }
 
 func (r *record) state() apiv1.State { return apiv1.State(r.stateByte) }
 
 // gone reports whether a sandbox with no record has had one, or never will.
-func (inc *incarnation) gone(seq uint64) bool { return seq < inc.Last.Settled || inc.counted(seq) }
+func (inc *incarnation) gone(seq uint64) bool { return seq < inc.Last.Settled || inc.Counted.Has(seq) }
 
 // recordFor finds or adds a sandbox's record. It returns nil if the record has been and gone.
 func (s *State) recordFor(inc *incarnation, c *nodev1.Change) *record {
@@ -50,9 +52,11 @@ func (s *State) recordFor(inc *incarnation, c *nodev1.Change) *record {
 	run.Records++
 	r := inc.records.insert(record{
 		seq: c.Seq, key: sandbox.KeyFrom(c.Key), specHash: c.SpecHash, run: run.Number,
-		stateByte: uint8(apiv1.State_accepted),
+		stateByte: uint8(apiv1.State_accepted), expired: inc.expiredEarlier(c.Seq),
 	})
-	inc.keepLabels(c)
+	if !r.expired {
+		inc.keepLabels(c)
+	}
 	return r
 }
 
@@ -118,20 +122,60 @@ func (s *State) step(inc *incarnation, c *nodev1.Change) *record {
 	r := s.recordFor(inc, c)
 	switch {
 	case r == nil:
-	case inc.Ended && !inc.Recovering:
-		s.move(r, apiv1.State_lost)
+	case inc.closed():
+		s.moveToLost(inc, r)
 	case c.State == apiv1.State_lost:
 		s.lose(inc, r)
-	case s.move(r, c.State) && c.State == apiv1.State_exited:
-		r.exitCode, r.reason = c.ExitCode, uint8(c.Reason)
-		s.head.Backlog++
+	case c.State == apiv1.State_exited:
+		s.exit(inc, r, c)
+	default:
+		s.move(r, c.State)
 	}
 	return r
 }
 
+func (s *State) exit(inc *incarnation, r *record, c *nodev1.Change) {
+	if r.guessed {
+		s.takeBack(r)
+		inc.UnnotedLosses.Remove(r.seq)
+	}
+	if s.move(r, apiv1.State_exited) {
+		r.exitCode, r.reason = c.ExitCode, uint8(c.Reason)
+		s.head.Backlog++
+	}
+}
+
+// takeBack undoes the end of a sandbox whose status nobody has been given.
+func (s *State) takeBack(r *record) {
+	for _, counts := range [...]*apiv1.Counts{s.head.Counts, s.runsByNumber[r.run].Counts} {
+		if r.state() == apiv1.State_lost {
+			counts.Lost--
+		} else {
+			counts.Exited--
+		}
+	}
+	r.stateByte, r.guessed, r.exitCode, r.reason = uint8(apiv1.State_accepted), false, 0, 0
+}
+
+func (s *State) moveToLost(inc *incarnation, r *record) bool {
+	if !s.move(r, apiv1.State_lost) {
+		return false
+	}
+	r.guessed, inc.UnnotedLosses = inc.InDoubt, inc.UnnotedLosses.With(r.seq)
+	return true
+}
+
 func (s *State) lose(inc *incarnation, r *record) {
-	if s.move(r, apiv1.State_lost) {
+	if s.moveToLost(inc, r) {
 		s.appendFeed(inc.number(), r, itemLost)
+	}
+}
+
+// loseForSure is lose, for a sandbox that is known never to have read exited.
+func (s *State) loseForSure(inc *incarnation, r *record) {
+	s.lose(inc, r)
+	if r.guessed {
+		r.guessed, inc.UnnotedLosses = false, inc.UnnotedLosses.With(r.seq)
 	}
 }
 
@@ -139,6 +183,7 @@ func (s *State) loseResult(inc *incarnation, r *record) {
 	if r.awaitsResult() {
 		r.resultLost, r.closedS = true, s.clockS()
 		s.head.Backlog--
+		inc.UnnotedLosses = inc.UnnotedLosses.With(r.seq)
 		s.appendFeed(inc.number(), r, itemResultLost)
 	}
 }
@@ -175,7 +220,7 @@ func (s *State) find(id sandbox.ID) (nodev1.AuditResponse_Fate, *incarnation, *r
 		return nodev1.AuditResponse_KEPT, inc, r
 	case inc.isAbandoned(id.Seq):
 		return nodev1.AuditResponse_ORPHANED, inc, nil
-	case inc.gone(id.Seq):
+	case inc.gone(id.Seq) || inc.expiredEarlier(id.Seq):
 		return nodev1.AuditResponse_EXPIRED, inc, nil
 	case inc.Ended:
 		return nodev1.AuditResponse_ORPHANED, inc, nil
@@ -216,8 +261,6 @@ func (s *State) Status(id sandbox.ID, now time.Time) *nodev1.Status {
 	switch {
 	case s.awaitsNews(fate, inc, r):
 		return &nodev1.Status{Error: sandbox.Unavailable("cell %d has been repaired, and has yet to learn what became of %s", id.Cell, id)}
-	case s.forgotten(id.Incarnation):
-		return &nodev1.Status{Sandbox: &apiv1.Sandbox{Id: id.String(), State: apiv1.State_lost}}
 	case inc == nil && (id.Incarnation < s.head.FirstIncarnation || id.Incarnation >= s.head.NextIncarnation):
 		return &nodev1.Status{Error: sandbox.NotFound("there is no sandbox %s", id)}
 	}

@@ -13,8 +13,10 @@ import (
 // A life that follows another asks everyone before it answers for the earlier one. That is its recovery:
 //
 //  1. It seats no witness until the last life's can decide nothing more. The new ones merge the old ones' maps.
-//  2. Collectors index the store again (reindex.go), and workers hand in their spools and the sandboxes that they lost.
+//  2. Collectors index the store again (notes.go, reindex.go), and workers hand in their spools and the sandboxes that they lost.
 //  3. Only then does it call anything lost. Until then an earlier incarnation is recovering, and its sandboxes get 503.
+//  4. If a worker stays away, or part of the store cannot be read, the incarnations that this bears on are in doubt. Their
+//     sandboxes reach their feeds as lost, so that no reader waits for ever. But they may have read exited, so they still get 503.
 //
 // Every step follows from the log alone, so all replicas take it together, and a restart goes on from where it was.
 
@@ -22,7 +24,7 @@ const (
 	// lastLifeEndsWithin is how long the last life's sandboxes take to be fenced. It is also time enough to publish
 	// those that its witnesses decided before they stopped.
 	lastLifeEndsWithin = timing.FenceWithin
-	// absentWorkerWait is how long a new life waits for a worker before it gives that worker's sandboxes up.
+	// absentWorkerWait is how long a new life waits for a worker before it tells the feeds that its sandboxes are lost.
 	absentWorkerWait = deafWitnessGrace
 	// maxLastPanels bounds the earlier lives whose witnesses are waited for by name.
 	maxLastPanels = 8
@@ -35,7 +37,7 @@ func (s *State) beginRecovery() {
 	for _, number := range s.Incarnations() {
 		inc := s.incarnations[number]
 		inc.Earlier, inc.Last.KillingRuns = true, nil
-		if !inc.Ended || inc.Recovering {
+		if !inc.closed() {
 			s.awaitNews(inc)
 		}
 	}
@@ -46,8 +48,12 @@ func (s *State) beginRecovery() {
 // awaitNews ends an earlier life's incarnation, and leaves it open what became of its sandboxes.
 func (s *State) awaitNews(inc *incarnation) {
 	inc.Ended, inc.EndedMs = true, s.steadyMs()
-	if r := s.head.Recovery; !r.Over {
-		inc.Recovering, r.Recovering = true, append(r.Recovering, inc.number())
+	r := s.head.Recovery
+	inc.Recovering, inc.InDoubt = !r.Over, r.Over
+	if r.Over {
+		r.InDoubt = append(r.InDoubt, inc.number())
+	} else {
+		r.Recovering = append(r.Recovering, inc.number())
 	}
 }
 
@@ -57,7 +63,7 @@ func (s *State) forgotten(number uint32) bool {
 	return s.head.Recovery != nil && number != 0 && !ofThisLife && s.incarnations[number] == nil
 }
 
-// recall records a forgotten incarnation as a worker's. The first to be named keeps it, so no other can forge its results later.
+// recall records a forgotten incarnation as a worker's. The first to be named keeps it, unless notes name another.
 func (s *State) recall(number uint32, worker string) {
 	if inc := s.incarnations[number]; inc != nil && inc.Earlier && inc.Worker.Name == "" {
 		inc.Worker = &nodev1.WorkerInfo{Name: worker, Incarnation: number}
@@ -103,10 +109,13 @@ func (s *State) advanceRecovery() {
 		s.followLastWitnesses()
 		s.listEarlierMaps()
 	}
-	if !r.Over && r.Indexed && !s.lastLifeMayRun() {
+	if (!r.Over || len(r.InDoubt) > 0) && r.Indexed && !s.lastLifeMayRun() {
 		s.closeRecovered()
 	}
 	if r.Over && s.age(r.BeganMs) > lateResultWindow {
+		for _, number := range r.InDoubt {
+			s.closeEarlier(s.incarnations[number], false)
+		}
 		s.head.Recovery = nil
 	}
 }
@@ -165,17 +174,35 @@ func (s *State) closeRecovered() {
 		hasNews[inc.Worker.Name] = inc.Last.Number == 0 || inc.Last.EarlierNews
 		anyHasNews = anyHasNews || hasNews[inc.Worker.Name]
 	}
+	sure := func(inc *incarnation) bool {
+		news, back := hasNews[inc.Worker.Name]
+		return r.AllRead && !news && (back || inc.EndNoted)
+	}
+	r.InDoubt = slices.DeleteFunc(r.InDoubt, func(number uint32) bool {
+		inc := s.incarnations[number]
+		if sure(inc) {
+			s.closeEarlier(inc, false)
+		}
+		return !inc.InDoubt
+	})
 	r.Recovering = slices.DeleteFunc(r.Recovering, func(number uint32) bool {
 		inc := s.incarnations[number]
 		news, back := hasNews[inc.Worker.Name]
-		if news || !back && !waitedOut {
+		if news || !back && !inc.EndNoted && !waitedOut {
 			return false
 		}
-		inc.Recovering, inc.EndedMs = false, s.steadyMs()
-		s.closeRecords(inc)
+		s.closeEarlier(inc, !sure(inc))
+		if inc.InDoubt {
+			r.InDoubt = append(r.InDoubt, number)
+		}
 		return true
 	})
-	r.Over = waitedOut && !anyHasNews && len(r.Recovering) == 0
+	r.Over = r.Over || waitedOut && !anyHasNews && len(r.Recovering) == 0
+}
+
+func (s *State) closeEarlier(inc *incarnation, inDoubt bool) {
+	inc.Recovering, inc.InDoubt, inc.EndedMs = false, inDoubt, s.steadyMs()
+	s.closeRecords(inc)
 }
 
 // Recovering reports whether some sandbox of an earlier life may be missing from a list, or be listed as live.
@@ -188,9 +215,11 @@ func (s *State) Recovering() bool {
 func (s *State) awaitsNews(fate nodev1.AuditResponse_Fate, inc *incarnation, r *record) bool {
 	recovery := s.head.Recovery
 	switch {
-	case recovery == nil || recovery.Over || fate == nodev1.AuditResponse_EXPIRED:
+	case recovery == nil || fate == nodev1.AuditResponse_EXPIRED:
 		return false
-	case inc == nil:
+	case inc == nil || inc.Earlier && !recovery.NotesRead:
+		return true
+	case r == nil && inc.InDoubt || r != nil && r.guessed:
 		return true
 	case r != nil && r.segment != 0 && r.state() >= apiv1.State_exited:
 		return false

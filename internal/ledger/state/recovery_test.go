@@ -227,18 +227,26 @@ func TestANewLifeCallsNothingLostUntilItHasAskedEveryone(t *testing.T) {
 	})
 }
 
-func TestANewLifeGivesUpAWorkerThatStaysAway(t *testing.T) {
+func TestANewLifeCallsNothingLostWhileItsWorkerStaysAway(t *testing.T) {
 	forEachRepair(t, func(t *testing.T, w *testWorker, repair func() *testCell) {
 		c := repair()
 		c.reindexAll()
+		c.apply(&ledgerv1.Command{Adopt: &nodev1.AdoptRequest{Winners: []*nodev1.Binding{w.binding(1), w.binding(2)}}})
 		c.pass(absentWorkerWait - time.Second)
-		require.Equal(t, "unavailable", c.reads(w, 1))
+		require.Empty(t, c.feed())
 		c.pass(2 * time.Second)
-		require.Equal(t, "lost", c.reads(w, 1))
+		c.restart(t)
+		require.Equal(t, []string{"lost 1", "lost 2"}, c.feed(), "no reader waits for ever")
+		require.False(t, c.Recovering())
+		reads := func() []string { return []string{c.reads(w, 1), c.reads(w, 2), c.reads(w, 3), c.reads(w, 4)} }
+		require.Equal(t, []string{"unavailable", "unavailable", "unavailable", "unavailable"}, reads(), "each may have read exited")
 
-		c.apply(&ledgerv1.Command{Commit: w.commitOf(c, 1, 1)})
-		require.Contains(t, c.feed(), "segment 1 at 0+10", "a late result is still delivered")
-		require.Equal(t, "lost", c.reads(w, 1))
+		back := c.rejoin(w)
+		c.apply(&ledgerv1.Command{Commit: w.commitOf(c, 1, 1, 3)})
+		require.Contains(t, c.feed(), "segment 1 at 0+20", "a late result is still delivered")
+		back.next.EarlierNews = false
+		c.pass(time.Second)
+		require.Equal(t, []string{"exited", "lost", "exited", "lost"}, reads())
 	})
 }
 

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"slices"
 	"time"
 
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
@@ -34,10 +33,22 @@ func (s *State) unindexed(segment *nodev1.Segment) bool {
 	return s.head.Recovery != nil && segment != nil && name.folder != s.head.Folder && !s.segments[name] && !s.spent[name]
 }
 
-func (s *State) noteReindexed(life uint64) {
-	if life == s.Life() && s.NeedsReindex() {
-		s.head.Recovery.Indexed = true
+// noteReindexed takes a collector's word on how much of the store it has read.
+func (s *State) noteReindexed(req *nodev1.ReindexRequest) {
+	if r := s.head.Recovery; r != nil && req.Life == s.Life() {
+		r.NotesRead = r.NotesRead || req.NotesRead || req.Done
+		r.Indexed = r.Indexed || req.DoneInPart || req.Done
+		r.AllRead = r.AllRead || req.Done
 	}
+}
+
+// awaitsOwner reports whether notes that have yet to be read may show a result to be a forgery. Its worker then ships it again.
+func (s *State) awaitsOwner(e *nodev1.CommitRequest_Entry) bool {
+	if !s.NeedsReindex() || s.head.Recovery.NotesRead {
+		return false
+	}
+	inc := s.incarnations[e.GetIncarnation()]
+	return inc == nil || inc.Earlier && len(inc.Secret) == 0
 }
 
 // reindex is commit for a segment of an earlier life. That may have repeats, and results that were refused.
@@ -47,23 +58,22 @@ func (s *State) reindex(req *nodev1.CommitRequest) {
 	}
 	s.segments[nameOf(req.Segment)] = true
 	s.head.Segments = append(s.head.Segments, &ledgerv1.StoredSegment{Name: req.Segment})
-	store := s.store
-	if s.outlived(req) {
-		store = s.storeOutlived
-	}
-	s.feedResults(req.Entries, store)
+	s.readNotes(req.Notes)
+	s.feedResults(req.Entries, func(e *nodev1.CommitRequest_Entry, segment uint32) *record {
+		if inc := s.shipper(e); inc != nil && (s.outlived(req) || inc.expiredEarlier(e.Exit.Seq)) {
+			return s.storeOutlived(inc, e, segment)
+		}
+		return s.store(e, segment)
+	})
 }
 
 // storeOutlived is store for a result that is only to be in the feed. A day of records would not fit a ledger's memory.
-func (s *State) storeOutlived(e *nodev1.CommitRequest_Entry, segment uint32) *record {
-	inc := s.shipper(e)
-	if inc == nil {
-		return nil
-	}
+func (s *State) storeOutlived(inc *incarnation, e *nodev1.CommitRequest_Entry, segment uint32) *record {
 	if _, found := inc.search(e.Exit.Seq); found || e.Damaged || inc.gone(e.Exit.Seq) {
 		return s.store(e, segment)
 	}
-	inc.noteCounted(e.Exit.Seq)
+	// The incarnation has lost its settled mark, so without this a repeat from a spool or a segment would count again.
+	inc.Counted = inc.Counted.With(e.Exit.Seq)
 	run := s.runNamed(e.Exit.Run)
 	s.head.Counts.Exited++
 	s.head.Counts.Stored++
@@ -85,23 +95,6 @@ func (s *State) expireSpent() {
 		s.head.Spent = nil
 		clear(s.spent)
 	}
-}
-
-// An earlier life's incarnation has lost its settled mark. So it keeps a bit for each result that was counted and whose record
-// has expired, or a repeat from a spool or a segment would count again.
-const seqsPerWord = 64
-
-func (inc *incarnation) noteCounted(seq uint64) {
-	i, found := slices.BinarySearch(inc.CountedWords, seq/seqsPerWord)
-	if !found {
-		inc.CountedWords, inc.CountedBits = slices.Insert(inc.CountedWords, i, seq/seqsPerWord), slices.Insert(inc.CountedBits, i, 0)
-	}
-	inc.CountedBits[i] |= 1 << (seq % seqsPerWord)
-}
-
-func (inc *incarnation) counted(seq uint64) bool {
-	i, found := slices.BinarySearch(inc.CountedWords, seq/seqsPerWord)
-	return found && inc.CountedBits[i]&(1<<(seq%seqsPerWord)) != 0
 }
 
 // outlived reports whether a stored segment's results must have passed the retention of their records before the last life ended.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"time"
 
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -28,7 +29,8 @@ func nameOf(s *nodev1.Segment) segmentName {
 // commit makes a segment's results visible. A sandbox's result counts only if no earlier commit
 // has one for it: that is the exactly-once.
 func (s *State) commit(req *nodev1.CommitRequest) {
-	if s.keepSegment(req.Segment, req.Collector) {
+	if !slices.ContainsFunc(req.Entries, s.awaitsOwner) && s.keepSegment(req.Segment, req.Collector) {
+		s.noted(req.Notes)
 		s.feedResults(req.Entries, s.store)
 	}
 }
@@ -94,7 +96,13 @@ func (s *State) store(e *nodev1.CommitRequest_Entry, segment uint32) *record {
 		return nil
 	}
 	r := s.step(inc, e.Exit) // a result can outrun the publish of its exit
-	if r == nil || r.segment != 0 || e.Damaged {
+	if r == nil || r.segment != 0 {
+		return nil
+	}
+	if e.Damaged {
+		if inc.InDoubt { // nothing else may ever close it
+			s.loseResult(inc, r)
+		}
 		return nil
 	}
 	if r.adopted {

@@ -145,7 +145,9 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 		case c.Commit != nil:
 			s.commit(c.Commit)
 		case c.Reindexed != 0:
-			s.noteReindexed(c.Reindexed)
+			s.noteReindexed(&nodev1.ReindexRequest{Life: c.Reindexed, Done: true})
+		case c.PartlyReindexed != nil:
+			s.noteReindexed(c.PartlyReindexed)
 		case c.File != nil:
 			s.file(c.File)
 		case c.Damage != nil:

@@ -24,6 +24,9 @@ type testCell struct {
 	*State
 	now     time.Time
 	workers []*testWorker
+	// notes is what its store has, unless that is down.
+	notes       []*nodev1.CommitRequest
+	storeIsDown bool
 }
 
 type testWorker struct {
@@ -57,6 +60,7 @@ func (c *testCell) pass(d time.Duration) {
 			}
 		}
 		c.apply(c.Chores(c.now, true, 0)...)
+		c.storeNotes()
 	}
 }
 

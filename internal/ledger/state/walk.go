@@ -24,6 +24,8 @@ type Walk struct {
 	Done  bool
 	// Overdue is set by List if it has met a sandbox that may be dead by now. Its pages must not be given out then.
 	Overdue bool
+	// Unsure is set by List if it has left out a sandbox that has no status, since a repair has left that in doubt.
+	Unsure bool
 }
 
 // walk takes one step, and yields the records that it picks.
@@ -76,6 +78,10 @@ func (s *State) List(req *nodev1.ListRequest, w *Walk, now time.Time) (found []*
 			w.Overdue = true
 			return false
 		}
+		if s.awaitsNews(nodev1.AuditResponse_KEPT, inc, r) {
+			w.Unsure = true
+			return false
+		}
 		return req.State == apiv1.State_unknown || req.State == r.state()
 	}
 	for inc, r := range s.walk(w, wanted) {
@@ -87,10 +93,11 @@ func (s *State) List(req *nodev1.ListRequest, w *Walk, now time.Time) (found []*
 // PublishedBindings returns the bindings of one home cell's keys that the walk's next step finds.
 func (s *State) PublishedBindings(home uint32, w *Walk) (bindings []*nodev1.Binding) {
 	for inc, r := range s.walk(w, func(_ *incarnation, r *record) bool { return r.key.Home(s.cfg.Cells) == home }) {
-		bindings = append(bindings, &nodev1.Binding{
+		binding := &nodev1.Binding{
 			Key: slices.Clone(r.key[:]), Id: s.id(inc, r).Proto(), SpecHash: r.specHash,
 			Run: s.runName(r.run), Worker: inc.Worker.Name, MayHaveExpired: inc.Earlier,
-		})
+		}
+		bindings = append(bindings, binding.Sealed(inc.Secret)) // a witness may have to tell a later life of it
 	}
 	return bindings
 }

@@ -83,22 +83,25 @@ func salvage(data []byte) (entries []*nodev1.CommitRequest_Entry) {
 const recent = time.Hour
 
 // Recommits returns a commit with no entries for each segment of some earlier lives. They are in the order in which to make them:
-// the recent ones first, since readers are waiting for those, and otherwise as they were written.
+// notes first, then the recent ones, since readers are waiting for those, and otherwise as they were written.
 func Recommits(segments []*nodev1.Segment) []*nodev1.CommitRequest {
 	lastBornMs := map[uint64]int64{} // each life has its own clock
 	for _, s := range segments {
 		lastBornMs[s.Folder] = max(lastBornMs[s.Folder], s.BornMs)
 	}
-	var first, rest []*nodev1.CommitRequest
+	var notes, first, rest []*nodev1.CommitRequest
 	for _, s := range slices.SortedFunc(slices.Values(segments), func(a, b *nodev1.Segment) int {
 		return cmp.Or(cmp.Compare(a.Folder, b.Folder), cmp.Compare(a.BornMs, b.BornMs))
 	}) {
 		commit := &nodev1.CommitRequest{Segment: s, Reindex: true, AgeMs: lastBornMs[s.Folder] - s.BornMs}
-		if commit.AgeMs <= recent.Milliseconds() {
+		switch {
+		case s.Notes:
+			notes = append(notes, commit)
+		case commit.AgeMs <= recent.Milliseconds():
 			first = append(first, commit)
-		} else {
+		default:
 			rest = append(rest, commit)
 		}
 	}
-	return append(first, rest...)
+	return slices.Concat(notes, first, rest)
 }

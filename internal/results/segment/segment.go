@@ -32,8 +32,11 @@ var ErrDamaged = errors.New("damaged segment")
 // Name returns the name of a segment's object. Names sort by age.
 func Name(s *nodev1.Segment) string {
 	kind := "segment"
-	if s.GetIndex() {
+	switch {
+	case s.GetIndex():
 		kind = "index"
+	case s.GetNotes():
+		kind = "notes"
 	}
 	return fmt.Sprintf(nameFormat, s.GetBornMs(), s.GetNonce(), s.GetFolder(), kind)
 }
@@ -42,7 +45,7 @@ func Name(s *nodev1.Segment) string {
 func ParseName(name string) (*nodev1.Segment, bool) {
 	s, kind := &nodev1.Segment{}, ""
 	_, err := fmt.Sscanf(name, nameFormat, &s.BornMs, &s.Nonce, &s.Folder, &kind)
-	s.Index = kind == "index"
+	s.Index, s.Notes = kind == "index", kind == "notes"
 	return s, err == nil && Name(s) == name
 }
 

@@ -134,9 +134,11 @@ type Command struct {
 	// Goes with join: the name on the worker's certificate, if the cluster has credentials.
 	Certificate string `protobuf:"bytes,71,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// The store has been indexed again in this life.
-	Reindexed     uint64 `protobuf:"fixed64,60,opt,name=reindexed,proto3" json:"reindexed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reindexed uint64 `protobuf:"fixed64,60,opt,name=reindexed,proto3" json:"reindexed,omitempty"`
+	// Some of it has been.
+	PartlyReindexed *v1.ReindexRequest `protobuf:"bytes,100,opt,name=partly_reindexed,json=partlyReindexed,proto3" json:"partly_reindexed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -335,6 +337,13 @@ func (x *Command) GetReindexed() uint64 {
 		return x.Reindexed
 	}
 	return 0
+}
+
+func (x *Command) GetPartlyReindexed() *v1.ReindexRequest {
+	if x != nil {
+		return x.PartlyReindexed
+	}
+	return nil
 }
 
 type Founding struct {
@@ -1320,11 +1329,16 @@ type Recovery struct {
 	// All of those witnesses have published in this life, and since when.
 	WitnessesBack   bool  `protobuf:"varint,3,opt,name=witnesses_back,json=witnessesBack,proto3" json:"witnesses_back,omitempty"`
 	WitnessesBackMs int64 `protobuf:"varint,4,opt,name=witnesses_back_ms,json=witnessesBackMs,proto3" json:"witnesses_back_ms,omitempty"`
-	// The store has been indexed again.
+	// The store has been indexed again, as far as it can be read.
 	Indexed bool `protobuf:"varint,5,opt,name=indexed,proto3" json:"indexed,omitempty"`
+	// All of its notes have been read, and all of its segments.
+	NotesRead bool `protobuf:"varint,100,opt,name=notes_read,json=notesRead,proto3" json:"notes_read,omitempty"`
+	AllRead   bool `protobuf:"varint,101,opt,name=all_read,json=allRead,proto3" json:"all_read,omitempty"`
+	// The incarnations that are in doubt.
+	InDoubt []uint32 `protobuf:"varint,102,rep,packed,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// The incarnations that are recovering.
 	Recovering []uint32 `protobuf:"varint,6,rep,packed,name=recovering,proto3" json:"recovering,omitempty"`
-	// Nobody is waited for any more, so a sandbox that is still unknown reads lost.
+	// Nobody is waited for any more, so an incarnation that is named from now on is in doubt.
 	Over          bool `protobuf:"varint,7,opt,name=over,proto3" json:"over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1393,6 +1407,27 @@ func (x *Recovery) GetIndexed() bool {
 		return x.Indexed
 	}
 	return false
+}
+
+func (x *Recovery) GetNotesRead() bool {
+	if x != nil {
+		return x.NotesRead
+	}
+	return false
+}
+
+func (x *Recovery) GetAllRead() bool {
+	if x != nil {
+		return x.AllRead
+	}
+	return false
+}
+
+func (x *Recovery) GetInDoubt() []uint32 {
+	if x != nil {
+		return x.InDoubt
+	}
+	return nil
 }
 
 func (x *Recovery) GetRecovering() []uint32 {
@@ -1715,10 +1750,21 @@ type Incarnation struct {
 	// It is of an earlier life. While it is recovering, news of its sandboxes is awaited, and none is called lost.
 	Earlier    bool `protobuf:"varint,60,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	Recovering bool `protobuf:"varint,61,opt,name=recovering,proto3" json:"recovering,omitempty"`
-	// For one of an earlier life: a bit for each result that was counted and whose record has gone, 64 to a word.
-	// The words that are not zero are listed by number, in order.
-	CountedWords []uint64 `protobuf:"varint,62,rep,packed,name=counted_words,json=countedWords,proto3" json:"counted_words,omitempty"`
-	CountedBits  []uint64 `protobuf:"fixed64,64,rep,packed,name=counted_bits,json=countedBits,proto3" json:"counted_bits,omitempty"`
+	// It was waited for in vain. Its sandboxes reach their feeds as lost, but that is a guess, and no status says it.
+	InDoubt bool `protobuf:"varint,100,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// For one of an earlier life: the results that were counted and whose records have gone.
+	Counted *v1.SeqSet `protobuf:"bytes,101,opt,name=counted,proto3" json:"counted,omitempty"`
+	// For one of an earlier life: the sandboxes that expired then, as in Notes.
+	Expired      *v1.SeqSet `protobuf:"bytes,102,opt,name=expired,proto3" json:"expired,omitempty"`
+	ExpiredBelow uint64     `protobuf:"varint,103,opt,name=expired_below,json=expiredBelow,proto3" json:"expired_below,omitempty"`
+	// As it joined.
+	Secret []byte `protobuf:"bytes,104,opt,name=secret,proto3" json:"secret,omitempty"`
+	// What no notes have yet.
+	UnnotedLosses   *v1.SeqSet `protobuf:"bytes,105,opt,name=unnoted_losses,json=unnotedLosses,proto3" json:"unnoted_losses,omitempty"`
+	UnnotedExpiries *v1.SeqSet `protobuf:"bytes,106,opt,name=unnoted_expiries,json=unnotedExpiries,proto3" json:"unnoted_expiries,omitempty"`
+	// When notes that name it were last committed, and whether any say that it has ended.
+	NotedMs  *int64 `protobuf:"varint,107,opt,name=noted_ms,json=notedMs,proto3,oneof" json:"noted_ms,omitempty"`
+	EndNoted bool   `protobuf:"varint,108,opt,name=end_noted,json=endNoted,proto3" json:"end_noted,omitempty"`
 	// Its worker joined with a witness's map, which is an earlier life's or was made from one.
 	HasEarlierMap bool `protobuf:"varint,63,opt,name=has_earlier_map,json=hasEarlierMap,proto3" json:"has_earlier_map,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1853,18 +1899,67 @@ func (x *Incarnation) GetRecovering() bool {
 	return false
 }
 
-func (x *Incarnation) GetCountedWords() []uint64 {
+func (x *Incarnation) GetInDoubt() bool {
 	if x != nil {
-		return x.CountedWords
+		return x.InDoubt
+	}
+	return false
+}
+
+func (x *Incarnation) GetCounted() *v1.SeqSet {
+	if x != nil {
+		return x.Counted
 	}
 	return nil
 }
 
-func (x *Incarnation) GetCountedBits() []uint64 {
+func (x *Incarnation) GetExpired() *v1.SeqSet {
 	if x != nil {
-		return x.CountedBits
+		return x.Expired
 	}
 	return nil
+}
+
+func (x *Incarnation) GetExpiredBelow() uint64 {
+	if x != nil {
+		return x.ExpiredBelow
+	}
+	return 0
+}
+
+func (x *Incarnation) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
+func (x *Incarnation) GetUnnotedLosses() *v1.SeqSet {
+	if x != nil {
+		return x.UnnotedLosses
+	}
+	return nil
+}
+
+func (x *Incarnation) GetUnnotedExpiries() *v1.SeqSet {
+	if x != nil {
+		return x.UnnotedExpiries
+	}
+	return nil
+}
+
+func (x *Incarnation) GetNotedMs() int64 {
+	if x != nil && x.NotedMs != nil {
+		return *x.NotedMs
+	}
+	return 0
+}
+
+func (x *Incarnation) GetEndNoted() bool {
+	if x != nil {
+		return x.EndNoted
+	}
+	return false
 }
 
 func (x *Incarnation) GetHasEarlierMap() bool {
@@ -2207,7 +2302,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\x12&\n" +
 	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\x12\x12\n" +
-	"\x04boot\x182 \x01(\x06R\x04boot\"\x84\t\n" +
+	"\x04boot\x182 \x01(\x06R\x04boot\"\xd1\t\n" +
 	"\aCommand\x128\n" +
 	"\bfounding\x182 \x01(\v2\x1c.swarmbox.ledger.v1.FoundingR\bfounding\x122\n" +
 	"\x06retain\x183 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12\x18\n" +
@@ -2237,7 +2332,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\vexpire_more\x18H \x01(\bR\n" +
 	"expireMore\x12 \n" +
 	"\vcertificate\x18G \x01(\tR\vcertificate\x12\x1c\n" +
-	"\treindexed\x18< \x01(\x06R\treindexed\"\xbd\x01\n" +
+	"\treindexed\x18< \x01(\x06R\treindexed\x12K\n" +
+	"\x10partly_reindexed\x18d \x01(\v2 .swarmbox.node.v1.ReindexRequestR\x0fpartlyReindexed\"\xbd\x01\n" +
 	"\bFounding\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\tR\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x1e\n" +
@@ -2331,14 +2427,18 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\brecovery\x18< \x01(\v2\x1c.swarmbox.ledger.v1.RecoveryR\brecovery\x12/\n" +
 	"\x05spent\x18= \x03(\v2\x19.swarmbox.node.v1.SegmentR\x05spent\x12\x19\n" +
 	"\bspent_ms\x18> \x01(\x03R\aspentMsB\x0e\n" +
-	"\f_run_lost_msJ\x04\b*\x10+\"\x80\x02\n" +
+	"\f_run_lost_msJ\x04\b*\x10+\"\xd5\x02\n" +
 	"\bRecovery\x12\x19\n" +
 	"\bbegan_ms\x18\x01 \x01(\x03R\abeganMs\x128\n" +
 	"\vlast_panels\x18\x02 \x03(\v2\x17.swarmbox.node.v1.PanelR\n" +
 	"lastPanels\x12%\n" +
 	"\x0ewitnesses_back\x18\x03 \x01(\bR\rwitnessesBack\x12*\n" +
 	"\x11witnesses_back_ms\x18\x04 \x01(\x03R\x0fwitnessesBackMs\x12\x18\n" +
-	"\aindexed\x18\x05 \x01(\bR\aindexed\x12\x1e\n" +
+	"\aindexed\x18\x05 \x01(\bR\aindexed\x12\x1d\n" +
+	"\n" +
+	"notes_read\x18d \x01(\bR\tnotesRead\x12\x19\n" +
+	"\ball_read\x18e \x01(\bR\aallRead\x12\x19\n" +
+	"\bin_doubt\x18f \x03(\rR\ainDoubt\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x06 \x03(\rR\n" +
 	"recovering\x12\x12\n" +
@@ -2360,7 +2460,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"b\n" +
 	"\rStoredSegment\x12-\n" +
 	"\x04name\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\x04name\x12\x1c\n" +
-	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xe7\x04\n" +
+	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xbb\a\n" +
 	"\vIncarnation\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x1d\n" +
 	"\n" +
@@ -2378,10 +2478,18 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\aearlier\x18< \x01(\bR\aearlier\x12\x1e\n" +
 	"\n" +
 	"recovering\x18= \x01(\bR\n" +
-	"recovering\x12#\n" +
-	"\rcounted_words\x18> \x03(\x04R\fcountedWords\x12!\n" +
-	"\fcounted_bits\x18@ \x03(\x06R\vcountedBits\x12&\n" +
-	"\x0fhas_earlier_map\x18? \x01(\bR\rhasEarlierMapJ\x04\b\x05\x10\x06J\x04\b\b\x10\t\"6\n" +
+	"recovering\x12\x19\n" +
+	"\bin_doubt\x18d \x01(\bR\ainDoubt\x122\n" +
+	"\acounted\x18e \x01(\v2\x18.swarmbox.node.v1.SeqSetR\acounted\x122\n" +
+	"\aexpired\x18f \x01(\v2\x18.swarmbox.node.v1.SeqSetR\aexpired\x12#\n" +
+	"\rexpired_below\x18g \x01(\x04R\fexpiredBelow\x12\x16\n" +
+	"\x06secret\x18h \x01(\fR\x06secret\x12?\n" +
+	"\x0eunnoted_losses\x18i \x01(\v2\x18.swarmbox.node.v1.SeqSetR\runnotedLosses\x12C\n" +
+	"\x10unnoted_expiries\x18j \x01(\v2\x18.swarmbox.node.v1.SeqSetR\x0funnotedExpiries\x12\x1e\n" +
+	"\bnoted_ms\x18k \x01(\x03H\x00R\anotedMs\x88\x01\x01\x12\x1b\n" +
+	"\tend_noted\x18l \x01(\bR\bendNoted\x12&\n" +
+	"\x0fhas_earlier_map\x18? \x01(\bR\rhasEarlierMapB\v\n" +
+	"\t_noted_msJ\x04\b\x05\x10\x06J\x04\b\b\x10\tJ\x04\b>\x10?J\x04\b@\x10A\"6\n" +
 	"\aArrival\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\"\x83\x01\n" +
@@ -2460,12 +2568,14 @@ var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*v1.Binding)(nil),            // 32: swarmbox.node.v1.Binding
 	(*v1.IndexFile)(nil),          // 33: swarmbox.node.v1.IndexFile
 	(*v1.Damage)(nil),             // 34: swarmbox.node.v1.Damage
-	(*v1.PublishRequest)(nil),     // 35: swarmbox.node.v1.PublishRequest
-	(*v1.Seat)(nil),               // 36: swarmbox.node.v1.Seat
-	(*v11.Counts)(nil),            // 37: swarmbox.v1.Counts
-	(*v1.Panel)(nil),              // 38: swarmbox.node.v1.Panel
-	(*v1.Segment)(nil),            // 39: swarmbox.node.v1.Segment
-	(*v1.WorkerInfo)(nil),         // 40: swarmbox.node.v1.WorkerInfo
+	(*v1.ReindexRequest)(nil),     // 35: swarmbox.node.v1.ReindexRequest
+	(*v1.PublishRequest)(nil),     // 36: swarmbox.node.v1.PublishRequest
+	(*v1.Seat)(nil),               // 37: swarmbox.node.v1.Seat
+	(*v11.Counts)(nil),            // 38: swarmbox.v1.Counts
+	(*v1.Panel)(nil),              // 39: swarmbox.node.v1.Panel
+	(*v1.Segment)(nil),            // 40: swarmbox.node.v1.Segment
+	(*v1.WorkerInfo)(nil),         // 41: swarmbox.node.v1.WorkerInfo
+	(*v1.SeqSet)(nil),             // 42: swarmbox.node.v1.SeqSet
 }
 var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: swarmbox.ledger.v1.Batch.commands:type_name -> swarmbox.ledger.v1.Command
@@ -2485,42 +2595,47 @@ var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	33, // 14: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
 	34, // 15: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
 	8,  // 16: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
-	5,  // 17: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
-	4,  // 18: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
-	4,  // 19: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
-	35, // 20: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
-	36, // 21: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
-	12, // 22: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
-	22, // 23: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
-	24, // 24: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
-	32, // 25: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
-	4,  // 26: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
-	15, // 27: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
-	37, // 28: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
-	38, // 29: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
-	17, // 30: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
-	18, // 31: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
-	33, // 32: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
-	16, // 33: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
-	14, // 34: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
-	13, // 35: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
-	39, // 36: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
-	38, // 37: swarmbox.ledger.v1.Recovery.last_panels:type_name -> swarmbox.node.v1.Panel
-	31, // 38: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
-	39, // 39: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
-	40, // 40: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	35, // 41: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
-	20, // 42: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
-	25, // 43: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	19, // 44: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	26, // 45: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	23, // 46: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
-	37, // 47: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	35, // 17: swarmbox.ledger.v1.Command.partly_reindexed:type_name -> swarmbox.node.v1.ReindexRequest
+	5,  // 18: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
+	4,  // 19: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
+	4,  // 20: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
+	36, // 21: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
+	37, // 22: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
+	12, // 23: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
+	22, // 24: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
+	24, // 25: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
+	32, // 26: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
+	4,  // 27: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
+	15, // 28: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
+	38, // 29: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
+	39, // 30: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
+	17, // 31: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
+	18, // 32: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
+	33, // 33: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
+	16, // 34: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
+	14, // 35: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
+	13, // 36: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
+	40, // 37: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
+	39, // 38: swarmbox.ledger.v1.Recovery.last_panels:type_name -> swarmbox.node.v1.Panel
+	31, // 39: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
+	40, // 40: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
+	41, // 41: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	36, // 42: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
+	20, // 43: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
+	42, // 44: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
+	42, // 45: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
+	42, // 46: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
+	42, // 47: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
+	25, // 48: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	19, // 49: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	26, // 50: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	23, // 51: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	38, // 52: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }
@@ -2529,6 +2644,7 @@ func file_ledger_v1_ledger_proto_init() {
 		return
 	}
 	file_ledger_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
+	file_ledger_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -70,13 +70,6 @@ func (j *judge) outlivesRepair(s *sandbox) {
 	}
 }
 
-// foundLate says whether a repair came between a loss and an exit. Only the lost disks knew that the result had come too late.
-func (j *judge) foundLate(s *sandbox, earlier, later claim) bool {
-	return earlier.state == apiv1.State_lost && len(s.delivered) > 0 && slices.ContainsFunc(j.recovering(s), func(repair interval) bool {
-		return earlier.sent <= repair.from.Add(ledgerRecovery) && repair.from <= later.returned
-	})
-}
-
 // forgottenKey lets a key have another sandbox, but never two at once, and lets nothing false be said of either.
 func (j *judge) forgottenKey(s *sandbox) {
 	slices.SortFunc(s.creates, func(a, b *history.Create) int { return cmp.Compare(a.Sent, b.Sent) })

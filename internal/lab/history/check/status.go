@@ -97,7 +97,7 @@ func (j *judge) forward(r rule, s *sandbox, bySent []claim) bool {
 			return false
 		}
 		if rank(c.state) == rankEnded {
-			if ended.record != nil && ended.state != c.state && !j.foundLate(s, ended, c) {
+			if ended.record != nil && ended.state != c.state {
 				j.broke(r, "a terminal state changed", ended.record, c.record)
 				return false
 			}

@@ -1,0 +1,194 @@
+package state
+
+import (
+	"slices"
+
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// Segments say which sandboxes exited. Only the ledger knows which were lost, which have expired, and whose each incarnation
+// is. So collectors copy that into the store as notes, which are kept as long as results are, and a new life reads those first.
+// A loss does not expire until it has been noted, so either its witnesses or the store can always tell a new life of it.
+
+// One set of notes has about so many bytes and so many expiries at most, which bounds the entry of the log that commits it.
+const maxNotesBytes, maxNotedExpiries = 128 << 10, 64 << 10
+
+// closed reports whether the ledger is sure that the incarnation has ended, and of which sandboxes it lost.
+func (inc *incarnation) closed() bool { return inc.Ended && !inc.Recovering && !inc.InDoubt }
+
+// expiredEarlier reports whether an earlier life has noted that a sandbox expired.
+func (inc *incarnation) expiredEarlier(seq uint64) bool {
+	return seq < inc.ExpiredBelow || inc.Expired.Has(seq)
+}
+
+func (s *State) owesNote(inc *incarnation) bool {
+	switch {
+	case !inc.UnnotedLosses.Empty() || !inc.UnnotedExpiries.Empty():
+		return true
+	case inc.Ended:
+		return inc.closed() && !inc.EndNoted
+	}
+	// An incarnation can outlive its first notes.
+	return inc.NotedMs == nil || len(inc.records) > 0 && s.age(*inc.NotedMs) > s.ResultRetention()/2
+}
+
+// NotesDue reports whether DueNotes has anything.
+func (s *State) NotesDue() bool {
+	for _, inc := range s.incarnations {
+		if s.owesNote(inc) {
+			return true
+		}
+	}
+	return false
+}
+
+// DueNotes returns the first of the notes that the store lacks.
+func (s *State) DueNotes() *nodev1.Notes {
+	notes, room := &nodev1.Notes{}, noteRoom{maxNotesBytes, maxNotedExpiries}
+	s.numbers.Scan(func(number uint32) bool {
+		if inc := s.incarnations[number]; s.owesNote(inc) {
+			notes.Incarnations = append(notes.Incarnations, s.noteOf(inc, &room))
+		}
+		return room.left()
+	})
+	return notes
+}
+
+type noteRoom struct{ bytes, expiries int }
+
+func (r *noteRoom) left() bool { return r.bytes > 0 && r.expiries > 0 }
+
+func (s *State) noteOf(inc *incarnation, room *noteRoom) *nodev1.Notes_Incarnation {
+	note := &nodev1.Notes_Incarnation{Number: inc.number(), Worker: inc.Worker.Name, Secret: inc.Secret, ExpiredBelow: inc.firstUnexpired()}
+	room.bytes -= note.SizeVT()
+	for seq := range inc.UnnotedLosses.All() {
+		r := inc.records.get(seq)
+		loss := &nodev1.Change{
+			Seq: seq, Key: slices.Clone(r.key[:]), SpecHash: r.specHash, Run: s.runName(r.run), Labels: inc.labelsOf(r),
+			State: r.state(), ExitCode: r.exitCode, Reason: apiv1.Reason(r.reason),
+		}
+		note.Losses = append(note.Losses, loss)
+		if r.guessed {
+			note.Guessed = note.Guessed.With(seq)
+		}
+		room.bytes -= loss.SizeVT()
+		if !room.left() {
+			return note
+		}
+	}
+	note.Ended = inc.closed()
+	for seq := range inc.UnnotedExpiries.All() {
+		note.Expired = note.Expired.With(seq)
+		room.expiries--
+		if !room.left() {
+			break
+		}
+	}
+	room.bytes -= note.Expired.SizeVT()
+	return note
+}
+
+// firstUnexpired returns a number below which every sandbox reads expired.
+func (inc *incarnation) firstUnexpired() uint64 {
+	first := inc.Last.Settled
+	for r := range inc.abandoned.all() {
+		first = min(first, r.seq)
+		break
+	}
+	for r := range inc.records.all() {
+		if !r.expired {
+			return min(first, r.seq)
+		}
+	}
+	return first
+}
+
+// noted is called once some notes are in the store. The state may have moved on since they were read.
+func (s *State) noted(notes *nodev1.Notes) {
+	for _, note := range notes.GetIncarnations() {
+		inc := s.incarnations[note.GetNumber()]
+		if inc == nil || !validNote(note) {
+			continue
+		}
+		inc.NotedMs, inc.EndNoted = new(s.steadyMs()), inc.EndNoted || note.Ended && inc.closed()
+		for _, loss := range note.Losses {
+			if r := inc.records.get(loss.GetSeq()); r != nil && r.state() == loss.GetState() && r.guessed == note.Guessed.Has(r.seq) {
+				inc.UnnotedLosses.Remove(r.seq)
+			}
+		}
+		for seq := range note.Expired.All() {
+			inc.UnnotedExpiries.Remove(seq)
+		}
+	}
+}
+
+func validNote(note *nodev1.Notes_Incarnation) bool {
+	return note != nil && note.Guessed.Valid() && note.Expired.Valid() && !slices.Contains(note.Losses, nil)
+}
+
+func validSets(inc *ledgerv1.Incarnation) bool {
+	return inc.Counted.Valid() && inc.Expired.Valid() && inc.UnnotedLosses.Valid() && inc.UnnotedExpiries.Valid()
+}
+
+// readNotes takes those of an earlier life, in any order.
+func (s *State) readNotes(notes *nodev1.Notes) {
+	for _, note := range notes.GetIncarnations() {
+		s.recall(note.GetNumber(), note.GetWorker())
+		inc := s.incarnations[note.GetNumber()]
+		if inc == nil || !inc.Earlier || !validNote(note) {
+			continue
+		}
+		if len(inc.Secret) == 0 && len(note.Secret) > 0 { // it is the word of the life that it joined, and outranks any worker's
+			inc.Worker, inc.Secret = &nodev1.WorkerInfo{Name: note.Worker, Incarnation: note.Number}, note.Secret
+		}
+		inc.EndNoted = inc.EndNoted || note.Ended
+		s.readExpiries(inc, note)
+		for _, loss := range note.Losses {
+			s.readLoss(inc, loss, note.Guessed.Has(loss.Seq))
+		}
+	}
+}
+
+func (s *State) readExpiries(inc *incarnation, note *nodev1.Notes_Incarnation) {
+	for r := range inc.records.from(inc.ExpiredBelow) {
+		if r.seq >= note.ExpiredBelow {
+			break
+		}
+		s.markExpired(inc, r)
+	}
+	inc.ExpiredBelow = max(inc.ExpiredBelow, note.ExpiredBelow)
+	for seq := range note.Expired.All() {
+		if !inc.expiredEarlier(seq) {
+			inc.Expired = inc.Expired.With(seq)
+		}
+		if r := inc.records.get(seq); r != nil {
+			s.markExpired(inc, r)
+		}
+	}
+}
+
+func (s *State) readLoss(inc *incarnation, loss *nodev1.Change, guessed bool) {
+	r := s.recordFor(inc, loss)
+	switch {
+	case r == nil:
+		return
+	case guessed && inc.Recovering: // its result may yet come
+		return
+	case guessed:
+		s.lose(inc, r)
+		return
+	case loss.State == apiv1.State_exited:
+		s.exit(inc, r, loss)
+		s.loseResult(inc, r)
+	case r.state() == apiv1.State_exited && r.segment != 0 && !s.head.Recovery.NotesRead: // its result came late, and nobody has read it as exited
+		s.takeBack(r)
+		s.move(r, apiv1.State_lost)
+	default:
+		s.loseForSure(inc, r)
+	}
+	if r.state() == loss.State {
+		inc.UnnotedLosses.Remove(r.seq)
+	}
+}

@@ -1,0 +1,208 @@
+package state
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/timing"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// storeNotes does a collector's work.
+func (c *testCell) storeNotes() {
+	for !c.storeIsDown && c.NotesDue() {
+		id := &nodev1.Segment{BornMs: c.ClockMs(c.now), Nonce: uint64(len(c.notes)), Notes: true, Folder: c.Folder()}
+		req := &nodev1.CommitRequest{Segment: id, Notes: c.DueNotes()}
+		c.apply(&ledgerv1.Command{Commit: req})
+		if c.Committed(req).TooOld {
+			return
+		}
+		c.notes = append(c.notes, req)
+	}
+}
+
+// comeBack rejoins a worker that has no news, and lets the last life end.
+func (c *testCell) comeBack(old *testWorker) {
+	c.rejoin(old).next.EarlierNews = false
+	c.pass(lastLifeEndsWithin + time.Second)
+}
+
+func TestASandboxThatReadLostStaysLostThoughItsResultCameLate(t *testing.T) {
+	for _, notesComeFirst := range []bool{true, false} {
+		forEachRepair(t, func(t *testing.T, w *testWorker, repair func() *testCell) {
+			w.publish(change(2, apiv1.State_exited))
+			w.silent = true
+			w.cell.pass(timing.LostWithin)
+			late := w.commitOf(w.cell, 1, 1, 3)
+			w.cell.apply(&ledgerv1.Command{Commit: late})
+			w.cell.pass(time.Second)
+
+			c := repair()
+			if !notesComeFirst {
+				late.Reindex = true
+				c.apply(&ledgerv1.Command{Commit: late}, &ledgerv1.Command{PartlyReindexed: &nodev1.ReindexRequest{Life: c.Life(), DoneInPart: true}})
+				require.Equal(t, "unavailable", c.reads(w, 1))
+			}
+			c.reindexAll(append(w.cell.notes, late)...)
+			c.pass(lastLifeEndsWithin + time.Second) // its worker never comes back
+			c.restart(t)
+			require.Equal(t, []string{"lost", "exited", "lost", "lost"}, []string{c.reads(w, 1), c.reads(w, 2), c.reads(w, 3), c.reads(w, 4)})
+			require.Subset(t, c.feed(), []string{"result lost 2", "segment 1 at 0+20"})
+			require.Equal(t, w.cell.head.Counts.String(), c.head.Counts.String())
+		})
+	}
+}
+
+func TestWhatHadExpiredStaysExpiredAndItsLossReturnsToTheFeed(t *testing.T) {
+	for _, backwards := range []bool{true, false} {
+		forEachRepair(t, func(t *testing.T, w *testWorker, repair func() *testCell) {
+			stored := w.commitOf(w.cell, 1, 2)
+			w.publish(change(2, apiv1.State_exited))
+			w.cell.apply(&ledgerv1.Command{Commit: stored})
+			w.silent = true
+			w.cell.pass(2 * testConfig.Retention)
+
+			c := repair()
+			if backwards {
+				slices.Reverse(w.cell.notes)
+			}
+			c.reindexAll(append(w.cell.notes, stored)...)
+			c.comeBack(w)
+			c.restart(t)
+			require.Equal(t, []string{"expired", "expired"}, []string{c.reads(w, 1), c.reads(w, 2)})
+			require.Equal(t, []string{"lost 1", "segment 1 at 0+10"}, c.feed())
+		})
+	}
+}
+
+func TestALossDoesNotExpireUntilItHasBeenNoted(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	w.publish(change(1, apiv1.State_running))
+	w.silent, c.storeIsDown = true, true
+	c.pass(2 * testConfig.Retention)
+	c.restart(t)
+	require.Equal(t, "lost", c.reads(w, 1), "or its witnesses would forget it too")
+	c.storeIsDown = false
+	c.pass(testConfig.Retention / 4)
+	require.Equal(t, "expired", c.reads(w, 1))
+	require.False(t, c.NotesDue())
+}
+
+func TestManyLossesAreNotedInBoundedPieces(t *testing.T) {
+	const losses = 20_000
+	old := newCell()
+	w := old.join("a")
+	var running []*nodev1.Change
+	for seq := range uint64(losses) {
+		running = append(running, change(seq+1, apiv1.State_running))
+	}
+	w.publish(running...)
+	w.silent = true
+	old.pass(timing.LostWithin)
+	for _, req := range old.notes {
+		require.Less(t, req.SizeVT(), 2*maxNotesBytes)
+	}
+	c := old.rebuild(nextLife)
+	c.reindexAll(old.notes...)
+	require.EqualValues(t, losses, c.FeedHead())
+}
+
+func TestNothingReadsLostWhilePartOfTheStoreIsUnread(t *testing.T) {
+	forEachRepair(t, func(t *testing.T, w *testWorker, repair func() *testCell) {
+		unread := w.commitOf(w.cell, 1, 1)
+		c := repair()
+		c.apply(&ledgerv1.Command{PartlyReindexed: &nodev1.ReindexRequest{Life: c.Life(), NotesRead: true, DoneInPart: true}})
+		c.apply(&ledgerv1.Command{Adopt: &nodev1.AdoptRequest{Winners: []*nodev1.Binding{w.binding(1), w.binding(2)}}})
+		c.apply(&ledgerv1.Command{Adopt: &nodev1.AdoptRequest{Winners: []*nodev1.Binding{w.binding(3)}, Fenced: true}})
+		c.comeBack(w)
+		c.restart(t)
+		reads := func() []string { return []string{c.reads(w, 1), c.reads(w, 2), c.reads(w, 3), c.reads(w, 4)} }
+		require.Equal(t, []string{"unavailable", "unavailable", "lost", "unavailable"}, reads())
+		require.Equal(t, []string{"lost 3", "lost 1", "lost 2"}, c.feed(), "no reader waits for the store")
+		walk := &Walk{}
+		require.Len(t, c.List(&nodev1.ListRequest{Run: "run"}, walk, c.now), 1)
+		require.True(t, walk.Unsure)
+
+		c.reindexAll(unread)
+		require.Equal(t, []string{"exited", "lost", "lost", "lost"}, reads())
+		require.EqualValues(t, 2, c.head.Counts.Lost)
+	})
+}
+
+func TestAGuessedLossIsStillAGuessAfterASecondRepair(t *testing.T) {
+	forEachRepair(t, func(t *testing.T, w *testWorker, repair func() *testCell) {
+		between := repair()
+		between.apply(&ledgerv1.Command{Adopt: &nodev1.AdoptRequest{Winners: []*nodev1.Binding{w.binding(1)}}})
+		between.reindexAll()
+		between.pass(absentWorkerWait + time.Second)
+
+		c := between.rebuild(nextLife + 1<<50)
+		c.reindexAll(between.notes...)
+		c.pass(absentWorkerWait + time.Second)
+		require.Equal(t, []string{"lost 1"}, c.feed())
+		require.Equal(t, "unavailable", c.reads(w, 1))
+		c.apply(&ledgerv1.Command{Commit: w.commitOf(c, 1, 1)})
+		require.Equal(t, "exited", c.reads(w, 1))
+	})
+}
+
+func (w *testWorker) binding(seq uint64) *nodev1.Binding {
+	return &nodev1.Binding{Id: &nodev1.ID{Incarnation: w.next.Incarnation, Seq: seq}, Key: []byte{byte(seq)}, Run: "run", Worker: w.info.Name}
+}
+
+// joinWithSecret joins as a real worker does.
+func (c *testCell) joinWithSecret(name string) *testWorker {
+	w := &testWorker{cell: c, info: &nodev1.WorkerInfo{Name: name}, silent: true}
+	req := &nodev1.JoinRequest{Worker: w.info, Secret: []byte(name)}
+	c.apply(&ledgerv1.Command{Join: req})
+	w.next.Incarnation, w.next.Name = c.Joined(req).Incarnation, name
+	return w
+}
+
+func TestAWorkerCannotTakeAnothersEarlierIncarnation(t *testing.T) {
+	old := newCell()
+	honest := old.joinWithSecret("honest")
+	old.pass(time.Second)
+	thief := &testWorker{cell: old, info: &nodev1.WorkerInfo{Name: "thief"}}
+	thief.next.Incarnation = honest.next.Incarnation
+
+	c := old.rebuild(nextLife)
+	c.rejoin(thief)
+	early := thief.commitOf(c, 1, 1)
+	c.apply(&ledgerv1.Command{Commit: early})
+	require.True(t, c.Committed(early).TooOld)
+
+	c.reindexAll(old.notes...)
+	forged, own := thief.commitOf(c, 2, 1), honest.commitOf(c, 3, 1)
+	c.apply(&ledgerv1.Command{Commit: forged}, &ledgerv1.Command{Commit: own})
+	require.Len(t, c.Committed(forged).Refused, 1)
+	require.Equal(t, []string{"segment 3 at 0+10"}, c.feed())
+}
+
+func TestAWitnessCannotMakeUpAnothersSandbox(t *testing.T) {
+	for _, repaired := range []bool{false, true} {
+		c := newCell()
+		w := c.joinWithSecret("honest")
+		c.pass(timing.LostWithin)
+		if repaired {
+			notes := c.notes
+			c = c.rebuild(nextLife)
+			c.reindexAll(notes...)
+			c.pass(lastLifeEndsWithin + time.Second)
+		}
+		sealed := func(seq uint64) *nodev1.Binding { return w.binding(seq).Sealed([]byte("honest")) }
+		otherID, otherRun, otherKey := sealed(1), sealed(1), sealed(1)
+		otherID.Id.Seq, otherRun.Run, otherKey.Key = 2, "another", []byte("another")
+		lies := []*nodev1.Binding{w.binding(3), w.binding(4).Sealed([]byte("guess")), otherID, otherRun, otherKey}
+		c.apply(&ledgerv1.Command{Adopt: &nodev1.AdoptRequest{Winners: lies}})
+		require.Zero(t, c.FeedHead())
+		c.apply(&ledgerv1.Command{Adopt: &nodev1.AdoptRequest{Winners: []*nodev1.Binding{sealed(1)}}})
+		require.Equal(t, []string{"lost 1"}, c.feed())
+	}
+}

@@ -1,0 +1,59 @@
+package nodev1
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+)
+
+const seqsPerWord = 64
+
+// Valid reports whether the other methods can be used on a set. A nil set is an empty one.
+func (s *SeqSet) Valid() bool { return len(s.GetWords()) == len(s.GetBits()) }
+
+// Empty reports whether the set has no number.
+func (s *SeqSet) Empty() bool { return len(s.GetWords()) == 0 }
+
+// Has reports whether a number is in the set.
+func (s *SeqSet) Has(seq uint64) bool {
+	i, found := slices.BinarySearch(s.GetWords(), seq/seqsPerWord)
+	return found && s.Bits[i]&(1<<(seq%seqsPerWord)) != 0
+}
+
+// With adds a number, and returns the set, which is a new one if it was nil.
+func (s *SeqSet) With(seq uint64) *SeqSet {
+	if s == nil {
+		s = &SeqSet{}
+	}
+	i, found := slices.BinarySearch(s.Words, seq/seqsPerWord)
+	if !found {
+		s.Words, s.Bits = slices.Insert(s.Words, i, seq/seqsPerWord), slices.Insert(s.Bits, i, 0)
+	}
+	s.Bits[i] |= 1 << (seq % seqsPerWord)
+	return s
+}
+
+// Remove takes a number out, if it is there.
+func (s *SeqSet) Remove(seq uint64) {
+	i, found := slices.BinarySearch(s.GetWords(), seq/seqsPerWord)
+	if !found {
+		return
+	}
+	s.Bits[i] &^= 1 << (seq % seqsPerWord)
+	if s.Bits[i] == 0 {
+		s.Words, s.Bits = slices.Delete(s.Words, i, i+1), slices.Delete(s.Bits, i, i+1)
+	}
+}
+
+// All yields the numbers in order.
+func (s *SeqSet) All() iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for i, word := range s.GetWords() {
+			for left := s.Bits[i]; left != 0; left &= left - 1 {
+				if !yield(word*seqsPerWord + uint64(bits.TrailingZeros64(left))) {
+					return
+				}
+			}
+		}
+	}
+}
