@@ -135,6 +135,7 @@ func TestEveryPartOfARunsFeedIsTheSameFromIndexFilesAsFromTheTail(t *testing.T) 
 
 func TestAPositionIsRefusedIfItIsAnotherCellsOrYetToComeOrExpired(t *testing.T) {
 	f := newBusyFeed(Config{Cells: 1, Retention: time.Minute, ResultRetention: 20 * time.Second}, func(uint64) string { return "run" })
+	f.storeIsDown = true // for notes, so that its only segments are of results
 	start := f.Feed(&nodev1.FeedRequest{Run: "run"})
 	f.second(1, 1)
 	require.True(t, f.Feed(&nodev1.FeedRequest{Run: "run", Origin: start.Origin + 2, After: 1}).Foreign)

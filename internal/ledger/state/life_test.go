@@ -50,13 +50,15 @@ func TestALifeAfterAnAcceptedLossSharesNothingWithTheLostEntries(t *testing.T) {
 	for walk := new(Walk); !walk.Done; steps++ {
 		listed += len(c.List(&nodev1.ListRequest{Run: "run"}, walk, c.now))
 	}
-	require.Equal(t, []int{1, 3}, []int{steps, listed})
+	require.Equal(t, []int{1, 2}, []int{steps, listed}, "the earlier sandbox has no status yet")
 
 	c.pass(lastLifeEndsWithin - time.Second)
 	require.Empty(t, c.Panel().Seats, "the last life's witnesses may still be voting")
 	c.reindexAll()
 	c.pass(deafWitnessGrace)
 	require.True(t, c.Panel().Fast)
+	require.Equal(t, "unavailable", c.reads(known, 1), "it has exited, as only its worker may know")
+	c.comeBack(known)
 	require.Equal(t, apiv1.State_lost, known.status(1).Sandbox.GetState())
 }
 

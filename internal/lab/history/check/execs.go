@@ -68,6 +68,7 @@ func (j *judge) execAnswer(s *sandbox, call *history.Exec) {
 	ended := call.Code == apiv1.Error_conflict || call.Code == apiv1.Error_lost || call.Code == history.OK && call.Reason == apiv1.Reason_killed
 	wasEnding := s.proc == nil || s.proc.Alive <= call.Returned.Add(j.e) || s.killedBy(call.Returned.Add(j.e))
 	j.require(execAnswered, completed || ended && wasEnding, "a command did not complete, and its sandbox's end does not explain that", call, s.proc)
+	j.require(execAnswered, call.Code != apiv1.Error_lost || s.mayBeLost(), "a command was told that its sandbox was lost, and it was not", call, first(s.delivered))
 
 	added := call.Returned.Sub(call.Sent) - call.Lifetime
 	mayWait := j.during(call.Sent, call.Returned, s.worker.slowed, j.noScheduler, j.split)
@@ -80,4 +81,14 @@ func (j *judge) execAnswer(s *sandbox, call *history.Exec) {
 			j.found.took(toCalmExec, call.Intended, call.Returned.Add(-call.Lifetime))
 		}
 	}
+}
+
+// mayBeLost goes by the sandbox's statuses and its feed. A result does not settle it after a fault, since that may have come late.
+func (s *sandbox) mayBeLost() bool {
+	for _, c := range s.claims(false) {
+		if rank(c.state) == rankEnded {
+			return c.state == apiv1.State_lost
+		}
+	}
+	return len(s.delivered) == 0 || s.fault() != nil
 }

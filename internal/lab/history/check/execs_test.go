@@ -46,6 +46,7 @@ func commands(s *story) bugs {
 		"exec.answered: killed with its scheduler":     func() { movedOn.Reason = apiv1.Reason_killed },
 		"exec.answered: a live sandbox reads as ended": func() { call.Code = apiv1.Error_conflict },
 		"exec.answered: its key is forgotten":          func() { late.Code = apiv1.Error_not_found },
+		"exec.answered: one that exited reads as lost": func() { late.Code = apiv1.Error_lost },
 		"exec.in-time: it waited for a dead scheduler": func() { movedOn.Returned = at(60) },
 	}
 }

@@ -12,7 +12,7 @@ func acceptedLoss(s *story) bugs {
 	loss := add(s, &history.Loss{Run: "r", ID: fenced.create.ID, At: at(63)})
 	waits := fenced.read(60, 0)
 	waits.Code = apiv1.Error_unavailable
-	unknown.read(48, apiv1.State_exited)
+	exit := unknown.read(48, apiv1.State_exited)
 	refusal := add(s, &history.Visit{Run: "r", CaughtUp: at(49), At: at(54), Code: apiv1.Error_bad_request})
 	reread := again(s, kept.result)
 	reread.At = at(55)
@@ -24,6 +24,7 @@ func acceptedLoss(s *story) bugs {
 		"P3.one-id: the repair killed it":          func() { fenced.reuse(65, 75) },
 		"P3.one-id: the disk that was kept had it": func() { kept.reuse(65, 75) },
 		"P6.forward: an exit turns lost":           func() { unknown.read(65, apiv1.State_lost) },
+		"P6.forward: a loss turns into an exit":    func() { unknown.read(47, apiv1.State_lost); s.drop(exit); unknown.read(65, apiv1.State_exited) },
 		"P6.forward: it expires at the repair":     func() { waits.Code = expired },
 		"after-loss: it is not found":              func() { waits.Code = apiv1.Error_not_found },
 		"P10.reaches-feed: its loss is forgotten":  func() { s.drop(loss) },

@@ -62,8 +62,8 @@ func (j *judge) order(s *sandbox) {
 	if len(s.reads)+len(s.losses) == 0 && len(s.creates) == 1 && s.creates[0].State == apiv1.State_accepted {
 		return
 	}
-	if j.forward(forwardOnly, s, s.claims(false)) {
-		j.forward(retryForwardOnly, s, s.claims(true))
+	if j.forward(forwardOnly, s.claims(false)) {
+		j.forward(retryForwardOnly, s.claims(true))
 	}
 	var exit *history.Read
 	for _, r := range s.reads {
@@ -81,7 +81,7 @@ func (j *judge) order(s *sandbox) {
 }
 
 // forward compares each claim with the furthest of those that had returned before it was sent.
-func (j *judge) forward(r rule, s *sandbox, bySent []claim) bool {
+func (j *judge) forward(r rule, bySent []claim) bool {
 	byReturned := slices.Clone(bySent)
 	slices.SortFunc(bySent, func(a, b claim) int { return cmp.Compare(a.sent, b.sent) })
 	slices.SortFunc(byReturned, func(a, b claim) int { return cmp.Compare(a.returned, b.returned) })
