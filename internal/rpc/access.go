@@ -114,11 +114,14 @@ func callerOf(ctx context.Context) credentials.Identity {
 	return credentials.PeerOf(&info.State)
 }
 
-// checkServer stops a call before it is sent to a node of the wrong role.
-func checkServer(server *tls.ConnectionState, method string) error {
+// checkServer stops a call before it is sent to a node of the wrong role, or to the wrong worker.
+func (t Target) checkServer(server *tls.ConnectionState, method string) error {
 	service, _, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/")
-	if role := credentials.PeerOf(server).Role; role != servers[service] {
-		return apiv1.Errorf(apiv1.Error_unavailable, "a %s may not answer %s", role, method)
+	switch id := credentials.PeerOf(server); {
+	case id.Role != servers[service]:
+		return apiv1.Errorf(apiv1.Error_unavailable, "a %s may not answer %s", id.Role, method)
+	case t.Worker != "" && !id.IsWorker(t.Worker):
+		return apiv1.Errorf(apiv1.Error_unavailable, "the worker at %s has the certificate of %q, and is not %q", t.Address, id.Name, t.Worker)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -79,4 +80,34 @@ func TestIsLoopback(t *testing.T) {
 	} {
 		require.Equal(t, want, IsLoopback(address), address)
 	}
+}
+
+func TestOnlyTheWorkerThatACallIsMeantForGetsIt(t *testing.T) {
+	set := credentials.Set(t.TempDir())
+	require.NoError(t, set.Issue(credentials.Plan{Workers: []string{"a", "b-*"}}))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := load(t, set.WorkerDir("b-*"), worker).NewServer(0)
+	nodev1.RegisterWorkerServer(server, willingWorker{})
+	go func() { _ = Serve(t.Context(), server, listener) }()
+
+	caller := load(t, set.RoleDir(scheduler), scheduler)
+	for _, dial := range []func(Target) Conn{caller.DialNode, caller.DialToListen} {
+		kill := func(name string) error {
+			conn := dial(Target{Address: listener.Addr().String(), Worker: name})
+			defer conn.Close()
+			_, err := nodev1.NewWorkerClient(conn).Kill(t.Context(), &apiv1.SandboxRequest{})
+			return err
+		}
+		require.NoError(t, kill("b-1"))
+		require.ErrorContains(t, kill("a"), `is not "a"`)
+	}
+}
+
+type willingWorker struct {
+	nodev1.UnimplementedWorkerServer
+}
+
+func (willingWorker) Kill(context.Context, *apiv1.SandboxRequest) (*apiv1.Empty, error) {
+	return &apiv1.Empty{}, nil
 }

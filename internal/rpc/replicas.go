@@ -23,7 +23,7 @@ func forReplicas(config wire.Config) wire.Config {
 // the usual congestion control halves its window at each loss, and so starves a link that is both slow and
 // lossy. The spare uses BBR, which does not, but which starves a link that has just slowed.
 func (n Network) DialReplica(to Target, spare bool) *wire.Conn {
-	config := forReplicas(n.wireConfig(checkServer))
+	config := forReplicas(n.wireConfig(to.checkServer))
 	if spare {
 		config.Congestion = "bbr"
 	}

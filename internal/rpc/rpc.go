@@ -80,6 +80,8 @@ type Target struct {
 	// Life is the life of the cell in which the caller knew the node. It is zero if any will do: a
 	// ledger is where lives are learnt, and a request may name its own, as an ID or a segment does.
 	Life uint64
+	// Worker, if set, is a name that the node's certificate must bear. Any worker can listen at a dead one's address.
+	Worker string
 }
 
 func (n Network) identityOf(t Target) wire.Identity {
@@ -91,12 +93,12 @@ func (n Network) DialNode(to Target) Conn {
 	if n.Simulator != nil {
 		return n.Simulator.Dial(to)
 	}
-	return wire.Dial(n.wireConfig(checkServer), to.Address, n.identityOf(to), deadAfter)
+	return wire.Dial(n.wireConfig(to.checkServer), to.Address, n.identityOf(to), deadAfter)
 }
 
 // DialToListen is DialNode for long calls, in which the caller sends nothing after its request.
 func (n Network) DialToListen(to Target) Conn {
-	return wire.Dial(n.wireConfig(checkServer), to.Address, n.identityOf(to), listenerDeadAfter)
+	return wire.Dial(n.wireConfig(to.checkServer), to.Address, n.identityOf(to), listenerDeadAfter)
 }
 
 // NewServer returns a server for calls from other nodes to one of this cell.

@@ -45,7 +45,8 @@ func (s *Scheduler) Drain(ctx context.Context, req *apiv1.DrainRequest) (*apiv1.
 	}
 	for _, worker := range slices.Backward(fleet.Workers) { // a worker's latest incarnation comes last
 		if worker.Name == req.Worker {
-			if _, err := nodev1.NewWorkerClient(s.peers.Conn(rpc.Target{Address: worker.Address, Cell: worker.Cell})).Drain(ctx, req); err != nil {
+			target := rpc.Target{Address: worker.Address, Cell: worker.Cell, Worker: worker.Name}
+			if _, err := nodev1.NewWorkerClient(s.peers.Conn(target)).Drain(ctx, req); err != nil {
 				return nil, apiv1.ErrorOf(err)
 			}
 			return &apiv1.Empty{}, nil

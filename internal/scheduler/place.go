@@ -64,8 +64,8 @@ func (p *placer) LookUp(home uint32, keys []*nodev1.Binding, found func(int, *no
 // A workerConn is a placement.Conn.
 type workerConn struct{ rpc.Conn }
 
-func (s *Scheduler) dialWorker(cell uint32, life uint64, address string) placement.Conn {
-	conn := s.cfg.Network.DialNode(rpc.Target{Address: address, Cell: cell, Life: life})
+func (s *Scheduler) dialWorker(cell uint32, life uint64, name, address string) placement.Conn {
+	conn := s.cfg.Network.DialNode(rpc.Target{Address: address, Cell: cell, Life: life, Worker: name})
 	conn.Connect()
 	return workerConn{conn}
 }

@@ -157,8 +157,8 @@ func (s *Scheduler) owner(ctx context.Context, text string) (none rpc.Target, er
 	if err != nil {
 		return none, err
 	}
-	if address := s.view.Owner(id); address != "" {
-		return rpc.Target{Address: address, Cell: id.Cell}, nil
+	if name, address := s.view.Owner(id); address != "" {
+		return rpc.Target{Address: address, Cell: id.Cell, Worker: name}, nil
 	}
 	status := s.statuses(ctx, []string{text}, readPatience)[0]
 	if err := lossIn(status, text); err != nil {
@@ -170,7 +170,7 @@ func (s *Scheduler) owner(ctx context.Context, text string) (none rpc.Target, er
 	if status.Address == "" {
 		return none, sandbox.Conflict("sandbox %s has ended: it is %s", text, status.Sandbox.State)
 	}
-	return rpc.Target{Address: status.Address, Cell: id.Cell}, nil
+	return rpc.Target{Address: status.Address, Cell: id.Cell, Worker: status.Sandbox.Worker}, nil
 }
 
 // lossIn returns the error for a call inside a sandbox that is lost or unknown, or nil. An unknown one may have been
@@ -192,7 +192,7 @@ func (s *Scheduler) untilLost(ctx context.Context, text string) (context.Context
 	id, _ := sandbox.ParseID(text) // it has an owner
 	go func() {
 		for ctxtime.Sleep(ctx, lossPoll) {
-			if s.view.Owner(id) != "" {
+			if _, address := s.view.Owner(id); address != "" {
 				continue
 			}
 			if err := lossIn(s.statuses(ctx, []string{text}, readPatience)[0], text); err != nil {

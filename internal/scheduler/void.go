@@ -69,7 +69,8 @@ func (s *Scheduler) offerVoids(ctx context.Context, home uint32, creates []*disp
 	}
 	ctx, cancel := context.WithTimeout(ctx, voidOfferTimeout)
 	defer cancel()
-	worker := rpc.Target{Address: workers[rand.N(len(workers))].Address, Cell: home}
+	chosen := workers[rand.N(len(workers))]
+	worker := rpc.Target{Address: chosen.Address, Cell: home, Worker: chosen.Name}
 	stream, err := nodev1.NewWorkerClient(s.peers.Conn(worker)).Place(ctx, req)
 	for err == nil {
 		var resp *nodev1.PlaceResponse

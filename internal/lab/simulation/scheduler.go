@@ -31,7 +31,7 @@ func (workerAddress) Drop() {}
 // addScheduler gives it a view that is up to so stale, when all is well.
 func (p *process) addScheduler(staleness time.Duration) *scheduler {
 	s := &scheduler{process: p, claimant: p.newClaimant()}
-	view := placement.NewView(len(p.cells), p.random, func(_ uint32, _ uint64, address string) placement.Conn { return workerAddress(address) })
+	view := placement.NewView(len(p.cells), p.random, func(_ uint32, _ uint64, _, address string) placement.Conn { return workerAddress(address) })
 	s.placer = dispatch.New(s, view, len(p.cells))
 	for _, c := range p.cells {
 		p.Go(func() {

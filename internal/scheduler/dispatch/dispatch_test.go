@@ -64,7 +64,7 @@ var (
 // newScript has one cell, of workers with so many slots free.
 func newScript(free ...uint32) *script {
 	s := &script{}
-	view := placement.NewView(1, rand.New(rand.NewPCG(1, 0)), func(uint32, uint64, string) placement.Conn { return s })
+	view := placement.NewView(1, rand.New(rand.NewPCG(1, 0)), func(uint32, uint64, string, string) placement.Conn { return s })
 	column := &nodev1.Digest_Column{Unit: 1, Amounts: free}
 	digest := &nodev1.Digest{Slots: column, CpuMillis: column, MemoryMib: column}
 	for i := range free {

@@ -120,7 +120,7 @@ func (o *Offer) Answered(now time.Time, resp *nodev1.PlaceResponse) {
 		o.distrust(now, resp.Behind == nodev1.PlaceResponse_STARTS)
 		return
 	}
-	l.distrust, *o.worker.host = distrust{}, distrust{}
+	l.distrust, o.worker.host.distrust = distrust{}, distrust{}
 	shape := sandbox.Shape(o.Specs[0])
 	missing := o.expected.Holds(shape) - l.free.Plus(taken).Holds(shape)
 	v.shortfall += (float64(max(missing, 0)) - v.shortfall) / 16

@@ -24,7 +24,7 @@ type noConn struct{}
 func (noConn) Drop() {}
 
 func newView(cells int) *View {
-	return NewView(cells, rand.New(rand.NewPCG(1, 0)), func(uint32, uint64, string) Conn { return noConn{} })
+	return NewView(cells, rand.New(rand.NewPCG(1, 0)), func(uint32, uint64, string, string) Conn { return noConn{} })
 }
 
 func columnsOf(free []uint32) *nodev1.Digest {
@@ -90,7 +90,8 @@ func TestWorkersLeaveAndJoin(t *testing.T) {
 	next := digestOf(1, 3, 4)
 	next.Left, next.Joined = []uint32{2}, digestOf(0, 0, 0, 0).Joined[3:]
 	v.Update(now, 0, next, false)
-	require.Empty(t, v.Owner(sandbox.ID{Incarnation: 2}))
+	_, address := v.Owner(sandbox.ID{Incarnation: 2})
+	require.Empty(t, address)
 	_, workers := v.Describe(now, 0, true, nil)
 	require.Len(t, workers, 3)
 	for _, w := range workers {
@@ -228,4 +229,30 @@ func TestRoomThatAWorkerHasReservedIsCountedOnce(t *testing.T) {
 	free := sandbox.Resources{Slots: 39, CPUMillis: 39_000, MemoryMiB: 39 * 512}
 	other.Answered(now, &nodev1.PlaceResponse{Placements: []*nodev1.Placement{{Fresh: true}}, Free: free.Proto()})
 	require.Equal(t, free, v.cells[0].room(other.worker))
+}
+
+func TestOneCertificateCannotFillTheViewWithKindsOrPushOthersOut(t *testing.T) {
+	first := digestOf(1)
+	first.Joined[0].Certificate, first.Joined[0].Roots = "honest", []string{"rare"}
+	v := viewOf(t, first)
+	for number := uint32(2); number < 4*maxAbsentKinds; number++ {
+		next, name := digestOf(1), fmt.Sprint(number)
+		info := next.Joined[0]
+		next.Left, info.Incarnation, info.Certificate, info.Roots, info.Host = []uint32{number - 1}, number, "hostile", []string{name}, name
+		v.Update(now, 0, next, false)
+	}
+	require.Len(t, v.kinds["hostile"], maxAbsentKinds+1)
+	require.Len(t, v.hosts, 1)
+	require.Nil(t, v.CannotRefuse(now, &sandbox.Spec{Root: "rare"}), "its worker may come back")
+}
+
+func TestAWorkerCannotGetAnothersHostDistrusted(t *testing.T) {
+	digest := digestOf(1, 1, 1)
+	for i, certificate := range []string{"hostile", "hostile", "honest"} {
+		digest.Joined[i].Certificate, digest.Joined[i].Host = certificate, "honest"
+	}
+	workers := viewOf(t, digest).cells[0].workers
+	workers[0].host.until = now.Add(distrustFor)
+	require.Less(t, workers[1].trust(now), 1.0)
+	require.Equal(t, 1.0, workers[2].trust(now))
 }

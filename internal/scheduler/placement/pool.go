@@ -24,7 +24,7 @@ type Conn interface {
 }
 
 // A Dial returns a connection to a worker of a cell, in one life of it. It must not wait.
-type Dial func(cell uint32, life uint64, address string) Conn
+type Dial func(cell uint32, life uint64, name, address string) Conn
 
 // A link is a connection to a worker, and what the scheduler has learnt over it.
 type link struct {
@@ -85,7 +85,7 @@ func (c *cell) connect(w *worker) {
 	if size >= maxPool && len(largest.pool) > minPoolPerCell {
 		largest.disconnect(slices.MinFunc(largest.pool, func(a, b *worker) int { return int(largest.room(a).Slots - largest.room(b).Slots) }))
 	}
-	w.link = &link{conn: c.view.dial(c.number, c.life, w.address)}
+	w.link = &link{conn: c.view.dial(c.number, c.life, w.name, w.address)}
 	c.pool = append(c.pool, w)
 }
 

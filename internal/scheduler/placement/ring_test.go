@@ -25,7 +25,7 @@ type model struct {
 func newModel(schedulers, cells, workersPerCell int) *model {
 	m := &model{free: map[string]int64{}, has: map[[2]string]bool{}}
 	for i := range schedulers {
-		v := NewView(cells, rand.New(rand.NewPCG(uint64(i), 0)), func(uint32, uint64, string) Conn { return noConn{} })
+		v := NewView(cells, rand.New(rand.NewPCG(uint64(i), 0)), func(uint32, uint64, string, string) Conn { return noConn{} })
 		for cell := range cells {
 			digest := digestOf(slices.Repeat([]uint32{70}, workersPerCell)...)
 			for _, info := range digest.Joined {

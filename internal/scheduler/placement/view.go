@@ -32,9 +32,9 @@ type View struct {
 
 	mu     sync.Mutex // guards the cells too
 	random *rand.Rand
-	heard  int     // cells that have a digest
-	kinds  []*kind // all that it has seen, or that a ledger remembered
-	hosts  [hostBuckets]distrust
+	heard  int                // cells that have a digest
+	kinds  map[string][]*kind // by certificate: those that it has seen, or that a ledger remembered
+	hosts  map[hostName]*host
 	// shortfall is a moving mean of how many fewer sandboxes workers have room for than the view says.
 	shortfall float64
 	// guesses throttles the offers to workers that look full, and the dials that may not find room.
@@ -62,6 +62,7 @@ type cell struct {
 // NewView returns a view that knows no workers.
 func NewView(cells int, random *rand.Rand, dial Dial) *View {
 	v := &View{dial: dial, random: random, guesses: retry.Throttle{Reserve: retry.SharedReserve}}
+	v.kinds, v.hosts = map[string][]*kind{}, map[hostName]*host{}
 	for number := range uint32(cells) {
 		v.cells = append(v.cells, &cell{view: v, number: number})
 	}
@@ -84,6 +85,7 @@ func (v *View) Update(now time.Time, number uint32, digest *nodev1.Digest, first
 	}
 	for _, info := range digest.Absent {
 		v.kindOf(info)
+		v.forgetKinds(info.Certificate)
 	}
 	digest.Joined, digest.Left, digest.Absent = nil, nil, nil
 	if c.digest == nil {
@@ -102,7 +104,7 @@ func (c *cell) updateWorkers(digest *nodev1.Digest, first bool) {
 		_, left := slices.BinarySearch(digest.Left, w.incarnation)
 		if left || first {
 			if twin := gone[w.incarnation]; twin != nil { // only a faulty ledger lists one twice
-				c.disconnect(twin)
+				c.drop(twin)
 			}
 			gone[w.incarnation] = w
 		}
@@ -119,12 +121,18 @@ func (c *cell) updateWorkers(digest *nodev1.Digest, first bool) {
 		c.workers = append(c.workers, w)
 	}
 	for _, number := range slices.Sorted(maps.Keys(gone)) {
-		c.disconnect(gone[number])
+		c.drop(gone[number])
 	}
 	for i, w := range c.workers {
 		w.index = i
 	}
 	c.resample(newcomers)
+}
+
+// drop is for a worker that has left.
+func (c *cell) drop(w *worker) {
+	c.disconnect(w)
+	c.view.release(w)
 }
 
 func most(column *nodev1.Digest_Column) int64 {
@@ -152,7 +160,7 @@ func (v *View) CannotRefuse(now time.Time, spec *sandbox.Spec) *apiv1.Error {
 	switch {
 	case v.heard < len(v.cells):
 		return sandbox.Unavailable("this scheduler has yet to hear from every cell, so there may be room; try another")
-	case len(v.kinds) == 0 || slices.ContainsFunc(v.kinds, func(k *kind) bool { return k.suits(spec) }):
+	case len(v.kinds) == 0 || v.anyKindSuits(spec):
 		return nil
 	case !v.current(now):
 		return sandbox.Unavailable("no worker that this scheduler knows could run it, but it has lost touch with a cell; try another")
@@ -188,16 +196,16 @@ func (v *View) Collectors(cell uint32) []string {
 	return c.digest.GetCollectors()
 }
 
-// Owner returns the address of a sandbox's worker, or "" if its incarnation is not in view.
-func (v *View) Owner(id sandbox.ID) string {
+// Owner returns the name and address of a sandbox's worker, or nothing if its incarnation is not in view.
+func (v *View) Owner(id sandbox.ID) (name, address string) {
 	c := v.cells[id.Cell]
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	i, found := slices.BinarySearchFunc(c.workers, id.Incarnation, func(w *worker, n uint32) int { return int(w.incarnation) - int(n) })
 	if !found {
-		return ""
+		return "", ""
 	}
-	return c.workers[i].address
+	return c.workers[i].name, c.workers[i].address
 }
 
 // Describe returns what the view has of one cell, and of its workers if they are wanted.

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"hash/crc32"
 	"slices"
 	"time"
 
@@ -13,18 +12,28 @@ const (
 	// A worker that is silent or behind is only a last resort for this long, or until it answers promptly.
 	// So are the others of its host, which share its kernel and its CPUs.
 	distrustFor = time.Second
-	// Hosts are known by a hash, which bounds the table. A collision only shifts a little load.
-	hostBuckets = 4096
+	// maxAbsentKinds is how many kinds with no live worker are remembered for each certificate. A worker that has been taken
+	// over can join as ever other kinds, and must not push out those of others.
+	maxAbsentKinds = 256
 )
 
 type distrust struct{ until time.Time }
 
 func (d *distrust) holds(now time.Time) bool { return now.Before(d.until) }
 
+// A hostName has the certificate too, since a worker can claim any host.
+type hostName struct{ certificate, host string }
+
+type host struct {
+	distrust
+	name    hostName
+	workers int
+}
+
 // A worker is one incarnation in view. There are tens of thousands, so they share what they can.
 type worker struct {
 	*kind
-	host             *distrust
+	host             *host
 	name, address    string
 	boot             uint64
 	point            uint64 // on the ring; 0 until that is needed
@@ -43,13 +52,54 @@ type kind struct {
 	runtime  string
 	images   bool
 	lean     bool
+	workers  int // how many are of this kind now
 }
 
 func (v *View) newWorker(info *nodev1.WorkerInfo) *worker {
+	name, k := hostName{info.Certificate, info.Host}, v.kindOf(info)
+	if v.hosts[name] == nil {
+		v.hosts[name] = &host{name: name}
+	}
+	v.hosts[name].workers++
+	k.workers++
 	return &worker{
-		kind: v.kindOf(info), host: &v.hosts[crc32.ChecksumIEEE([]byte(info.Host))%hostBuckets],
+		kind: k, host: v.hosts[name],
 		name: info.Name, address: info.Address, boot: info.Boot, incarnation: info.Incarnation, pid: info.Pid,
 	}
+}
+
+// release undoes newWorker.
+func (v *View) release(w *worker) {
+	w.host.workers--
+	if w.host.workers == 0 {
+		delete(v.hosts, w.host.name)
+	}
+	w.kind.workers--
+	v.forgetKinds(w.host.name.certificate)
+}
+
+// forgetKinds drops a certificate's oldest absent kinds, if it has too many.
+func (v *View) forgetKinds(certificate string) {
+	kinds, absent := v.kinds[certificate], 0
+	for i := len(kinds) - 1; i >= 0; i-- {
+		if kinds[i].workers > 0 {
+			continue
+		}
+		absent++
+		if absent > maxAbsentKinds {
+			kinds = slices.Delete(kinds, i, i+1)
+		}
+	}
+	v.kinds[certificate] = kinds
+}
+
+func (v *View) anyKindSuits(spec *sandbox.Spec) bool {
+	for _, kinds := range v.kinds {
+		if slices.ContainsFunc(kinds, func(k *kind) bool { return k.suits(spec) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // trust is a worker's odds beside others with the same room.
@@ -65,13 +115,13 @@ func (w *worker) trust(now time.Time) float64 {
 
 func (v *View) kindOf(info *nodev1.WorkerInfo) *kind {
 	capacity := sandbox.ResourcesOf(info.Capacity)
-	for _, k := range v.kinds {
+	for _, k := range v.kinds[info.Certificate] {
 		if k.capacity == capacity && slices.Equal(k.roots, info.Roots) && k.runtime == info.Runtime && k.images == info.Images && k.lean == info.Lean {
 			return k
 		}
 	}
-	k := &kind{capacity, info.Roots, info.Runtime, info.Images, info.Lean}
-	v.kinds = append(v.kinds, k)
+	k := &kind{capacity: capacity, roots: info.Roots, runtime: info.Runtime, images: info.Images, lean: info.Lean}
+	v.kinds[info.Certificate] = append(v.kinds[info.Certificate], k)
 	return k
 }
 

@@ -1765,6 +1765,8 @@ type Incarnation struct {
 	// When notes that name it were last committed, and whether any say that it has ended.
 	NotedMs  *int64 `protobuf:"varint,107,opt,name=noted_ms,json=notedMs,proto3,oneof" json:"noted_ms,omitempty"`
 	EndNoted bool   `protobuf:"varint,108,opt,name=end_noted,json=endNoted,proto3" json:"end_noted,omitempty"`
+	// How many run cancellations there had been when it joined.
+	CancelsBefore uint64 `protobuf:"varint,109,opt,name=cancels_before,json=cancelsBefore,proto3" json:"cancels_before,omitempty"`
 	// Its worker joined with a witness's map, which is an earlier life's or was made from one.
 	HasEarlierMap bool `protobuf:"varint,63,opt,name=has_earlier_map,json=hasEarlierMap,proto3" json:"has_earlier_map,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1960,6 +1962,13 @@ func (x *Incarnation) GetEndNoted() bool {
 		return x.EndNoted
 	}
 	return false
+}
+
+func (x *Incarnation) GetCancelsBefore() uint64 {
+	if x != nil {
+		return x.CancelsBefore
+	}
+	return 0
 }
 
 func (x *Incarnation) GetHasEarlierMap() bool {
@@ -2460,7 +2469,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"b\n" +
 	"\rStoredSegment\x12-\n" +
 	"\x04name\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\x04name\x12\x1c\n" +
-	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xbb\a\n" +
+	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xe2\a\n" +
 	"\vIncarnation\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x1d\n" +
 	"\n" +
@@ -2487,7 +2496,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eunnoted_losses\x18i \x01(\v2\x18.swarmbox.node.v1.SeqSetR\runnotedLosses\x12C\n" +
 	"\x10unnoted_expiries\x18j \x01(\v2\x18.swarmbox.node.v1.SeqSetR\x0funnotedExpiries\x12\x1e\n" +
 	"\bnoted_ms\x18k \x01(\x03H\x00R\anotedMs\x88\x01\x01\x12\x1b\n" +
-	"\tend_noted\x18l \x01(\bR\bendNoted\x12&\n" +
+	"\tend_noted\x18l \x01(\bR\bendNoted\x12%\n" +
+	"\x0ecancels_before\x18m \x01(\x04R\rcancelsBefore\x12&\n" +
 	"\x0fhas_earlier_map\x18? \x01(\bR\rhasEarlierMapB\v\n" +
 	"\t_noted_msJ\x04\b\x05\x10\x06J\x04\b\b\x10\tJ\x04\b>\x10?J\x04\b@\x10A\"6\n" +
 	"\aArrival\x12\x16\n" +

@@ -690,6 +690,7 @@ func (m *Incarnation) CloneVT() *Incarnation {
 	r.InDoubt = m.InDoubt
 	r.ExpiredBelow = m.ExpiredBelow
 	r.EndNoted = m.EndNoted
+	r.CancelsBefore = m.CancelsBefore
 	r.HasEarlierMap = m.HasEarlierMap
 	if rhs := m.Worker; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.WorkerInfo }); ok {
@@ -2811,6 +2812,13 @@ func (m *Incarnation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CancelsBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CancelsBefore))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.EndNoted {
 		i--
 		if m.EndNoted {
@@ -4297,6 +4305,9 @@ func (m *Incarnation) SizeVT() (n int) {
 	}
 	if m.EndNoted {
 		n += 3
+	}
+	if m.CancelsBefore != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CancelsBefore))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9413,6 +9424,25 @@ func (m *Incarnation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EndNoted = bool(v != 0)
+		case 109:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancelsBefore", wireType)
+			}
+			m.CancelsBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CancelsBefore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15318,6 +15348,25 @@ func (m *Incarnation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.EndNoted = bool(v != 0)
+		case 109:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancelsBefore", wireType)
+			}
+			m.CancelsBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CancelsBefore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

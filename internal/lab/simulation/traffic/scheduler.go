@@ -20,7 +20,7 @@ type scheduler struct {
 
 func (w *world) newScheduler(m *machine) *scheduler {
 	s := &scheduler{claimant: m.newClaimant()}
-	s.view = placement.NewView(w.Cells, w.random, func(_ uint32, _ uint64, address string) placement.Conn {
+	s.view = placement.NewView(w.Cells, w.random, func(_ uint32, _ uint64, _, address string) placement.Conn {
 		if w.now >= 0 {
 			w.Dials++
 		}
