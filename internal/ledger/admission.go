@@ -102,6 +102,9 @@ func (l *ledger) admit(next grpc.UnaryServerInterceptor) grpc.UnaryServerInterce
 
 // renew returns once a publish has been applied, with its changes if the log has room for them.
 func (l *ledger) renew(ctx context.Context, command *ledgerv1.Command) error {
+	if !l.shares.takePublish(wire.PeerOf(ctx)) {
+		return errOverShare
+	}
 	req := command.Publish.Request
 	bytes := req.SizeVT()
 	bare := len(req.Changes) == 0 && bytes <= renewalBytes

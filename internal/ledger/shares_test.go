@@ -35,3 +35,15 @@ func TestACommandThatIsTooLargeNeverReachesTheLog(t *testing.T) {
 		require.Less(t, l.mostInLog.Load(), int64(renewalBytes))
 	})
 }
+
+func TestBareRenewalsHaveAShareOfTheirOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s shares
+		require.True(t, s.take("a", shareBurstBytes))
+		for range publishBurst {
+			require.True(t, s.takePublish("a"), "a worker that has sent too many bytes keeps its lease")
+		}
+		require.False(t, s.takePublish("a"))
+		require.True(t, s.takePublish("b") && s.takePublish(""))
+	})
+}

@@ -26,6 +26,9 @@ const (
 	noticeOverheadBytes                 = 3
 	// maxKillingRuns bounds what is kept of one worker's list.
 	maxKillingRuns = 1024
+	// A worker that can keep its lease hears of a cancellation within hearWithin, unless it needs a bulk publish for that.
+	// It is given killWithin for everything, which is twice what it gives a bulk publish.
+	hearWithin, killWithin = timing.LostAfter, 2 * time.Minute
 )
 
 type cancelKey struct {
@@ -65,6 +68,7 @@ func (s *State) indexCancel(c *ledgerv1.Cancel, number uint64) {
 	s.cancelNumbers[cancelKeyOf(c.Request)] = number
 	if !c.Overtaken {
 		s.latestCancels[c.Request.GetRun()] = number
+		s.latestKills[feedindex.Fingerprint(c.Request.GetRun())] = number
 	}
 }
 
@@ -118,8 +122,20 @@ func (s *State) hearKills(inc *incarnation, req *nodev1.PublishRequest) {
 		return
 	}
 	s.countKilling(inc, -1)
-	inc.Last.Cancels, inc.Last.KillingRuns = req.Cancels, slices.Clone(req.KillingRuns)
+	neverTold := func(run uint32) bool { return s.latestKills[run] <= inc.CancelsBefore }
+	inc.Last.Cancels, inc.Last.KillingRuns = max(req.Cancels, inc.CancelsBefore), slices.DeleteFunc(slices.Clone(req.KillingRuns), neverTold)
 	s.countKilling(inc, 1)
+}
+
+// holdsKillsUp reports whether a worker has kept a cancellation waiting for too long. Its lease is then not renewed, so its fence
+// kills its sandboxes and its verdict ends the wait. Otherwise one that has been taken over could make callers wait for ever.
+func (s *State) holdsKillsUp(inc *incarnation, req *nodev1.PublishRequest) bool {
+	nextIsOlder := func(count uint64, age time.Duration) bool {
+		next := s.cancelsAfter(count)
+		return len(next) > 0 && s.age(next[0].AtMs) > age
+	}
+	return !req.Bulk && !req.Bare && nextIsOlder(req.Cancels, hearWithin) || nextIsOlder(inc.Last.Cancels, killWithin) ||
+		slices.ContainsFunc(inc.Last.KillingRuns, func(run uint32) bool { return nextIsOlder(s.latestKills[run]-1, killWithin) })
 }
 
 // countKilling adds a live worker's runs to those that are being killed, or takes them away.
@@ -152,6 +168,12 @@ func (s *State) expireCancels(retention time.Duration) {
 	heard := s.cancelsHeardByAll()
 	for s.head.CancelsDropped < heard && s.age(s.head.Cancels[0].AtMs) > max(cancelMemory, retention) {
 		req := s.head.Cancels[0].Request
+		if run := feedindex.Fingerprint(req.Run); s.latestKills[run] == s.head.CancelsDropped+1 {
+			if s.killing[run] > 0 {
+				return
+			}
+			delete(s.latestKills, run)
+		}
 		s.head.Cancels[0], s.head.Cancels = nil, s.head.Cancels[1:]
 		s.head.CancelsDropped++
 		delete(s.cancelNumbers, cancelKeyOf(req))

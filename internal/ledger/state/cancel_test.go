@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/results/feedindex"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -68,6 +69,7 @@ func TestARequestThatComesLateKillsNothing(t *testing.T) {
 
 	require.Equal(t, number, c.sendCancel(first), "the same request again")
 	require.NotZero(t, c.sendCancel(heldUp), "an attempt with no key, which another has overtaken")
+	require.Empty(t, w.hearCancels())
 	c.pass(30 * time.Second)
 	require.Equal(t, number, c.sendCancel(c.beginCancel("run", 1)), "an attempt with the same key, begun long after")
 	require.NotZero(t, c.sendCancel(c.beginCancel("run", 2)), "and one with the key of the overtaken")
@@ -100,4 +102,36 @@ func TestAListOfRunsThatIsTooLongIsNotKeptAndHoldsCancellationsUp(t *testing.T) 
 	c.pass(15 * time.Second)
 	require.True(t, c.CarriedOut("run", number))
 	require.Empty(t, c.killing)
+}
+
+func TestNoWorkerKeepsACancellationWaitingForEver(t *testing.T) {
+	run := feedindex.Fingerprint("run")
+	for name, test := range map[string]struct {
+		stall func(*nodev1.PublishRequest)
+		given time.Duration
+	}{
+		"it never hears":         {func(*nodev1.PublishRequest) {}, hearWithin},
+		"it only renews":         {func(req *nodev1.PublishRequest) { req.Bare = true }, killWithin},
+		"it is for ever killing": {func(req *nodev1.PublishRequest) { req.Cancels, req.KillingRuns = 1, []uint32{run} }, killWithin},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCell()
+			honest, w := c.join("a"), c.join("b")
+			c.apply(&ledgerv1.Command{CancelRun: &nodev1.CancelRunRequest{Run: "run", Began: c.Now(c.now)}})
+			honest.next.Cancels = 1
+			test.stall(&w.next)
+			c.pass(test.given)
+			require.True(t, c.Published(&w.next).Renewed)
+			c.restart(t)
+			c.pass(timing.FenceWithin)
+			require.False(t, c.KillProgress().CarriedOut("run", 1), "its fence may be yet to come")
+			c.pass(timing.LostWithin - timing.FenceWithin)
+
+			again := c.join("b")
+			again.next.KillingRuns = []uint32{run}
+			c.pass(time.Second)
+			require.True(t, c.KillProgress().CarriedOut("run", 1), "nor can it take over as another worker")
+			require.True(t, c.Published(&honest.next).Renewed)
+		})
+	}
 }

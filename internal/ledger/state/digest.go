@@ -38,6 +38,7 @@ func (s *State) Absent() (kinds []*nodev1.WorkerInfo) {
 			kind := &nodev1.WorkerInfo{Capacity: inc.Worker.Capacity, Roots: inc.Worker.Roots, Runtime: inc.Worker.Runtime, Images: inc.Worker.Images, Lean: inc.Worker.Lean}
 			encoded, _ := kind.MarshalVT() // it cannot fail
 			if !seen[string(encoded)] {
+				kind.Certificate = inc.Certificate
 				seen[string(encoded)], kinds = true, append(kinds, kind)
 				byCertificate[inc.Certificate]++
 			}

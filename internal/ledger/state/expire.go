@@ -21,17 +21,20 @@ const (
 
 // expire drops all that has outlived its retention, which is what makes memory and disk level off.
 func (s *State) expire() {
-	s.expireResults(s.ResultRetention() + maxClockStep) // as clockS allows for records
+	s.expireResults(s.keptResults())
 	s.expireSpent()
 	s.expireCancels(s.Retention())
 	s.expireRecordsAndRuns()
 }
 
+// keptResults is the result retention, with what clockS allows for records.
+func (s *State) keptResults() time.Duration { return s.ResultRetention() + maxClockStep }
+
 // expireRecordsAndRuns drops only so many, since no lease is renewed meanwhile. The leader proposes it again for the rest.
 func (s *State) expireRecordsAndRuns() {
 	records := s.expireRecords()
 	runs := s.expireRuns()
-	s.head.MoreToExpire = max(records, runs) == maxDrops
+	s.head.MoreToExpire = s.feedIsBehind() || max(records, runs) == maxDrops
 }
 
 // expireRecords marks all that have expired, drops the first of them, and returns how many it dropped.
@@ -82,12 +85,9 @@ func (s *State) expireResults(retention time.Duration) {
 	h.Marks = append(h.Marks, &ledgerv1.Mark{AtMs: s.steadyMs(), FeedHead: h.FeedHead, Segments: s.segmentCount()})
 	h.CommitFromMs = max(h.CommitFromMs, h.ClockMs-min(max(retention, minCommitWindow), commitWindow).Milliseconds())
 
-	through := s.markOlderThan(retention).GetFeedHead()
-	s.noteExpiry(through)
-	h.FeedExpired = max(h.FeedExpired, through)
-	s.dropTail(h.FeedExpired)
-	for len(h.IndexFiles) > 0 && h.IndexFiles[0].Through <= h.FeedExpired {
-		h.IndexFiles = h.IndexFiles[1:]
+	s.expireFeed()
+	if s.feedIsBehind() {
+		return // the feed still refers to old segments
 	}
 	// A segment outlives its commit window, or a repeat of its commit could bring it back.
 	old := s.markOlderThan(retention + segmentGrace)
@@ -98,6 +98,22 @@ func (s *State) expireResults(retention time.Duration) {
 		h.SegmentsDropped++
 	}
 	h.Marks = h.Marks[max(0, slices.Index(h.Marks, old)):]
+}
+
+// expireFeed drops the entries that have passed their retention, but only so many of the tail's.
+func (s *State) expireFeed() {
+	h := s.head
+	through := min(s.markOlderThan(s.keptResults()).GetFeedHead(), s.filed()+maxDrops)
+	s.noteExpiry(through)
+	h.FeedExpired = max(h.FeedExpired, through)
+	s.dropTail(h.FeedExpired)
+	for len(h.IndexFiles) > 0 && h.IndexFiles[0].Through <= h.FeedExpired {
+		h.IndexFiles = h.IndexFiles[1:]
+	}
+}
+
+func (s *State) feedIsBehind() bool {
+	return s.head.FeedExpired < s.markOlderThan(s.keptResults()).GetFeedHead()
 }
 
 // markOlderThan returns the latest such mark, or nil.

@@ -227,3 +227,25 @@ func BenchmarkADay(b *testing.B) {
 		})
 	}
 }
+
+func TestOneEntryExpiresOnlySoMuchOfAFeedThatWasNeverFiled(t *testing.T) {
+	const results = 3 * maxDrops
+	c := newCell()
+	w := c.join("a")
+	var seqs []uint64
+	for seq := range uint64(results) {
+		seqs = append(seqs, seq+1)
+	}
+	w.ship(1, seqs...)
+	c.apply(&ledgerv1.Command{Expire: &ledgerv1.Expire{}})
+	c.head.ClockMs += 2 * testConfig.ResultRetention.Milliseconds()
+
+	c.apply(&ledgerv1.Command{Expire: &ledgerv1.Expire{}})
+	require.Len(t, c.tail, results-maxDrops)
+	c.restart(t)
+	require.NotNil(t, c.Feed(&nodev1.FeedRequest{Run: "run"}).Entries[0].Results, "what is left can be read")
+	for c.head.MoreToExpire {
+		c.apply(&ledgerv1.Command{ExpireMore: true})
+	}
+	require.Empty(t, c.tail)
+}

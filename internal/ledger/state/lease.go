@@ -106,16 +106,17 @@ func (s *State) join(req *nodev1.JoinRequest, certificate string, now time.Time)
 		s.head.NextIncarnation++
 	}
 	worker := req.Worker.CloneVT()
-	worker.Incarnation = s.head.NextIncarnation
+	worker.Incarnation, worker.Certificate = s.head.NextIncarnation, certificate
 	s.head.NextIncarnation++
 	inc := &incarnation{
 		Incarnation: &ledgerv1.Incarnation{
-			Worker:      worker,
-			JoinNonce:   req.Nonce,
-			Certificate: certificate,
-			Secret:      req.Secret,
-			Last:        &nodev1.PublishRequest{Cancels: s.Cancels()},
-			Arrivals:    []*ledgerv1.Arrival{{AtMs: s.head.ClockMs}},
+			Worker:        worker,
+			JoinNonce:     req.Nonce,
+			Certificate:   certificate,
+			Secret:        req.Secret,
+			CancelsBefore: s.Cancels(),
+			Last:          &nodev1.PublishRequest{Cancels: s.Cancels()},
+			Arrivals:      []*ledgerv1.Arrival{{AtMs: s.head.ClockMs}},
 		},
 		renewedAt: now,
 		appliedAt: []time.Time{now},
@@ -183,7 +184,7 @@ func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
 	if req.Number < inc.Last.Number {
 		return
 	}
-	if int64(p.LateMs) < timing.Lease.Milliseconds() && req.Number > inc.Renewed {
+	if int64(p.LateMs) < timing.Lease.Milliseconds() && req.Number > inc.Renewed && !s.holdsKillsUp(inc, req) {
 		inc.renew(p, now)
 		s.noteRenewal(inc.renewedAt)
 	}

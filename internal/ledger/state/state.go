@@ -46,6 +46,7 @@ type State struct {
 	tail          []item // the end of the feed that is not in an index file
 	cancelNumbers map[cancelKey]uint64
 	latestCancels map[string]uint64 // by run, the latest that workers are told of
+	latestKills   map[uint32]uint64 // the same, by a run's fingerprint
 	killing       map[uint32]int    // by a run's fingerprint, how many live workers are killing it
 	logged        map[sandbox.Key]*nodev1.Binding
 	segments      map[segmentName]bool
@@ -77,6 +78,7 @@ func New(cfg Config) *State {
 		runsByNumber:  map[uint32]*run{},
 		cancelNumbers: map[cancelKey]uint64{},
 		latestCancels: map[string]uint64{},
+		latestKills:   map[uint32]uint64{},
 		idleRuns:      btree.NewBTreeGOptions(idleRun.before, btree.Options{NoLocks: true}),
 		killing:       map[uint32]int{},
 		logged:        map[sandbox.Key]*nodev1.Binding{},
@@ -159,6 +161,7 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 		case c.Forget != nil:
 			s.forget(c.Forget)
 		case c.ExpireMore:
+			s.expireFeed()
 			s.expireRecordsAndRuns()
 		case c.Expire != nil:
 			s.expire()
