@@ -197,6 +197,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [renewal-waits-behind-cancellations](bug-renewal-waits-behind-cancellations.md) | On a slow link, a renewal's answer waited behind cancelled runs |
 | [renewal-waits-behind-changes](bug-renewal-waits-behind-changes.md) | On a slow link, a renewal waited behind its own changes |
 | [reopened-run-needs-store](bug-reopened-run-needs-store.md) | A trainer that restarted could not create while the store was down |
+| [repair-changes-statuses](bug-repair-changes-statuses.md) | A repair changed statuses that had been read |
 | [replica-trims-its-checkpoint-record](bug-replica-trims-its-checkpoint-record.md) | A replica trimmed the record of its checkpoint |
 | [resume-misses-a-try](bug-resume-misses-a-try.md) | A trainer that resumed missed a job's later try, or believed a false `result_lost` |
 | [resume-runs-job-twice](bug-resume-runs-job-twice.md) | A resume ran a job twice |
@@ -237,12 +238,17 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [witnesses-never-catch-up](bug-witnesses-never-catch-up.md) | Witnesses never caught up on slow links, or with a large map |
 | [witnesses-that-cannot-write](bug-witnesses-that-cannot-write.md) | Witnesses that could not write kept their seats |
 | [woken-witness-splits-the-vote](bug-woken-witness-splits-the-vote.md) | A witness that woke from a pause split the vote |
+| [worker-adds-false-lost-ids](bug-worker-adds-false-lost-ids.md) | A hostile worker reported others' sandboxes that never existed |
 | [worker-adopts-others-results](bug-worker-adopts-others-results.md) | A worker moved another's results into a run of its choice |
+| [worker-at-dead-workers-address](bug-worker-at-dead-workers-address.md) | A hostile worker answered for a dead one |
 | [worker-hides-others-results](bug-worker-hides-others-results.md) | A worker hid other workers' results |
 | [worker-joins-another-cluster](bug-worker-joins-another-cluster.md) | A few seconds in the wrong cluster erased a witness's keys |
+| [worker-keeps-kill-run-waiting](bug-worker-keeps-kill-run-waiting.md) | A hostile worker kept `KillRun` waiting |
+| [worker-outgrows-its-bounds](bug-worker-outgrows-its-bounds.md) | Four things that a hostile worker could do without bound |
 | [worker-promises-what-it-lacks](bug-worker-promises-what-it-lacks.md) | A worker promised disk, memory, processes and descriptors that it had not got |
 | [worker-says-ended-of-lost-sandbox](bug-worker-says-ended-of-lost-sandbox.md) | A worker said "ended" of a sandbox that it had lost |
 | [worker-short-of-descriptors](bug-worker-short-of-descriptors.md) | A worker that was short of descriptors panicked, or broke its programs |
+| [worker-takes-earlier-incarnation](bug-worker-takes-earlier-incarnation.md) | After a repair, a hostile worker could take another's incarnation |
 | [worker-takes-every-turn](bug-worker-takes-every-turn.md) | One worker's certificate took every turn, and shipped past its share |
 | [workers-cut-from-witnesses](bug-workers-cut-from-witnesses.md) | Workers that were cut from the witnesses stalled creates |
 | [working-dir-in-dev](bug-working-dir-in-dev.md) | A working directory in `/dev`, or a user with a high number, read `failed_to_start` |

@@ -11,4 +11,4 @@ A witness asks every cell for its life each 10 s, and audits a cell's IDs again 
 
 **Cost.** One small read of each ledger by each witness every 10 s.
 
-**A non-author** added `TestAWorkerTellsANewLifeOfTheSandboxesThatItsFenceKilled`, which fails without `worker/losses.go`. Still open: a loss whose key had expired before the repair does not return to its feed.
+**A non-author** added `TestAWorkerTellsANewLifeOfTheSandboxesThatItsFenceKilled`, which fails without `worker/losses.go`. [Mended since](bug-repair-changes-statuses.md): a loss whose key had expired before the repair does not return to its feed.

@@ -13,4 +13,4 @@ With the checker's excuse gone, *ledger-loss-accepted* showed a 404 in the momen
 **Cost.** Those reads, and lists, get 503 for 10 s or more. Two answers can still change, because only the lost disks knew them. A sandbox that read `lost` and whose result came late
 reads `exited`. One that read `exited` reads `lost` if its result is only on a worker that stays away for 90 s, or has expired from the store.
 
-**A non-author** saw every status stay `exited` through three repairs in a row. Still open: `exited` turns `lost` if the result is out of reach for too long, `lost` turns `exited` if its result had come late, and an expired sandbox can come back.
+**A non-author** saw every status stay `exited` through three repairs in a row. [Mended since](bug-repair-changes-statuses.md): `exited` turns `lost` if the result is out of reach for too long, `lost` turns `exited` if its result had come late, and an expired sandbox can come back.

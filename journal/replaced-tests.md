@@ -362,3 +362,7 @@ These rules replaced nothing. Someone who wrote neither them nor the mends read 
 | E2B's `test_commands` | A timeout now needs the worker's word in time, which a busy machine may not give within 0.5 s. | The timeout is 3 s. | |
 | `TestAnInterruptKillsASandboxWhoseCreateIsUnanswered` | Its scheduler had room for a second create. | It refuses any but a void one. | |
 | The model's `leave_the_block` | It made room before a cancel. | The fleet stays full until the cancel is over. | |
+| `TestANewLifeGivesUpAWorkerThatStaysAway`, and the end of `TestALifeAfterAnAcceptedLossSharesNothingWithTheLostEntries` | They wanted `lost` for a sandbox of a worker that is away, which was the bug. They want 503 and the feed's loss, and the true status once the worker is back. A list leaves that sandbox out. | |
+| `ledger/state`, `testCell.pass` | It stores the ledger's notes, as a collector would. `TestAPositionIsRefusedIfItIsAnotherCellsOrYetToComeOrExpired` turns that off, since it counts segments. | |
+| `TestARequestThatComesLateKillsNothing` | Its worker published for 30 s without hearing an overtaken cancellation, which now costs a lease. It hears first, and must still be told of nothing. | |
+| The simulation's `undelivered`; the checker's `foundLate` and `execAnswer` | Stricter. A loss must return after a repair unless it is older than the result retention, as a result must. `lost` may never become `exited`. A command may be told `lost` only of a lost sandbox. | |

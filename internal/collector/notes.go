@@ -16,7 +16,7 @@ import (
 // seldom store the same notes. That would only waste an object.
 const notesPause = 50 * time.Millisecond
 
-// notesLoop keeps in the store what only the ledger knows: its losses, its expiries, and whose each incarnation is.
+// notesLoop keeps in the store what only the ledger knows: its losses, its exits, its expiries, and whose each incarnation is.
 func (c *collector) notesLoop() {
 	var warnedAt time.Time
 	for ctxtime.Sleep(c.ctx, notesPause+rand.N(notesPause)) {
@@ -24,8 +24,8 @@ func (c *collector) notesLoop() {
 			continue
 		}
 		stored, err := c.storeNotes()
-		if stored {
-			c.notesDue.Store(true) // there may be more
+		for stored && c.ctx.Err() == nil { // there may be more
+			stored, err = c.storeNotes()
 		}
 		if err != nil && c.ctx.Err() == nil && time.Since(warnedAt) > warnEvery {
 			warnedAt = time.Now()
@@ -46,9 +46,9 @@ func (c *collector) storeNotes() (stored bool, err error) {
 		return false, err
 	}
 	id := &nodev1.Segment{BornMs: clockMs, Nonce: rand.Uint64(), Notes: true, Folder: folder}
-	if err := c.put(segment.Name(id), segment.PackNotes(notes)); err != nil {
+	if err := c.putSmall(segment.Name(id), segment.PackNotes(notes)); err != nil {
 		return false, err
 	}
-	resp, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Commit, &nodev1.CommitRequest{Segment: id, Notes: notes})
+	resp, err := c.sendCommit(ctx, &nodev1.CommitRequest{Segment: id, Notes: notes})
 	return err == nil && !resp.TooOld, err
 }

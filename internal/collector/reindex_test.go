@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"log/slog"
@@ -115,4 +116,29 @@ func (c *cell) announcement(t *testing.T) *nodev1.AnnounceResponse {
 	resp, err := c.Announce(t.Context(), &nodev1.AnnounceRequest{StoredCellIds: []string{"id"}})
 	require.NoError(t, err)
 	return resp
+}
+
+func (c *cell) DueNotes(context.Context, *apiv1.Empty) (*nodev1.Notes, error) {
+	return cmp.Or(c.dueNotes.Swap(nil), &nodev1.Notes{}), nil
+}
+
+func TestALedgersNotesAreStoredAndAreTheFirstThingThatANewLifeIsGiven(t *testing.T) {
+	c := newCell(t)
+	commits := func() []*nodev1.CommitRequest {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return slices.Clone(c.commits)
+	}
+	require.NoError(t, c.start(t).await(true).ship("a result"))
+	c.dueNotes.Store(&nodev1.Notes{Incarnations: []*nodev1.Notes_Incarnation{{Worker: "w"}}})
+	require.Eventually(t, func() bool { return len(commits()) == 2 }, patience, poll)
+
+	for _, req := range commits() { // to the folder of an earlier life
+		earlier := &nodev1.Segment{Nonce: req.Segment.Nonce + 1, Notes: req.Segment.Notes, Folder: 0xdef}
+		require.NoError(t, os.Link(filepath.Join(c.dir, "cell-0", segment.Name(req.Segment)), filepath.Join(c.dir, "cell-0", segment.Name(earlier))))
+	}
+	c.needsReindex.Store(true)
+	require.Eventually(t, func() bool { return !c.needsReindex.Load() }, patience, poll)
+	require.Equal(t, "w", commits()[2].Notes.GetIncarnations()[0].Worker)
+	require.Len(t, commits()[3].Entries, 1)
 }

@@ -46,7 +46,7 @@ func (s *State) expireRecords() (dropped int) {
 		for r := range inc.records.all() {
 			if r.closed() && !r.expired && s.age(int64(r.closedS)*1000) > retention && !inc.UnnotedLosses.Has(r.seq) {
 				s.markExpired(inc, r)
-				inc.UnnotedExpiries = inc.UnnotedExpiries.With(r.seq)
+				inc.UnnotedExpiries = inc.UnnotedExpiries.WithRecent(r.seq)
 			}
 		}
 		inc.records.deleteFunc(func(r record) bool {

@@ -8,12 +8,17 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// Segments say which sandboxes exited. Only the ledger knows which were lost, which have expired, and whose each incarnation
-// is. So collectors copy that into the store as notes, which are kept as long as results are, and a new life reads those first.
+// Segments say how sandboxes exited. Only the ledger knows which were lost, which have expired, which have exited with no
+// segment to show for it, and whose each incarnation is.
+// So collectors copy that into the store as notes, which are kept as long as results are, and a new life reads those first.
 // A loss does not expire until it has been noted, so either its witnesses or the store can always tell a new life of it.
 
-// One set of notes has about so many bytes and so many expiries at most, which bounds the entry of the log that commits it.
-const maxNotesBytes, maxNotedExpiries = 128 << 10, 64 << 10
+const (
+	// One set of notes has about so many bytes and so many numbers at most, which bounds the entry of the log that commits it.
+	maxNotesBytes, maxNotedSeqs = 32 << 10, 64 << 10
+	// Exits never stop coming, so they are noted only in every so many seconds: one, and another for each so many workers.
+	workersPerNotedSecond = 100
+)
 
 // closed reports whether the ledger is sure that the incarnation has ended, and of which sandboxes it lost.
 func (inc *incarnation) closed() bool { return inc.Ended && !inc.Recovering && !inc.InDoubt }
@@ -27,11 +32,19 @@ func (s *State) owesNote(inc *incarnation) bool {
 	switch {
 	case !inc.UnnotedLosses.Empty() || !inc.UnnotedExpiries.Empty():
 		return true
+	case !inc.UnnotedExits.Empty() && s.exitsAreDue(inc):
+		return true
 	case inc.Ended:
 		return inc.closed() && !inc.EndNoted
 	}
 	// An incarnation can outlive its first notes.
 	return inc.NotedMs == nil || len(inc.records) > 0 && s.age(*inc.NotedMs) > s.ResultRetention()/2
+}
+
+// exitsAreDue holds for all incarnations at the same moments, so that they share an object.
+func (s *State) exitsAreDue(inc *incarnation) bool {
+	everyMs := int64(1+len(s.live)/workersPerNotedSecond) * 1000
+	return inc.GetNotedMs()/everyMs != s.steadyMs()/everyMs
 }
 
 // NotesDue reports whether DueNotes has anything.
@@ -46,7 +59,7 @@ func (s *State) NotesDue() bool {
 
 // DueNotes returns the first of the notes that the store lacks.
 func (s *State) DueNotes() *nodev1.Notes {
-	notes, room := &nodev1.Notes{}, noteRoom{maxNotesBytes, maxNotedExpiries}
+	notes, room := &nodev1.Notes{}, noteRoom{maxNotesBytes, maxNotedSeqs}
 	s.numbers.Scan(func(number uint32) bool {
 		if inc := s.incarnations[number]; s.owesNote(inc) {
 			notes.Incarnations = append(notes.Incarnations, s.noteOf(inc, &room))
@@ -56,9 +69,9 @@ func (s *State) DueNotes() *nodev1.Notes {
 	return notes
 }
 
-type noteRoom struct{ bytes, expiries int }
+type noteRoom struct{ bytes, seqs int }
 
-func (r *noteRoom) left() bool { return r.bytes > 0 && r.expiries > 0 }
+func (r *noteRoom) left() bool { return r.bytes > 0 && r.seqs > 0 }
 
 func (s *State) noteOf(inc *incarnation, room *noteRoom) *nodev1.Notes_Incarnation {
 	note := &nodev1.Notes_Incarnation{Number: inc.number(), Worker: inc.Worker.Name, Secret: inc.Secret, ExpiredBelow: inc.firstUnexpired()}
@@ -78,16 +91,22 @@ func (s *State) noteOf(inc *incarnation, room *noteRoom) *nodev1.Notes_Incarnati
 			return note
 		}
 	}
-	note.Ended = inc.closed()
-	for seq := range inc.UnnotedExpiries.All() {
-		note.Expired = note.Expired.With(seq)
-		room.expiries--
-		if !room.left() {
+	note.Expired, note.Exited = room.take(inc.UnnotedExpiries), room.take(inc.UnnotedExits)
+	note.Ended = inc.closed() && room.left()
+	return note
+}
+
+// take returns as much of a set as there is room for.
+func (r *noteRoom) take(set *nodev1.SeqSet) (taken *nodev1.SeqSet) {
+	for seq := range set.All() {
+		if r.seqs == 0 {
 			break
 		}
+		taken = taken.With(seq)
+		r.seqs--
 	}
-	room.bytes -= note.Expired.SizeVT()
-	return note
+	r.bytes -= taken.SizeVT()
+	return taken
 }
 
 // firstUnexpired returns a number below which every sandbox reads expired.
@@ -121,15 +140,19 @@ func (s *State) noted(notes *nodev1.Notes) {
 		for seq := range note.Expired.All() {
 			inc.UnnotedExpiries.Remove(seq)
 		}
+		for seq := range note.Exited.All() {
+			inc.UnnotedExits.Remove(seq)
+		}
 	}
 }
 
 func validNote(note *nodev1.Notes_Incarnation) bool {
-	return note != nil && note.Guessed.Valid() && note.Expired.Valid() && !slices.Contains(note.Losses, nil)
+	return note != nil && note.Guessed.Valid() && note.Expired.Valid() && note.Exited.Valid() && !slices.Contains(note.Losses, nil)
 }
 
 func validSets(inc *ledgerv1.Incarnation) bool {
-	return inc.Counted.Valid() && inc.Expired.Valid() && inc.UnnotedLosses.Valid() && inc.UnnotedExpiries.Valid()
+	return inc.Counted.Valid() && inc.Expired.Valid() && inc.UnnotedLosses.Valid() && inc.UnnotedExpiries.Valid() &&
+		inc.Exited.Valid() && inc.UnnotedExits.Valid()
 }
 
 // readNotes takes those of an earlier life, in any order.
@@ -145,6 +168,9 @@ func (s *State) readNotes(notes *nodev1.Notes) {
 		}
 		inc.EndNoted = inc.EndNoted || note.Ended
 		s.readExpiries(inc, note)
+		for seq := range note.Exited.All() {
+			inc.Exited = inc.Exited.WithRecent(seq)
+		}
 		for _, loss := range note.Losses {
 			s.readLoss(inc, loss, note.Guessed.Has(loss.Seq))
 		}
@@ -161,7 +187,7 @@ func (s *State) readExpiries(inc *incarnation, note *nodev1.Notes_Incarnation) {
 	inc.ExpiredBelow = max(inc.ExpiredBelow, note.ExpiredBelow)
 	for seq := range note.Expired.All() {
 		if !inc.expiredEarlier(seq) {
-			inc.Expired = inc.Expired.With(seq)
+			inc.Expired = inc.Expired.WithRecent(seq)
 		}
 		if r := inc.records.get(seq); r != nil {
 			s.markExpired(inc, r)

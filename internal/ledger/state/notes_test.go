@@ -135,6 +135,24 @@ func TestNothingReadsLostWhilePartOfTheStoreIsUnread(t *testing.T) {
 	})
 }
 
+func TestASandboxThatReadExitedNeverReadsLostThoughItsSegmentIsMissing(t *testing.T) {
+	forEachRepair(t, func(t *testing.T, w *testWorker, repair func() *testCell) {
+		missing := w.commitOf(w.cell, 1, 1, 2)
+		w.cell.apply(&ledgerv1.Command{Commit: missing})
+		w.cell.pass(time.Second)
+
+		c := repair()
+		c.reindexAll(w.cell.notes...)
+		c.apply(&ledgerv1.Command{Adopt: &nodev1.AdoptRequest{Winners: []*nodev1.Binding{w.binding(1), w.binding(3)}}})
+		c.comeBack(w)
+		c.restart(t)
+		reads := func() []string { return []string{c.reads(w, 1), c.reads(w, 2), c.reads(w, 3)} }
+		require.Equal(t, []string{"unavailable", "unavailable", "lost"}, reads())
+		c.reindexAll(missing)
+		require.Equal(t, []string{"exited", "exited", "lost"}, reads())
+	})
+}
+
 func TestAGuessedLossIsStillAGuessAfterASecondRepair(t *testing.T) {
 	forEachRepair(t, func(t *testing.T, w *testWorker, repair func() *testCell) {
 		between := repair()
@@ -205,4 +223,16 @@ func TestAWitnessCannotMakeUpAnothersSandbox(t *testing.T) {
 		c.apply(&ledgerv1.Command{Adopt: &nodev1.AdoptRequest{Winners: []*nodev1.Binding{sealed(1)}}})
 		require.Equal(t, []string{"lost 1"}, c.feed())
 	}
+}
+
+func TestScatteredFallingNumbersDoNotMakeNotesCostly(t *testing.T) {
+	const changes = 100_000
+	c := newCell()
+	w := c.join("a")
+	var falling []*nodev1.Change
+	for n := range uint64(changes) {
+		falling = append(falling, change((changes-n)<<10, apiv1.State_lost))
+	}
+	w.publish(falling...)
+	require.Less(t, len(c.incarnations[w.next.Incarnation].UnnotedLosses.Words), changes/4, "each new word moves those after it")
 }

@@ -122,7 +122,7 @@ func (s *State) step(inc *incarnation, c *nodev1.Change) *record {
 	r := s.recordFor(inc, c)
 	switch {
 	case r == nil:
-	case inc.closed():
+	case inc.closed() && !inc.Exited.Has(c.Seq):
 		s.moveToLost(inc, r)
 	case c.State == apiv1.State_lost:
 		s.lose(inc, r)
@@ -142,6 +142,9 @@ func (s *State) exit(inc *incarnation, r *record, c *nodev1.Change) {
 	if s.move(r, apiv1.State_exited) {
 		r.exitCode, r.reason = c.ExitCode, uint8(c.Reason)
 		s.head.Backlog++
+		if !inc.Exited.Has(r.seq) {
+			inc.UnnotedExits = inc.UnnotedExits.WithRecent(r.seq)
+		}
 	}
 }
 
@@ -157,11 +160,14 @@ func (s *State) takeBack(r *record) {
 	r.stateByte, r.guessed, r.exitCode, r.reason = uint8(apiv1.State_accepted), false, 0, 0
 }
 
+// mayHaveExited reports whether a sandbox with no known end may have read exited in an earlier life.
+func (inc *incarnation) mayHaveExited(seq uint64) bool { return inc.InDoubt || inc.Exited.Has(seq) }
+
 func (s *State) moveToLost(inc *incarnation, r *record) bool {
 	if !s.move(r, apiv1.State_lost) {
 		return false
 	}
-	r.guessed, inc.UnnotedLosses = inc.InDoubt, inc.UnnotedLosses.With(r.seq)
+	r.guessed, inc.UnnotedLosses = inc.mayHaveExited(r.seq), inc.UnnotedLosses.WithRecent(r.seq)
 	return true
 }
 
@@ -174,8 +180,8 @@ func (s *State) lose(inc *incarnation, r *record) {
 // loseForSure is lose, for a sandbox that is known never to have read exited.
 func (s *State) loseForSure(inc *incarnation, r *record) {
 	s.lose(inc, r)
-	if r.guessed {
-		r.guessed, inc.UnnotedLosses = false, inc.UnnotedLosses.With(r.seq)
+	if r.guessed && !inc.Exited.Has(r.seq) {
+		r.guessed, inc.UnnotedLosses = false, inc.UnnotedLosses.WithRecent(r.seq)
 	}
 }
 
@@ -183,7 +189,7 @@ func (s *State) loseResult(inc *incarnation, r *record) {
 	if r.awaitsResult() {
 		r.resultLost, r.closedS = true, s.clockS()
 		s.head.Backlog--
-		inc.UnnotedLosses = inc.UnnotedLosses.With(r.seq)
+		inc.UnnotedLosses = inc.UnnotedLosses.WithRecent(r.seq)
 		s.appendFeed(inc.number(), r, itemResultLost)
 	}
 }
@@ -259,7 +265,7 @@ func (s *State) keptFor(fate nodev1.AuditResponse_Fate, inc *incarnation, r *rec
 func (s *State) Status(id sandbox.ID, now time.Time) *nodev1.Status {
 	fate, inc, r := s.find(id)
 	switch {
-	case s.awaitsNews(fate, inc, r):
+	case s.awaitsNews(fate, inc, id.Seq, r):
 		return &nodev1.Status{Error: sandbox.Unavailable("cell %d has been repaired, and has yet to learn what became of %s", id.Cell, id)}
 	case inc == nil && (id.Incarnation < s.head.FirstIncarnation || id.Incarnation >= s.head.NextIncarnation):
 		return &nodev1.Status{Error: sandbox.NotFound("there is no sandbox %s", id)}

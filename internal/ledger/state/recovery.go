@@ -212,14 +212,14 @@ func (s *State) Recovering() bool {
 }
 
 // awaitsNews reports whether what find has returned may be contradicted by news of an earlier life.
-func (s *State) awaitsNews(fate nodev1.AuditResponse_Fate, inc *incarnation, r *record) bool {
+func (s *State) awaitsNews(fate nodev1.AuditResponse_Fate, inc *incarnation, seq uint64, r *record) bool {
 	recovery := s.head.Recovery
 	switch {
 	case recovery == nil || fate == nodev1.AuditResponse_EXPIRED:
 		return false
 	case inc == nil || inc.Earlier && !recovery.NotesRead:
 		return true
-	case r == nil && inc.InDoubt || r != nil && r.guessed:
+	case r == nil && inc.mayHaveExited(seq) || r != nil && r.guessed:
 		return true
 	case r != nil && r.segment != 0 && r.state() >= apiv1.State_exited:
 		return false

@@ -100,7 +100,7 @@ func (s *State) store(e *nodev1.CommitRequest_Entry, segment uint32) *record {
 		return nil
 	}
 	if e.Damaged {
-		if inc.InDoubt { // nothing else may ever close it
+		if inc.Ended && !inc.Recovering { // nothing else may ever close it
 			s.loseResult(inc, r)
 		}
 		return nil

@@ -78,7 +78,7 @@ func (s *State) List(req *nodev1.ListRequest, w *Walk, now time.Time) (found []*
 			w.Overdue = true
 			return false
 		}
-		if s.awaitsNews(nodev1.AuditResponse_KEPT, inc, r) {
+		if s.awaitsNews(nodev1.AuditResponse_KEPT, inc, r.seq, r) {
 			w.Unsure = true
 			return false
 		}

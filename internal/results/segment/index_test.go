@@ -58,3 +58,13 @@ func TestEachLifesRecentSegmentsAreCommittedAgainFirst(t *testing.T) {
 	}
 	require.Equal(t, [][2]int64{{1, 7}, {1, 0}, {2, 0}, {1, day}}, order)
 }
+
+func TestNotesOutliveDamageToEitherHalf(t *testing.T) {
+	data := PackNotes(&nodev1.Notes{Incarnations: []*nodev1.Notes_Incarnation{{Worker: "w"}}})
+	for i := range data {
+		damaged := slices.Clone(data)
+		damaged[i]++
+		require.Equal(t, "w", ReadNotes(damaged).Incarnations[0].Worker)
+	}
+	require.Nil(t, ReadNotes(data[:headerBytes]))
+}

@@ -1757,11 +1757,14 @@ type Incarnation struct {
 	// For one of an earlier life: the sandboxes that expired then, as in Notes.
 	Expired      *v1.SeqSet `protobuf:"bytes,102,opt,name=expired,proto3" json:"expired,omitempty"`
 	ExpiredBelow uint64     `protobuf:"varint,103,opt,name=expired_below,json=expiredBelow,proto3" json:"expired_below,omitempty"`
+	// And those that exited.
+	Exited *v1.SeqSet `protobuf:"bytes,110,opt,name=exited,proto3" json:"exited,omitempty"`
 	// As it joined.
 	Secret []byte `protobuf:"bytes,104,opt,name=secret,proto3" json:"secret,omitempty"`
 	// What no notes have yet.
 	UnnotedLosses   *v1.SeqSet `protobuf:"bytes,105,opt,name=unnoted_losses,json=unnotedLosses,proto3" json:"unnoted_losses,omitempty"`
 	UnnotedExpiries *v1.SeqSet `protobuf:"bytes,106,opt,name=unnoted_expiries,json=unnotedExpiries,proto3" json:"unnoted_expiries,omitempty"`
+	UnnotedExits    *v1.SeqSet `protobuf:"bytes,111,opt,name=unnoted_exits,json=unnotedExits,proto3" json:"unnoted_exits,omitempty"`
 	// When notes that name it were last committed, and whether any say that it has ended.
 	NotedMs  *int64 `protobuf:"varint,107,opt,name=noted_ms,json=notedMs,proto3,oneof" json:"noted_ms,omitempty"`
 	EndNoted bool   `protobuf:"varint,108,opt,name=end_noted,json=endNoted,proto3" json:"end_noted,omitempty"`
@@ -1929,6 +1932,13 @@ func (x *Incarnation) GetExpiredBelow() uint64 {
 	return 0
 }
 
+func (x *Incarnation) GetExited() *v1.SeqSet {
+	if x != nil {
+		return x.Exited
+	}
+	return nil
+}
+
 func (x *Incarnation) GetSecret() []byte {
 	if x != nil {
 		return x.Secret
@@ -1946,6 +1956,13 @@ func (x *Incarnation) GetUnnotedLosses() *v1.SeqSet {
 func (x *Incarnation) GetUnnotedExpiries() *v1.SeqSet {
 	if x != nil {
 		return x.UnnotedExpiries
+	}
+	return nil
+}
+
+func (x *Incarnation) GetUnnotedExits() *v1.SeqSet {
+	if x != nil {
+		return x.UnnotedExits
 	}
 	return nil
 }
@@ -2469,7 +2486,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"b\n" +
 	"\rStoredSegment\x12-\n" +
 	"\x04name\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\x04name\x12\x1c\n" +
-	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xe2\a\n" +
+	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xd3\b\n" +
 	"\vIncarnation\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x1d\n" +
 	"\n" +
@@ -2491,10 +2508,12 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bin_doubt\x18d \x01(\bR\ainDoubt\x122\n" +
 	"\acounted\x18e \x01(\v2\x18.swarmbox.node.v1.SeqSetR\acounted\x122\n" +
 	"\aexpired\x18f \x01(\v2\x18.swarmbox.node.v1.SeqSetR\aexpired\x12#\n" +
-	"\rexpired_below\x18g \x01(\x04R\fexpiredBelow\x12\x16\n" +
+	"\rexpired_below\x18g \x01(\x04R\fexpiredBelow\x120\n" +
+	"\x06exited\x18n \x01(\v2\x18.swarmbox.node.v1.SeqSetR\x06exited\x12\x16\n" +
 	"\x06secret\x18h \x01(\fR\x06secret\x12?\n" +
 	"\x0eunnoted_losses\x18i \x01(\v2\x18.swarmbox.node.v1.SeqSetR\runnotedLosses\x12C\n" +
-	"\x10unnoted_expiries\x18j \x01(\v2\x18.swarmbox.node.v1.SeqSetR\x0funnotedExpiries\x12\x1e\n" +
+	"\x10unnoted_expiries\x18j \x01(\v2\x18.swarmbox.node.v1.SeqSetR\x0funnotedExpiries\x12=\n" +
+	"\runnoted_exits\x18o \x01(\v2\x18.swarmbox.node.v1.SeqSetR\funnotedExits\x12\x1e\n" +
 	"\bnoted_ms\x18k \x01(\x03H\x00R\anotedMs\x88\x01\x01\x12\x1b\n" +
 	"\tend_noted\x18l \x01(\bR\bendNoted\x12%\n" +
 	"\x0ecancels_before\x18m \x01(\x04R\rcancelsBefore\x12&\n" +
@@ -2634,18 +2653,20 @@ var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	20, // 43: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
 	42, // 44: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
 	42, // 45: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
-	42, // 46: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
-	42, // 47: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
-	25, // 48: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	19, // 49: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	26, // 50: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	23, // 51: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
-	38, // 52: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	42, // 46: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
+	42, // 47: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
+	42, // 48: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
+	42, // 49: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
+	25, // 50: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	19, // 51: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	26, // 52: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	23, // 53: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	38, // 54: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }

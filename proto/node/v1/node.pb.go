@@ -615,7 +615,9 @@ type Binding struct {
 	// It was published in an earlier life of its cell, which may since have let it expire.
 	MayHaveExpired bool `protobuf:"varint,60,opt,name=may_have_expired,json=mayHaveExpired,proto3" json:"may_have_expired,omitempty"`
 	// Its sandbox may have expired since the witness last asked, so only its ledger can tell.
-	Doubtful      bool `protobuf:"varint,80,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	Doubtful bool `protobuf:"varint,80,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	// Proves to a ledger that the ID's own worker gave it to this key and run.
+	Seal          uint64 `protobuf:"fixed64,100,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,6 +713,13 @@ func (x *Binding) GetDoubtful() bool {
 		return x.Doubtful
 	}
 	return false
+}
+
+func (x *Binding) GetSeal() uint64 {
+	if x != nil {
+		return x.Seal
+	}
+	return 0
 }
 
 // Seat is one run of one worker process.
@@ -1402,7 +1411,9 @@ type WorkerInfo struct {
 	// Its runtime can run images.
 	Images bool `protobuf:"varint,30,opt,name=images,proto3" json:"images,omitempty"`
 	// Its sandboxes are lean, so it cannot run one with allow_network.
-	Lean          bool `protobuf:"varint,80,opt,name=lean,proto3" json:"lean,omitempty"`
+	Lean bool `protobuf:"varint,80,opt,name=lean,proto3" json:"lean,omitempty"`
+	// Set by the ledger: the name on its certificate, if the cluster has credentials.
+	Certificate   string `protobuf:"bytes,100,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1521,6 +1532,13 @@ func (x *WorkerInfo) GetLean() bool {
 	return false
 }
 
+func (x *WorkerInfo) GetCertificate() string {
+	if x != nil {
+		return x.Certificate
+	}
+	return ""
+}
+
 type JoinRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Worker *WorkerInfo            `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
@@ -1537,7 +1555,9 @@ type JoinRequest struct {
 	// The last panel with seats that the worker has heard of. A new life waits for those witnesses.
 	LastPanel *Panel `protobuf:"bytes,60,opt,name=last_panel,json=lastPanel,proto3" json:"last_panel,omitempty"`
 	// Its witness holds keys, of whatever life.
-	HasMap        bool `protobuf:"varint,61,opt,name=has_map,json=hasMap,proto3" json:"has_map,omitempty"`
+	HasMap bool `protobuf:"varint,61,opt,name=has_map,json=hasMap,proto3" json:"has_map,omitempty"`
+	// Random. The incarnation seals its bindings with it.
+	Secret        []byte `protobuf:"bytes,100,opt,name=secret,proto3" json:"secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1626,6 +1646,13 @@ func (x *JoinRequest) GetHasMap() bool {
 		return x.HasMap
 	}
 	return false
+}
+
+func (x *JoinRequest) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
 }
 
 type JoinResponse struct {
@@ -3156,8 +3183,10 @@ func (x *AuditResponse) GetKeptForMs() []int64 {
 }
 
 type AdoptRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Winners       []*Binding             `protobuf:"bytes,1,rep,name=winners,proto3" json:"winners,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Winners []*Binding             `protobuf:"bytes,1,rep,name=winners,proto3" json:"winners,omitempty"`
+	// The caller is their own worker, and knows that its fence killed them.
+	Fenced        bool `protobuf:"varint,100,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3197,6 +3226,13 @@ func (x *AdoptRequest) GetWinners() []*Binding {
 		return x.Winners
 	}
 	return nil
+}
+
+func (x *AdoptRequest) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
 }
 
 // Shipment is one recorded exit. It is also the record of a worker's spool.
@@ -3412,7 +3448,9 @@ type Segment struct {
 	// It holds an index file of the feed's index, and no results.
 	Index bool `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// Part of its name; see AnnounceResponse.
-	Folder        uint64 `protobuf:"fixed64,4,opt,name=folder,proto3" json:"folder,omitempty"`
+	Folder uint64 `protobuf:"fixed64,4,opt,name=folder,proto3" json:"folder,omitempty"`
+	// It holds Notes, and no results.
+	Notes         bool `protobuf:"varint,100,opt,name=notes,proto3" json:"notes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3475,6 +3513,111 @@ func (x *Segment) GetFolder() uint64 {
 	return 0
 }
 
+func (x *Segment) GetNotes() bool {
+	if x != nil {
+		return x.Notes
+	}
+	return false
+}
+
+// Notes are what a ledger keeps in the store for its later lives, since no segment of results says it.
+type Notes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnations  []*Notes_Incarnation   `protobuf:"bytes,1,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notes) Reset() {
+	*x = Notes{}
+	mi := &file_node_v1_node_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notes) ProtoMessage() {}
+
+func (x *Notes) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_node_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notes.ProtoReflect.Descriptor instead.
+func (*Notes) Descriptor() ([]byte, []int) {
+	return file_node_v1_node_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *Notes) GetIncarnations() []*Notes_Incarnation {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
+// SeqSet is a set of sequence numbers, with a bit for each and 64 to a word. It lists the words that are not zero, in order.
+type SeqSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Words         []uint64               `protobuf:"varint,1,rep,packed,name=words,proto3" json:"words,omitempty"`
+	Bits          []uint64               `protobuf:"fixed64,2,rep,packed,name=bits,proto3" json:"bits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeqSet) Reset() {
+	*x = SeqSet{}
+	mi := &file_node_v1_node_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeqSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeqSet) ProtoMessage() {}
+
+func (x *SeqSet) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_node_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeqSet.ProtoReflect.Descriptor instead.
+func (*SeqSet) Descriptor() ([]byte, []int) {
+	return file_node_v1_node_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *SeqSet) GetWords() []uint64 {
+	if x != nil {
+		return x.Words
+	}
+	return nil
+}
+
+func (x *SeqSet) GetBits() []uint64 {
+	if x != nil {
+		return x.Bits
+	}
+	return nil
+}
+
 type Segments struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Segments      []*Segment             `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
@@ -3484,7 +3627,7 @@ type Segments struct {
 
 func (x *Segments) Reset() {
 	*x = Segments{}
-	mi := &file_node_v1_node_proto_msgTypes[41]
+	mi := &file_node_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3496,7 +3639,7 @@ func (x *Segments) String() string {
 func (*Segments) ProtoMessage() {}
 
 func (x *Segments) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[41]
+	mi := &file_node_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3509,7 +3652,7 @@ func (x *Segments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segments.ProtoReflect.Descriptor instead.
 func (*Segments) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Segments) GetSegments() []*Segment {
@@ -3525,14 +3668,18 @@ type ReindexRequest struct {
 	Life     uint64     `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
 	Segments []*Segment `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
 	// Every segment that it listed has been committed.
-	Done          bool `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
+	Done bool `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
+	// All of those that hold notes have been.
+	NotesRead bool `protobuf:"varint,100,opt,name=notes_read,json=notesRead,proto3" json:"notes_read,omitempty"`
+	// All have been, but for some that the store keeps failing to read.
+	DoneInPart    bool `protobuf:"varint,101,opt,name=done_in_part,json=doneInPart,proto3" json:"done_in_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReindexRequest) Reset() {
 	*x = ReindexRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[42]
+	mi := &file_node_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3544,7 +3691,7 @@ func (x *ReindexRequest) String() string {
 func (*ReindexRequest) ProtoMessage() {}
 
 func (x *ReindexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[42]
+	mi := &file_node_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3557,7 +3704,7 @@ func (x *ReindexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReindexRequest.ProtoReflect.Descriptor instead.
 func (*ReindexRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReindexRequest) GetLife() uint64 {
@@ -3577,6 +3724,20 @@ func (x *ReindexRequest) GetSegments() []*Segment {
 func (x *ReindexRequest) GetDone() bool {
 	if x != nil {
 		return x.Done
+	}
+	return false
+}
+
+func (x *ReindexRequest) GetNotesRead() bool {
+	if x != nil {
+		return x.NotesRead
+	}
+	return false
+}
+
+func (x *ReindexRequest) GetDoneInPart() bool {
+	if x != nil {
+		return x.DoneInPart
 	}
 	return false
 }
@@ -3601,7 +3762,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_node_v1_node_proto_msgTypes[43]
+	mi := &file_node_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3613,7 +3774,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[43]
+	mi := &file_node_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3626,7 +3787,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Extent) GetSegment() *Segment {
@@ -3695,7 +3856,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[44]
+	mi := &file_node_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3707,7 +3868,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[44]
+	mi := &file_node_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3720,7 +3881,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReadResponse) GetData() []byte {
@@ -3739,7 +3900,7 @@ type RecallRequest struct {
 
 func (x *RecallRequest) Reset() {
 	*x = RecallRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[45]
+	mi := &file_node_v1_node_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3751,7 +3912,7 @@ func (x *RecallRequest) String() string {
 func (*RecallRequest) ProtoMessage() {}
 
 func (x *RecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[45]
+	mi := &file_node_v1_node_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3764,7 +3925,7 @@ func (x *RecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
 func (*RecallRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{45}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RecallRequest) GetExtents() []*Extent {
@@ -3784,7 +3945,7 @@ type RecallResponse struct {
 
 func (x *RecallResponse) Reset() {
 	*x = RecallResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[46]
+	mi := &file_node_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3796,7 +3957,7 @@ func (x *RecallResponse) String() string {
 func (*RecallResponse) ProtoMessage() {}
 
 func (x *RecallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[46]
+	mi := &file_node_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3809,7 +3970,7 @@ func (x *RecallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallResponse.ProtoReflect.Descriptor instead.
 func (*RecallResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{46}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RecallResponse) GetData() [][]byte {
@@ -3830,7 +3991,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_node_v1_node_proto_msgTypes[47]
+	mi := &file_node_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3842,7 +4003,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[47]
+	mi := &file_node_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3855,7 +4016,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{47}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Damage) GetIds() []*ID {
@@ -3888,7 +4049,7 @@ type AnnounceRequest struct {
 
 func (x *AnnounceRequest) Reset() {
 	*x = AnnounceRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[48]
+	mi := &file_node_v1_node_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3900,7 +4061,7 @@ func (x *AnnounceRequest) String() string {
 func (*AnnounceRequest) ProtoMessage() {}
 
 func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[48]
+	mi := &file_node_v1_node_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3913,7 +4074,7 @@ func (x *AnnounceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{48}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AnnounceRequest) GetAddress() string {
@@ -3968,14 +4129,16 @@ type AnnounceResponse struct {
 	FileAfter   uint64 `protobuf:"varint,4,opt,name=file_after,json=fileAfter,proto3" json:"file_after,omitempty"`
 	FileThrough uint64 `protobuf:"varint,5,opt,name=file_through,json=fileThrough,proto3" json:"file_through,omitempty"`
 	// The segments of earlier lives have yet to be indexed again.
-	Reindex       bool `protobuf:"varint,60,opt,name=reindex,proto3" json:"reindex,omitempty"`
+	Reindex bool `protobuf:"varint,60,opt,name=reindex,proto3" json:"reindex,omitempty"`
+	// DueNotes has something.
+	NotesDue      bool `protobuf:"varint,100,opt,name=notes_due,json=notesDue,proto3" json:"notes_due,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[49]
+	mi := &file_node_v1_node_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3987,7 +4150,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[49]
+	mi := &file_node_v1_node_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4000,7 +4163,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{49}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AnnounceResponse) GetCellId() string {
@@ -4066,6 +4229,13 @@ func (x *AnnounceResponse) GetReindex() bool {
 	return false
 }
 
+func (x *AnnounceResponse) GetNotesDue() bool {
+	if x != nil {
+		return x.NotesDue
+	}
+	return false
+}
+
 type CommitRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Segment   *Segment               `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
@@ -4075,14 +4245,16 @@ type CommitRequest struct {
 	// The segment is an earlier life's, and is being indexed again.
 	Reindex bool `protobuf:"varint,60,opt,name=reindex,proto3" json:"reindex,omitempty"`
 	// If so, how long before that life's last segment it was born.
-	AgeMs         int64 `protobuf:"varint,61,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	AgeMs int64 `protobuf:"varint,61,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// What the segment holds, if that is notes.
+	Notes         *Notes `protobuf:"bytes,100,opt,name=notes,proto3" json:"notes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[50]
+	mi := &file_node_v1_node_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4094,7 +4266,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[50]
+	mi := &file_node_v1_node_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4107,7 +4279,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{50}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CommitRequest) GetSegment() *Segment {
@@ -4145,6 +4317,13 @@ func (x *CommitRequest) GetAgeMs() int64 {
 	return 0
 }
 
+func (x *CommitRequest) GetNotes() *Notes {
+	if x != nil {
+		return x.Notes
+	}
+	return nil
+}
+
 type CommitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The segment is too old, or in another folder, and will never be committed. Its results must be shipped again.
@@ -4157,7 +4336,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[51]
+	mi := &file_node_v1_node_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4169,7 +4348,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[51]
+	mi := &file_node_v1_node_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4182,7 +4361,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{51}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CommitResponse) GetTooOld() bool {
@@ -4222,7 +4401,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[52]
+	mi := &file_node_v1_node_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4234,7 +4413,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[52]
+	mi := &file_node_v1_node_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4247,7 +4426,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{52}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *FeedRequest) GetRun() string {
@@ -4321,7 +4500,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[53]
+	mi := &file_node_v1_node_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4333,7 +4512,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[53]
+	mi := &file_node_v1_node_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4346,7 +4525,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{53}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *TailRequest) GetAfter() uint64 {
@@ -4392,7 +4571,7 @@ type FeedEntry struct {
 
 func (x *FeedEntry) Reset() {
 	*x = FeedEntry{}
-	mi := &file_node_v1_node_proto_msgTypes[54]
+	mi := &file_node_v1_node_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4404,7 +4583,7 @@ func (x *FeedEntry) String() string {
 func (*FeedEntry) ProtoMessage() {}
 
 func (x *FeedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[54]
+	mi := &file_node_v1_node_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4417,7 +4596,7 @@ func (x *FeedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedEntry.ProtoReflect.Descriptor instead.
 func (*FeedEntry) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{54}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *FeedEntry) GetPosition() uint64 {
@@ -4478,7 +4657,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[55]
+	mi := &file_node_v1_node_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4490,7 +4669,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[55]
+	mi := &file_node_v1_node_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4503,7 +4682,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{55}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *FeedResponse) GetEntries() []*FeedEntry {
@@ -4580,7 +4759,7 @@ type IndexFile struct {
 
 func (x *IndexFile) Reset() {
 	*x = IndexFile{}
-	mi := &file_node_v1_node_proto_msgTypes[56]
+	mi := &file_node_v1_node_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4592,7 +4771,7 @@ func (x *IndexFile) String() string {
 func (*IndexFile) ProtoMessage() {}
 
 func (x *IndexFile) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[56]
+	mi := &file_node_v1_node_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4605,7 +4784,7 @@ func (x *IndexFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexFile.ProtoReflect.Descriptor instead.
 func (*IndexFile) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{56}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *IndexFile) GetAfter() uint64 {
@@ -4679,7 +4858,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_node_v1_node_proto_msgTypes[57]
+	mi := &file_node_v1_node_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4691,7 +4870,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[57]
+	mi := &file_node_v1_node_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4704,7 +4883,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{57}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Image) GetDigest() string {
@@ -4777,7 +4956,7 @@ type ImageFile struct {
 
 func (x *ImageFile) Reset() {
 	*x = ImageFile{}
-	mi := &file_node_v1_node_proto_msgTypes[58]
+	mi := &file_node_v1_node_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4789,7 +4968,7 @@ func (x *ImageFile) String() string {
 func (*ImageFile) ProtoMessage() {}
 
 func (x *ImageFile) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[58]
+	mi := &file_node_v1_node_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4802,7 +4981,7 @@ func (x *ImageFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImageFile.ProtoReflect.Descriptor instead.
 func (*ImageFile) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{58}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ImageFile) GetSha256() []byte {
@@ -4849,7 +5028,7 @@ type PrepareImageRequest struct {
 
 func (x *PrepareImageRequest) Reset() {
 	*x = PrepareImageRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[59]
+	mi := &file_node_v1_node_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4861,7 +5040,7 @@ func (x *PrepareImageRequest) String() string {
 func (*PrepareImageRequest) ProtoMessage() {}
 
 func (x *PrepareImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[59]
+	mi := &file_node_v1_node_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4874,7 +5053,7 @@ func (x *PrepareImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareImageRequest.ProtoReflect.Descriptor instead.
 func (*PrepareImageRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{59}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *PrepareImageRequest) GetImage() string {
@@ -4928,7 +5107,7 @@ type PrepareImageResponse struct {
 
 func (x *PrepareImageResponse) Reset() {
 	*x = PrepareImageResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[60]
+	mi := &file_node_v1_node_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4940,7 +5119,7 @@ func (x *PrepareImageResponse) String() string {
 func (*PrepareImageResponse) ProtoMessage() {}
 
 func (x *PrepareImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[60]
+	mi := &file_node_v1_node_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4953,7 +5132,7 @@ func (x *PrepareImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareImageResponse.ProtoReflect.Descriptor instead.
 func (*PrepareImageResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{60}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *PrepareImageResponse) GetStatus() *v1.Image {
@@ -4995,7 +5174,7 @@ type FindImageRequest struct {
 
 func (x *FindImageRequest) Reset() {
 	*x = FindImageRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[61]
+	mi := &file_node_v1_node_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5007,7 +5186,7 @@ func (x *FindImageRequest) String() string {
 func (*FindImageRequest) ProtoMessage() {}
 
 func (x *FindImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[61]
+	mi := &file_node_v1_node_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5020,7 +5199,7 @@ func (x *FindImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindImageRequest.ProtoReflect.Descriptor instead.
 func (*FindImageRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{61}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *FindImageRequest) GetSha256() []byte {
@@ -5046,7 +5225,7 @@ type FindImageResponse struct {
 
 func (x *FindImageResponse) Reset() {
 	*x = FindImageResponse{}
-	mi := &file_node_v1_node_proto_msgTypes[62]
+	mi := &file_node_v1_node_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5058,7 +5237,7 @@ func (x *FindImageResponse) String() string {
 func (*FindImageResponse) ProtoMessage() {}
 
 func (x *FindImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[62]
+	mi := &file_node_v1_node_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5071,7 +5250,7 @@ func (x *FindImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindImageResponse.ProtoReflect.Descriptor instead.
 func (*FindImageResponse) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{62}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *FindImageResponse) GetHolders() []*Peer {
@@ -5092,7 +5271,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_node_v1_node_proto_msgTypes[63]
+	mi := &file_node_v1_node_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5104,7 +5283,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[63]
+	mi := &file_node_v1_node_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5117,7 +5296,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{63}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Peer) GetCell() uint32 {
@@ -5144,7 +5323,7 @@ type ReadImageRequest struct {
 
 func (x *ReadImageRequest) Reset() {
 	*x = ReadImageRequest{}
-	mi := &file_node_v1_node_proto_msgTypes[64]
+	mi := &file_node_v1_node_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5156,7 +5335,7 @@ func (x *ReadImageRequest) String() string {
 func (*ReadImageRequest) ProtoMessage() {}
 
 func (x *ReadImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[64]
+	mi := &file_node_v1_node_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5169,7 +5348,7 @@ func (x *ReadImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadImageRequest.ProtoReflect.Descriptor instead.
 func (*ReadImageRequest) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{64}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReadImageRequest) GetFile() *ImageFile {
@@ -5199,7 +5378,7 @@ type ImageRecord struct {
 
 func (x *ImageRecord) Reset() {
 	*x = ImageRecord{}
-	mi := &file_node_v1_node_proto_msgTypes[65]
+	mi := &file_node_v1_node_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5211,7 +5390,7 @@ func (x *ImageRecord) String() string {
 func (*ImageRecord) ProtoMessage() {}
 
 func (x *ImageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[65]
+	mi := &file_node_v1_node_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5224,7 +5403,7 @@ func (x *ImageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImageRecord.ProtoReflect.Descriptor instead.
 func (*ImageRecord) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{65}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ImageRecord) GetImage() *Image {
@@ -5252,7 +5431,7 @@ type Digest_Column struct {
 
 func (x *Digest_Column) Reset() {
 	*x = Digest_Column{}
-	mi := &file_node_v1_node_proto_msgTypes[67]
+	mi := &file_node_v1_node_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5264,7 +5443,7 @@ func (x *Digest_Column) String() string {
 func (*Digest_Column) ProtoMessage() {}
 
 func (x *Digest_Column) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[67]
+	mi := &file_node_v1_node_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5305,7 +5484,7 @@ type Digest_Want struct {
 
 func (x *Digest_Want) Reset() {
 	*x = Digest_Want{}
-	mi := &file_node_v1_node_proto_msgTypes[68]
+	mi := &file_node_v1_node_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5317,7 +5496,7 @@ func (x *Digest_Want) String() string {
 func (*Digest_Want) ProtoMessage() {}
 
 func (x *Digest_Want) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[68]
+	mi := &file_node_v1_node_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5347,6 +5526,120 @@ func (x *Digest_Want) GetWorkers() uint32 {
 	return 0
 }
 
+type Notes_Incarnation struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// As it joined. The secret is empty if this ledger has only been told of it.
+	Worker string `protobuf:"bytes,2,opt,name=worker,proto3" json:"worker,omitempty"`
+	Secret []byte `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
+	// Sandboxes that have read lost or result_lost.
+	Losses []*Change `protobuf:"bytes,4,rep,name=losses,proto3" json:"losses,omitempty"`
+	// Those of the losses that were only guesses, and have not read lost.
+	Guessed *SeqSet `protobuf:"bytes,5,opt,name=guessed,proto3" json:"guessed,omitempty"`
+	// Sandboxes that have expired. So has every one below expired_below.
+	Expired      *SeqSet `protobuf:"bytes,6,opt,name=expired,proto3" json:"expired,omitempty"`
+	ExpiredBelow uint64  `protobuf:"varint,7,opt,name=expired_below,json=expiredBelow,proto3" json:"expired_below,omitempty"`
+	// It has ended, and these notes or earlier ones have all of its losses so far.
+	Ended bool `protobuf:"varint,8,opt,name=ended,proto3" json:"ended,omitempty"`
+	// Sandboxes that have read exited, in case their results cannot be found.
+	Exited        *SeqSet `protobuf:"bytes,9,opt,name=exited,proto3" json:"exited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notes_Incarnation) Reset() {
+	*x = Notes_Incarnation{}
+	mi := &file_node_v1_node_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notes_Incarnation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notes_Incarnation) ProtoMessage() {}
+
+func (x *Notes_Incarnation) ProtoReflect() protoreflect.Message {
+	mi := &file_node_v1_node_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notes_Incarnation.ProtoReflect.Descriptor instead.
+func (*Notes_Incarnation) Descriptor() ([]byte, []int) {
+	return file_node_v1_node_proto_rawDescGZIP(), []int{41, 0}
+}
+
+func (x *Notes_Incarnation) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Notes_Incarnation) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *Notes_Incarnation) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
+func (x *Notes_Incarnation) GetLosses() []*Change {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+func (x *Notes_Incarnation) GetGuessed() *SeqSet {
+	if x != nil {
+		return x.Guessed
+	}
+	return nil
+}
+
+func (x *Notes_Incarnation) GetExpired() *SeqSet {
+	if x != nil {
+		return x.Expired
+	}
+	return nil
+}
+
+func (x *Notes_Incarnation) GetExpiredBelow() uint64 {
+	if x != nil {
+		return x.ExpiredBelow
+	}
+	return 0
+}
+
+func (x *Notes_Incarnation) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+func (x *Notes_Incarnation) GetExited() *SeqSet {
+	if x != nil {
+		return x.Exited
+	}
+	return nil
+}
+
 type CommitRequest_Entry struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint32                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -5365,7 +5658,7 @@ type CommitRequest_Entry struct {
 
 func (x *CommitRequest_Entry) Reset() {
 	*x = CommitRequest_Entry{}
-	mi := &file_node_v1_node_proto_msgTypes[69]
+	mi := &file_node_v1_node_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5377,7 +5670,7 @@ func (x *CommitRequest_Entry) String() string {
 func (*CommitRequest_Entry) ProtoMessage() {}
 
 func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[69]
+	mi := &file_node_v1_node_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5390,7 +5683,7 @@ func (x *CommitRequest_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest_Entry.ProtoReflect.Descriptor instead.
 func (*CommitRequest_Entry) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{50, 0}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{52, 0}
 }
 
 func (x *CommitRequest_Entry) GetIncarnation() uint32 {
@@ -5454,7 +5747,7 @@ type FeedResponse_Chunk struct {
 
 func (x *FeedResponse_Chunk) Reset() {
 	*x = FeedResponse_Chunk{}
-	mi := &file_node_v1_node_proto_msgTypes[70]
+	mi := &file_node_v1_node_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5466,7 +5759,7 @@ func (x *FeedResponse_Chunk) String() string {
 func (*FeedResponse_Chunk) ProtoMessage() {}
 
 func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_node_v1_node_proto_msgTypes[70]
+	mi := &file_node_v1_node_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5479,7 +5772,7 @@ func (x *FeedResponse_Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse_Chunk.ProtoReflect.Descriptor instead.
 func (*FeedResponse_Chunk) Descriptor() ([]byte, []int) {
-	return file_node_v1_node_proto_rawDescGZIP(), []int{55, 0}
+	return file_node_v1_node_proto_rawDescGZIP(), []int{57, 0}
 }
 
 func (x *FeedResponse_Chunk) GetCopies() []*Extent {
@@ -5541,7 +5834,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"executable\x18\x02 \x01(\bR\n" +
 	"executable\x12\x18\n" +
-	"\acontent\x18\x03 \x01(\fR\acontent\"\xfc\x01\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent\"\x90\x02\n" +
 	"\aBinding\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12$\n" +
 	"\x02id\x18\x02 \x01(\v2\x14.swarmbox.node.v1.IDR\x02id\x12\x1b\n" +
@@ -5551,7 +5844,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04term\x18\x06 \x01(\rR\x04term\x12\x18\n" +
 	"\aexpired\x18\a \x01(\bR\aexpired\x12(\n" +
 	"\x10may_have_expired\x18< \x01(\bR\x0emayHaveExpired\x12\x1a\n" +
-	"\bdoubtful\x18P \x01(\bR\bdoubtful\"H\n" +
+	"\bdoubtful\x18P \x01(\bR\bdoubtful\x12\x12\n" +
+	"\x04seal\x18d \x01(\x06R\x04seal\"H\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -5605,7 +5899,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x05stamp\x18\x02 \x01(\rR\x05stamp\x12\x12\n" +
 	"\x04live\x18\x03 \x01(\bR\x04live\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x12\n" +
-	"\x04life\x18\x05 \x01(\x06R\x04life\"\xd3\x02\n" +
+	"\x04life\x18\x05 \x01(\x06R\x04life\"\xf5\x02\n" +
 	"\n" +
 	"WorkerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -5620,7 +5914,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x03pid\x18\n" +
 	" \x01(\rR\x03pid\x12\x16\n" +
 	"\x06images\x18\x1e \x01(\bR\x06images\x12\x12\n" +
-	"\x04lean\x18P \x01(\bR\x04lean\"\xb1\x02\n" +
+	"\x04lean\x18P \x01(\bR\x04lean\x12 \n" +
+	"\vcertificate\x18d \x01(\tR\vcertificate\"\xc9\x02\n" +
 	"\vJoinRequest\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -5630,7 +5925,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\areceipt\x184 \x01(\fR\areceipt\x126\n" +
 	"\n" +
 	"last_panel\x18< \x01(\v2\x17.swarmbox.node.v1.PanelR\tlastPanel\x12\x17\n" +
-	"\ahas_map\x18= \x01(\bR\x06hasMapJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xc9\x01\n" +
+	"\ahas_map\x18= \x01(\bR\x06hasMap\x12\x16\n" +
+	"\x06secret\x18d \x01(\fR\x06secretJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xc9\x01\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12\x18\n" +
 	"\areceipt\x183 \x01(\fR\areceipt\x12 \n" +
@@ -5779,9 +6075,10 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\aPENDING\x10\x00\x12\b\n" +
 	"\x04KEPT\x10\x01\x12\v\n" +
 	"\aEXPIRED\x10\x02\x12\f\n" +
-	"\bORPHANED\x10\x03\"C\n" +
+	"\bORPHANED\x10\x03\"[\n" +
 	"\fAdoptRequest\x123\n" +
-	"\awinners\x18\x01 \x03(\v2\x19.swarmbox.node.v1.BindingR\awinners\"\x95\x01\n" +
+	"\awinners\x18\x01 \x03(\v2\x19.swarmbox.node.v1.BindingR\awinners\x12\x16\n" +
+	"\x06fenced\x18d \x01(\bR\x06fenced\"\x95\x01\n" +
 	"\bShipment\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12,\n" +
 	"\x04exit\x18\x02 \x01(\v2\x18.swarmbox.node.v1.ChangeR\x04exit\x12\x16\n" +
@@ -5796,18 +6093,38 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\acrowded\x18\x01 \x01(\bR\acrowded\x12\x17\n" +
 	"\anot_yet\x18\x02 \x01(\bR\x06notYet\x121\n" +
 	"\x14refused_incarnations\x18\x03 \x03(\rR\x13refusedIncarnations\x12\x1c\n" +
-	"\tpostponed\x18\x04 \x03(\rR\tpostponed\"f\n" +
+	"\tpostponed\x18\x04 \x03(\rR\tpostponed\"|\n" +
 	"\aSegment\x12\x17\n" +
 	"\aborn_ms\x18\x01 \x01(\x03R\x06bornMs\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\bR\x05index\x12\x16\n" +
-	"\x06folder\x18\x04 \x01(\x06R\x06folder\"A\n" +
+	"\x06folder\x18\x04 \x01(\x06R\x06folder\x12\x14\n" +
+	"\x05notes\x18d \x01(\bR\x05notes\"\xaf\x03\n" +
+	"\x05Notes\x12G\n" +
+	"\fincarnations\x18\x01 \x03(\v2#.swarmbox.node.v1.Notes.IncarnationR\fincarnations\x1a\xdc\x02\n" +
+	"\vIncarnation\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
+	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x16\n" +
+	"\x06secret\x18\x03 \x01(\fR\x06secret\x120\n" +
+	"\x06losses\x18\x04 \x03(\v2\x18.swarmbox.node.v1.ChangeR\x06losses\x122\n" +
+	"\aguessed\x18\x05 \x01(\v2\x18.swarmbox.node.v1.SeqSetR\aguessed\x122\n" +
+	"\aexpired\x18\x06 \x01(\v2\x18.swarmbox.node.v1.SeqSetR\aexpired\x12#\n" +
+	"\rexpired_below\x18\a \x01(\x04R\fexpiredBelow\x12\x14\n" +
+	"\x05ended\x18\b \x01(\bR\x05ended\x120\n" +
+	"\x06exited\x18\t \x01(\v2\x18.swarmbox.node.v1.SeqSetR\x06exited\"2\n" +
+	"\x06SeqSet\x12\x14\n" +
+	"\x05words\x18\x01 \x03(\x04R\x05words\x12\x12\n" +
+	"\x04bits\x18\x02 \x03(\x06R\x04bits\"A\n" +
 	"\bSegments\x125\n" +
-	"\bsegments\x18\x01 \x03(\v2\x19.swarmbox.node.v1.SegmentR\bsegments\"o\n" +
+	"\bsegments\x18\x01 \x03(\v2\x19.swarmbox.node.v1.SegmentR\bsegments\"\xb0\x01\n" +
 	"\x0eReindexRequest\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x125\n" +
 	"\bsegments\x18\x02 \x03(\v2\x19.swarmbox.node.v1.SegmentR\bsegments\x12\x12\n" +
-	"\x04done\x18\x03 \x01(\bR\x04done\"\xf1\x01\n" +
+	"\x04done\x18\x03 \x01(\bR\x04done\x12\x1d\n" +
+	"\n" +
+	"notes_read\x18d \x01(\bR\tnotesRead\x12 \n" +
+	"\fdone_in_part\x18e \x01(\bR\n" +
+	"doneInPart\"\xf1\x01\n" +
 	"\x06Extent\x123\n" +
 	"\asegment\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\asegment\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
@@ -5831,7 +6148,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x0fstored_cell_ids\x182 \x03(\tR\rstoredCellIds\x12\x1a\n" +
 	"\breceipts\x183 \x03(\fR\breceipts\x12)\n" +
 	"\x10stored_foundings\x184 \x03(\x06R\x0fstoredFoundings\x12!\n" +
-	"\flisted_under\x185 \x01(\x06R\vlistedUnderJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x8a\x02\n" +
+	"\flisted_under\x185 \x01(\x06R\vlistedUnderJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xa7\x02\n" +
 	"\x10AnnounceResponse\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12\x1a\n" +
 	"\bfounding\x183 \x01(\x06R\bfounding\x12\x18\n" +
@@ -5842,13 +6159,15 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"file_after\x18\x04 \x01(\x04R\tfileAfter\x12!\n" +
 	"\ffile_through\x18\x05 \x01(\x04R\vfileThrough\x12\x18\n" +
-	"\areindex\x18< \x01(\bR\areindexJ\x04\b\x03\x10\x04\"\xa4\x03\n" +
+	"\areindex\x18< \x01(\bR\areindex\x12\x1b\n" +
+	"\tnotes_due\x18d \x01(\bR\bnotesDueJ\x04\b\x03\x10\x04\"\xd3\x03\n" +
 	"\rCommitRequest\x123\n" +
 	"\asegment\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\asegment\x12\x1c\n" +
 	"\tcollector\x18\x02 \x01(\tR\tcollector\x12?\n" +
 	"\aentries\x18\x03 \x03(\v2%.swarmbox.node.v1.CommitRequest.EntryR\aentries\x12\x18\n" +
 	"\areindex\x18< \x01(\bR\areindex\x12\x15\n" +
-	"\x06age_ms\x18= \x01(\x03R\x05ageMs\x1a\xcd\x01\n" +
+	"\x06age_ms\x18= \x01(\x03R\x05ageMs\x12-\n" +
+	"\x05notes\x18d \x01(\v2\x17.swarmbox.node.v1.NotesR\x05notes\x1a\xcd\x01\n" +
 	"\x05Entry\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12,\n" +
 	"\x04exit\x18\x02 \x01(\v2\x18.swarmbox.node.v1.ChangeR\x04exit\x12\x16\n" +
@@ -5966,7 +6285,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\aWitness\x12H\n" +
 	"\x05Relay\x12\x1e.swarmbox.node.v1.RelayRequest\x1a\x1f.swarmbox.node.v1.RelayResponse\x12H\n" +
 	"\x05Claim\x12\x1e.swarmbox.node.v1.ClaimRequest\x1a\x1f.swarmbox.node.v1.ClaimResponse\x12D\n" +
-	"\x04Copy\x12\x1d.swarmbox.node.v1.CopyRequest\x1a\x1b.swarmbox.node.v1.CopyChunk0\x012\xfc\v\n" +
+	"\x04Copy\x12\x1d.swarmbox.node.v1.CopyRequest\x1a\x1b.swarmbox.node.v1.CopyChunk0\x012\xb5\f\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
 	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x125\n" +
@@ -5990,7 +6309,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"NoteDamage\x12\x18.swarmbox.node.v1.Damage\x1a\x12.swarmbox.v1.Empty\x12A\n" +
 	"\aGarbage\x12\x1a.swarmbox.node.v1.Segments\x1a\x1a.swarmbox.node.v1.Segments\x12G\n" +
-	"\aReindex\x12 .swarmbox.node.v1.ReindexRequest\x1a\x1a.swarmbox.node.v1.Segments2\xe9\x03\n" +
+	"\aReindex\x12 .swarmbox.node.v1.ReindexRequest\x1a\x1a.swarmbox.node.v1.Segments\x127\n" +
+	"\bDueNotes\x12\x12.swarmbox.v1.Empty\x1a\x17.swarmbox.node.v1.Notes2\xe9\x03\n" +
 	"\tCollector\x12E\n" +
 	"\x04Ship\x12\x1d.swarmbox.node.v1.ShipRequest\x1a\x1e.swarmbox.node.v1.ShipResponse\x12@\n" +
 	"\x04Read\x12\x18.swarmbox.node.v1.Extent\x1a\x1e.swarmbox.node.v1.ReadResponse\x12K\n" +
@@ -6012,7 +6332,7 @@ func file_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_node_v1_node_proto_goTypes = []any{
 	(PlaceResponse_Behind)(0),        // 0: swarmbox.node.v1.PlaceResponse.Behind
 	(ClaimResponse_Standing)(0),      // 1: swarmbox.node.v1.ClaimResponse.Standing
@@ -6058,71 +6378,74 @@ var file_node_v1_node_proto_goTypes = []any{
 	(*ShipRequest)(nil),              // 41: swarmbox.node.v1.ShipRequest
 	(*ShipResponse)(nil),             // 42: swarmbox.node.v1.ShipResponse
 	(*Segment)(nil),                  // 43: swarmbox.node.v1.Segment
-	(*Segments)(nil),                 // 44: swarmbox.node.v1.Segments
-	(*ReindexRequest)(nil),           // 45: swarmbox.node.v1.ReindexRequest
-	(*Extent)(nil),                   // 46: swarmbox.node.v1.Extent
-	(*ReadResponse)(nil),             // 47: swarmbox.node.v1.ReadResponse
-	(*RecallRequest)(nil),            // 48: swarmbox.node.v1.RecallRequest
-	(*RecallResponse)(nil),           // 49: swarmbox.node.v1.RecallResponse
-	(*Damage)(nil),                   // 50: swarmbox.node.v1.Damage
-	(*AnnounceRequest)(nil),          // 51: swarmbox.node.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),         // 52: swarmbox.node.v1.AnnounceResponse
-	(*CommitRequest)(nil),            // 53: swarmbox.node.v1.CommitRequest
-	(*CommitResponse)(nil),           // 54: swarmbox.node.v1.CommitResponse
-	(*FeedRequest)(nil),              // 55: swarmbox.node.v1.FeedRequest
-	(*TailRequest)(nil),              // 56: swarmbox.node.v1.TailRequest
-	(*FeedEntry)(nil),                // 57: swarmbox.node.v1.FeedEntry
-	(*FeedResponse)(nil),             // 58: swarmbox.node.v1.FeedResponse
-	(*IndexFile)(nil),                // 59: swarmbox.node.v1.IndexFile
-	(*Image)(nil),                    // 60: swarmbox.node.v1.Image
-	(*ImageFile)(nil),                // 61: swarmbox.node.v1.ImageFile
-	(*PrepareImageRequest)(nil),      // 62: swarmbox.node.v1.PrepareImageRequest
-	(*PrepareImageResponse)(nil),     // 63: swarmbox.node.v1.PrepareImageResponse
-	(*FindImageRequest)(nil),         // 64: swarmbox.node.v1.FindImageRequest
-	(*FindImageResponse)(nil),        // 65: swarmbox.node.v1.FindImageResponse
-	(*Peer)(nil),                     // 66: swarmbox.node.v1.Peer
-	(*ReadImageRequest)(nil),         // 67: swarmbox.node.v1.ReadImageRequest
-	(*ImageRecord)(nil),              // 68: swarmbox.node.v1.ImageRecord
-	nil,                              // 69: swarmbox.node.v1.Change.LabelsEntry
-	(*Digest_Column)(nil),            // 70: swarmbox.node.v1.Digest.Column
-	(*Digest_Want)(nil),              // 71: swarmbox.node.v1.Digest.Want
-	(*CommitRequest_Entry)(nil),      // 72: swarmbox.node.v1.CommitRequest.Entry
-	(*FeedResponse_Chunk)(nil),       // 73: swarmbox.node.v1.FeedResponse.Chunk
-	(*v1.CreateRequest)(nil),         // 74: swarmbox.v1.CreateRequest
-	(*v1.Error)(nil),                 // 75: swarmbox.v1.Error
-	(*v1.Resources)(nil),             // 76: swarmbox.v1.Resources
-	(v1.State)(0),                    // 77: swarmbox.v1.State
-	(v1.Reason)(0),                   // 78: swarmbox.v1.Reason
-	(*v1.Counts)(nil),                // 79: swarmbox.v1.Counts
-	(*v1.Sandbox)(nil),               // 80: swarmbox.v1.Sandbox
-	(*v1.ImageConfig)(nil),           // 81: swarmbox.v1.ImageConfig
-	(*v1.RegistryAuth)(nil),          // 82: swarmbox.v1.RegistryAuth
-	(*v1.Image)(nil),                 // 83: swarmbox.v1.Image
-	(*v1.SandboxRequest)(nil),        // 84: swarmbox.v1.SandboxRequest
-	(*v1.ExecRequest)(nil),           // 85: swarmbox.v1.ExecRequest
-	(*v1.AttachExecRequest)(nil),     // 86: swarmbox.v1.AttachExecRequest
-	(*v1.WriteStdinRequest)(nil),     // 87: swarmbox.v1.WriteStdinRequest
-	(*v1.SignalExecRequest)(nil),     // 88: swarmbox.v1.SignalExecRequest
-	(*v1.ResizeTerminalRequest)(nil), // 89: swarmbox.v1.ResizeTerminalRequest
-	(*v1.AbandonCallRequest)(nil),    // 90: swarmbox.v1.AbandonCallRequest
-	(*v1.SetTimeoutRequest)(nil),     // 91: swarmbox.v1.SetTimeoutRequest
-	(*v1.ReadFileRequest)(nil),       // 92: swarmbox.v1.ReadFileRequest
-	(*v1.WriteFileRequest)(nil),      // 93: swarmbox.v1.WriteFileRequest
-	(*v1.DrainRequest)(nil),          // 94: swarmbox.v1.DrainRequest
-	(*v1.Empty)(nil),                 // 95: swarmbox.v1.Empty
-	(*v1.ListRunsRequest)(nil),       // 96: swarmbox.v1.ListRunsRequest
-	(*v1.ExecEvent)(nil),             // 97: swarmbox.v1.ExecEvent
-	(*v1.WriteStdinResponse)(nil),    // 98: swarmbox.v1.WriteStdinResponse
-	(*v1.Details)(nil),               // 99: swarmbox.v1.Details
-	(*v1.ListRunsResponse)(nil),      // 100: swarmbox.v1.ListRunsResponse
+	(*Notes)(nil),                    // 44: swarmbox.node.v1.Notes
+	(*SeqSet)(nil),                   // 45: swarmbox.node.v1.SeqSet
+	(*Segments)(nil),                 // 46: swarmbox.node.v1.Segments
+	(*ReindexRequest)(nil),           // 47: swarmbox.node.v1.ReindexRequest
+	(*Extent)(nil),                   // 48: swarmbox.node.v1.Extent
+	(*ReadResponse)(nil),             // 49: swarmbox.node.v1.ReadResponse
+	(*RecallRequest)(nil),            // 50: swarmbox.node.v1.RecallRequest
+	(*RecallResponse)(nil),           // 51: swarmbox.node.v1.RecallResponse
+	(*Damage)(nil),                   // 52: swarmbox.node.v1.Damage
+	(*AnnounceRequest)(nil),          // 53: swarmbox.node.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),         // 54: swarmbox.node.v1.AnnounceResponse
+	(*CommitRequest)(nil),            // 55: swarmbox.node.v1.CommitRequest
+	(*CommitResponse)(nil),           // 56: swarmbox.node.v1.CommitResponse
+	(*FeedRequest)(nil),              // 57: swarmbox.node.v1.FeedRequest
+	(*TailRequest)(nil),              // 58: swarmbox.node.v1.TailRequest
+	(*FeedEntry)(nil),                // 59: swarmbox.node.v1.FeedEntry
+	(*FeedResponse)(nil),             // 60: swarmbox.node.v1.FeedResponse
+	(*IndexFile)(nil),                // 61: swarmbox.node.v1.IndexFile
+	(*Image)(nil),                    // 62: swarmbox.node.v1.Image
+	(*ImageFile)(nil),                // 63: swarmbox.node.v1.ImageFile
+	(*PrepareImageRequest)(nil),      // 64: swarmbox.node.v1.PrepareImageRequest
+	(*PrepareImageResponse)(nil),     // 65: swarmbox.node.v1.PrepareImageResponse
+	(*FindImageRequest)(nil),         // 66: swarmbox.node.v1.FindImageRequest
+	(*FindImageResponse)(nil),        // 67: swarmbox.node.v1.FindImageResponse
+	(*Peer)(nil),                     // 68: swarmbox.node.v1.Peer
+	(*ReadImageRequest)(nil),         // 69: swarmbox.node.v1.ReadImageRequest
+	(*ImageRecord)(nil),              // 70: swarmbox.node.v1.ImageRecord
+	nil,                              // 71: swarmbox.node.v1.Change.LabelsEntry
+	(*Digest_Column)(nil),            // 72: swarmbox.node.v1.Digest.Column
+	(*Digest_Want)(nil),              // 73: swarmbox.node.v1.Digest.Want
+	(*Notes_Incarnation)(nil),        // 74: swarmbox.node.v1.Notes.Incarnation
+	(*CommitRequest_Entry)(nil),      // 75: swarmbox.node.v1.CommitRequest.Entry
+	(*FeedResponse_Chunk)(nil),       // 76: swarmbox.node.v1.FeedResponse.Chunk
+	(*v1.CreateRequest)(nil),         // 77: swarmbox.v1.CreateRequest
+	(*v1.Error)(nil),                 // 78: swarmbox.v1.Error
+	(*v1.Resources)(nil),             // 79: swarmbox.v1.Resources
+	(v1.State)(0),                    // 80: swarmbox.v1.State
+	(v1.Reason)(0),                   // 81: swarmbox.v1.Reason
+	(*v1.Counts)(nil),                // 82: swarmbox.v1.Counts
+	(*v1.Sandbox)(nil),               // 83: swarmbox.v1.Sandbox
+	(*v1.ImageConfig)(nil),           // 84: swarmbox.v1.ImageConfig
+	(*v1.RegistryAuth)(nil),          // 85: swarmbox.v1.RegistryAuth
+	(*v1.Image)(nil),                 // 86: swarmbox.v1.Image
+	(*v1.SandboxRequest)(nil),        // 87: swarmbox.v1.SandboxRequest
+	(*v1.ExecRequest)(nil),           // 88: swarmbox.v1.ExecRequest
+	(*v1.AttachExecRequest)(nil),     // 89: swarmbox.v1.AttachExecRequest
+	(*v1.WriteStdinRequest)(nil),     // 90: swarmbox.v1.WriteStdinRequest
+	(*v1.SignalExecRequest)(nil),     // 91: swarmbox.v1.SignalExecRequest
+	(*v1.ResizeTerminalRequest)(nil), // 92: swarmbox.v1.ResizeTerminalRequest
+	(*v1.AbandonCallRequest)(nil),    // 93: swarmbox.v1.AbandonCallRequest
+	(*v1.SetTimeoutRequest)(nil),     // 94: swarmbox.v1.SetTimeoutRequest
+	(*v1.ReadFileRequest)(nil),       // 95: swarmbox.v1.ReadFileRequest
+	(*v1.WriteFileRequest)(nil),      // 96: swarmbox.v1.WriteFileRequest
+	(*v1.DrainRequest)(nil),          // 97: swarmbox.v1.DrainRequest
+	(*v1.Empty)(nil),                 // 98: swarmbox.v1.Empty
+	(*v1.ListRunsRequest)(nil),       // 99: swarmbox.v1.ListRunsRequest
+	(*v1.ExecEvent)(nil),             // 100: swarmbox.v1.ExecEvent
+	(*v1.WriteStdinResponse)(nil),    // 101: swarmbox.v1.WriteStdinResponse
+	(*v1.Details)(nil),               // 102: swarmbox.v1.Details
+	(*v1.ListRunsResponse)(nil),      // 103: swarmbox.v1.ListRunsResponse
 }
 var file_node_v1_node_proto_depIdxs = []int32{
-	74,  // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
+	77,  // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
 	11,  // 1: swarmbox.node.v1.PlaceRequest.panel:type_name -> swarmbox.node.v1.Panel
 	9,   // 2: swarmbox.node.v1.Placement.winner:type_name -> swarmbox.node.v1.Binding
-	75,  // 3: swarmbox.node.v1.Placement.fetching_image:type_name -> swarmbox.v1.Error
+	78,  // 3: swarmbox.node.v1.Placement.fetching_image:type_name -> swarmbox.v1.Error
 	5,   // 4: swarmbox.node.v1.PlaceResponse.placements:type_name -> swarmbox.node.v1.Placement
-	76,  // 5: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
+	79,  // 5: swarmbox.node.v1.PlaceResponse.free:type_name -> swarmbox.v1.Resources
 	0,   // 6: swarmbox.node.v1.PlaceResponse.behind:type_name -> swarmbox.node.v1.PlaceResponse.Behind
 	3,   // 7: swarmbox.node.v1.Binding.id:type_name -> swarmbox.node.v1.ID
 	10,  // 8: swarmbox.node.v1.Panel.seats:type_name -> swarmbox.node.v1.Seat
@@ -6138,33 +6461,33 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	9,   // 18: swarmbox.node.v1.ClaimResponse.held:type_name -> swarmbox.node.v1.Binding
 	11,  // 19: swarmbox.node.v1.ClaimResponse.panel:type_name -> swarmbox.node.v1.Panel
 	9,   // 20: swarmbox.node.v1.CopyChunk.bindings:type_name -> swarmbox.node.v1.Binding
-	76,  // 21: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
+	79,  // 21: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
 	19,  // 22: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
 	11,  // 23: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
 	11,  // 24: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
-	77,  // 25: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
-	78,  // 26: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
-	69,  // 27: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
+	80,  // 25: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
+	81,  // 26: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
+	71,  // 27: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
 	22,  // 28: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	76,  // 29: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	76,  // 30: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	79,  // 29: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	79,  // 30: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
 	11,  // 31: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
 	19,  // 32: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	70,  // 33: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	70,  // 34: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	70,  // 35: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	72,  // 33: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	72,  // 34: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	72,  // 35: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
 	11,  // 36: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	79,  // 37: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	71,  // 38: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	82,  // 37: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	73,  // 38: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
 	19,  // 39: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
 	3,   // 40: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	80,  // 41: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	75,  // 42: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	46,  // 43: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	83,  // 41: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	78,  // 42: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	48,  // 43: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
 	28,  // 44: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	77,  // 45: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	80,  // 45: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
 	3,   // 46: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	80,  // 47: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	83,  // 47: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
 	32,  // 48: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
 	9,   // 49: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
 	9,   // 50: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
@@ -6174,131 +6497,139 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	9,   // 54: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
 	22,  // 55: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
 	40,  // 56: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
-	43,  // 57: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
-	43,  // 58: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
-	43,  // 59: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
-	46,  // 60: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
-	3,   // 61: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	3,   // 62: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
-	43,  // 63: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	72,  // 64: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	46,  // 65: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	3,   // 66: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	3,   // 67: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	57,  // 68: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	73,  // 69: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	43,  // 70: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
-	81,  // 71: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
-	61,  // 72: swarmbox.node.v1.Image.file:type_name -> swarmbox.node.v1.ImageFile
-	82,  // 73: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	60,  // 74: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
-	83,  // 75: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
-	60,  // 76: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
-	75,  // 77: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
-	66,  // 78: swarmbox.node.v1.FindImageRequest.holder:type_name -> swarmbox.node.v1.Peer
-	66,  // 79: swarmbox.node.v1.FindImageResponse.holders:type_name -> swarmbox.node.v1.Peer
-	61,  // 80: swarmbox.node.v1.ReadImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
-	60,  // 81: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
-	76,  // 82: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	22,  // 83: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	46,  // 84: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	4,   // 85: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
-	84,  // 86: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	85,  // 87: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	86,  // 88: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	87,  // 89: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	88,  // 90: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	89,  // 91: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	90,  // 92: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	84,  // 93: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	91,  // 94: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	92,  // 95: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	93,  // 96: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	7,   // 97: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
-	94,  // 98: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	67,  // 99: swarmbox.node.v1.Worker.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	12,  // 100: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
-	15,  // 101: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
-	17,  // 102: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
-	20,  // 103: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	23,  // 104: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	95,  // 105: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	25,  // 106: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	27,  // 107: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	30,  // 108: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	96,  // 109: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	95,  // 110: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	33,  // 111: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	34,  // 112: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	36,  // 113: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	37,  // 114: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	39,  // 115: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	95,  // 116: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	51,  // 117: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	53,  // 118: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	55,  // 119: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	56,  // 120: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	59,  // 121: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	50,  // 122: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	44,  // 123: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	45,  // 124: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	41,  // 125: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	46,  // 126: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	48,  // 127: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
-	62,  // 128: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
-	64,  // 129: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
-	67,  // 130: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	6,   // 131: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	95,  // 132: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	97,  // 133: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	97,  // 134: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	98,  // 135: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	95,  // 136: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
-	95,  // 137: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	95,  // 138: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
-	99,  // 139: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
-	99,  // 140: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
-	8,   // 141: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
-	95,  // 142: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	7,   // 143: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
-	95,  // 144: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	47,  // 145: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	14,  // 146: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
-	16,  // 147: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	18,  // 148: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	21,  // 149: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	24,  // 150: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	32,  // 151: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	26,  // 152: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	29,  // 153: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	31,  // 154: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	100, // 155: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	32,  // 156: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	95,  // 157: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	35,  // 158: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	18,  // 159: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	38,  // 160: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	95,  // 161: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	95,  // 162: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	52,  // 163: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	54,  // 164: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	58,  // 165: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	58,  // 166: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	95,  // 167: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	95,  // 168: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	44,  // 169: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	44,  // 170: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	42,  // 171: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
-	47,  // 172: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	49,  // 173: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
-	63,  // 174: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
-	65,  // 175: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
-	47,  // 176: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	131, // [131:177] is the sub-list for method output_type
-	85,  // [85:131] is the sub-list for method input_type
-	85,  // [85:85] is the sub-list for extension type_name
-	85,  // [85:85] is the sub-list for extension extendee
-	0,   // [0:85] is the sub-list for field type_name
+	74,  // 57: swarmbox.node.v1.Notes.incarnations:type_name -> swarmbox.node.v1.Notes.Incarnation
+	43,  // 58: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
+	43,  // 59: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
+	43,  // 60: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
+	48,  // 61: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
+	3,   // 62: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
+	3,   // 63: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
+	43,  // 64: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	75,  // 65: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	44,  // 66: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
+	48,  // 67: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	3,   // 68: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	3,   // 69: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	59,  // 70: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	76,  // 71: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	43,  // 72: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
+	84,  // 73: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
+	63,  // 74: swarmbox.node.v1.Image.file:type_name -> swarmbox.node.v1.ImageFile
+	85,  // 75: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	62,  // 76: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
+	86,  // 77: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
+	62,  // 78: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
+	78,  // 79: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
+	68,  // 80: swarmbox.node.v1.FindImageRequest.holder:type_name -> swarmbox.node.v1.Peer
+	68,  // 81: swarmbox.node.v1.FindImageResponse.holders:type_name -> swarmbox.node.v1.Peer
+	63,  // 82: swarmbox.node.v1.ReadImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
+	62,  // 83: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
+	79,  // 84: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	22,  // 85: swarmbox.node.v1.Notes.Incarnation.losses:type_name -> swarmbox.node.v1.Change
+	45,  // 86: swarmbox.node.v1.Notes.Incarnation.guessed:type_name -> swarmbox.node.v1.SeqSet
+	45,  // 87: swarmbox.node.v1.Notes.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
+	45,  // 88: swarmbox.node.v1.Notes.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
+	22,  // 89: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	48,  // 90: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	4,   // 91: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
+	87,  // 92: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
+	88,  // 93: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	89,  // 94: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	90,  // 95: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	91,  // 96: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	92,  // 97: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	93,  // 98: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	87,  // 99: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	94,  // 100: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	95,  // 101: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	96,  // 102: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	7,   // 103: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
+	97,  // 104: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	69,  // 105: swarmbox.node.v1.Worker.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	12,  // 106: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
+	15,  // 107: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
+	17,  // 108: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
+	20,  // 109: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	23,  // 110: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	98,  // 111: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	25,  // 112: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	27,  // 113: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	30,  // 114: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	99,  // 115: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	98,  // 116: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	33,  // 117: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	34,  // 118: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	36,  // 119: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	37,  // 120: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	39,  // 121: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	98,  // 122: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	53,  // 123: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	55,  // 124: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	57,  // 125: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	58,  // 126: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	61,  // 127: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	52,  // 128: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	46,  // 129: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	47,  // 130: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	98,  // 131: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	41,  // 132: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	48,  // 133: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	50,  // 134: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
+	64,  // 135: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
+	66,  // 136: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
+	69,  // 137: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	6,   // 138: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	98,  // 139: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	100, // 140: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	100, // 141: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	101, // 142: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	98,  // 143: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
+	98,  // 144: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	98,  // 145: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
+	102, // 146: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
+	102, // 147: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
+	8,   // 148: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
+	98,  // 149: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	7,   // 150: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
+	98,  // 151: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	49,  // 152: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	14,  // 153: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
+	16,  // 154: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	18,  // 155: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	21,  // 156: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	24,  // 157: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	32,  // 158: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	26,  // 159: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	29,  // 160: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	31,  // 161: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	103, // 162: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	32,  // 163: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	98,  // 164: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	35,  // 165: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	18,  // 166: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	38,  // 167: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	98,  // 168: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	98,  // 169: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	54,  // 170: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	56,  // 171: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	60,  // 172: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	60,  // 173: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	98,  // 174: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	98,  // 175: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	46,  // 176: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	46,  // 177: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	44,  // 178: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	42,  // 179: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	49,  // 180: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	51,  // 181: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	65,  // 182: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
+	67,  // 183: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
+	49,  // 184: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	138, // [138:185] is the sub-list for method output_type
+	91,  // [91:138] is the sub-list for method input_type
+	91,  // [91:91] is the sub-list for extension type_name
+	91,  // [91:91] is the sub-list for extension extendee
+	0,   // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_node_proto_init() }
@@ -6312,7 +6643,7 @@ func file_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_v1_node_proto_rawDesc), len(file_node_v1_node_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   71,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -884,6 +884,7 @@ const (
 	Ledger_NoteDamage_FullMethodName    = "/swarmbox.node.v1.Ledger/NoteDamage"
 	Ledger_Garbage_FullMethodName       = "/swarmbox.node.v1.Ledger/Garbage"
 	Ledger_Reindex_FullMethodName       = "/swarmbox.node.v1.Ledger/Reindex"
+	Ledger_DueNotes_FullMethodName      = "/swarmbox.node.v1.Ledger/DueNotes"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -931,6 +932,8 @@ type LedgerClient interface {
 	Garbage(ctx context.Context, in *Segments, opts ...grpc.CallOption) (*Segments, error)
 	// Reindex picks out the segments of earlier lives that have yet to be committed in this one.
 	Reindex(ctx context.Context, in *ReindexRequest, opts ...grpc.CallOption) (*Segments, error)
+	// DueNotes returns some of what only the ledger knows, for a collector to store and commit.
+	DueNotes(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*Notes, error)
 }
 
 type ledgerClient struct {
@@ -1179,6 +1182,16 @@ func (c *ledgerClient) Reindex(ctx context.Context, in *ReindexRequest, opts ...
 	return out, nil
 }
 
+func (c *ledgerClient) DueNotes(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*Notes, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Notes)
+	err := c.cc.Invoke(ctx, Ledger_DueNotes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LedgerServer is the server API for Ledger service.
 // All implementations must embed UnimplementedLedgerServer
 // for forward compatibility.
@@ -1224,6 +1237,8 @@ type LedgerServer interface {
 	Garbage(context.Context, *Segments) (*Segments, error)
 	// Reindex picks out the segments of earlier lives that have yet to be committed in this one.
 	Reindex(context.Context, *ReindexRequest) (*Segments, error)
+	// DueNotes returns some of what only the ledger knows, for a collector to store and commit.
+	DueNotes(context.Context, *v1.Empty) (*Notes, error)
 	mustEmbedUnimplementedLedgerServer()
 }
 
@@ -1299,6 +1314,9 @@ func (UnimplementedLedgerServer) Garbage(context.Context, *Segments) (*Segments,
 }
 func (UnimplementedLedgerServer) Reindex(context.Context, *ReindexRequest) (*Segments, error) {
 	return nil, status.Error(codes.Unimplemented, "method Reindex not implemented")
+}
+func (UnimplementedLedgerServer) DueNotes(context.Context, *v1.Empty) (*Notes, error) {
+	return nil, status.Error(codes.Unimplemented, "method DueNotes not implemented")
 }
 func (UnimplementedLedgerServer) mustEmbedUnimplementedLedgerServer() {}
 func (UnimplementedLedgerServer) testEmbeddedByValue()                {}
@@ -1703,6 +1721,24 @@ func _Ledger_Reindex_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_DueNotes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).DueNotes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_DueNotes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).DueNotes(ctx, req.(*v1.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Ledger_ServiceDesc is the grpc.ServiceDesc for Ledger service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1789,6 +1825,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Reindex",
 			Handler:    _Ledger_Reindex_Handler,
+		},
+		{
+			MethodName: "DueNotes",
+			Handler:    _Ledger_DueNotes_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

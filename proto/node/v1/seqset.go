@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-const seqsPerWord = 64
+const seqsPerWord, maxWordsMoved = 64, 16 << 10
 
 // Valid reports whether the other methods can be used on a set. A nil set is an empty one.
 func (s *SeqSet) Valid() bool { return len(s.GetWords()) == len(s.GetBits()) }
@@ -33,6 +33,15 @@ func (s *SeqSet) With(seq uint64) *SeqSet {
 	return s
 }
 
+// WithRecent is With, but leaves out a number that would need a new word far from the end. An honest worker's numbers are dense and
+// rise, so that is one from a million sandboxes ago. A hostile worker's could make each addition move the whole set.
+func (s *SeqSet) WithRecent(seq uint64) *SeqSet {
+	if i, found := slices.BinarySearch(s.GetWords(), seq/seqsPerWord); !found && len(s.GetWords())-i > maxWordsMoved {
+		return s
+	}
+	return s.With(seq)
+}
+
 // Remove takes a number out, if it is there.
 func (s *SeqSet) Remove(seq uint64) {
 	i, found := slices.BinarySearch(s.GetWords(), seq/seqsPerWord)
@@ -40,7 +49,11 @@ func (s *SeqSet) Remove(seq uint64) {
 		return
 	}
 	s.Bits[i] &^= 1 << (seq % seqsPerWord)
-	if s.Bits[i] == 0 {
+	switch {
+	case s.Bits[i] != 0:
+	case i == 0: // the usual case, which must not move the rest
+		s.Words, s.Bits = s.Words[1:], s.Bits[1:]
+	default:
 		s.Words, s.Bits = slices.Delete(s.Words, i, i+1), slices.Delete(s.Bits, i, i+1)
 	}
 }
