@@ -109,6 +109,8 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [caller-reaches-collectors-loopback](bug-caller-reaches-collectors-loopback.md) | A caller reached a collector's loopback |
 | [cancelled-run-reruns-killed-job](bug-cancelled-run-reruns-killed-job.md) | A cancelled run ran its killed job again |
 | [candidate-never-given-up](bug-candidate-never-given-up.md) | A worker never gave a candidate up |
+| [retry-near-expiry](bug-retry-near-expiry.md) | A retry near its key's expiry ran the key again |
+| [loser-wins-a-freed-key](bug-loser-wins-a-freed-key.md) | A losing candidate could win its key once that was freed |
 | [cgroup-v2-tests-fail](bug-cgroup-v2-tests-fail.md) | `make test-cgroup-v2` failed |
 | [cgroup-v2-worker-exits-or-has-no-limits](bug-cgroup-v2-worker-exits-or-has-no-limits.md) | Under cgroup v2 a worker exited, or silently had no limits |
 | [cgroup-v2-worker-fails-every-sandbox](bug-cgroup-v2-worker-fails-every-sandbox.md) | Under cgroup v2 a worker joined, and failed every sandbox |

@@ -14,7 +14,5 @@ A kill does not abandon one at once: with no fault, that would turn a killed san
 **Attacked by a non-author.** A key was at first kept for only 15 s. A seed of the simulation had an offer that came 4 s into its create, and won 14 s later, after the key was freed.
 A key is now kept for `timing.KeyKept`, which is a create's 6 s plus a claim's 15 s. `TestAKeyOutlastsItsCreatesOtherCandidatesHoweverShortTheRetention` fails with less. Much more would break the promise that a key is free after twice the retention plus 30 s.
 
-**What is left.** Two ways to a second sandbox remain, and both need a candidate that stays undecided for seconds.
-A retry in the last seconds of a key's retention, however long that is, can be answered with the old sandbox while its other candidate is cut off, which then wins the freed key (`retry_near_expiry_runs_a_key_again`: 6 keys of 24).
-A mend to try: a witness drops an expired key only `KeyKept` after its last vote for it, also across a change of panel.
-And a worker cannot tell how long an offer was on its way. With a retention of under about 45 s, one that arrives after its create has ended can outlast the key. An incarnation keeps only its latest 8,192 abandoned numbers beyond the retention.
+**Later.** That still left [two ways to a second sandbox](bug-retry-near-expiry.md), and `KeyKept` now counts from the expiry.
+An incarnation keeps only its latest 8,192 abandoned numbers beyond the retention.

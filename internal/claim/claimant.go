@@ -10,6 +10,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/claim/round"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/rpc/wire"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/timing"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -89,7 +90,7 @@ func (w world) Relay(seat *nodev1.Seat, req *nodev1.RelayRequest, then func(*nod
 		if w.isOwn(seat) {
 			return w.keeper.Relay(ctx, req)
 		}
-		return nodev1.NewWitnessClient(w.peers.Conn(targetOf(req.Panel, seat))).Relay(ctx, req)
+		return nodev1.NewWitnessClient(w.peers.Conn(targetOf(req.Panel, seat))).Relay(ctx, req, wire.Dated{})
 	})
 }
 
@@ -98,7 +99,7 @@ func (w world) Vote(seat *nodev1.Seat, req *nodev1.ClaimRequest, then func(*node
 		if w.isOwn(seat) {
 			return w.keeper.Claim(ctx, req)
 		}
-		return nodev1.NewWitnessClient(w.peers.Conn(rpc.Target{Address: seat.Address, Cell: req.Cell, Life: req.Life})).Claim(ctx, req)
+		return nodev1.NewWitnessClient(w.peers.Conn(rpc.Target{Address: seat.Address, Cell: req.Cell, Life: req.Life})).Claim(ctx, req, wire.Dated{})
 	})
 }
 

@@ -21,9 +21,12 @@
 // witness that finds a candidate expired says so in its votes, and nobody proposes it on those. Two
 // terms later its earlier votes are void, and it drops the candidate unless the ledger has logged it.
 //
-// A worker abandons a candidate that is still undecided after timing.DecideWithin, and no key is freed sooner than
-// timing.KeyKept after it was bound. So the candidates of one create cannot win the key one after the other. An abandoned candidate never
-// runs. It may have won, or may yet, and then the witnesses report it as lost.
+// A worker abandons a candidate that is still undecided timing.DecideWithin after its offer was sent, and no key is freed
+// sooner than timing.KeyKept after its sandbox has expired. So a create that began while the key had a sandbox never starts
+// another. An abandoned candidate never runs. It may have won, or may yet, and then the witnesses report it as lost.
+//
+// A witness may still hold a loser when the key is freed, and that can then win. Its votes are doubtful by then, and a
+// scheduler gives a doubtful winner out only once its ledger has a record of it.
 //
 // Packages round and witness are the protocol, and do no network I/O. Claimant and Keeper drive them.
 // models/claim.pml is the same protocol for a model checker.

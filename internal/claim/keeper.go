@@ -255,7 +255,7 @@ func (k *Keeper) audit(ctx context.Context) {
 	for audit := next(); audit != nil; audit = next() {
 		fates, keptFor, retention := auditor.Fates(ctx, audit.Bindings)
 		audit.KeptFor = keptFor
-		k.adopt(ctx, auditor, audit.Bindings, fates)
+		k.adopt(ctx, auditor, audit, fates)
 		k.witness.Audited(audit, fates, retention, k.env.Now())
 	}
 }
@@ -297,7 +297,8 @@ func (k *Keeper) sweep(ctx context.Context, settledIn *nodev1.Panel) {
 
 // adopt gets the orphans that won their keys into their runs' feeds. A client may have been told of
 // them, and nobody else knows that they exist.
-func (k *Keeper) adopt(ctx context.Context, auditor *ledgerclient.Auditor, bindings []*nodev1.Binding, fates []nodev1.AuditResponse_Fate) {
+func (k *Keeper) adopt(ctx context.Context, auditor *ledgerclient.Auditor, audit *witness.Audit, fates []nodev1.AuditResponse_Fate) {
+	bindings := audit.Bindings
 	var orphans []int
 	var lookups, winners []*nodev1.Binding
 	for i, b := range bindings {
@@ -316,6 +317,9 @@ func (k *Keeper) adopt(ctx context.Context, auditor *ledgerclient.Auditor, bindi
 			winners = append(winners, bindings[i])
 		case winner.Id != nil:
 			fates[i] = nodev1.AuditResponse_EXPIRED // it lost, so nobody was told of it
+			if !winner.Expired {
+				audit.KeptFor[i] = -1 // it must be gone before the winner is, or it would win after all
+			}
 		}
 	})
 	auditor.Adopt(ctx, winners)

@@ -73,3 +73,23 @@ func TestARetryWhoseSandboxMayHaveExpiredNeedsItsLedger(t *testing.T) {
 	require.NotNil(t, retries[0].answer.Sandbox)
 	require.Equal(t, apiv1.Error_unavailable, retries[1].answer.Error.GetCode())
 }
+
+// A pendingLedger has yet to hear of any sandbox.
+type pendingLedger struct {
+	nodev1.UnimplementedLedgerServer
+}
+
+func (pendingLedger) Status(context.Context, *nodev1.StatusRequest) (*nodev1.StatusResponse, error) {
+	return &nodev1.StatusResponse{Statuses: []*nodev1.Status{{Sandbox: &apiv1.Sandbox{State: apiv1.State_accepted}}}}, nil
+}
+
+func TestADoubtfulWinnerIsNotGivenOutUntilItsWorkerHasReportedIt(t *testing.T) {
+	s := New(Config{Ledgers: topology.Ledgers{{rpctest.Serve(t, &nodev1.Ledger_ServiceDesc, pendingLedger{})}}})
+	defer s.ledgers.Close()
+	c := &create{Create: dispatch.Create{Spec: &apiv1.CreateRequest{}}}
+	c.Winner = &nodev1.Binding{Id: &nodev1.ID{Incarnation: 1, Seq: 1}, SpecHash: sandbox.SpecHash(c.Spec), Doubtful: true}
+	c.makeAnswer()
+	s.findStates(t.Context(), []*create{c})
+	require.Nil(t, c.answer.Sandbox)
+	require.Equal(t, apiv1.Error_unavailable, c.answer.Error.GetCode())
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/process/goruntime"
 	"github.com/swarmbox/swarmbox/internal/process/metrics"
 	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/rpc/wire"
 	"github.com/swarmbox/swarmbox/internal/scheduler/dispatch"
 	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
 	"github.com/swarmbox/swarmbox/internal/timing"
@@ -32,7 +33,7 @@ func (p *placer) Offer(home uint32, offer *placement.Offer, replied func(*nodev1
 		defer cancel()
 		metrics.Attempts.Add(float64(len(offer.Specs)))
 		var reached peer.Peer
-		stream, err := nodev1.NewWorkerClient(offer.Conn().(workerConn)).Place(ctx, offer.Request(p.claimant.Panel(home)), grpc.Peer(&reached))
+		stream, err := nodev1.NewWorkerClient(offer.Conn().(workerConn)).Place(ctx, offer.Request(p.claimant.Panel(home)), grpc.Peer(&reached), wire.Dated{})
 		for last := false; !last; {
 			var resp *nodev1.PlaceResponse
 			if err == nil {

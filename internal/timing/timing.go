@@ -68,11 +68,11 @@ const (
 	Lease = FenceWithin - Spare - KillTime
 	// AcceptMargin is the least lease that is worth starting a sandbox under.
 	AcceptMargin = PublishEvery
-	// DecideWithin is how long a worker waits to hear whether a candidate won its key, before it abandons the candidate.
+	// DecideWithin is how long after its offer was sent a candidate is abandoned, unless it is known to have won or lost its key.
 	// It outlasts a harmless cut and a create.
 	DecideWithin = LostWithin
-	// KeyKept is the least time for which a key stays bound, however short the retention. A create can make another
-	// candidate until it is answered, and that one must be abandoned before the key is free.
+	// KeyKept is how long a key stays bound after its sandbox has expired. A create that began before then can make other
+	// candidates until it is answered, and those must be abandoned before the key is free.
 	KeyKept = CreateWithin + DecideWithin
 	// NoticedPause is the least time for which a worker is stopped that it reports on waking.
 	NoticedPause = StatusLag / 2

@@ -36,7 +36,7 @@ func (w *worker) Place(req *nodev1.PlaceRequest, stream nodev1.Worker_PlaceServe
 	waitForHedges := w.headStart(ctx)
 	w.claimant.Learn(req.Panel)
 
-	inc, admitted, resp := w.admit(req, home, boxes)
+	inc, admitted, resp := w.admit(ctx, req, home, boxes)
 	decisions := w.claim(inc, home, boxes, admitted, waitForHedges)
 	linger := time.NewTimer(cmp.Or(time.Duration(req.LingerMs)*time.Millisecond, timing.CreateWithin))
 	defer linger.Stop()
@@ -61,11 +61,14 @@ func (w *worker) Place(req *nodev1.PlaceRequest, stream nodev1.Worker_PlaceServe
 }
 
 // admit returns the indexes of the boxes that it admitted.
-func (w *worker) admit(req *nodev1.PlaceRequest, home uint32, boxes []*box) (inc *incarnation, admitted []int, resp *nodev1.PlaceResponse) {
+func (w *worker) admit(ctx context.Context, req *nodev1.PlaceRequest, home uint32, boxes []*box) (inc *incarnation, admitted []int, resp *nodev1.PlaceResponse) {
 	stuck := w.claimant.Stuck(home)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	conditions := w.conditions()
+	if deadline, ok := ctx.Deadline(); ok { // an offer is dated, and has timing.CreateWithin
+		conditions.OfferAge = max(0, timing.CreateWithin-deadline.Sub(conditions.Now))
+	}
 	conditions.UseImage = func(i int) error { return w.useImage(boxes[i]) }
 	tickets, resp := w.desk.Admit(conditions, req, stuck)
 	for i, ticket := range tickets {

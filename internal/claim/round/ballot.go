@@ -105,6 +105,11 @@ func (b *Ballot) Logged(i int, winner *nodev1.Binding) *nodev1.Binding {
 			return vote[i]
 		}
 	}
+	held := slices.ContainsFunc(b.votes, func(vote []*nodev1.Binding) bool { return Same(vote[i], winner) })
+	if !held && winner.Id != nil && !Same(winner, b.claims[i]) { // the ledger keeps a winner beyond its expiry
+		winner = winner.CloneVT()
+		winner.Doubtful = true
+	}
 	return winner
 }
 

@@ -20,8 +20,6 @@ const (
 	auditAhead = 5 * time.Second
 	// maxExpiryLag is about the longest that a ledger keeps a sandbox beyond its retention.
 	maxExpiryLag = 30 * time.Second
-	// termsKept are sure to outlast timing.KeyKept, since each is at least 3 s.
-	termsKept = 8
 )
 
 type audits struct {
@@ -30,6 +28,8 @@ type audits struct {
 	// expiries have the keys that are on their way out, oldest first.
 	expiries   []*expiry
 	lastExpiry uint32
+	// boundUntil has the expiries whose keys may not be freed yet, by number. Until then they are copied like any other key.
+	boundUntil map[uint32]time.Time
 }
 
 type agingKeys struct {
@@ -46,7 +46,7 @@ func auditsOf(held map[sandbox.Key]entry) audits {
 // An Audit is some bindings to ask their cells about.
 type Audit struct {
 	Bindings []*nodev1.Binding
-	// KeptFor may be set to how much longer each sandbox is sure to be kept, or to a negative time if it has expired.
+	// KeptFor may be set as the ledgers give it in nodev1.AuditResponse.
 	KeptFor []time.Duration
 	aged    bool
 	began   time.Time
@@ -60,6 +60,7 @@ func (w *Witness) Due(now time.Time) (next func() *Audit) {
 	fresh := w.audits.fresh
 	var aged []sandbox.Key
 	w.audits.fresh = nil
+	maps.DeleteFunc(w.audits.boundUntil, func(_ uint32, until time.Time) bool { return !now.Before(until) })
 	w.audits.aging = slices.DeleteFunc(w.audits.aging, func(a agingKeys) bool {
 		if now.Before(a.due) {
 			return false
@@ -94,27 +95,26 @@ func (w *Witness) Audited(audit *Audit, fates []nodev1.AuditResponse_Fate, reten
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	a := &w.audits
-	expired := &expiry{number: a.lastExpiry + 1}
 	w.retention = cmp.Or(retention, w.retention)
-	later := map[time.Duration][]sandbox.Key{}
+	later, expired := map[time.Duration][]sandbox.Key{}, map[time.Duration][]sandbox.Key{}
 	for i, b := range audit.Bindings {
 		key, keptFor := sandbox.KeyFrom(b.Key), time.Duration(0)
 		if audit.KeptFor != nil {
 			keptFor = audit.KeptFor[i]
 		}
 		e := w.held[key]
-		// However short the retention, a key outlasts the other candidates of the create that bound it.
-		oldEnough := retention >= timing.KeyKept || w.term >= e.term+termsKept
 		switch {
 		case e.id != sandbox.IDOf(b.Id): // replaced meanwhile, and so listed again
 			continue
-		case fates[i] == nodev1.AuditResponse_EXPIRED && (audit.aged || keptFor < 0 && oldEnough):
-			e.expiry, expired.keys = expired.number, append(expired.keys, key)
+		case fates[i] == nodev1.AuditResponse_JUST_EXPIRED:
+			expired[keptFor] = append(expired[keptFor], key)
+		case fates[i] == nodev1.AuditResponse_EXPIRED && (audit.aged || keptFor < 0):
+			expired[0] = append(expired[0], key)
 		case fates[i] == nodev1.AuditResponse_EXPIRED: // if its ledger has only lost track of it, it may be recent
 			wait := max(retention, timing.KeyKept)
 			e.sureUntil, later[wait] = 0, append(later[wait], key)
 		case fates[i] == nodev1.AuditResponse_KEPT:
-			wait := nextAudit(keptFor, retention, audit.aged)
+			wait := nextAudit(keptFor, retention)
 			e.sureUntil, later[wait] = w.seconds(audit.began.Add(keptFor)), append(later[wait], key)
 		default:
 			a.fresh = append(a.fresh, key)
@@ -124,8 +124,8 @@ func (w *Witness) Audited(audit *Audit, fates []nodev1.AuditResponse_Fate, reten
 	for _, wait := range slices.Sorted(maps.Keys(later)) {
 		a.aging = append(a.aging, agingKeys{now.Add(wait), later[wait]})
 	}
-	if len(expired.keys) > 0 {
-		a.expiries, a.lastExpiry = append(a.expiries, expired), expired.number
+	for _, boundFor := range slices.Sorted(maps.Keys(expired)) {
+		w.beginExpiry(expired[boundFor], boundFor, now)
 	}
 }
 
@@ -146,13 +146,10 @@ func (w *Witness) AuditAgain(cell uint32) {
 }
 
 // nextAudit returns how soon to ask again about a sandbox that is kept. It is in whole seconds, so that keys share an audit.
-func nextAudit(keptFor, retention time.Duration, aged bool) time.Duration {
+func nextAudit(keptFor, retention time.Duration) time.Duration {
 	wait := keptFor + min(retention/4, maxExpiryLag)
 	if keptFor >= retention {
 		wait = keptFor - min(keptFor/2, auditAhead)
-	}
-	if !aged {
-		wait = max(wait, timing.KeyKept)
 	}
 	return wait.Round(time.Second)
 }

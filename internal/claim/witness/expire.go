@@ -1,6 +1,9 @@
 package witness
 
 import (
+	"slices"
+	"time"
+
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -17,11 +20,35 @@ type expiry struct {
 	safeIn uint32
 }
 
+// beginExpiry marks keys as expired. They stay bound for at least so long.
+func (w *Witness) beginExpiry(keys []sandbox.Key, boundFor time.Duration, now time.Time) {
+	a := &w.audits
+	a.lastExpiry++
+	a.expiries = append(a.expiries, &expiry{number: a.lastExpiry, keys: keys})
+	for _, key := range keys {
+		e := w.held[key]
+		e.expiry = a.lastExpiry
+		w.held[key] = e
+	}
+	if boundFor > 0 {
+		if a.boundUntil == nil {
+			a.boundUntil = map[uint32]time.Time{}
+		}
+		a.boundUntil[a.lastExpiry] = now.Add(boundFor)
+	}
+}
+
+// mayFree reports whether an expiry's keys need stay bound no longer. Zero stands for a key that has not expired.
+func (a *audits) mayFree(number uint32) bool {
+	_, bound := a.boundUntil[number]
+	return number != 0 && !bound
+}
+
 // Sweep frees the expired keys that it can. It asks the ledger through decide, which returns nil if
 // that fails. Like the audits and catching up, it is one of the chores that are done one at a time.
 func (w *Witness) Sweep(panel *nodev1.Panel, decide func(*nodev1.DecideRequest) *nodev1.DecideResponse) {
 	a := &w.audits // only chores touch its expiries
-	if n := len(a.expiries); n > 0 && a.expiries[n-1].safeIn == 0 {
+	if slices.ContainsFunc(a.expiries, func(e *expiry) bool { return e.safeIn == 0 }) {
 		now := decide(&nodev1.DecideRequest{}).GetPanel()
 		if now == nil {
 			return
@@ -33,20 +60,20 @@ func (w *Witness) Sweep(panel *nodev1.Panel, decide func(*nodev1.DecideRequest) 
 		}
 	}
 
-	for len(a.expiries) > 0 && a.expiries[0].safeIn != 0 && a.expiries[0].safeIn <= panel.Term {
-		e, req := a.expiries[0], &nodev1.DecideRequest{Life: panel.Life, Epoch: panel.Epoch, Fast: panel.Fast, Term: panel.Term}
+	for _, e := range a.expiries {
+		if e.safeIn > panel.Term || !a.mayFree(e.number) {
+			continue
+		}
+		req := &nodev1.DecideRequest{Life: panel.Life, Epoch: panel.Epoch, Fast: panel.Fast, Term: panel.Term}
 		for i := range e.keys {
 			req.Candidates = append(req.Candidates, &nodev1.Binding{Key: e.keys[i][:]})
 		}
 		if !w.drop(e, panel, decide(req).GetWinners()) {
-			return
+			break
 		}
-		a.expiries[0], a.expiries = nil, a.expiries[1:]
-		if len(e.keys) > 0 {
-			e.safeIn = 0 // they come round again, when the ledger may have forgotten them too
-			a.expiries = append(a.expiries, e)
-		}
+		e.safeIn = 0 // those that are left come round again, when the ledger may have forgotten them too
 	}
+	a.expiries = slices.DeleteFunc(a.expiries, func(e *expiry) bool { return len(e.keys) == 0 })
 }
 
 // drop leaves in the expiry only the keys whose candidates the ledger still has.

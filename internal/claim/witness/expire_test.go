@@ -102,12 +102,37 @@ func TestAnOldDiskDoesNotBringBackAKeysEarlierSandbox(t *testing.T) {
 }
 
 func TestAKeyOutlastsItsCreatesOtherCandidatesHoweverShortTheRetention(t *testing.T) {
-	ws, _, panel := seatThree(t)
+	ws, disks, panel := seatThree(t)
 	vote(t, panel, 1, ws...)
-	ws[0].Audited(ws[0].Due(now)(), []nodev1.AuditResponse_Fate{nodev1.AuditResponse_KEPT}, time.Second, now)
-	lastClaim := timing.CreateWithin + timing.DecideWithin // of a hedge that was sent as the create ran out of time
-	require.Nil(t, ws[0].Due(now.Add(lastClaim-time.Second))())
-	require.NotNil(t, ws[0].Due(now.Add(lastClaim))())
+	w, lastClaim := ws[0], timing.CreateWithin+timing.DecideWithin // of a hedge that was sent as the create ran out of time
+	audit(w, nodev1.AuditResponse_JUST_EXPIRED, timing.KeyKept, now)
+	w.Due(now.Add(lastClaim - time.Second))
+	sweep(panel, 1, 9, &nodev1.Binding{}, w)
+	require.True(t, vote(t, inTerm(panel, 9), 2, w).Logged(0, candidate(1)).Expired)
+	require.Len(t, merge(panel, w).held, 1, "a newcomer must hold it too")
+	require.NoError(t, w.rewrite(panel.Epoch))
+	require.Len(t, open(t, disks[0].PowerLoss(), 10).held, 1, "and so must its disk")
+
+	w.Due(now.Add(lastClaim))
+	require.Empty(t, merge(panel, w).held)
+	sweep(panel, 9, 9, &nodev1.Binding{}, w)
+	require.Empty(t, w.held, "the two terms have passed meanwhile")
+}
+
+func TestALoserIsInDoubtBeforeItCanWinAFreedKey(t *testing.T) {
+	ws, _, panel := seatThree(t)
+	w := ws[0]
+	w.Audited(&Audit{}, nil, time.Hour, now) // it learns the retention
+	vote(t, panel, 1, w)
+	ballot := round.NewBallot(panel, []*nodev1.Binding{candidate(2)})
+	require.True(t, w.Claim(ballot.Request(&nodev1.Seat{Boot: w.boot}), now.Add(timing.KeyKept)).Held[0].Doubtful)
+}
+
+func TestALoggedWinnerThatNoVoterHoldsIsInDoubt(t *testing.T) {
+	ws, _, panel := seatThree(t)
+	ballot := vote(t, panel, 2, ws[0])
+	require.True(t, ballot.Logged(0, candidate(1)).Doubtful)
+	require.False(t, ballot.Logged(0, candidate(2)).Doubtful)
 }
 
 func audit(w *Witness, fate nodev1.AuditResponse_Fate, keptFor time.Duration, at time.Time) {

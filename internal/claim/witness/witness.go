@@ -194,12 +194,13 @@ func (w *Witness) stampIn(life uint64) uint32 {
 	return w.stamp
 }
 
-// sureOfNew returns until when a candidate that is being voted for cannot have expired.
+// sureOfNew returns until when a candidate that is being voted for cannot have expired, nor have lost and then won.
 func (w *Witness) sureOfNew(claim *nodev1.Binding, now time.Time) uint32 {
 	if claim.Doubtful { // it is not new, but one that the relay held
 		return 0
 	}
-	return w.seconds(now.Add(cmp.Or(w.retention, timing.DecideWithin)))
+	// It may have lost to a sandbox that is about to expire, so it is in doubt before that one's key can be freed.
+	return w.seconds(now.Add(min(cmp.Or(w.retention, timing.DecideWithin), timing.DecideWithin)))
 }
 
 func (w *Witness) hold(key sandbox.Key, b *nodev1.Binding, term, sureUntil uint32) *nodev1.Binding {
@@ -238,7 +239,7 @@ func (w *Witness) Copy(req *nodev1.CopyRequest) iter.Seq[*nodev1.CopyChunk] {
 	}
 }
 
-// walk goes through a map's unexpired keys, letting votes in between. Each chunk goes to locked
+// walk goes through the keys of a map that must stay bound, letting votes in between. Each chunk goes to locked
 // while it is still current, and then to unlocked, which returns whether to go on.
 func (w *Witness) walk(held map[sandbox.Key]entry, locked func([]*nodev1.Binding), unlocked func([]*nodev1.Binding) bool) bool {
 	var chunk []*nodev1.Binding
@@ -253,7 +254,7 @@ func (w *Witness) walk(held map[sandbox.Key]entry, locked func([]*nodev1.Binding
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for key, e := range held {
-		if e.expiry == 0 {
+		if !w.audits.mayFree(e.expiry) {
 			chunk = append(chunk, e.binding(key))
 		}
 		if len(chunk) == chunkKeys {

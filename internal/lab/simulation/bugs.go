@@ -33,6 +33,7 @@ const (
 	AckIgnored   Bug = "a commit acknowledges what it ignored"
 	SameLife     Bug = "an accepted loss begins no new life"
 	EndlessClaim Bug = "a candidate is never given up"
+	FreedAtOnce  Bug = "a key is freed as soon as its sandbox has expired"
 	HastyKill    Bug = "killing a run does not wait for the workers"
 )
 
@@ -75,6 +76,9 @@ func (p *process) plantInResponse(request, response any) {
 		for i, fate := range resp.Fates {
 			if fate == nodev1.AuditResponse_KEPT && isWitness && p.Plant == EarlyExpiry {
 				resp.Fates[i] = nodev1.AuditResponse_EXPIRED
+			}
+			if fate == nodev1.AuditResponse_JUST_EXPIRED && p.Plant == FreedAtOnce {
+				resp.Fates[i], resp.KeptForMs[i] = nodev1.AuditResponse_EXPIRED, -1
 			}
 		}
 	}

@@ -12,12 +12,13 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/rpc/wire"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // This file stands in for package wire: it carries the generated clients' calls to the generated servers.
-// It is harsher than TCP, since a request can be overtaken, carried out twice, or carried out long after its caller gave up.
+// It is harsher than TCP, since a request can be overtaken, carried out twice, or carried out long after its caller gave up, unless it is dated.
 
 // deadAfter is how long a call takes to notice that its connection is broken, as in package rpc.
 const deadAfter = 3 * time.Second
@@ -74,12 +75,13 @@ func (conn) Connect()     {}
 func (conn) Busy() bool   { return false }
 func (conn) Close() error { return nil }
 
-func (c conn) NewStream(ctx context.Context, _ *grpc.StreamDesc, name string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
-	return &call{conn: c, ctx: ctx, method: methods[name]}, ctx.Err()
+func (c conn) NewStream(ctx context.Context, _ *grpc.StreamDesc, name string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	dated := slices.Contains(options, grpc.CallOption(wire.Dated{}))
+	return &call{conn: c, ctx: ctx, method: methods[name], dated: dated}, ctx.Err()
 }
 
-func (c conn) Invoke(ctx context.Context, name string, request, response any, _ ...grpc.CallOption) error {
-	stream, err := c.NewStream(ctx, nil, name)
+func (c conn) Invoke(ctx context.Context, name string, request, response any, options ...grpc.CallOption) error {
+	stream, err := c.NewStream(ctx, nil, name, options...)
 	if err != nil {
 		return err
 	}
@@ -93,6 +95,7 @@ type call struct {
 	conn
 	ctx     context.Context
 	method  method
+	dated   bool
 	request any
 	encoded []byte // the request
 	to      *process
@@ -184,6 +187,9 @@ type serving struct {
 func (c *call) serve() {
 	if c.served && c.method.stream != nil {
 		return // two streams would be mixed up
+	}
+	if c.dated && c.ctx.Err() != nil {
+		return
 	}
 	c.served = true
 	ctx, cancel := context.WithCancel(forever)

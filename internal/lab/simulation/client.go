@@ -98,6 +98,7 @@ func (c *client) create(req request, answered func(sandbox.ID)) {
 		pick(c.world, c.schedulers).create(spec, func(done *dispatch.Create) {
 			if done.Winner != nil {
 				c.told(req.key, givenID(done.Winner), sentAt)
+				c.wasAnswered(spec, done.Winner)
 				answered(sandbox.IDOf(done.Winner.Id))
 			} else if done.Error.Code == apiv1.Error_refused {
 				c.wasRefused(spec, sentAt)

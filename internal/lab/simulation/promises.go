@@ -30,12 +30,14 @@ type truth struct {
 	killedAt map[string]time.Duration
 	// What became of each call.
 	startedBy, refused map[*sandbox.Spec]bool
+	answeredWith       map[*sandbox.Spec]*box // if that had not expired
 }
 
 func newTruth() truth {
 	return truth{
 		killedAt: map[string]time.Duration{}, boxes: map[sandbox.ID]*box{}, winners: map[sandbox.Key][]*box{},
 		forgottenKeys: map[sandbox.Key]bool{}, startedBy: map[*sandbox.Spec]bool{}, refused: map[*sandbox.Spec]bool{},
+		answeredWith: map[*sandbox.Spec]*box{},
 	}
 }
 
@@ -121,6 +123,9 @@ func (w *world) started(b *box) {
 		again := earlier != b && earlier.spec == b.spec && earlier.startedAt != 0 && !earlier.keyLost && w.keptKey(b.key)
 		w.require(!again, "once", "one call started both %s and %s", earlier.id, b.id)
 	}
+	if given := w.truth.answeredWith[b.spec]; given != nil && given != b && !given.keyLost && w.keptKey(b.key) {
+		w.require(false, "once", "a call was answered with %s, and started %s", given.id, b.id)
+	}
 	b.startedAt, w.truth.startedBy[b.spec] = w.now, true
 	w.require(!w.truth.refused[b.spec], "P5", "%s started from a call that was refused", b.id)
 	if b.keyLost { // it has won again, among the new witnesses
@@ -129,6 +134,18 @@ func (w *world) started(b *box) {
 	}
 	w.won(b)
 	w.require(b.read < apiv1.State_lost, "P9", "%s started after it read lost", b.id)
+}
+
+// wasAnswered takes the winner of a call. A scheduler gives a doubtful one out only if its ledger has a record of it.
+func (w *world) wasAnswered(spec *sandbox.Spec, winner *nodev1.Binding) {
+	b := w.truth.boxes[givenID(winner)]
+	switch {
+	case b == nil:
+	case b.void:
+		w.require(winner.Doubtful || b.keyLost || !w.keptKey(b.key), "P1", "%s won after its worker had dropped it, and is not in doubt", b.id)
+	case !w.expired(b):
+		w.truth.answeredWith[spec] = b
+	}
 }
 
 // wasRefused takes a 429, which says that the call started nothing and that the key was free.

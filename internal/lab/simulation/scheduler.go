@@ -74,7 +74,7 @@ func (s *scheduler) create(spec *sandbox.Spec, done func(*dispatch.Create)) {
 func (s *scheduler) Offer(home uint32, offer *placement.Offer, replied func(*nodev1.PlaceResponse, bool)) (cancel func()) {
 	req := offer.Request(s.claimant.Panel(home))
 	to := s.network.addresses[string(offer.Conn().(workerAddress))].process
-	taken, over := false, false
+	taken, over, sentAt := false, false, s.now
 	reply := func(resp *nodev1.PlaceResponse) {
 		if !over {
 			over = true
@@ -83,9 +83,10 @@ func (s *scheduler) Offer(home uint32, offer *placement.Offer, replied func(*nod
 	}
 	serve := func() {
 		var resp *nodev1.PlaceResponse
-		if w, ok := to.serves.(*worker); ok && !taken { // unlike other calls, an offer is never sent again: a refusal would then prove nothing
+		age := s.now - sentAt
+		if w, ok := to.serves.(*worker); ok && !taken && age < createTimeout { // unlike other calls, an offer is never sent again: a refusal would then prove nothing
 			taken = true
-			resp = w.place(home, req)
+			resp = w.place(home, req, age)
 		}
 		to.send(s.process, func() { reply(resp) })
 	}

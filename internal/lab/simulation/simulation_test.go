@@ -132,7 +132,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 	t.Parallel()
 	for promise, bugs := range map[string][]Bug{
 		"P3:":   {NoSeal, NoOverlay, NoEpochCheck, Majority, OneDisk, NoVoteSync, EarlyExpiry, NoHandOver},
-		"once:": {EndlessClaim},
+		"once:": {EndlessClaim, FreedAtOnce},
 		"P9:":   {LateFence},
 		"P10:":  {NoAdoption, NoSpoolSync, AckTooSoon, EagerSweep, SilentSkip, AnyAddress, AckIgnored},
 		"P2:":   {SameLife},
@@ -142,7 +142,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 			t.Run(string(bug), func(t *testing.T) {
 				t.Parallel()
 				found := false
-				runSeeds(Config{Plant: bug, Stranded: bug == EndlessClaim, WitnessesCutOff: bug == NoSeal, Long: bug == SilentSkip, Losses: slices.Contains([]Bug{AnyAddress, AckIgnored, SameLife}, bug)}, 0, 1000, (cap(cores)+3)/4, func(seed uint64, o Outcome) bool {
+				runSeeds(Config{Plant: bug, Stranded: bug == EndlessClaim || bug == FreedAtOnce, WitnessesCutOff: bug == NoSeal, Long: bug == SilentSkip, Losses: slices.Contains([]Bug{AnyAddress, AckIgnored, SameLife}, bug)}, 0, 1000, (cap(cores)+3)/4, func(seed uint64, o Outcome) bool {
 					if !found && strings.HasPrefix(o.Broken, promise) {
 						found = true
 						t.Logf("seed %d breaks %s", seed, o.Broken)

@@ -321,9 +321,11 @@ func (w *worker) conditions() admission.Conditions {
 	return c
 }
 
-func (w *worker) place(home uint32, req *nodev1.PlaceRequest) *nodev1.PlaceResponse {
+func (w *worker) place(home uint32, req *nodev1.PlaceRequest, age time.Duration) *nodev1.PlaceResponse {
 	w.claimant.Learn(req.Panel)
-	tickets, resp := w.desk.Admit(w.conditions(), req, w.claimant.Stuck(home))
+	conditions := w.conditions()
+	conditions.OfferAge = age
+	tickets, resp := w.desk.Admit(conditions, req, w.claimant.Stuck(home))
 	undecided := 0
 	for i, ticket := range tickets {
 		if ticket != nil {
@@ -367,7 +369,7 @@ func (w *worker) claim(b *box, ticket *admission.Ticket) *nodev1.Placement {
 	placed := w.desk.Decide(conditions, ticket, winner)
 	if !placed.Fresh {
 		w.desk.Release(ticket)
-		if placed.Winner != nil && !placed.Winner.Expired {
+		if placed.Winner != nil && !placed.Winner.Expired && !placed.Winner.Doubtful {
 			w.voided(b)
 		} else {
 			w.abandoned(b)

@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/timing"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 )
 
@@ -57,7 +58,7 @@ func (s *State) expireRecords() (dropped int) {
 			if inc.Earlier && r.expired && r.segment != 0 {
 				inc.Counted = inc.Counted.With(r.seq)
 			}
-			if !forgotten && (!r.expired || resultMayCome || !inc.gone(r.seq)) {
+			if !forgotten && (!r.expired || s.keyKeptFor(&r) > 0 || resultMayCome || !inc.gone(r.seq)) {
 				return false
 			}
 			s.releaseRun(r.run)
@@ -75,9 +76,14 @@ func (s *State) expireRecords() (dropped int) {
 }
 
 func (s *State) markExpired(inc *incarnation, r *record) {
-	r.expired = true
+	r.expired, r.closedS = true, s.clockS()
 	s.forgetDamage(r)
 	delete(inc.labels, r.seq)
+}
+
+// keyKeptFor returns how much longer the key of an expired sandbox must stay bound.
+func (s *State) keyKeptFor(r *record) time.Duration {
+	return timing.KeyKept - s.age(int64(r.closedS)*1000)
 }
 
 func (s *State) expireResults(retention time.Duration) {

@@ -20,13 +20,13 @@ type record struct {
 	// Where its result is. Segment 0 means nowhere yet.
 	segment, offset, length uint32
 	size                    uint32 // once decoded
-	// When it was lost, or its result was stored or given up on, in seconds of the cell's clock.
+	// When it was lost, or its result was stored or given up on, in seconds of the cell's clock. Once it has expired, when that was.
 	closedS    uint32
 	exitCode   int32
 	stateByte  uint8
 	reason     uint8
 	resultLost bool
-	// An expired record is kept only in case its result comes late. To every reader it is gone.
+	// An expired record is kept only while its key is, and in case its result comes late. To every reader it is gone.
 	expired bool
 	// An adopted record has only a witness's word for its run and key.
 	adopted bool
@@ -242,7 +242,13 @@ func (s *State) Audit(req *nodev1.AuditRequest) *nodev1.AuditResponse {
 		if inc != nil && i < len(req.Runs) && s.adoptedElsewhere(inc, adoption{id.GetSeq(), req.Runs[i]}) {
 			fate = nodev1.AuditResponse_ORPHANED
 		}
-		resp.Fates, resp.KeptForMs = append(resp.Fates, fate), append(resp.KeptForMs, s.keptFor(fate, inc, r).Milliseconds())
+		keptFor := s.keptFor(fate, inc, r)
+		if fate == nodev1.AuditResponse_EXPIRED && inc != nil {
+			if expired, found := inc.search(id.GetSeq()); found && s.keyKeptFor(expired) > 0 {
+				fate, keptFor = nodev1.AuditResponse_JUST_EXPIRED, s.keyKeptFor(expired)
+			}
+		}
+		resp.Fates, resp.KeptForMs = append(resp.Fates, fate), append(resp.KeptForMs, keptFor.Milliseconds())
 	}
 	return resp
 }

@@ -21,6 +21,7 @@ import (
 
 var (
 	errCancelled = status.Error(codes.Canceled, context.Canceled.Error())
+	errLate      = status.Error(codes.Unavailable, "the call may have arrived after its deadline")
 	errMetadata  = status.Error(codes.Unimplemented, "calls between nodes have no metadata")
 )
 
@@ -55,6 +56,16 @@ func (s *session) take(f frame, c *call) error {
 	switch {
 	case f.kind == kindOpen && c == nil && len(f.body) >= 8:
 		s.open(f.call, time.Duration(order.Uint64(f.body)), f.body[8:])
+	case f.kind == kindOpenDated && c == nil && len(f.body) >= 16:
+		age, timeout := s.link.clock.hear(f.body), time.Duration(order.Uint64(f.body[8:]))
+		if age > clockSlack {
+			s.link.write(frame{kind: kindClock, body: s.link.clock.appendReading(nil)})
+		}
+		if age < timeout {
+			s.open(f.call, timeout-age, f.body[16:])
+		} else {
+			s.refuse(f.call, errLate)
+		}
 	case f.kind != kindCancel && f.kind != kindEnd:
 		return errProtocol
 	case c == nil: // it is over already

@@ -28,11 +28,12 @@ type caller struct {
 	method    string
 	streaming bool // it sends any number of messages
 	closed    bool // it has sent its last
+	dated     bool
 	// release gives back its hold, once its last reply has been read or never will be.
 	release func()
 }
 
-// Invoke makes a unary call. It heeds two options: grpc.WaitForReady, and grpc.Peer, which is filled
+// Invoke makes a unary call. It heeds three options: Dated, grpc.WaitForReady, and grpc.Peer, which is filled
 // in if the request may have been sent.
 func (c *Conn) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	out := &caller{call: call{ctx: ctx, single: true}, method: method}
@@ -86,6 +87,7 @@ func (c *Conn) begin(out *caller, options []grpc.CallOption) error {
 		out.end(err)
 		return err
 	}
+	out.dated = slices.Contains(options, grpc.CallOption(Dated{}))
 	for _, option := range options {
 		if reached, ok := option.(grpc.PeerCallOption); ok {
 			reached.PeerAddr.Addr = out.link.socket.RemoteAddr()
@@ -95,12 +97,15 @@ func (c *Conn) begin(out *caller, options []grpc.CallOption) error {
 }
 
 func (c *caller) openFrame() frame {
+	open, body := kindOpen, make([]byte, 0, 16+len(c.method))
 	var timeout time.Duration
 	if deadline, ok := c.ctx.Deadline(); ok {
+		if c.dated {
+			open, body = kindOpenDated, c.link.clock.appendReading(body)
+		}
 		timeout = max(time.Until(deadline), 1)
 	}
-	body := order.AppendUint64(make([]byte, 0, 8+len(c.method)), uint64(timeout))
-	return frame{kindOpen, c.id, append(body, c.method...)}
+	return frame{open, c.id, append(order.AppendUint64(body, uint64(timeout)), c.method...)}
 }
 
 // attend returns once the call is over. It ends the call with its context, and the link if that dies.

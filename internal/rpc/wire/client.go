@@ -195,14 +195,14 @@ func (c *Conn) read(l *link) {
 		l.close(errClosed)
 	}
 	l.read(func(f frame, call *call) error {
-		if f.kind == kindMoving {
+		switch {
+		case f.kind == kindMoving:
 			l.moving()
-			return nil
-		}
-		if f.kind != kindEnd {
+		case f.kind == kindClock && len(f.body) == 8:
+			l.clock.hear(f.body)
+		case f.kind != kindEnd:
 			return errProtocol
-		}
-		if call != nil {
+		case call != nil:
 			call.end(decodeError(f.body))
 		}
 		return nil

@@ -44,6 +44,10 @@ const (
 	kindPong
 	// kindMoving says that the callee is receiving a request slowly, or is at work on one; see moving.go.
 	kindMoving
+	// kindOpenDated is kindOpen, after a reading of the link's clock from when the call was sent. See clock.go.
+	kindOpenDated
+	// kindClock is the callee's reading of that clock.
+	kindClock
 )
 
 var order = binary.BigEndian

@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 	"syscall"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -65,6 +66,7 @@ func (l *link) greetCallee(wanted Identity) error {
 	if err != nil {
 		return err
 	}
+	l.clock.began = time.Now()
 	return node.mismatch(wanted)
 }
 
@@ -77,6 +79,7 @@ func (l *link) greetCaller(self Identity) (err error) {
 	if err != nil {
 		return err
 	}
+	l.clock.began = time.Now()
 	return errors.Join(writeGreeting(l.stream, self), self.mismatch(l.wanted))
 }
 

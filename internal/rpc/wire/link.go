@@ -40,6 +40,7 @@ type link struct {
 	wanted  Identity      // at the callee's end: whom the caller means to reach
 	large   chan struct{} // holds a token while a large message is being sent
 	heard   atomic.Uint32 // counts frames
+	clock   clock
 
 	// The large message that is coming in. Only the reader uses this.
 	partial struct {

@@ -48,6 +48,8 @@ type Conditions struct {
 	StartsFailing  bool
 	SpoolBytes     int64
 	Supplies       Supplies // for all its sandboxes together
+	// OfferAge is the longest that the offer which is being admitted can have been on its way.
+	OfferAge time.Duration
 	// UseImage is the last check of the spec at an index, if that has an image. It succeeds if the image is ready.
 	UseImage func(index int) error
 }
@@ -196,7 +198,7 @@ func (d *Desk) reserve(c Conditions, spec *sandbox.Spec) *Ticket {
 
 func newTicket(c Conditions, cell uint32) *Ticket {
 	id := sandbox.ID{Cell: cell, Incarnation: c.Incarnation, Seq: c.Lease.Mint()}
-	return &Ticket{ID: id, lease: c.Lease, decideBy: c.Now.Add(timing.DecideWithin)}
+	return &Ticket{ID: id, lease: c.Lease, decideBy: c.Now.Add(timing.DecideWithin - c.OfferAge)}
 }
 
 // Decide takes the winner of a ticket's key. If the answer is fresh the sandbox must be started, unless it is void, and
@@ -209,7 +211,7 @@ func (d *Desk) Decide(c Conditions, t *Ticket, winner *nodev1.Binding) *nodev1.P
 		// By now the key may have run elsewhere, expired and become free, so even a win must not start it.
 		t.lease.Abandon(t.ID.Seq)
 		return &nodev1.Placement{}
-	case winner.Expired && !won:
+	case (winner.Expired || winner.Doubtful) && !won:
 		t.lease.Abandon(t.ID.Seq) // a witness may hold it, and it can still win once the key is free
 	case !won:
 		t.lease.Void(t.ID.Seq)

@@ -98,6 +98,7 @@ func TestACandidateIsAbandonedUnlessItIsKnownInTimeToHaveWonOrLost(t *testing.T)
 		"no answer":          {timing.DecideWithin, func(*nodev1.ID) *nodev1.Binding { return nil }, true},
 		"a late win":         {timing.DecideWithin, func(own *nodev1.ID) *nodev1.Binding { return &nodev1.Binding{Id: own} }, true},
 		"an expired winner":  {0, func(*nodev1.ID) *nodev1.Binding { return &nodev1.Binding{Id: other, Expired: true} }, true},
+		"a doubtful winner":  {0, func(*nodev1.ID) *nodev1.Binding { return &nodev1.Binding{Id: other, Doubtful: true} }, true},
 		"an ordinary winner": {0, func(*nodev1.ID) *nodev1.Binding { return &nodev1.Binding{Id: other} }, false},
 	} {
 		w := newWorker(new(Starts))
@@ -111,4 +112,15 @@ func TestACandidateIsAbandonedUnlessItIsKnownInTimeToHaveWonOrLost(t *testing.T)
 		require.Equal(t, c.abandoned, len(publish.Changes) == 1 && publish.Changes[0].Abandoned, name)
 		require.Equal(t, tickets[0].ID.Seq+1, publish.Settled, name)
 	}
+}
+
+func TestACandidatesTimeCountsFromWhenItsOfferWasSent(t *testing.T) {
+	w := newWorker(new(Starts))
+	w.OfferAge = 5 * time.Second
+	tickets, _ := w.Admit(w.Conditions, &nodev1.PlaceRequest{Specs: []*sandbox.Spec{{}}}, false)
+	for w.Now.Before(boot.Add(timing.DecideWithin - w.OfferAge)) {
+		w.Now = w.Now.Add(time.Second)
+		w.Lease.Acknowledged(&nodev1.PublishResponse{Renewed: true, Number: w.Lease.Next(w.Now).Number}, w.Now)
+	}
+	require.False(t, w.Decide(w.Conditions, tickets[0], &nodev1.Binding{Id: tickets[0].ID.Proto()}).Fresh)
 }

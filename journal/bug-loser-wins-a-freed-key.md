@@ -1,0 +1,14 @@
+# A losing candidate could win its key once that was freed
+
+**How it showed.** By reading. A witness that missed the winner holds a loser until an audit finds it gone. That can take long: its worker's settled mark may be held up, or the witness may be cut from that cell.
+Once the winner had expired, the loser could win, and a create got an ID that read `accepted`, never ran and reached no feed. A relay or a vote that was held up could also bring a loser back at any time.
+
+**Cause.** A witness was sure of a new candidate for a whole retention, and a scheduler took `accepted` as proof that a doubtful winner lives. The ledger says that of any number that it has yet to hear of.
+
+**Mend.** A candidate that no audit has found is doubtful after 15 s, which is before [its key can be freed](bug-retry-near-expiry.md). So is a logged winner that no voter holds.
+A scheduler gives a doubtful winner out only if its ledger has a record of it, and otherwise answers 503. Relays and votes are dated.
+A worker that loses to a doubtful winner abandons its candidate and does not void it. A witness that finds that an abandoned candidate has lost lets it go at once.
+
+**Test.** `TestALoserIsInDoubtBeforeItCanWinAFreedKey`, `TestALoggedWinnerThatNoVoterHoldsIsInDoubt`, `TestADoubtfulWinnerIsNotGivenOutUntilItsWorkerHasReportedIt`. The simulation requires that a voided winner is doubtful.
+
+**Cost.** A retry gets 503 until its sandbox is published, if that takes over 15 s, or if its witness has just copied the map. A loser that wins keeps its key at 410 until its witnesses have audited it.
