@@ -111,6 +111,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [candidate-never-given-up](bug-candidate-never-given-up.md) | A worker never gave a candidate up |
 | [retry-near-expiry](bug-retry-near-expiry.md) | A retry near its key's expiry ran the key again |
 | [loser-wins-a-freed-key](bug-loser-wins-a-freed-key.md) | A losing candidate could win its key once that was freed |
+| [hostile-witnesses](bug-hostile-witnesses.md) | A hostile witness could stall its cell, and can still lie |
 | [cgroup-v2-tests-fail](bug-cgroup-v2-tests-fail.md) | `make test-cgroup-v2` failed |
 | [cgroup-v2-worker-exits-or-has-no-limits](bug-cgroup-v2-worker-exits-or-has-no-limits.md) | Under cgroup v2 a worker exited, or silently had no limits |
 | [cgroup-v2-worker-fails-every-sandbox](bug-cgroup-v2-worker-fails-every-sandbox.md) | Under cgroup v2 a worker joined, and failed every sandbox |
@@ -183,6 +184,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [new-life-turns-exited-into-lost](bug-new-life-turns-exited-into-lost.md) | A new life turned `exited` into `lost` |
 | [old-copy-of-store](bug-old-copy-of-store.md) | An old copy of a store, or a balancer, made results read `result_lost` |
 | [old-witness-disks-forget-published-keys](bug-old-witness-disks-forget-published-keys.md) | Old witness disks forgot published keys |
+| [old-witness-disks-forget-unpublished-keys](bug-old-witness-disks-forget-unpublished-keys.md) | Old witness disks forgot keys that were never published |
 | [one-ledger-down-and-one-restarts](bug-one-ledger-down-and-one-restarts.md) | With one ledger node down, a restart of another lost the cell's sandboxes |
 | [one-repair-begins-two-lives](bug-one-repair-begins-two-lives.md) | One founding or repair began two lives |
 | [outage-gives-new-scheduler-old-image](bug-outage-gives-new-scheduler-old-image.md) | In a registry's outage, a scheduler that had just started got an older image |

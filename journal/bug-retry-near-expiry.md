@@ -12,7 +12,7 @@ Offers, relays and votes are *dated* (`rpc/wire/clock.go`): a connection has a c
 A late one is refused, and a candidate's 15 s count from the sending. Wall clocks play no part.
 
 **Test.** `TestAKeyMustStayBoundForAWhileAfterItsSandboxHasExpired`, `TestAKeyOutlastsItsCreatesOtherCandidatesHoweverShortTheRetention`, `TestADatedCallLosesTheTimeThatItWasHeldUp`, `TestACandidatesTimeCountsFromWhenItsOfferWasSent`.
-The simulation has a new promise, that a call starts no sandbox but the one that it was answered with, and finds the planted bug `FreedAtOnce`. The model fails with `FREE_AT_ONCE`, and with `COPY_UNEXPIRED`.
+The simulation has a new promise, that a call which could find its key's sandbox starts no other, and finds the planted bug `FreedAtOnce`. The model fails with `FREE_AT_ONCE`, and with `COPY_UNEXPIRED`.
 
 **Cost.** A key gets 410 for at least 21 s after it has expired, and the ledger keeps each record 21 s longer. Offers, relays and votes are 8 bytes longer, and on slow links a candidate has one round trip less.
 If the two ends' clocks drift 6 s apart while a connection is idle, its next offer is refused. Drift the other way hides as much of a delay.

@@ -27,6 +27,8 @@ const (
 	publishedRefresh = 10 * time.Second
 	// everyEarlierMapWait is how long a life's first witness waits for all the maps of earlier lives, before it makes do with some.
 	everyEarlierMapWait = 10 * time.Second
+	// disksWait is how long a witness that has only disks to go by waits for the last of them, and for what is yet to be published.
+	disksWait = timing.StatusLag
 )
 
 // A catchUp settles a witness in one epoch, over as many tries as that takes.
@@ -34,6 +36,8 @@ type catchUp struct {
 	keeper      *Keeper
 	began       time.Time
 	publishedAt time.Time
+	// enoughSince is when the sources first offered enough to go on with.
+	enoughSince time.Time
 	// The maps of earlier lives that it has read so far, and the boots of their holders.
 	inherited     *witness.Merge
 	inheritedFrom []uint64
@@ -107,17 +111,19 @@ func (c *catchUp) findBase(ctx context.Context, panel *nodev1.Panel) (*witness.M
 	}
 	merge := witness.NewMerge(panel)
 	if panel.Rebuild {
-		return merge, c.readPublished(ctx, panel, merge)
+		return merge, c.readPublished(ctx, panel, merge, false)
 	}
 	c.copySources(ctx, panel, merge)
 	switch {
-	case merge.Complete() && merge.FromDisks():
-		return merge, c.readPublished(ctx, panel, merge)
-	case merge.Complete():
+	case !c.mayGoOn(merge):
+	case merge.FromDisks():
+		// With all three disks, one cell's ledger that is down need not stop another's creates.
+		return merge, c.readPublished(ctx, panel, merge, merge.HasFullPanelsDisks() && c.waitedForDisks())
+	default:
 		return merge, nil
 	}
 	if c.keeper.env.Since(c.began) > publishedAfter && c.keeper.env.Since(c.publishedAt) > publishedRefresh {
-		if published := witness.NewMerge(panel); c.readPublished(ctx, panel, published) == nil {
+		if published := witness.NewMerge(panel); c.readPublished(ctx, panel, published, false) == nil {
 			c.keeper.witness.AnswerFrom(published)
 			c.publishedAt = c.keeper.env.Now()
 		}
@@ -144,7 +150,7 @@ func (c *catchUp) inherit(ctx context.Context, panel *nodev1.Panel) (*witness.Me
 	if len(unread) > 0 && (len(c.inheritedFrom) == 0 || c.keeper.env.Since(c.began) < everyEarlierMapWait) {
 		return nil, fmt.Errorf("cannot read the keys that %v hold from the cell's last life", unread)
 	}
-	return c.inherited, c.readPublished(ctx, panel, c.inherited)
+	return c.inherited, c.readPublished(ctx, panel, c.inherited, false)
 }
 
 func (c *catchUp) copyEarlierMap(ctx context.Context, panel *nodev1.Panel, holder *nodev1.Seat) bool {
@@ -162,7 +168,7 @@ func (c *catchUp) openCopy(ctx context.Context, conn rpc.Conn, req *nodev1.CopyR
 	return header, rest
 }
 
-// copySources asks every source at once what it has, and reads their maps until it has enough.
+// copySources asks every source at once what it has, and reads one live map, or else every disk.
 func (c *catchUp) copySources(ctx context.Context, panel *nodev1.Panel, merge *witness.Merge) {
 	if merge.Complete() {
 		return
@@ -183,23 +189,50 @@ func (c *catchUp) copySources(ctx context.Context, panel *nodev1.Panel, merge *w
 			offers <- offer{header, stream}
 		})
 	}
+	read := func(o offer) {
+		if !merge.Useful(o.header) || o.rest.each(merge.Add) == nil {
+			merge.Finish(o.header)
+		}
+	}
+	var others []offer
+	offered := witness.NewMerge(panel) // only of the headers, since the disks may be large and not yet enough
 	for range sources {
 		o, err := env.Receive(ctx, c.keeper.env, offers)
-		if err != nil {
+		switch {
+		case err != nil:
 			return
-		}
-		if o.header != nil && merge.Useful(o.header) && o.rest.each(merge.Add) == nil {
-			merge.Finish(o.header)
+		case o.header == nil:
+		case o.header.Live && merge.Useful(o.header):
+			read(o)
 			if merge.Complete() {
 				return
 			}
+		default:
+			offered.Finish(o.header)
+			others = append(others, o)
+		}
+	}
+	if c.mayGoOn(offered) {
+		for _, o := range others {
+			read(o)
 		}
 	}
 }
 
-func (c *catchUp) readPublished(ctx context.Context, panel *nodev1.Panel, merge *witness.Merge) error {
-	for cell := range c.keeper.claimant.ledgers {
-		if err := c.readLedger(ctx, uint32(cell), &nodev1.BindingsRequest{Published: true, Home: panel.Cell}, merge.AddPublished); err != nil {
+func (c *catchUp) mayGoOn(merge *witness.Merge) bool {
+	if merge.Complete() && c.enoughSince.IsZero() {
+		c.enoughSince = c.keeper.env.Now()
+	}
+	return merge.Complete() && (!merge.WorthWaiting() || c.waitedForDisks())
+}
+
+func (c *catchUp) waitedForDisks() bool { return c.keeper.env.Since(c.enoughSince) >= disksWait }
+
+// readPublished passes over the other cells whose ledgers do not answer, if it may skip them.
+func (c *catchUp) readPublished(ctx context.Context, panel *nodev1.Panel, merge *witness.Merge, maySkip bool) error {
+	for cell := range uint32(len(c.keeper.claimant.ledgers)) {
+		err := c.readLedger(ctx, cell, &nodev1.BindingsRequest{Published: true, Home: panel.Cell}, merge.AddPublished)
+		if err != nil && (!maySkip || cell == panel.Cell || ctx.Err() != nil) {
 			return err
 		}
 	}

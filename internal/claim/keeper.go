@@ -151,6 +151,7 @@ func (k *Keeper) Report(req *nodev1.PublishRequest) {
 	life := k.panel.Load().GetLife()
 	req.SettledEpoch, req.HandedOverEpoch = k.settled.Load().EpochIn(life), k.handedOver.Load().EpochIn(life)
 	durable, end := k.witness.Written()
+	req.WitnessWritten = int64(durable)
 	req.DiskFailing, req.CatchingUp = k.health.diskStuck(durable, end, k.env.Now()), k.health.catchingUp(k.env.Now())
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/process/goruntime"
 	"github.com/swarmbox/swarmbox/internal/results/segment"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/execs"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
@@ -153,6 +154,7 @@ func (w *worker) start(inc *incarnation, b *box) {
 	b.spec, b.occupying, b.stopStart = nil, true, stop
 	w.mu.Unlock()
 
+	defer time.AfterFunc(timing.PublishEvery, func() { w.noteSlowStart(inc, b) }).Stop()
 	var process runtime.Process
 	var err error
 	if !killed {
@@ -191,6 +193,16 @@ func (w *worker) start(inc *incarnation, b *box) {
 		w.finish(inc, b, nil)
 	case killed:
 		process.Kill()
+	}
+}
+
+// noteSlowStart publishes a sandbox that has yet to run. Until then only its witnesses' disks have its key.
+func (w *worker) noteSlowStart(inc *incarnation, b *box) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if b.stopStart != nil && !b.released {
+		inc.lease.Note(b.change(apiv1.State_accepted))
+		w.tellLater()
 	}
 }
 

@@ -197,3 +197,41 @@ func place(t *testing.T, worker nodev1.WorkerClient, specs ...*sandbox.Spec) *no
 	require.NoError(t, err)
 	return resp
 }
+
+// changeLedger passes on the first change that is published.
+type changeLedger struct {
+	yesLedger
+	first chan *nodev1.Change
+}
+
+func (l changeLedger) Publish(ctx context.Context, req *nodev1.PublishRequest) (*nodev1.PublishResponse, error) {
+	if len(req.Changes) > 0 {
+		select {
+		case l.first <- req.Changes[0].CloneVT():
+		default:
+		}
+	}
+	return l.yesLedger.Publish(ctx, req)
+}
+
+func TestASandboxWhoseStartIsSlowIsPublishedMeanwhile(t *testing.T) {
+	ledger := changeLedger{first: make(chan *nodev1.Change, 1)}
+	worker := startWorker(t, ledger, sandbox.Resources{Slots: 1, CPUMillis: 1000, MemoryMiB: 512}, func(cfg *Config) {
+		open := cfg.OpenRuntime
+		cfg.OpenRuntime = func(dir string) (runtime.Runtime, error) {
+			r, err := open(dir)
+			return slowToStart{Runtime: r, began: make(chan struct{})}, err
+		}
+	})
+	spec := &sandbox.Spec{Command: []string{"true"}}
+	require.NoError(t, sandbox.Normalize(spec))
+	id := sandbox.IDOf(place(t, worker, spec).Placements[0].Winner.Id).String()
+	defer worker.Kill(t.Context(), &apiv1.SandboxRequest{Id: id})
+	select {
+	case change := <-ledger.first:
+		require.Equal(t, apiv1.State_accepted, change.State)
+		require.Equal(t, sandbox.KeyOf(spec), sandbox.KeyFrom(change.Key))
+	case <-time.After(time.Minute):
+		t.Fatal("nothing was published")
+	}
+}

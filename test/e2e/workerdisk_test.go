@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,7 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
+// The cell has one worker, and so a lone witness.
 func TestOldWitnessDisksForgetNoPublishedKey(t *testing.T) {
 	c, a := start(t, cluster.Plan{Workers: workers(1, 16)})
 	worker := c.Role(cluster.Worker)[0]
@@ -27,6 +29,32 @@ func TestOldWitnessDisksForgetNoPublishedKey(t *testing.T) {
 	require.NoError(t, os.CopyFS(keys, os.DirFS(backup)))
 	require.NoError(t, worker.Start())
 	require.Equal(t, ids, a.createAll(echo, "r", 0, len(ids)))
+}
+
+func TestWitnessesThatAllRestartOnTheirOwnDisksNeedNoOtherCell(t *testing.T) {
+	type fleet struct {
+		Cells []struct {
+			Epoch     int
+			FastPath  bool `json:"fast_path"`
+			Witnesses []string
+		}
+	}
+	c, a := start(t, cluster.Plan{Cells: 2, Workers: workers(6, 4)})
+	var seen fleet
+	settledAfter := func(epoch int) func() bool {
+		return func() bool {
+			seen = ok[fleet](a, "GET", "/v1/fleet?cells_only=true", nil)
+			return seen.Cells[0].Epoch > epoch && seen.Cells[0].FastPath && len(seen.Cells[0].Witnesses) == 3
+		}
+	}
+	within(t, patience, "three witnesses", settledAfter(0))
+	witnesses := slices.DeleteFunc(slices.Clone(c.Role(cluster.Worker)), func(n *cluster.Node) bool { return n.Cell != 0 })
+	cluster.Each(slices.DeleteFunc(slices.Clone(c.Role(cluster.Ledger)), func(n *cluster.Node) bool { return n.Cell == 0 }), (*cluster.Node).Kill)
+	cluster.Each(witnesses, (*cluster.Node).Kill)
+	for _, witness := range witnesses {
+		require.NoError(t, witness.Start())
+	}
+	within(t, patience, "the witnesses to settle", settledAfter(seen.Cells[0].Epoch))
 }
 
 func TestADrainFailsWhileItsDiskHasARefusedResult(t *testing.T) {

@@ -36,10 +36,11 @@ type cell struct {
 	*Claimant
 	number     uint32
 	panel      *nodev1.Panel
-	refreshing bool     // the ledger is being asked for the panel
-	relay      int      // the seat to ask first
-	scout      *request // the request that hedged last; only one at a time may
-	requests   int      // the number that are undecided
+	refreshing bool          // the ledger is being asked for the panel
+	hearsay    *nodev1.Panel // a witness's, which waits for that answer
+	relay      int           // the seat to ask first
+	scout      *request      // the request that hedged last; only one at a time may
+	requests   int           // the number that are undecided
 	// votedAt is when a witness last voted on one of those requests, or else when the first of them began.
 	votedAt time.Time
 	// seatSilent is set when a round gives up waiting for a vote, and cleared when a round gets every vote in time.
@@ -90,6 +91,9 @@ func (c *cell) refresh() {
 		before := c.panel
 		c.world.Decide(c.number, &nodev1.DecideRequest{}, func(resp *nodev1.DecideResponse) {
 			c.refreshing = false
+			if resp.GetPanel() != nil {
+				c.hearsay = nil
+			}
 			if resp.GetPanel() != nil && c.panel == before && Later(before, resp.Panel) {
 				c.panel, c.relay = resp.Panel, 0 // the known panel is later than the ledger's, so it was forged
 			}
@@ -98,9 +102,23 @@ func (c *cell) refresh() {
 	}
 }
 
-// heard learns the newer panel, if any, that came with a witness's answer.
+// heard takes the newer panel, if any, that came with a witness's answer. A false one would stop every claim, so the ledger is
+// asked first, unless only the term is new. The witness is believed if the ledger does not answer soon.
 func (c *cell) heard(later *nodev1.Panel) {
-	if later.GetCell() == c.number {
-		c.Learn(later)
+	switch known := c.panel; {
+	case later == nil || later.Cell != c.number || !Replaces(later, known):
+	case later.Life == known.Life && later.Epoch == known.Epoch && later.Fast == known.Fast:
+		inTerm := known.CloneVT()
+		inTerm.Term = later.Term
+		c.Learn(inTerm)
+	case c.hearsay == nil:
+		c.hearsay = later
+		c.refresh()
+		c.world.After(retry.MaxPatience/2, func() {
+			if c.hearsay == later {
+				c.hearsay = nil
+				c.Learn(later)
+			}
+		})
 	}
 }

@@ -40,3 +40,21 @@ func TestAForgedPanelWithFewerSeatsCrashesNobody(t *testing.T) {
 		s.claim(c, "next")
 	})
 }
+
+func TestAWitnessIsBelievedAboutANewPanelOnlyIfTheLedgerIsSilent(t *testing.T) {
+	s := newScript()
+	c, forged := s.worker(), &nodev1.Panel{Epoch: 1000, Base: 1000, Fast: true}
+	c.cells[0].heard(forged)
+	require.Same(t, s.panel, c.Panel(0))
+	s.run(time.Minute)
+	require.Same(t, s.panel, c.Panel(0))
+
+	c.cells[0].heard(&nodev1.Panel{Epoch: s.panel.Epoch, Fast: true, Term: 1})
+	require.EqualValues(t, 1, c.Panel(0).Term)
+	require.Len(t, c.Panel(0).Seats, 3, "a term changes no seats")
+
+	s.ledgerFrozen = true
+	c.cells[0].heard(forged)
+	s.run(time.Second)
+	require.Same(t, forged, c.Panel(0))
+}

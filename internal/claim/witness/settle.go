@@ -14,19 +14,23 @@ import (
 var ErrOvertaken = errors.New("a later epoch has begun")
 
 // A Merge gathers the map of a panel's base epoch. One live witness is enough. Failing that it takes
-// two disks, since any one may be old.
+// two disks, since any one may be old, and every source's if both are known to be.
 type Merge struct {
 	panel     *nodev1.Panel
 	held      map[sandbox.Key]entry
 	published map[sandbox.Key]entry
 	disputed  map[sandbox.ID]bool // held by one copy, for a key that another gives to another
 	live      bool
-	disks     []string
+	// The names of those that have answered, of those whose disks are useful, and of those whose disks are not known to be old.
+	answered, disks, current map[string]bool
 }
 
 // NewMerge starts with nothing.
 func NewMerge(panel *nodev1.Panel) *Merge {
-	return &Merge{panel: panel, held: map[sandbox.Key]entry{}, published: map[sandbox.Key]entry{}, disputed: map[sandbox.ID]bool{}}
+	return &Merge{
+		panel: panel, held: map[sandbox.Key]entry{}, published: map[sandbox.Key]entry{}, disputed: map[sandbox.ID]bool{},
+		answered: map[string]bool{}, disks: map[string]bool{}, current: map[string]bool{},
+	}
 }
 
 // Sources lists whom to ask, once each.
@@ -100,16 +104,36 @@ func (m *Merge) merged() map[sandbox.Key]entry {
 // FromDisks reports whether the map was read only from disks, all of which may be old.
 func (m *Merge) FromDisks() bool { return !m.live && len(m.panel.Sources) > 0 }
 
-// Finish says that a source's copy has arrived whole.
+// Finish says that a source's copy has arrived whole, or is of no use.
 func (m *Merge) Finish(header *nodev1.CopyChunk) {
-	m.live = m.live || m.Useful(header) && header.Live
-	if m.Useful(header) && !slices.Contains(m.disks, header.Name) {
-		m.disks = append(m.disks, header.Name)
+	m.answered[header.Name] = true
+	if !m.Useful(header) {
+		return
+	}
+	m.live, m.disks[header.Name] = m.live || header.Live, true
+	old := slices.ContainsFunc(m.panel.Sources, func(s *nodev1.Seat) bool { return s.Name == header.Name && header.Written < s.Written })
+	if !old || header.Stamp > m.panel.Base { // it has settled since, perhaps on another disk
+		m.current[header.Name] = true
 	}
 }
 
-// Complete reports whether every fast winner must be in it.
-func (m *Merge) Complete() bool { return m.live || len(m.disks) >= min(2, len(m.panel.Sources)) }
+func (m *Merge) allAnswered() bool {
+	return !slices.ContainsFunc(m.panel.Sources, func(s *nodev1.Seat) bool { return !m.answered[s.Name] })
+}
+
+// Complete reports whether it has enough to go on with.
+func (m *Merge) Complete() bool {
+	return m.live || len(m.disks) >= min(2, len(m.panel.Sources)) && (len(m.current) > 0 || m.allAnswered())
+}
+
+// WorthWaiting reports whether a missing disk, or a worker that has yet to publish, may know of a key that the copies lack.
+// A disk that was copied after its witness's last publish is not known to be old.
+func (m *Merge) WorthWaiting() bool {
+	return m.FromDisks() && (!m.allAnswered() || len(m.current) == 0)
+}
+
+// HasFullPanelsDisks reports whether three disks have been read, none of which is known to be old.
+func (m *Merge) HasFullPanelsDisks() bool { return len(m.current) >= nodev1.PanelSeats }
 
 // Has reports whether the witness needs no Merge in order to settle in this panel.
 func (w *Witness) Has(panel *nodev1.Panel) bool {

@@ -81,3 +81,46 @@ func TestASandboxThatARepairBroughtBackWinsOnlyIfSomeMapHoldsIt(t *testing.T) {
 		require.Equal(t, want, m.merged()[sandbox.KeyFrom(back.Key)].id.Seq)
 	}
 }
+
+func TestTwoDisksThatAreKnownToBeOldAreNotEnough(t *testing.T) {
+	ws, disks, panel := seatThree(t)
+	a, b := open(t, disks[0].PowerLoss(), 10), open(t, disks[1].PowerLoss(), 11)
+	vote(t, panel, 5, ws...)
+	c := open(t, disks[2].PowerLoss(), 12)
+	next := panelOf(3, panel, a, b, c)
+	require.True(t, merge(next, a, b).WorthWaiting(), "they may be old")
+	require.True(t, merge(next, a, b, c).HasFullPanelsDisks())
+
+	for i, w := range ws {
+		durable, _ := w.Written()
+		next.Sources[i].Written = int64(durable)
+	}
+	require.False(t, merge(next, a, b).Complete())
+	require.True(t, merge(next, a, c).Complete())
+	empty := merge(next, a, b, open(t, waltest.NewDisk(1), 22))
+	require.True(t, empty.Complete() && empty.WorthWaiting(), "only the workers can know the key")
+
+	m := merge(next, a, b, c)
+	require.True(t, m.Complete() && !m.WorthWaiting() && !m.HasFullPanelsDisks())
+	a.Install(m)
+	require.EqualValues(t, 5, holder(a, next))
+}
+
+func TestALoneWitnessOnAnOldDiskWaitsForWhatIsPublished(t *testing.T) {
+	disk := waltest.NewDisk(1)
+	w := open(t, disk, 1)
+	panel := panelOf(2, nil, w)
+	settle(t, w, panel, nil)
+	old := open(t, disk.PowerLoss(), 11)
+	vote(t, fast(panel), 5, w)
+	durable, _ := w.Written()
+	next := panelOf(3, panel, old)
+	next.Sources[0].Written = int64(durable)
+
+	m := merge(next, old)
+	require.True(t, m.Complete() && m.FromDisks() && m.WorthWaiting())
+	m.AddPublished([]*nodev1.Binding{candidate(5)})
+	old.Install(m)
+	require.EqualValues(t, 5, holder(old, next))
+	require.False(t, merge(next, open(t, disk.PowerLoss(), 21)).WorthWaiting(), "its own disk")
+}

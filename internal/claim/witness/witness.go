@@ -55,6 +55,8 @@ type Witness struct {
 	name string
 	boot uint64
 	log  *wal.Log
+	// opened is where the log ended when this run found it.
+	opened wal.Pos
 
 	mu   sync.Mutex
 	held map[sandbox.Key]entry
@@ -105,6 +107,7 @@ func Open(fs wal.FS, dir, name string, boot uint64) (*Witness, error) {
 		return nil, err
 	}
 	w.log = log
+	_, w.opened = w.Written()
 	if !intact || log.Damaged() {
 		w.stamp = 0 // a map with holes in it is no map
 	}
@@ -229,7 +232,7 @@ func (w *Witness) Copy(req *nodev1.CopyRequest) iter.Seq[*nodev1.CopyChunk] {
 			w.mu.Unlock()
 			return
 		}
-		header, held := &nodev1.CopyChunk{Stamp: w.stampIn(req.Life), Live: w.live, Name: w.name}, w.held
+		header, held := &nodev1.CopyChunk{Stamp: w.stampIn(req.Life), Live: w.live, Name: w.name, Written: int64(w.opened)}, w.held
 		w.mu.Unlock()
 		if yield(header) && header.Stamp >= req.Base {
 			w.walk(held, func([]*nodev1.Binding) {}, func(chunk []*nodev1.Binding) bool {

@@ -95,6 +95,7 @@ func (c *client) create(req request, answered func(sandbox.ID)) {
 	sentAt := c.now
 	for again := true; again; again = c.chance(0.35) {
 		spec := &sandbox.Spec{Run: req.run, Key: req.name, CpuMillis: 1, MemoryMib: 1}
+		c.truth.holderOf[spec] = c.holder(req.key)
 		pick(c.world, c.schedulers).create(spec, func(done *dispatch.Create) {
 			if done.Winner != nil {
 				c.told(req.key, givenID(done.Winner), sentAt)

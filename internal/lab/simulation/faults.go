@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/claim/round"
 	"github.com/swarmbox/swarmbox/internal/wal/waltest"
 )
 
@@ -28,8 +29,14 @@ func (w *world) scheduleFaults() {
 	if w.Stranded {
 		w.faults.kinds, w.faults.longest = []func(){w.strandForLong}, shortRun
 	}
+	if w.BrieflyStranded {
+		w.faults.kinds, w.faults.longest = []func(){w.strandBriefly}, 40*time.Second
+	}
 	if w.WitnessesCutOff {
 		w.faults.kinds, w.faults.longest = []func(){w.cutWitnessesOff}, 40*time.Second
+	}
+	if w.OldDisks {
+		w.faults.kinds, w.faults.longest, w.faults.ambushes = []func(){w.restoreTwoWitnesses}, 15*time.Second, 0
 	}
 	if w.Losses {
 		w.faults.kinds = append(w.faults.kinds, w.swapCollectors, w.impersonate, w.disown)
@@ -145,6 +152,8 @@ func (w *world) strand() {
 // strandForLong lasts until the keys that the worker was claiming may have expired.
 func (w *world) strandForLong() { w.cutOff(pick(w, w.hosts), w.faultsFor-w.now) }
 
+func (w *world) strandBriefly() { w.cutOff(pick(w, w.hosts), min(14*time.Second, w.faultsFor-w.now)) }
+
 // cutWitnessesOff leaves a whole panel voting, while its ledger seats another that asks it for its map.
 func (w *world) cutWitnessesOff() {
 	c, d := pick(w, w.cells), w.lasting()
@@ -218,12 +227,31 @@ func (w *world) replaceDisk(h *host) {
 	}
 	if disk != nil {
 		w.note(kind, "%s", h.name)
-		w.kill(h.machine, w.lasting()/4)
-		h.disk, h.backup, h.previous = disk, nil, 0
-		for _, b := range w.truth.minted {
-			b.diskLost = b.diskLost || b.inc.worker.host == h
-		}
+		w.restartOn(h, disk)
 	}
+}
+
+func (w *world) restartOn(h *host, disk *waltest.Disk) {
+	w.kill(h.machine, w.lasting()/4)
+	h.disk, h.backup, h.previous = disk, nil, 0
+	for _, b := range w.truth.minted {
+		b.diskLost = b.diskLost || b.inc.worker.host == h
+	}
+}
+
+// restoreTwoWitnesses has the third back within 4 s. If it stayed away, disks that were copied a moment ago could forget keys.
+func (w *world) restoreTwoWitnesses() {
+	panel := pick(w, w.cells).latest.Panel()
+	seated := slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool {
+		return h.worker() == nil || h.backup == nil || !round.Seated(panel, h.worker().info.Boot)
+	})
+	if !panel.Fast || len(seated) < 3 {
+		return
+	}
+	w.note("two old disks", "%s and %s", seated[0].name, seated[1].name)
+	w.restartOn(seated[0], seated[0].backup)
+	w.restartOn(seated[1], seated[1].backup)
+	w.kill(seated[2].machine, w.lasting()/4)
 }
 
 // backUp copies the disk, as an operator might, to bring it back later.

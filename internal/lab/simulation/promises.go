@@ -30,14 +30,14 @@ type truth struct {
 	killedAt map[string]time.Duration
 	// What became of each call.
 	startedBy, refused map[*sandbox.Spec]bool
-	answeredWith       map[*sandbox.Spec]*box // if that had not expired
+	holderOf           map[*sandbox.Spec]*box // its key's sandbox, when it was sent or answered
 }
 
 func newTruth() truth {
 	return truth{
 		killedAt: map[string]time.Duration{}, boxes: map[sandbox.ID]*box{}, winners: map[sandbox.Key][]*box{},
 		forgottenKeys: map[sandbox.Key]bool{}, startedBy: map[*sandbox.Spec]bool{}, refused: map[*sandbox.Spec]bool{},
-		answeredWith: map[*sandbox.Spec]*box{},
+		holderOf: map[*sandbox.Spec]*box{},
 	}
 }
 
@@ -123,8 +123,8 @@ func (w *world) started(b *box) {
 		again := earlier != b && earlier.spec == b.spec && earlier.startedAt != 0 && !earlier.keyLost && w.keptKey(b.key)
 		w.require(!again, "once", "one call started both %s and %s", earlier.id, b.id)
 	}
-	if given := w.truth.answeredWith[b.spec]; given != nil && given != b && !given.keyLost && w.keptKey(b.key) {
-		w.require(false, "once", "a call was answered with %s, and started %s", given.id, b.id)
+	if given := w.truth.holderOf[b.spec]; given != nil && given != b && !given.keyLost && w.keptKey(b.key) {
+		w.require(false, "once", "a call that could find %s started %s", given.id, b.id)
 	}
 	b.startedAt, w.truth.startedBy[b.spec] = w.now, true
 	w.require(!w.truth.refused[b.spec], "P5", "%s started from a call that was refused", b.id)
@@ -144,7 +144,7 @@ func (w *world) wasAnswered(spec *sandbox.Spec, winner *nodev1.Binding) {
 	case b.void:
 		w.require(winner.Doubtful || b.keyLost || !w.keptKey(b.key), "P1", "%s won after its worker had dropped it, and is not in doubt", b.id)
 	case !w.expired(b):
-		w.truth.answeredWith[spec] = b
+		w.truth.holderOf[spec] = b
 	}
 }
 

@@ -38,8 +38,12 @@ type Config struct {
 	FullPublishes bool
 	// Stranded makes every fault a long cut between a worker and its witnesses.
 	Stranded bool
+	// BrieflyStranded makes every fault such a cut, which ends just before the worker would abandon its candidates.
+	BrieflyStranded bool
 	// WitnessesCutOff makes every fault a cut between all of a cell's witnesses and its ledger.
 	WitnessesCutOff bool
+	// OldDisks makes every fault a restart of all of a cell's witnesses, two of them on old disks.
+	OldDisks bool
 	// Plant, if set, breaks one rule.
 	Plant Bug
 	// Trace, if set, gets the story of the run.

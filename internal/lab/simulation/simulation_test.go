@@ -91,6 +91,14 @@ func TestPromisesHoldWhenWorkersAreCutFromTheirWitnesses(t *testing.T) {
 	holds(t, Config{Stranded: true}, max(1, *seeds/20), "abandoned", "key used again")
 }
 
+func TestPromisesHoldWhenCandidatesAreDecidedLate(t *testing.T) {
+	holds(t, Config{BrieflyStranded: true}, max(1, *seeds/20), "key used again")
+}
+
+func TestPromisesHoldWhenTwoWitnessesRestartOnOldDisks(t *testing.T) {
+	holds(t, Config{OldDisks: true}, max(1, *seeds/20), "two old disks")
+}
+
 // holds runs so many seeds, which between them must get as far as certain things.
 func holds(t *testing.T, cfg Config, n uint64, reached ...string) {
 	t.Parallel()
@@ -142,7 +150,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 			t.Run(string(bug), func(t *testing.T) {
 				t.Parallel()
 				found := false
-				runSeeds(Config{Plant: bug, Stranded: bug == EndlessClaim || bug == FreedAtOnce, WitnessesCutOff: bug == NoSeal, Long: bug == SilentSkip, Losses: slices.Contains([]Bug{AnyAddress, AckIgnored, SameLife}, bug)}, 0, 1000, (cap(cores)+3)/4, func(seed uint64, o Outcome) bool {
+				runSeeds(Config{Plant: bug, Stranded: bug == EndlessClaim, BrieflyStranded: bug == FreedAtOnce, WitnessesCutOff: bug == NoSeal, Long: bug == SilentSkip, Losses: slices.Contains([]Bug{AnyAddress, AckIgnored, SameLife}, bug)}, 0, 1000, (cap(cores)+3)/4, func(seed uint64, o Outcome) bool {
 					if !found && strings.HasPrefix(o.Broken, promise) {
 						found = true
 						t.Logf("seed %d breaks %s", seed, o.Broken)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 )
 
@@ -40,4 +41,28 @@ func TestAMapIsGivenUpAtOnceIfOneOfItsWitnessesHasRestarted(t *testing.T) {
 	c.joinAs(c.workers[0].info.Name, "a").unsettled = true
 	c.apply(c.AbandonBase())
 	require.True(t, c.Panel().Rebuild)
+}
+
+func TestAPanelSaysHowFarEachSourcesLogHadGot(t *testing.T) {
+	c := newCell()
+	witness := c.join("a")
+	witness.next.WitnessWritten = 700
+	c.pass(3 * time.Second)
+	witness.silent = true
+	restarted := c.joinAs(witness.info.Name, "a")
+	restarted.unsettled, restarted.next.WitnessWritten = true, 900
+	c.pass(15 * time.Second)
+	require.True(t, c.missingMap())
+	require.EqualValues(t, 700, c.Panel().Sources[0].Written)
+}
+
+func TestASandboxWhoseStartIsSlowHasItsKeyPublishedAndReachesItsFeed(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	w.publish(change(1, apiv1.State_accepted))
+	require.Len(t, c.PublishedBindings(0, &Walk{}), 1)
+	require.Equal(t, apiv1.State_accepted, w.status(1).Sandbox.GetState())
+	w.silent = true
+	c.pass(15 * time.Second)
+	require.Equal(t, []string{"lost 1"}, c.feed())
 }

@@ -213,6 +213,9 @@ func (s *State) takeChanges(inc *incarnation, req *nodev1.PublishRequest) {
 			s.abandon(inc, change.Seq)
 			continue
 		}
+		if change.GetState() == apiv1.State_accepted && !inc.isAbandoned(change.Seq) { // its start is slow
+			s.recordFor(inc, change)
+		}
 		r := s.step(inc, change)
 		if r != nil && change.ResultLost {
 			s.loseResult(inc, r)

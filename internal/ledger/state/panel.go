@@ -28,8 +28,21 @@ func (s *State) nextEpoch(edit func(*nodev1.Panel)) {
 		s.head.SlowSinceMs = s.steadyMs()
 	}
 	panel.Epoch, panel.Fast, panel.Closing = panel.Epoch+1, false, false
+	for _, source := range panel.Sources {
+		source.Written = max(source.Written, s.lastWritten(source))
+	}
 	edit(panel)
 	s.head.Panel, s.head.EpochBeganMs = panel, s.steadyMs()
+}
+
+// lastWritten returns how far a witness has said that its log has got.
+func (s *State) lastWritten(seat *nodev1.Seat) (written int64) {
+	for _, inc := range s.incarnations {
+		if inc.holds(seat) {
+			written = max(written, inc.Last.GetWitnessWritten())
+		}
+	}
+	return written
 }
 
 // nextTerm leaves the fast path as it is: creates need not even hear of it.

@@ -12,9 +12,11 @@ import (
 // This file chooses witnesses. No choice here can give a key two sandboxes; a poor one costs time.
 
 const (
-	panelSeats = 3
+	panelSeats = nodev1.PanelSeats
 	// settleWithin is how long a seat may hold up the fast path once another has settled, unless it is making progress.
 	settleWithin = 30 * time.Second
+	// catchUpWithin is how long it may do so at most, since the ledger has only its word for the progress.
+	catchUpWithin = 10 * time.Minute
 	// settlingGrace is how long a new panel keeps even a quiet seat.
 	settlingGrace = 5 * time.Second
 	// deafWitnessGrace is longer than a witness goes on voting once it cannot hear its ledger.
@@ -141,8 +143,12 @@ func (s *State) rank(inc *incarnation, beside []*incarnation) (rank int) {
 
 func (s *State) healthy(inc *incarnation) bool {
 	panel := s.head.Panel
+	allowed := settleWithin
+	if inc.Last.CatchingUp {
+		allowed = catchUpWithin
+	}
 	stuck := !panel.Fast && seated(panel.Seats, inc) && inc.Last.SettledEpoch != panel.Epoch &&
-		s.age(s.head.EpochBeganMs) > settleWithin && s.settledSeats() > 0 && !inc.Last.CatchingUp
+		s.age(s.head.EpochBeganMs) > allowed && s.settledSeats() > 0
 	return !inc.Last.Stalled && !inc.Last.DiskFailing && !stuck
 }
 

@@ -45,3 +45,17 @@ func TestAWitnessKeepsItsSeatWhileItsCopyMakesProgress(t *testing.T) {
 	c.pass(3 * time.Second)
 	require.NotContains(t, c.Panel().SeatNames(), slow.info.Name)
 }
+
+func TestAWitnessCannotKeepItsSeatForEverBySayingThatItIsCatchingUp(t *testing.T) {
+	c := newCell()
+	c.join("a")
+	c.join("b")
+	c.pass(3 * time.Second)
+	liar := c.join("c")
+	liar.unsettled, liar.next.CatchingUp = true, true
+	c.pass(time.Second)
+	c.join("d")
+	c.pass(catchUpWithin + 5*time.Second)
+	require.NotContains(t, c.Panel().SeatNames(), liar.info.Name)
+	require.True(t, c.Panel().Fast)
+}

@@ -23,3 +23,6 @@ func (p *Panel) EpochIn(life uint64) uint32 {
 
 // Inherits reports whether the witnesses have yet to settle for the first time in this life. Until then they need the maps of earlier lives.
 func (p *Panel) Inherits() bool { return p.GetRebuild() && p.GetBase() == 1 }
+
+// PanelSeats is how many witnesses a cell has, if it has as many workers.
+const PanelSeats = 3

@@ -17,7 +17,7 @@ class LyingRig(Rig):
             s.start(f"good-{n}", "worker", "--listen", f"127.0.0.1:{10000 + n}", "--dir", f"{s.dir}/good-{n}", "--slots", 200, "--runtime", "simulated")
         return super().ready(within_s)
 
-    def take_over(s, lie):
+    def take_over(s):
         """Puts a liar in the witness's place. With --control the witness only dies."""
         overlay, liar = Path(s.dir, "overlay.json"), f"{s.dir}/liar"
         overlay.write_text(json.dumps({"Replace": {os.path.abspath("internal/lab/liar/main.go"): str(Path(__file__).resolve().parent / "_liar.go.txt")}}))
@@ -26,5 +26,5 @@ class LyingRig(Rig):
         joined = Intruder(s).call(LEDGERS[0], "Ledger.Join", worker={"name": "bad-1", "address": "127.0.0.1:1", "boot": 1}, nonce=1)
         panel = joined.get("panel") or cannot(f"the intruder cannot join: {joined}")
         s.stop("bad")
-        if not CONTROL: s.processes["liar"] = subprocess.Popen([liar, ",".join(LEDGERS), f"{s.creds}/workers/bad", ADDRESS, lie, panel["life"]])
+        if not CONTROL: s.processes["liar"] = subprocess.Popen([liar, ",".join(LEDGERS), f"{s.creds}/workers/bad", ADDRESS, panel["life"]])
         time.sleep(1.5)
