@@ -8,6 +8,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/rpc/wire"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler/dispatch"
 	"github.com/swarmbox/swarmbox/internal/timing"
@@ -71,7 +72,7 @@ func (s *Scheduler) offerVoids(ctx context.Context, home uint32, creates []*disp
 	defer cancel()
 	chosen := workers[rand.N(len(workers))]
 	worker := rpc.Target{Address: chosen.Address, Cell: home, Worker: chosen.Name}
-	stream, err := nodev1.NewWorkerClient(s.peers.Conn(worker)).Place(ctx, req)
+	stream, err := nodev1.NewWorkerClient(s.peers.Conn(worker)).Place(ctx, req, wire.Dated{})
 	for err == nil {
 		var resp *nodev1.PlaceResponse
 		resp, err = stream.Recv()
