@@ -12,7 +12,7 @@ If all have answered and none is sound, it waits 5 s for workers to publish. A w
 With three disks of which none is known to be old, it waits only 5 s for another cell's ledger. With fewer it goes on waiting, since one old disk more would then be enough to forget a key.
 
 **Test.** `TestTwoDisksThatAreKnownToBeOldAreNotEnough`, `TestAPanelSaysHowFarEachSourcesLogHadGot`, `TestASandboxWhoseStartIsSlowIsPublishedMeanwhile`, `TestASandboxWhoseStartIsSlowHasItsKeyPublishedAndReachesItsFeed`, `TestWitnessesThatAllRestartOnTheirOwnDisksNeedNoOtherCell`.
-The simulation has `TestPromisesHoldWhenTwoWitnessesRestartOnOldDisks`. The model has no time and no publishes, so it still has one old disk.
+The simulation has `TestPromisesHoldWhenTwoWitnessesRestartOnOldDisks`, in which 7 seeds of 15 fail if the first two disks are taken. The model has no time and no publishes, so it still has one old disk.
 
 **Cost.** A cell takes keys 5 s later if only two witnesses restart of three that died. With two old disks and the third gone, it needs `accept-key-loss`.
 Three disks that were all copied after their last publish now forget the keys of sandboxes in a cell whose ledger is down, where they used to wait.

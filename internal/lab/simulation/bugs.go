@@ -108,14 +108,6 @@ type hastyFile struct {
 }
 
 func (f hastyFile) Sync() error {
-	w, reported := f.worker, &nodev1.PublishRequest{}
-	if w.Plant == NoSpoolSync {
-		w.env.AfterFunc(time.Second, func() { _ = f.File.Sync() })
-		return nil
-	}
-	w.keeper.Report(reported)
-	if reported.SettledEpoch == w.host.cell.latest.Panel().Epoch {
-		return nil
-	}
-	return f.File.Sync() // it is settling, and not voting
+	f.worker.env.AfterFunc(time.Second, func() { _ = f.File.Sync() })
+	return nil
 }

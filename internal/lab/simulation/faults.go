@@ -6,6 +6,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/claim/round"
 	"github.com/swarmbox/swarmbox/internal/wal/waltest"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // faults gives each seed its own pace and its own few kinds of fault, which reaches rare states more
@@ -36,7 +37,7 @@ func (w *world) scheduleFaults() {
 		w.faults.kinds, w.faults.longest = []func(){w.cutWitnessesOff}, 40*time.Second
 	}
 	if w.OldDisks {
-		w.faults.kinds, w.faults.longest, w.faults.ambushes = []func(){w.restoreTwoWitnesses}, 15*time.Second, 0
+		w.faults.kinds, w.faults.longest, w.faults.ambushes = []func(){w.muteThenRestore}, 40*time.Second, 0
 	}
 	if w.Losses {
 		w.faults.kinds = append(w.faults.kinds, w.swapCollectors, w.impersonate, w.disown)
@@ -227,21 +228,35 @@ func (w *world) replaceDisk(h *host) {
 	}
 	if disk != nil {
 		w.note(kind, "%s", h.name)
-		w.restartOn(h, disk)
+		w.restartOn(h, disk, w.lasting()/4)
 	}
 }
 
-func (w *world) restartOn(h *host, disk *waltest.Disk) {
-	w.kill(h.machine, w.lasting()/4)
+func (w *world) restartOn(h *host, disk *waltest.Disk, after time.Duration) {
+	w.kill(h.machine, after)
 	h.disk, h.backup, h.previous = disk, nil, 0
 	for _, b := range w.truth.minted {
 		b.diskLost = b.diskLost || b.inc.worker.host == h
 	}
 }
 
+// muteThenRestore keeps workers from publishing to a cell for a moment, so that only they know the latest keys.
+func (w *world) muteThenRestore() {
+	c, d := pick(w, w.cells), min(2*time.Second, w.faultsFor-w.now)
+	for _, h := range w.hosts {
+		for _, replica := range c.machines {
+			w.cutLink(h.machine, replica, 2*maxDelay) // or publishes would be held up, and not lost
+		}
+	}
+	w.strike("unheard by its workers", c.machines[0], d)
+	w.schedule(d, func() {
+		clear(w.network.cutUntil)
+		w.restoreTwoWitnesses(c.latest.Panel())
+	})
+}
+
 // restoreTwoWitnesses has the third back within 4 s. If it stayed away, disks that were copied a moment ago could forget keys.
-func (w *world) restoreTwoWitnesses() {
-	panel := pick(w, w.cells).latest.Panel()
+func (w *world) restoreTwoWitnesses(panel *nodev1.Panel) {
 	seated := slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool {
 		return h.worker() == nil || h.backup == nil || !round.Seated(panel, h.worker().info.Boot)
 	})
@@ -249,9 +264,9 @@ func (w *world) restoreTwoWitnesses() {
 		return
 	}
 	w.note("two old disks", "%s and %s", seated[0].name, seated[1].name)
-	w.restartOn(seated[0], seated[0].backup)
-	w.restartOn(seated[1], seated[1].backup)
-	w.kill(seated[2].machine, w.lasting()/4)
+	w.restartOn(seated[0], seated[0].backup, 0)
+	w.restartOn(seated[1], seated[1].backup, 0)
+	w.kill(seated[2].machine, min(w.between(0, 4*time.Second), w.faultsFor-w.now))
 }
 
 // backUp copies the disk, as an operator might, to bring it back later.

@@ -123,9 +123,6 @@ func (w *world) started(b *box) {
 		again := earlier != b && earlier.spec == b.spec && earlier.startedAt != 0 && !earlier.keyLost && w.keptKey(b.key)
 		w.require(!again, "once", "one call started both %s and %s", earlier.id, b.id)
 	}
-	if given := w.truth.holderOf[b.spec]; given != nil && given != b && !given.keyLost && w.keptKey(b.key) {
-		w.require(false, "once", "a call that could find %s started %s", given.id, b.id)
-	}
 	b.startedAt, w.truth.startedBy[b.spec] = w.now, true
 	w.require(!w.truth.refused[b.spec], "P5", "%s started from a call that was refused", b.id)
 	if b.keyLost { // it has won again, among the new witnesses
@@ -133,6 +130,9 @@ func (w *world) started(b *box) {
 		w.truth.winners[b.key] = slices.DeleteFunc(w.truth.winners[b.key], func(other *box) bool { return other == b })
 	}
 	w.won(b)
+	if given := w.truth.holderOf[b.spec]; given != nil && given != b && !given.keyLost && w.keptKey(b.key) {
+		w.require(false, "once", "a call that could find %s started %s", given.id, b.id)
+	}
 	w.require(b.read < apiv1.State_lost, "P9", "%s started after it read lost", b.id)
 }
 

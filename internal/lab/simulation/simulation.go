@@ -90,7 +90,11 @@ func Run(cfg Config) Outcome {
 	w.network = newNetwork()
 	for range 1 + w.random.IntN(2) {
 		c := w.addCell()
-		for range 1 + w.random.IntN(5) {
+		hosts := 1 + w.random.IntN(5)
+		if cfg.OldDisks {
+			hosts = 3
+		}
+		for range hosts {
 			w.addHost(c)
 		}
 	}

@@ -150,7 +150,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 			t.Run(string(bug), func(t *testing.T) {
 				t.Parallel()
 				found := false
-				runSeeds(Config{Plant: bug, Stranded: bug == EndlessClaim, BrieflyStranded: bug == FreedAtOnce, WitnessesCutOff: bug == NoSeal, Long: bug == SilentSkip, Losses: slices.Contains([]Bug{AnyAddress, AckIgnored, SameLife}, bug)}, 0, 1000, (cap(cores)+3)/4, func(seed uint64, o Outcome) bool {
+				runSeeds(Config{Plant: bug, Stranded: bug == EndlessClaim, BrieflyStranded: bug == FreedAtOnce, OldDisks: bug == OneDisk || bug == NoVoteSync, WitnessesCutOff: bug == NoSeal, Long: bug == SilentSkip, Losses: slices.Contains([]Bug{AnyAddress, AckIgnored, SameLife}, bug)}, 0, 1000, (cap(cores)+3)/4, func(seed uint64, o Outcome) bool {
 					if !found && strings.HasPrefix(o.Broken, promise) {
 						found = true
 						t.Logf("seed %d breaks %s", seed, o.Broken)
