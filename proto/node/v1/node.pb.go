@@ -139,6 +139,8 @@ const (
 	AuditResponse_EXPIRED AuditResponse_Fate = 2
 	// Its incarnation ended without publishing it.
 	AuditResponse_ORPHANED AuditResponse_Fate = 3
+	// Its retention has passed, but a create that was answered with it may still have another candidate. So its key stays bound.
+	AuditResponse_JUST_EXPIRED AuditResponse_Fate = 4
 )
 
 // Enum value maps for AuditResponse_Fate.
@@ -148,12 +150,14 @@ var (
 		1: "KEPT",
 		2: "EXPIRED",
 		3: "ORPHANED",
+		4: "JUST_EXPIRED",
 	}
 	AuditResponse_Fate_value = map[string]int32{
-		"PENDING":  0,
-		"KEPT":     1,
-		"EXPIRED":  2,
-		"ORPHANED": 3,
+		"PENDING":      0,
+		"KEPT":         1,
+		"EXPIRED":      2,
+		"ORPHANED":     3,
+		"JUST_EXPIRED": 4,
 	}
 )
 
@@ -724,10 +728,12 @@ func (x *Binding) GetSeal() uint64 {
 
 // Seat is one run of one worker process.
 type Seat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Boot          uint64                 `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Boot    uint64                 `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`
+	// Of a source: how far its log had got when it last published. A disk that has less is an old copy.
+	Written       int64 `protobuf:"varint,160,opt,name=written,proto3" json:"written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -779,6 +785,13 @@ func (x *Seat) GetAddress() string {
 func (x *Seat) GetBoot() uint64 {
 	if x != nil {
 		return x.Boot
+	}
+	return 0
+}
+
+func (x *Seat) GetWritten() int64 {
+	if x != nil {
+		return x.Written
 	}
 	return 0
 }
@@ -1324,7 +1337,9 @@ type CopyChunk struct {
 	// The worker that is answering, in case another has taken over a source's address.
 	Name string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	// On disk only: the life that the map belongs to.
-	Life          uint64 `protobuf:"fixed64,5,opt,name=life,proto3" json:"life,omitempty"`
+	Life uint64 `protobuf:"fixed64,5,opt,name=life,proto3" json:"life,omitempty"`
+	// How far the log had got when it was read from the disk; only on the first chunk of a stream.
+	Written       int64 `protobuf:"varint,160,opt,name=written,proto3" json:"written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1390,6 +1405,13 @@ func (x *CopyChunk) GetName() string {
 func (x *CopyChunk) GetLife() uint64 {
 	if x != nil {
 		return x.Life
+	}
+	return 0
+}
+
+func (x *CopyChunk) GetWritten() int64 {
+	if x != nil {
+		return x.Written
 	}
 	return 0
 }
@@ -1893,7 +1915,9 @@ type PublishRequest struct {
 	DiskFailing bool `protobuf:"varint,80,opt,name=disk_failing,json=diskFailing,proto3" json:"disk_failing,omitempty"`
 	// It is a witness that has yet to settle, and is making progress.
 	CatchingUp bool `protobuf:"varint,81,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
-	Draining   bool `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
+	// How much of its witness's log is durable.
+	WitnessWritten int64 `protobuf:"varint,160,opt,name=witness_written,json=witnessWritten,proto3" json:"witness_written,omitempty"`
+	Draining       bool  `protobuf:"varint,9,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Its sandboxes are dead, and this ends the incarnation.
 	Leaving bool `protobuf:"varint,10,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// The epoch in which its witness has settled.
@@ -2051,6 +2075,13 @@ func (x *PublishRequest) GetCatchingUp() bool {
 		return x.CatchingUp
 	}
 	return false
+}
+
+func (x *PublishRequest) GetWitnessWritten() int64 {
+	if x != nil {
+		return x.WitnessWritten
+	}
+	return 0
 }
 
 func (x *PublishRequest) GetDraining() bool {
@@ -3117,8 +3148,8 @@ type AuditResponse struct {
 	RetentionMs int64 `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	// The cell's life. What an earlier one said of a sandbox may have been forgotten.
 	Life uint64 `protobuf:"fixed64,60,opt,name=life,proto3" json:"life,omitempty"`
-	// For each that is kept, how much longer it is sure to be. It is negative for one that is known to have expired, and
-	// zero for any other.
+	// For each that is kept, how much longer it is sure to be. For one that has just expired, how much longer its key must
+	// stay bound. It is negative for any other that is known to have expired, and zero for the rest.
 	KeptForMs     []int64 `protobuf:"zigzag64,80,rep,packed,name=kept_for_ms,json=keptForMs,proto3" json:"kept_for_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5845,11 +5876,12 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\aexpired\x18\a \x01(\bR\aexpired\x12(\n" +
 	"\x10may_have_expired\x18< \x01(\bR\x0emayHaveExpired\x12\x1a\n" +
 	"\bdoubtful\x18P \x01(\bR\bdoubtful\x12\x12\n" +
-	"\x04seal\x18d \x01(\x06R\x04seal\"H\n" +
+	"\x04seal\x18d \x01(\x06R\x04seal\"c\n" +
 	"\x04Seat\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04boot\x18\x03 \x01(\x06R\x04boot\"\xd0\x02\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\x12\x19\n" +
+	"\awritten\x18\xa0\x01 \x01(\x03R\awritten\"\xd0\x02\n" +
 	"\x05Panel\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12,\n" +
@@ -5893,13 +5925,14 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\vCopyRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\rR\x04base\x12\x12\n" +
-	"\x04life\x18\x03 \x01(\x06R\x04life\"\x94\x01\n" +
+	"\x04life\x18\x03 \x01(\x06R\x04life\"\xaf\x01\n" +
 	"\tCopyChunk\x125\n" +
 	"\bbindings\x18\x01 \x03(\v2\x19.swarmbox.node.v1.BindingR\bbindings\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\rR\x05stamp\x12\x12\n" +
 	"\x04live\x18\x03 \x01(\bR\x04live\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x12\n" +
-	"\x04life\x18\x05 \x01(\x06R\x04life\"\xf5\x02\n" +
+	"\x04life\x18\x05 \x01(\x06R\x04life\x12\x19\n" +
+	"\awritten\x18\xa0\x01 \x01(\x03R\awritten\"\xf5\x02\n" +
 	"\n" +
 	"WorkerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -5948,7 +5981,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\tabandoned\x18P \x01(\bR\tabandoned\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x06\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbc\x06\n" +
 	"\x0ePublishRequest\x12\x18\n" +
 	"\areceipt\x182 \x01(\fR\areceipt\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x12\n" +
@@ -5967,7 +6000,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\astalled\x18\b \x01(\bR\astalled\x12!\n" +
 	"\fdisk_failing\x18P \x01(\bR\vdiskFailing\x12\x1f\n" +
 	"\vcatching_up\x18Q \x01(\bR\n" +
-	"catchingUp\x12\x1a\n" +
+	"catchingUp\x12(\n" +
+	"\x0fwitness_written\x18\xa0\x01 \x01(\x03R\x0ewitnessWritten\x12\x1a\n" +
 	"\bdraining\x18\t \x01(\bR\bdraining\x12\x18\n" +
 	"\aleaving\x18\n" +
 	" \x01(\bR\aleaving\x12#\n" +
@@ -6065,17 +6099,18 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04home\x18\x02 \x01(\rR\x04home\"J\n" +
 	"\fAuditRequest\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\x12\x12\n" +
-	"\x04runs\x18F \x03(\tR\x04runs\"\xdc\x01\n" +
+	"\x04runs\x18F \x03(\tR\x04runs\"\xee\x01\n" +
 	"\rAuditResponse\x12:\n" +
 	"\x05fates\x18\x01 \x03(\x0e2$.swarmbox.node.v1.AuditResponse.FateR\x05fates\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x03R\vretentionMs\x12\x12\n" +
 	"\x04life\x18< \x01(\x06R\x04life\x12\x1e\n" +
-	"\vkept_for_ms\x18P \x03(\x12R\tkeptForMs\"8\n" +
+	"\vkept_for_ms\x18P \x03(\x12R\tkeptForMs\"J\n" +
 	"\x04Fate\x12\v\n" +
 	"\aPENDING\x10\x00\x12\b\n" +
 	"\x04KEPT\x10\x01\x12\v\n" +
 	"\aEXPIRED\x10\x02\x12\f\n" +
-	"\bORPHANED\x10\x03\"[\n" +
+	"\bORPHANED\x10\x03\x12\x10\n" +
+	"\fJUST_EXPIRED\x10\x04\"[\n" +
 	"\fAdoptRequest\x123\n" +
 	"\awinners\x18\x01 \x03(\v2\x19.swarmbox.node.v1.BindingR\awinners\x12\x16\n" +
 	"\x06fenced\x18d \x01(\bR\x06fenced\"\x95\x01\n" +

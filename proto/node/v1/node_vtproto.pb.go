@@ -215,6 +215,7 @@ func (m *Seat) CloneVT() *Seat {
 	r.Name = m.Name
 	r.Address = m.Address
 	r.Boot = m.Boot
+	r.Written = m.Written
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -421,6 +422,7 @@ func (m *CopyChunk) CloneVT() *CopyChunk {
 	r.Live = m.Live
 	r.Name = m.Name
 	r.Life = m.Life
+	r.Written = m.Written
 	if rhs := m.Bindings; rhs != nil {
 		tmpContainer := make([]*Binding, len(rhs))
 		for k, v := range rhs {
@@ -591,6 +593,7 @@ func (m *PublishRequest) CloneVT() *PublishRequest {
 	r.Stalled = m.Stalled
 	r.DiskFailing = m.DiskFailing
 	r.CatchingUp = m.CatchingUp
+	r.WitnessWritten = m.WitnessWritten
 	r.Draining = m.Draining
 	r.Leaving = m.Leaving
 	r.SettledEpoch = m.SettledEpoch
@@ -2602,6 +2605,13 @@ func (m *Seat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Written != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Written))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Boot != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Boot))
@@ -3142,6 +3152,13 @@ func (m *CopyChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Written != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Written))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Life != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Life))
@@ -3672,6 +3689,13 @@ func (m *PublishRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WitnessWritten != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessWritten))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.CatchingUp {
 		i--
@@ -7862,6 +7886,9 @@ func (m *Seat) SizeVT() (n int) {
 	if m.Boot != 0 {
 		n += 9
 	}
+	if m.Written != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Written))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8081,6 +8108,9 @@ func (m *CopyChunk) SizeVT() (n int) {
 	}
 	if m.Life != 0 {
 		n += 9
+	}
+	if m.Written != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Written))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8368,6 +8398,9 @@ func (m *PublishRequest) SizeVT() (n int) {
 	}
 	if m.CatchingUp {
 		n += 3
+	}
+	if m.WitnessWritten != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WitnessWritten))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11101,6 +11134,25 @@ func (m *Seat) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Boot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Written", wireType)
+			}
+			m.Written = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Written |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12364,6 +12416,25 @@ func (m *CopyChunk) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Life = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Written", wireType)
+			}
+			m.Written = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Written |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14270,6 +14341,25 @@ func (m *PublishRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CatchingUp = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessWritten", wireType)
+			}
+			m.WitnessWritten = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WitnessWritten |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24525,6 +24615,25 @@ func (m *Seat) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Boot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Written", wireType)
+			}
+			m.Written = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Written |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25792,6 +25901,25 @@ func (m *CopyChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Life = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Written", wireType)
+			}
+			m.Written = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Written |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27731,6 +27859,25 @@ func (m *PublishRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CatchingUp = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessWritten", wireType)
+			}
+			m.WitnessWritten = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WitnessWritten |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
