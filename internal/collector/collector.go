@@ -84,6 +84,7 @@ type collector struct {
 	listedUnder uint64
 	// The latest receipt from the ledger, and the one that was in the store when this collector started.
 	receipt, storedReceipt []byte
+	storedReceiptRead      bool
 	packer                 packer
 	due                    *time.Timer // calls the packer again
 	storeErr               error       // why the store is taken to be down
@@ -137,7 +138,8 @@ func (c *collector) announceLoop(replica int) {
 	for pause := announceSooner; c.ctx.Err() == nil; {
 		next := time.Now().Add(pause)
 		ctx, cancel := progress.Watch(c.ctx, env.Env{}, announceTimeout)
-		req := &nodev1.AnnounceRequest{Address: c.Advertise, StoredCellIds: c.storedCellIDs(), Receipts: c.receipts()}
+		req := &nodev1.AnnounceRequest{Address: c.Advertise, StoredCellIds: c.storedCellIDs(), OtherCellId: c.otherCellID()}
+		req.Receipts, req.StoreReceiptRead = c.receipts()
 		req.StoredFoundings, req.ListedUnder = c.storedFoundings()
 		resp, err := c.ledger.Replica(replica).Announce(ctx, req)
 		cancel()

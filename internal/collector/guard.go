@@ -29,6 +29,19 @@ const listIDsAfter = time.Second
 
 var errForeignStore = errors.New("it is not the cell's store")
 
+// A foreignStore is an errForeignStore that says which cell IDs the store has.
+type foreignStore struct {
+	folder, own string
+	found       []string
+}
+
+func (foreignStore) Unwrap() error { return errForeignStore }
+
+func (f foreignStore) Error() string {
+	return fmt.Sprintf("%v: the cell's ID is %s, and the store has %v. Bring the cell's store back, "+
+		"or to give up its results make the empty object %s/%s in this one", errForeignStore, f.own, f.found, f.folder, idPrefix+f.own)
+}
+
 // check returns nil if the store is the cell's.
 func (g *guardedStore) check(ctx context.Context) error {
 	id := g.cellID()
@@ -76,8 +89,7 @@ func (g *guardedStore) checkListing(ctx context.Context, id string) error {
 	if err != nil || slices.Contains(found, id) {
 		return err
 	}
-	err = fmt.Errorf("%w: the cell's ID is %s, and the store has %v. Bring the cell's store back, "+
-		"or to give up its results make the empty object %s/%s in this one", errForeignStore, id, found, g.folder, idPrefix+id)
+	err = foreignStore{folder: g.folder, own: id, found: found}
 	g.trusted.Store(false)
 	g.foreign(err)
 	return err

@@ -2,6 +2,7 @@ package collector
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -50,6 +51,20 @@ func (c *collector) storedCellIDs() []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.search.found
+}
+
+// otherCellID returns an ID of another founding, if the store has one in place of the cell's. The ledger may have been founded
+// from another collector's store, which was empty only because it was missing.
+func (c *collector) otherCellID() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	foreign, _ := errors.AsType[foreignStore](c.storeErr)
+	for _, id := range foreign.found {
+		if !nodev1.DrawnUnder(id, c.latest.GetFounding()) {
+			return id
+		}
+	}
+	return ""
 }
 
 // beginSearch is for a replica that has no cell ID. The caller holds mu.

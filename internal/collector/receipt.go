@@ -17,10 +17,10 @@ const (
 	storeReceiptEvery = 3 * time.Second
 )
 
-func (c *collector) receipts() [][]byte {
+func (c *collector) receipts() (all [][]byte, storedIsRead bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return [][]byte{c.receipt, c.storedReceipt}
+	return [][]byte{c.receipt, c.storedReceipt}, c.storedReceiptRead
 }
 
 // receiptLoop reads the store's receipt before it replaces that. A missing or torn one only proves less.
@@ -33,7 +33,9 @@ func (c *collector) receiptLoop() {
 	due := false
 	for ctxtime.Sleep(c.ctx, storeReceiptEvery) {
 		committed := c.committed.Swap(false)
-		receipt := c.receipts()[0]
+		c.mu.Lock()
+		receipt := c.receipt
+		c.mu.Unlock()
 		if (due || committed) && len(receipt) > 0 && c.ready() == nil {
 			due = c.putSmall(receiptName, receipt) != nil
 		}
@@ -51,6 +53,6 @@ func (c *collector) loadReceipt() error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.storedReceipt = stored
+	c.storedReceipt, c.storedReceiptRead = stored, true
 	return nil
 }

@@ -78,7 +78,7 @@ func inTurn[T any](ctx context.Context, l *ledger, look func(*state.State) T) (T
 // admit surrounds every unary call, so that one which is added later comes after renewals too.
 func (l *ledger) admit(next grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
 	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-		l.noticeStranger(request, info.FullMethod)
+		l.noticeStranger(ctx, request)
 		if err := l.refusal(info.FullMethod); err != nil {
 			return nil, err
 		}

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/ledger/raftlog"
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
+	"github.com/swarmbox/swarmbox/internal/rpc/wire"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -19,10 +22,15 @@ import (
 //
 //   - If the store has only IDs that were drawn under this ledger's founding, this is a first start.
 //   - If it has another, the cell existed and its ledger's disks are missing. It is rebuilt once an operator consents.
+//
+// If the store is missing too, the cell looks new. So it says nothing of its history until a worker has joined, and stops
+// while the signs of an earlier cell outweigh its own (whyMayNotBeNew).
 
 const (
 	// strangerSilence is how long a worker of another cell is remembered. It asks to join several times a second.
 	strangerSilence = 10 * time.Second
+	// maxStrangers bounds how many of them are.
+	maxStrangers = 4096
 	// maxOfferedIDs bounds what is kept of one collector's list. A store should have one.
 	maxOfferedIDs = 8
 	remindEvery   = 15 * time.Second
@@ -31,9 +39,17 @@ const (
 // identity is what this replica has heard of which cell it is. It is not replicated.
 type identity struct {
 	mu         sync.Mutex
-	offers     map[string]offer // by collector
-	stranger   string           // the cell ID of the last worker that named another than the state's
-	strangerAt time.Time
+	offers     map[string]offer     // by collector
+	stranger   string               // the cell ID of the last worker that named another than the state's
+	strangers  map[string]time.Time // when each such worker was last heard, by its certificate or else its name
+	ownWorkers int                  // counted in the same way, at about the time that one was last heard
+	countedAt  time.Time
+	// A cell ID that a collector has found in its store in place of the state's, and when one last said so.
+	otherStore   string
+	otherStoreAt time.Time
+
+	// storeVouched is set once a collector has shown the store's receipt, and that showed no rollback.
+	storeVouched atomic.Bool
 
 	// doubted is a collector's receipt that this replica lacks, for its chores to log.
 	doubted atomic.Pointer[[]byte]
@@ -53,6 +69,9 @@ func (i *identity) hearStore(req *nodev1.AnnounceRequest, now time.Time) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	maps.DeleteFunc(i.offers, func(_ string, o offer) bool { return now.Sub(o.at) > collectorSilence })
+	if _, ok := nodev1.FoundingOf(req.OtherCellId); ok {
+		i.otherStore, i.otherStoreAt = req.OtherCellId, now
+	}
 	if len(req.StoredCellIds) == 0 {
 		return
 	}
@@ -84,6 +103,7 @@ func (i *identity) candidates(founding uint64) (ids []string, earlier bool) {
 
 // identityChores founds the cell when it may, and asks for an operator's consent when that is needed.
 func (l *ledger) identityChores() []*ledgerv1.Command {
+	l.identity.forgetStrangers(l.env.Now())
 	l.remind()
 	if peek(l, (*state.State).Life) != 0 {
 		return l.rollbackChores()
@@ -130,22 +150,73 @@ func (l *ledger) refusal(method string) error {
 	switch {
 	case peek(l, (*state.State).RolledBack):
 		return errRolledBack
-	case method == nodev1.Ledger_Announce_FullMethodName || peek(l, (*state.State).HasHadWorkers):
+	case method == nodev1.Ledger_Announce_FullMethodName:
 		return nil
 	case peek(l, (*state.State).Life) == 0:
 		return l.whyNoCellID()
 	case renewals[method]:
 		return nil
 	}
-	// The store may have been missing along with the ledger's disks, and so have looked new too.
-	l.identity.mu.Lock()
-	stranger, heardAt := l.identity.stranger, l.identity.strangerAt
-	l.identity.mu.Unlock()
-	if heardAt.IsZero() || l.env.Since(heardAt) > strangerSilence {
-		return nil
+	why := l.whyMayNotBeNew()
+	if why == nil && readsOfHistory[method] {
+		return l.whyHistoryIsInDoubt()
 	}
-	return sandbox.Unavailable("no worker has ever joined cell %d, whose ID is %s, and it hears a worker of an earlier or another cell %s: "+
-		"its ledger's disks and its store may both be missing", l.cfg.Cell, peek(l, (*state.State).CellID), stranger)
+	return why
+}
+
+// readsOfHistory are the calls whose answers would be wrong if the cell had a history that this log lacks.
+var readsOfHistory = map[string]bool{
+	nodev1.Ledger_Feed_FullMethodName:     true,
+	nodev1.Ledger_Tail_FullMethodName:     true,
+	nodev1.Ledger_Status_FullMethodName:   true,
+	nodev1.Ledger_List_FullMethodName:     true,
+	nodev1.Ledger_ListRuns_FullMethodName: true,
+	nodev1.Ledger_Audit_FullMethodName:    true,
+	nodev1.Ledger_Garbage_FullMethodName:  true,
+}
+
+// whyHistoryIsInDoubt returns nil once a worker or the store has had the chance to show that this log lacks some of the cell's history.
+func (l *ledger) whyHistoryIsInDoubt() error {
+	return peek(l, func(s *state.State) error {
+		switch {
+		case !s.HasHadWorkers() && !s.FollowsALoss():
+			return sandbox.Unavailable("no worker has joined cell %d yet. If this is not its first start, its ledger's disks and its store are both missing", l.cfg.Cell)
+		case !s.HeardEarlierWorker() && !l.identity.storeVouched.Load():
+			return sandbox.Unavailable("the ledger of cell %d has restarted, and waits for one of its workers, or a collector that can read the store, "+
+				"to show that it has not been rolled back", l.cfg.Cell)
+		}
+		return nil
+	})
+}
+
+// whyMayNotBeNew returns an error while there are signs that an earlier cell was here, whose ledger's disks and store are missing.
+// One misplaced worker or collector must not stop a cell that is in use. So once the cell has a result, only workers count,
+// and only if they outnumber its own.
+func (l *ledger) whyMayNotBeNew() error {
+	i := &l.identity
+	i.mu.Lock()
+	strangers, own, stranger, otherStore := len(i.strangers), i.ownWorkers, i.stranger, i.otherStore
+	i.mu.Unlock()
+	return peek(l, func(s *state.State) error {
+		switch unused := s.FeedHead() == 0; {
+		case strangers > own || strangers > 0 && strangers == own && unused:
+			return sandbox.Unavailable("cell %d, whose ID is %s, hears as many workers of an earlier or another cell %s as it has of its own: "+
+				"its ledger's disks and its store may both be missing. If they are not, stop those workers", l.cfg.Cell, s.CellID(), stranger)
+		case otherStore != "" && unused:
+			return sandbox.Unavailable("cell %d is new, and its ID is %s, but a collector's store belongs to the cell %s: "+
+				"its ledger's disks may be missing, and another collector's store too", l.cfg.Cell, s.CellID(), otherStore)
+		}
+		return nil
+	})
+}
+
+func (i *identity) forgetStrangers(now time.Time) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	maps.DeleteFunc(i.strangers, func(_ string, at time.Time) bool { return now.Sub(at) > strangerSilence })
+	if now.Sub(i.otherStoreAt) > collectorSilence {
+		i.otherStore = ""
+	}
 }
 
 func (l *ledger) whyNoCellID() error {
@@ -164,20 +235,27 @@ func (l *ledger) whyNoCellID() error {
 		"or to rebuild it rename loss-found to accept-loss in a replica's directory", l.cfg.Cell, ids[0])
 }
 
-// noticeStranger remembers a call that shows that some cell was here before this log.
-func (l *ledger) noticeStranger(request any, method string) {
-	if !renewals[method] || peek(l, (*state.State).HasHadWorkers) {
-		return
-	}
+// noticeStranger remembers a join that shows that some cell was here before this log.
+func (l *ledger) noticeStranger(ctx context.Context, request any) {
 	join, isJoin := request.(*nodev1.JoinRequest)
-	if isJoin && !peek(l, func(s *state.State) bool { return s.IsStranger(join) }) {
+	if !isJoin || !peek(l, func(s *state.State) bool { return s.IsStranger(join) }) {
 		return
 	}
-	l.identity.mu.Lock()
-	defer l.identity.mu.Unlock()
-	l.identity.strangerAt = l.env.Now()
-	if _, ok := nodev1.FoundingOf(join.GetCellId()); ok {
-		l.identity.stranger = join.CellId
+	if _, ok := nodev1.FoundingOf(join.CellId); !ok {
+		return
+	}
+	i := &l.identity
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if i.strangers == nil {
+		i.strangers = map[string]time.Time{}
+	}
+	if now := l.env.Now(); now.Sub(i.countedAt) >= choresEvery {
+		i.ownWorkers, i.countedAt = peek(l, (*state.State).Owners), now
+	}
+	i.stranger = join.CellId
+	if len(i.strangers) < maxStrangers {
+		i.strangers[fmt.Sprintf("%.128s", cmp.Or(wire.PeerOf(ctx), join.Worker.GetName()))] = l.env.Now()
 	}
 }
 

@@ -89,28 +89,51 @@ func (l loneLedger) call(method string, request any, handler grpc.UnaryHandler) 
 }
 
 func (l loneLedger) join(req *nodev1.JoinRequest) (*nodev1.JoinResponse, error) {
-	req.Worker = &nodev1.WorkerInfo{Name: "w", Address: "w"}
+	return l.joinAs("w", req)
+}
+
+func (l loneLedger) joinAs(name string, req *nodev1.JoinRequest) (*nodev1.JoinResponse, error) {
+	req.Worker = &nodev1.WorkerInfo{Name: name, Address: name}
 	resp, err := l.call(nodev1.Ledger_Join_FullMethodName, req, func(ctx context.Context, _ any) (any, error) { return l.Join(ctx, req) })
 	joined, _ := resp.(*nodev1.JoinResponse)
 	return joined, err
 }
 
 func (l loneLedger) read() error {
-	_, err := l.call(nodev1.Ledger_Feed_FullMethodName, nil, func(context.Context, any) (any, error) { return nil, nil })
+	return l.admits(nodev1.Ledger_Feed_FullMethodName)
+}
+
+func (l loneLedger) admits(method string) error {
+	_, err := l.call(method, nil, func(context.Context, any) (any, error) { return nil, nil })
 	return err
 }
 
-// requireServes waits for the replica's chores, and then tries a read. If why is not empty, that must be refused for this reason.
+// found makes a first start, with one worker.
+func (l loneLedger) found() *nodev1.JoinResponse {
+	l.offer("c", newID)
+	l.requireServes("")
+	joined, err := l.join(&nodev1.JoinRequest{})
+	require.NoError(l.t, err)
+	return joined
+}
+
+func (l loneLedger) announce(req *nodev1.AnnounceRequest) {
+	_, err := l.Announce(l.t.Context(), req)
+	require.NoError(l.t, err)
+}
+
+// requireServes waits for the replica's chores, and then tries a call. If why is not empty, that and a read must be refused for this reason.
 func (l loneLedger) requireServes(why string) {
 	l.t.Helper()
 	time.Sleep(time.Second)
-	err := l.read()
+	err := l.admits(nodev1.Ledger_Commit_FullMethodName)
 	if why == "" {
 		require.NoError(l.t, err)
 		require.NoError(l.t, l.ready())
 		return
 	}
 	require.ErrorContains(l.t, err, why)
+	require.ErrorContains(l.t, l.read(), why)
 	require.True(l.t, apiv1.ErrorOf(err).Retryable)
 	require.ErrorContains(l.t, l.ready(), why)
 }
@@ -151,18 +174,49 @@ func TestAStoreWithTwoCellIDsWaitsForAWorkerToNameOne(t *testing.T) {
 	})
 }
 
-func TestANewCellThatHearsOnlyAnotherCellsWorkerDoesNotServe(t *testing.T) {
+func TestACellThatNoWorkerHasJoinedSaysNothingOfItsHistory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := startLoneLedger(t, Config{}, nil)
 		l.offer("c", newID)
 		l.requireServes("")
-		_, err := l.join(&nodev1.JoinRequest{CellId: earlierID})
-		require.ErrorContains(t, err, earlierID)
-		require.ErrorContains(t, err, newID)
-		l.requireServes("may both be missing")
+		time.Sleep(time.Hour)
+		for _, method := range []string{"Feed", "Tail", "Status", "List", "ListRuns", "Audit"} {
+			require.ErrorContains(t, l.admits("/"+nodev1.Ledger_ServiceDesc.ServiceName+"/"+method), "no worker has joined")
+		}
+		l.found()
+		require.NoError(t, l.read())
+	})
+}
 
-		_, err = l.join(&nodev1.JoinRequest{})
-		require.NoError(t, err)
+func TestANewCellDoesNotServeWhileItHearsAsManyOfAnotherCellsWorkers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startLoneLedger(t, Config{}, nil)
+		l.offer("c", newID)
+		l.requireServes("")
+		hearStranger := func() {
+			_, err := l.joinAs("old", &nodev1.JoinRequest{CellId: earlierID})
+			require.ErrorContains(t, err, earlierID)
+			require.ErrorContains(t, err, newID)
+		}
+		for i, name := range []string{"a", "a", "b"} {
+			hearStranger()
+			l.requireServes("may both be missing")
+			_, err := l.joinAs(name, &nodev1.JoinRequest{Nonce: uint64(i)})
+			require.NoError(t, err)
+		}
+		hearStranger()
+		l.requireServes("")
+		require.NoError(t, l.read())
+	})
+}
+
+func TestANewCellDoesNotServeWhileACollectorHasAnEarlierCellsStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startLoneLedger(t, Config{}, nil)
+		l.found()
+		l.announce(&nodev1.AnnounceRequest{OtherCellId: earlierID})
+		l.requireServes("store belongs to the cell " + earlierID)
+		time.Sleep(collectorSilence)
 		l.requireServes("")
 	})
 }
@@ -226,21 +280,27 @@ func TestALedgerFromBeforeARebuildStopsUntilAnOperatorConsents(t *testing.T) {
 	})
 }
 
-func TestARestartedLedgerLetsItsWorkersSpeakBeforeItAnswers(t *testing.T) {
+func TestARestartedLedgerLetsItsWorkersOrItsStoreSpeakBeforeItAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		old := startLoneLedger(t, Config{}, nil)
-		old.offer("c", newID)
-		old.requireServes("")
-		joined, err := old.join(&nodev1.JoinRequest{})
-		require.NoError(t, err)
+		joined := old.found()
 
 		heard, unheard := startLoneLedger(t, Config{}, old.Snapshot()), startLoneLedger(t, Config{}, old.Snapshot())
 		time.Sleep(time.Second)
 		require.Error(t, heard.read())
-		_, err = heard.join(&nodev1.JoinRequest{Receipt: joined.Receipt})
+		_, err := heard.join(&nodev1.JoinRequest{CellId: newID, Receipt: joined.Receipt})
 		require.NoError(t, err)
 		require.NoError(t, heard.read())
-		time.Sleep(2 * time.Second)
+
+		// A new worker has seen nothing, and nor has a collector whose store is down.
+		fresh, err := unheard.joinAs("new", &nodev1.JoinRequest{Nonce: 1})
+		require.NoError(t, err)
+		_, err = unheard.Publish(t.Context(), &nodev1.PublishRequest{Incarnation: fresh.Incarnation, Name: "new", Number: 1, Receipt: fresh.Receipt})
+		require.NoError(t, err)
+		unheard.announce(&nodev1.AnnounceRequest{})
+		time.Sleep(time.Minute)
+		require.ErrorContains(t, unheard.read(), "rolled back")
+		unheard.announce(&nodev1.AnnounceRequest{StoreReceiptRead: true})
 		require.NoError(t, unheard.read(), "a cell may have no workers left")
 	})
 }

@@ -132,6 +132,9 @@ func (l *ledger) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*node
 	if _, caughtUp := l.log.Leader(); !caughtUp || resp.Founding == 0 {
 		return nil, errStarting
 	}
+	if req.StoreReceiptRead && resp.Receipt != nil {
+		l.identity.storeVouched.Store(true)
+	}
 	return resp, nil
 }
 

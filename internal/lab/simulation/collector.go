@@ -47,7 +47,7 @@ func (c *cell) runCollector(p *process) {
 func (c *collector) announce(to nodev1.LedgerClient) {
 	for pause := announceSooner; ; c.sleep(pause) {
 		ctx, cancel := c.env.WithTimeout(forever, time.Second)
-		resp, err := to.Announce(ctx, &nodev1.AnnounceRequest{Address: c.address, StoredCellIds: c.cell.storedIDs})
+		resp, err := to.Announce(ctx, &nodev1.AnnounceRequest{Address: c.address, StoredCellIds: c.cell.storedIDs, StoreReceiptRead: true})
 		cancel()
 		if err != nil {
 			continue

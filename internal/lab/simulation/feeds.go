@@ -105,10 +105,11 @@ func (r *reader) readPage() bool {
 		resp = query(r.process, c.number, nodev1.LedgerClient.Feed, &nodev1.FeedRequest{Run: req.Run})
 	}
 	owed := c.fedAfter(req.After)
+	life, _ := nodev1.SplitOrigin(r.Origin)
 	switch {
 	case resp == nil || losses != c.losses:
 		return false
-	case resp.Foreign && slices.Contains(c.lastOrigins, r.Origin):
+	case resp.Foreign && slices.Contains(c.lastOrigins, life):
 		r.note("cursor of an earlier life", "%s in cell %d", r.Run, c.number)
 		r.After, r.Origin = 0, 0
 		return true

@@ -49,7 +49,7 @@ type cell struct {
 
 	// life is zero from a loss of the ledger's disks until a new life begins.
 	life        uint64
-	lastOrigins []uint32
+	lastOrigins []uint64
 	backups     []*waltest.Disk // of the first replica, oldest first, without those whose entries were lost
 	losses      int
 	// After a loss, the replicas apply again what is left of the log. kept counts those entries. It can grow while

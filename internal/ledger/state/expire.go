@@ -113,6 +113,7 @@ func (s *State) expireFeed() {
 	s.noteExpiry(through)
 	h.FeedExpired = max(h.FeedExpired, through)
 	s.dropTail(h.FeedExpired)
+	s.dropExpiredEras()
 	for len(h.IndexFiles) > 0 && h.IndexFiles[0].Through <= h.FeedExpired {
 		h.IndexFiles = h.IndexFiles[1:]
 	}

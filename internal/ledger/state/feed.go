@@ -42,6 +42,7 @@ func (r *record) item(incarnation uint32, kind itemKind) item {
 }
 
 func (s *State) appendFeed(incarnation uint32, r *record, kind itemKind) {
+	s.noteEra()
 	s.head.FeedHead++
 	s.runsByNumber[r.run].Last = s.head.FeedHead
 	s.appendTail(r.item(incarnation, kind), s.head.FeedHead)
@@ -95,9 +96,8 @@ func (s *State) entryAt(start uint64) *nodev1.FeedEntry {
 
 // refusal returns a response that is marked Foreign or Expired if the feed cannot be read from after. The earliest
 // position that can be read is oldest.
-func (s *State) refusal(origin uint32, after, oldest uint64) *nodev1.FeedResponse {
-	resp := &nodev1.FeedResponse{Origin: nodev1.OriginOf(s.Life()), Position: s.head.FeedHead}
-	resp.Foreign = origin != 0 && origin != resp.Origin || after > s.head.FeedHead
+func (s *State) refusal(origin, after, oldest uint64) *nodev1.FeedResponse {
+	resp := &nodev1.FeedResponse{Origin: nodev1.OriginIn(s.Life(), s.latestEra()), Position: s.head.FeedHead, Foreign: !s.gaveOut(origin, after)}
 	resp.Expired = !resp.Foreign && after < oldest
 	return resp
 }

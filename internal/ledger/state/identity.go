@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -37,3 +39,22 @@ func (s *State) IsStranger(req *nodev1.JoinRequest) bool {
 
 // HasHadWorkers reports whether this log has ever given out an incarnation.
 func (s *State) HasHadWorkers() bool { return s.head.NextIncarnation != s.head.FirstIncarnation }
+
+// Owners counts the workers that are remembered. Those that share a certificate count once, since they can take any names.
+func (s *State) Owners() int {
+	owners := map[string]bool{}
+	for _, inc := range s.incarnations {
+		owners[cmp.Or(inc.Certificate, inc.Worker.GetName())] = true
+	}
+	return len(owners)
+}
+
+// mayBeOfAnEarlierCell reports whether an incarnation that this log never gave out may still have keys that are within their
+// retention. If the ledger's disks and the store are both missing, witnesses that are running ask it about those.
+func (s *State) mayBeOfAnEarlierCell(incarnation uint32) bool {
+	neverGiven := incarnation < s.head.FirstIncarnation || incarnation >= s.head.NextIncarnation
+	return neverGiven && s.age(0) < s.Retention()
+}
+
+// FollowsALoss reports whether an operator has accepted that this log lacks some of the cell's history.
+func (s *State) FollowsALoss() bool { return s.head.Recovery != nil }

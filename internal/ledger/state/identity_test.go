@@ -65,3 +65,11 @@ func TestACopyOfAWorkersDirectoryDoesNotEndItsIncarnation(t *testing.T) {
 		require.Equal(t, want, w.status(1).Sandbox.GetState())
 	}
 }
+
+func TestANewCellLetsNoWitnessForgetAnEarlierCellsKeyEarly(t *testing.T) {
+	c := newCell()
+	audit := &nodev1.AuditRequest{Ids: []*nodev1.ID{{Incarnation: c.join("a").next.Incarnation + 1000}}}
+	require.Equal(t, nodev1.AuditResponse_PENDING, c.Audit(audit).Fates[0])
+	c.pass(c.Retention())
+	require.Equal(t, nodev1.AuditResponse_EXPIRED, c.Audit(audit).Fates[0])
+}

@@ -29,7 +29,7 @@ func (s *State) beginLife(life, generation uint64) {
 	default:
 		return
 	}
-	h.FollowedLife, h.RolledBack = s.Life(), false
+	h.LifeRank, h.RolledBack = s.nextLifeRank(), false
 	h.Folder, h.Generation, h.LifeFirstIncarnation = life, generation, h.NextIncarnation
 	// Keys whose home is here may have sandboxes in other cells, so the map starts from what is published.
 	h.Panel = &nodev1.Panel{Cell: uint32(s.cfg.Cell), Life: life, Epoch: 1, Base: 1, Rebuild: true}

@@ -242,6 +242,9 @@ func (s *State) Audit(req *nodev1.AuditRequest) *nodev1.AuditResponse {
 		if inc != nil && i < len(req.Runs) && s.adoptedElsewhere(inc, adoption{id.GetSeq(), req.Runs[i]}) {
 			fate = nodev1.AuditResponse_ORPHANED
 		}
+		if inc == nil && fate == nodev1.AuditResponse_EXPIRED && s.mayBeOfAnEarlierCell(id.GetIncarnation()) {
+			fate = nodev1.AuditResponse_PENDING
+		}
 		keptFor := s.keptFor(fate, inc, r)
 		if fate == nodev1.AuditResponse_EXPIRED && inc != nil {
 			if expired, found := inc.search(id.GetSeq()); found && s.keyKeptFor(expired) > 0 {

@@ -16,11 +16,13 @@ import (
 // process. So a log that was rolled back never matches a later receipt again, however long it has run since.
 
 const (
-	// A receipt is a life, the one that it followed, an entry's number and a boot, and then their signature.
+	// A receipt is a life, its rank, an entry's number and a boot, and then their signature.
 	// Without that, one worker could stop its cell.
 	receiptBodyBytes, signatureBytes = 4 * 8, 16
 	// maxFirstEntries bounds the header. A receipt from before the oldest that is kept proves nothing.
 	maxFirstEntries = 256
+	// skippedRanks puts the life that follows a rollback above all that accepted losses can have begun in the lost history.
+	skippedRanks = 1 << 16
 	// receiptsComeWithin is how long a worker that is running takes to reach a ledger that is back.
 	receiptsComeWithin = 2 * timing.PublishEvery
 )
@@ -57,22 +59,43 @@ func (s *State) signature(body []byte) []byte {
 func (s *State) Receipt() []byte {
 	boot, _ := s.latestBootAt(s.head.Entries)
 	var body []byte
-	for _, n := range [...]uint64{s.Life(), s.head.FollowedLife, s.head.Entries, boot} {
+	for _, n := range [...]uint64{s.Life(), s.head.LifeRank, s.head.Entries, boot} {
 		body = le.AppendUint64(body, n)
 	}
 	return append(body, s.signature(body)...)
 }
 
-// Lacks reports whether a receipt vouches for an entry that has not been applied, in the present life or one that followed it.
+// Lacks reports whether a receipt vouches for an entry that has not been applied, in the present life or a later one.
 // On a replica that is behind, that may be yet to come.
 func (s *State) Lacks(receipt []byte) bool {
 	if len(receipt) != receiptBodyBytes+signatureBytes {
 		return false
 	}
-	life, followed, entry := le.Uint64(receipt), le.Uint64(receipt[8:]), le.Uint64(receipt[16:])
+	life, rank, entry := le.Uint64(receipt), rankOf(receipt), le.Uint64(receipt[16:])
 	boot, known := s.latestBootAt(entry)
-	lacks := followed == s.Life() || life == s.Life() && (entry > s.head.Entries || known && boot != le.Uint64(receipt[24:]))
+	lacks := rank > s.head.LifeRank || life == s.Life() && (entry > s.head.Entries || known && boot != le.Uint64(receipt[24:]))
 	return lacks && hmac.Equal(receipt[receiptBodyBytes:], s.signature(receipt[:receiptBodyBytes]))
+}
+
+// receiptIn returns the receipt that a command shows, if any.
+func receiptIn(c *ledgerv1.Command) []byte {
+	switch {
+	case c.Join != nil:
+		return c.Join.Receipt
+	case c.Publish != nil:
+		return c.Publish.GetRequest().GetReceipt()
+	}
+	return c.Receipt
+}
+
+func rankOf(receipt []byte) uint64 { return le.Uint64(receipt[8:]) }
+
+// nextLifeRank is above that of any receipt whose loss the operator has accepted.
+func (s *State) nextLifeRank() uint64 {
+	if s.RolledBack() {
+		return max(s.head.LifeRank, s.head.ShownLifeRank) + skippedRanks
+	}
+	return s.head.LifeRank + 1
 }
 
 // NewFoundings returns those of the foundings that have served from the store which this log has not been told of.
@@ -95,6 +118,16 @@ func (s *State) RolledBack() bool { return s.head.RolledBack }
 // to show a rollback.
 func (s *State) AwaitsReceipt(now time.Time) bool {
 	return s.HasHadWorkers() && (!s.HasCaughtUp() || s.heardWorkerAt.Before(s.caughtUpAt) && now.Sub(s.caughtUpAt) < receiptsComeWithin)
+}
+
+// HeardEarlierWorker reports whether a worker that was in the cell before this replica started has since shown no rollback.
+// A new worker's receipts prove nothing. It is also true if there was no such worker.
+func (s *State) HeardEarlierWorker() bool { return s.heardEarlierWorker }
+
+// hearWorker is for a join or a publish that has been applied.
+func (s *State) hearWorker(earlier bool, now time.Time) {
+	s.heardWorkerAt = now
+	s.heardEarlierWorker = s.heardEarlierWorker || earlier && s.HasCaughtUp()
 }
 
 func (s *State) acceptRollback(a *ledgerv1.AcceptRollback) {

@@ -1,11 +1,14 @@
 package state
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/timing"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -42,10 +45,71 @@ func TestAReceiptShowsARollbackHoweverLateItComes(t *testing.T) {
 	}
 }
 
-func TestAReceiptShowsARollbackToBeforeTheLastRepair(t *testing.T) {
+func TestAReceiptShowsARollbackToBeforeAnyNumberOfRepairs(t *testing.T) {
 	c := newCell()
 	backup := c.Checkpoint()
-	require.True(t, c.restartOn(t, backup, 1).Lacks(c.acceptLossIn(t, 2).Receipt()))
+	var receipts [][]byte
+	for generation := range uint64(3) {
+		c = c.acceptLossIn(t, generation+2)
+		receipts = append(receipts, c.Receipt())
+	}
+	for _, first := range receipts {
+		restored := c.restartOn(t, backup, 1)
+		restored.apply(showing(first))
+		require.True(t, restored.RolledBack())
+		restored.apply(&ledgerv1.Command{AcceptRollback: &ledgerv1.AcceptRollback{Life: restored.Life(), NextLife: 5}})
+		require.False(t, slices.ContainsFunc(receipts, restored.Lacks), "one consent is enough")
+	}
+}
+
+// lose adds some sandboxes to the feed, and returns a cursor that follows them.
+func (c *testCell) lose(count uint64) *nodev1.FeedRequest {
+	w := c.join("a")
+	for seq := range count {
+		w.publish(change(seq+1, apiv1.State_running))
+	}
+	w.silent = true
+	c.pass(timing.LostWithin)
+	resp := c.Feed(&nodev1.FeedRequest{Run: "run", MaxBytes: 1 << 20})
+	return &nodev1.FeedRequest{Run: "run", Origin: resp.Origin, After: resp.Position}
+}
+
+func TestACursorFromALostHistoryIsRefusedThoughNoReceiptShowsIt(t *testing.T) {
+	old := newCell()
+	kept := old.lose(2)
+	backup := old.Checkpoint()
+	sameProcess := old.lose(2)
+	old = old.restartOn(t, old.Checkpoint(), 2)
+	laterProcess := old.lose(2)
+
+	restarted, restored := old.restartOn(t, old.Checkpoint(), 4), old.restartOn(t, backup, 4)
+	for _, added := range []uint64{0, 1, 10} {
+		for _, c := range []*testCell{restarted, restored} {
+			c.lose(added)
+			require.False(t, c.Feed(kept).Foreign)
+			for _, lost := range []*nodev1.FeedRequest{sameProcess, laterProcess} {
+				require.Equal(t, c == restored, c.Feed(lost).Foreign)
+				require.Equal(t, c == restored, c.Tail(&nodev1.TailRequest{Origin: lost.Origin, After: lost.After}).Foreign)
+			}
+		}
+	}
+}
+
+func TestACursorOutlivesAnyNumberOfRestartsUntilItExpires(t *testing.T) {
+	c := newCell()
+	cursor := c.lose(1)
+	for boot := range uint64(maxFirstEntries + 1) {
+		c = c.restartOn(t, c.Checkpoint(), 2*boot+2)
+		c.apply()
+	}
+	c.pass(2 * testConfig.ResultRetention)
+	next := c.lose(1)
+	require.Len(t, c.Feed(cursor).Entries, 1)
+
+	c.pass(2 * testConfig.ResultRetention)
+	require.Len(t, c.head.Eras, 1)
+	require.True(t, c.Feed(cursor).Expired)
+	require.False(t, c.Feed(next).Expired || c.Feed(next).Foreign)
 }
 
 func TestAForgedReceiptStopsNothing(t *testing.T) {

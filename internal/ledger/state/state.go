@@ -58,7 +58,10 @@ type State struct {
 	resumedAt  time.Time // the end of the last pause in the log
 	expiredAt  time.Time
 	// When a join or a publish was last applied, whose receipt therefore showed no rollback.
-	heardWorkerAt time.Time
+	heardWorkerAt      time.Time
+	heardEarlierWorker bool
+	// The next incarnation as of when this replica caught up.
+	firstNewIncarnation uint32
 	// That pause's start and end, by this replica's reading of the cell's clock.
 	pausedAtMs, resumedAtMs int64
 	// The latest renewal of any worker, and the end of the last silence that they all shared.
@@ -120,18 +123,18 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 		case c.AcceptRollback != nil:
 			s.acceptRollback(c.AcceptRollback)
 		case s.RolledBack():
-		case s.Lacks(c.Receipt) || s.Lacks(c.Join.GetReceipt()) || s.Lacks(c.Publish.GetRequest().GetReceipt()):
-			s.head.RolledBack = true
+		case s.Lacks(receiptIn(c)):
+			s.head.RolledBack, s.head.ShownLifeRank = true, rankOf(receiptIn(c))
 		case len(c.StoredFoundings) > 0:
 			s.noteFoundings(c.StoredFoundings)
 		case c.Retain != nil:
 			s.retain(c.Retain)
 		case c.Join != nil:
 			s.join(c.Join, c.Certificate, now)
-			s.heardWorkerAt = now
+			s.hearWorker(c.Join.CellId != "", now)
 		case c.Publish != nil:
 			s.publish(c.Publish, now)
-			s.heardWorkerAt = now
+			s.hearWorker(c.Publish.Request.GetIncarnation() < s.firstNewIncarnation, now)
 		case c.Verdict != nil:
 			s.verdict(c.Verdict)
 		case c.Silence != nil:
@@ -175,7 +178,8 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 // CaughtUp says that the replica has finished replaying the log. Only the first call counts.
 func (s *State) CaughtUp(now time.Time) {
 	if s.caughtUpAt.IsZero() {
-		s.caughtUpAt = now
+		s.caughtUpAt, s.firstNewIncarnation = now, s.head.NextIncarnation
+		s.heardEarlierWorker = !s.HasHadWorkers()
 	}
 }
 

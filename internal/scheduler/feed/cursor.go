@@ -14,11 +14,13 @@ import (
 // MaxPartitions bounds how finely a feed can be split.
 const MaxPartitions = 4096
 
+const originBytes = 8
+
 // A shard is a partition's share of one cell's feed: the entries whose position, modulo parts, is
 // part.
 type shard struct {
 	cell, part, parts uint32
-	origin            uint32 // of the cell that gave out the position; zero if none has yet
+	origin            uint64 // of the cell that gave out the position; zero if none has yet
 	position          uint64
 	// With no origin: when the reader got its first page, in milliseconds since 1970. It is zero during that page.
 	unreadSinceMs int64
@@ -68,8 +70,8 @@ func parseCursor(req *apiv1.ReadFeedRequest, cells int) (cursor, error) {
 	for i := range c.shards {
 		position, n := binary.Uvarint(b)
 		b = b[max(n, 0):]
-		if len(b) >= 4 {
-			c.shards[i].position, c.shards[i].origin, b = position, binary.BigEndian.Uint32(b), b[4:]
+		if len(b) >= originBytes {
+			c.shards[i].position, c.shards[i].origin, b = position, binary.BigEndian.Uint64(b), b[originBytes:]
 		}
 		if l := &c.shards[i]; l.origin == 0 {
 			since, n := binary.Varint(b)
@@ -104,7 +106,7 @@ func (c cursor) String() string {
 			b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, uint64(owner)), l.position), l.through)
 			continue
 		}
-		b = binary.BigEndian.AppendUint32(binary.AppendUvarint(b, l.position), l.origin)
+		b = binary.BigEndian.AppendUint64(binary.AppendUvarint(b, l.position), l.origin)
 		if l.origin == 0 {
 			b = binary.AppendVarint(b, l.unreadSinceMs)
 		}

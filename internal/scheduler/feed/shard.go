@@ -158,7 +158,7 @@ func (p *page) ask(ctx context.Context, l shard) (*nodev1.FeedResponse, error) {
 		return nil, apiv1.ErrorOf(err)
 	case listing.Foreign:
 		return nil, sandbox.BadRequest("cell %d never gave out this cursor: it is from another cluster, or from before the cell was "+
-			"rebuilt or lost data; read with no cursor for the results that this cluster has", l.cell)
+			"rebuilt, was restored from a backup or lost data; read with no cursor for the results that this cluster has", l.cell)
 	case listing.Expired:
 		return nil, sandbox.Expired("results after this cursor have passed their retention; read with no cursor for those that are kept")
 	}

@@ -35,7 +35,7 @@ type tails struct {
 
 type tail struct {
 	polling bool
-	origin  uint32 // zero until a poll has been answered
+	origin  uint64 // zero until a poll has been answered
 	head    uint64
 	asOf    time.Time // head is at least what the cell had then
 	reached uint64    // the furthest position that the cell has returned, to a poll or to a page

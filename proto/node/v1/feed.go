@@ -9,8 +9,16 @@ const (
 	idBytes = 32
 )
 
-// OriginOf shortens a cell's life to what a cursor carries. It is zero only if that is.
-func OriginOf(life uint64) uint32 { return uint32(life) | uint32(min(life, 1)) }
+// OriginOf returns the origin that takes any era of a cell's life. It is zero only if that is.
+func OriginOf(life uint64) uint64 { return uint64(uint32(life)) | min(life, 1) }
+
+// OriginIn returns the origin of one era of a life.
+func OriginIn(life uint64, era uint32) uint64 { return uint64(era)<<32 | OriginOf(life) }
+
+// SplitOrigin returns OriginOf an origin's life, and its era.
+func SplitOrigin(origin uint64) (anyEra uint64, era uint32) {
+	return uint64(uint32(origin)), uint32(origin >> 32)
+}
 
 // Bytes is about how much an extent's results take once they are decoded.
 func (e *Extent) Bytes() int64 { return int64(max(e.GetLength(), e.GetSize())) }
