@@ -47,6 +47,7 @@ type cell struct {
 
 	foundings []uint64 // in the latest announcement
 	dueNotes  atomic.Pointer[nodev1.Notes]
+	announced *nodev1.AnnounceRequest
 }
 
 func newCell(t *testing.T) *cell {
@@ -61,7 +62,7 @@ func (c *cell) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*nodev1
 	c.announces.Add(1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.shown, c.foundings = req.Receipts, req.StoredFoundings
+	c.shown, c.foundings, c.announced = req.Receipts, req.StoredFoundings, req
 	if c.cellID == "" && len(req.StoredCellIds) > 0 {
 		c.cellID = req.StoredCellIds[0]
 	}

@@ -213,3 +213,21 @@ func TestAFoundingIsMarkedInTheStoreAndToldOfTheOthers(t *testing.T) {
 	}, patience, poll)
 	require.FileExists(t, filepath.Join(c.dir, "cell-0", "founding-00000000000000f0"))
 }
+
+func TestACollectorOnAnEarlierCellsStoreNamesThatCellAndVouchesForNothing(t *testing.T) {
+	c, earlier := newCell(t), nodev1.NewCellID(testFounding+1, 7)
+	c.cellID = nodev1.NewCellID(testFounding, 1)
+	objects, folder := otherStore(t)
+	require.NoError(t, os.WriteFile(filepath.Join(folder, idPrefix+earlier), []byte("x"), 0o600))
+	c.startOn(t, objects)
+	announces := func(other string, receiptRead bool) func() bool {
+		return func() bool {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			return c.announced.GetOtherCellId() == other && c.announced.GetStoreReceiptRead() == receiptRead
+		}
+	}
+	require.Eventually(t, announces(earlier, false), patience, poll)
+	require.NoError(t, os.WriteFile(filepath.Join(folder, idPrefix+c.id()), []byte("x"), 0o600))
+	require.Eventually(t, announces("", true), patience, poll)
+}

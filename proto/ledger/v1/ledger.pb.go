@@ -972,8 +972,11 @@ type Header struct {
 	FirstEntries []*FirstEntry `protobuf:"bytes,55,rep,name=first_entries,json=firstEntries,proto3" json:"first_entries,omitempty"`
 	// The present life has lost entries. Nothing counts until an operator accepts that.
 	RolledBack bool `protobuf:"varint,56,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
-	// The life that the present one followed in this log.
-	FollowedLife uint64 `protobuf:"fixed64,57,opt,name=followed_life,json=followedLife,proto3" json:"followed_life,omitempty"`
+	// Grows with each life that follows another in this log. A receipt has shown that it once reached shown_life_rank.
+	LifeRank      uint64 `protobuf:"varint,140,opt,name=life_rank,json=lifeRank,proto3" json:"life_rank,omitempty"`
+	ShownLifeRank uint64 `protobuf:"varint,141,opt,name=shown_life_rank,json=shownLifeRank,proto3" json:"shown_life_rank,omitempty"`
+	// The stretches of the feed that have not expired, oldest first.
+	Eras []*Era `protobuf:"bytes,142,rep,name=eras,proto3" json:"eras,omitempty"`
 	// All that Command.stored_foundings has named.
 	StoredFoundings []uint64 `protobuf:"fixed64,58,rep,packed,name=stored_foundings,json=storedFoundings,proto3" json:"stored_foundings,omitempty"`
 	// The cell's first life, which is in its segments' names.
@@ -1103,11 +1106,25 @@ func (x *Header) GetRolledBack() bool {
 	return false
 }
 
-func (x *Header) GetFollowedLife() uint64 {
+func (x *Header) GetLifeRank() uint64 {
 	if x != nil {
-		return x.FollowedLife
+		return x.LifeRank
 	}
 	return 0
+}
+
+func (x *Header) GetShownLifeRank() uint64 {
+	if x != nil {
+		return x.ShownLifeRank
+	}
+	return 0
+}
+
+func (x *Header) GetEras() []*Era {
+	if x != nil {
+		return x.Eras
+	}
+	return nil
 }
 
 func (x *Header) GetStoredFoundings() []uint64 {
@@ -1551,6 +1568,61 @@ func (x *FirstEntry) GetEntry() uint64 {
 	return 0
 }
 
+// Era is a stretch of the feed during which no process began to propose entries. It lasts until the next.
+type Era struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Never zero.
+	Name uint32 `protobuf:"fixed32,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The position that it follows.
+	After         uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Era) Reset() {
+	*x = Era{}
+	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Era) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Era) ProtoMessage() {}
+
+func (x *Era) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Era.ProtoReflect.Descriptor instead.
+func (*Era) Descriptor() ([]byte, []int) {
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Era) GetName() uint32 {
+	if x != nil {
+		return x.Name
+	}
+	return 0
+}
+
+func (x *Era) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
 // Mark dates the feed and the segments: there was this much of them then.
 type Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1563,7 +1635,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1647,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[16]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1660,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Mark) GetAtMs() int64 {
@@ -1624,7 +1696,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1708,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[17]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1721,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Cancel) GetRequest() *v1.CancelRunRequest {
@@ -1683,7 +1755,7 @@ type StoredSegment struct {
 
 func (x *StoredSegment) Reset() {
 	*x = StoredSegment{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1767,7 @@ func (x *StoredSegment) String() string {
 func (*StoredSegment) ProtoMessage() {}
 
 func (x *StoredSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[18]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1780,7 @@ func (x *StoredSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSegment.ProtoReflect.Descriptor instead.
 func (*StoredSegment) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoredSegment) GetName() *v1.Segment {
@@ -1778,7 +1850,7 @@ type Incarnation struct {
 
 func (x *Incarnation) Reset() {
 	*x = Incarnation{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1862,7 @@ func (x *Incarnation) String() string {
 func (*Incarnation) ProtoMessage() {}
 
 func (x *Incarnation) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[19]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1875,7 @@ func (x *Incarnation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incarnation.ProtoReflect.Descriptor instead.
 func (*Incarnation) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Incarnation) GetWorker() *v1.WorkerInfo {
@@ -2005,7 +2077,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2089,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[20]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2102,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Arrival) GetNumber() uint64 {
@@ -2056,7 +2128,7 @@ type Labels struct {
 
 func (x *Labels) Reset() {
 	*x = Labels{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2140,7 @@ func (x *Labels) String() string {
 func (*Labels) ProtoMessage() {}
 
 func (x *Labels) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[21]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2153,7 @@ func (x *Labels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Labels.ProtoReflect.Descriptor instead.
 func (*Labels) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Labels) GetLabels() map[string]string {
@@ -2107,7 +2179,7 @@ type IncarnationCheckpoint struct {
 
 func (x *IncarnationCheckpoint) Reset() {
 	*x = IncarnationCheckpoint{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2191,7 @@ func (x *IncarnationCheckpoint) String() string {
 func (*IncarnationCheckpoint) ProtoMessage() {}
 
 func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[22]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2204,7 @@ func (x *IncarnationCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationCheckpoint.ProtoReflect.Descriptor instead.
 func (*IncarnationCheckpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *IncarnationCheckpoint) GetIncarnation() *Incarnation {
@@ -2181,7 +2253,7 @@ type Adoption struct {
 
 func (x *Adoption) Reset() {
 	*x = Adoption{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2265,7 @@ func (x *Adoption) String() string {
 func (*Adoption) ProtoMessage() {}
 
 func (x *Adoption) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[23]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2278,7 @@ func (x *Adoption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Adoption.ProtoReflect.Descriptor instead.
 func (*Adoption) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Adoption) GetSeq() uint64 {
@@ -2242,7 +2314,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_ledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2326,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_ledger_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2339,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Run) GetNumber() uint32 {
@@ -2405,7 +2477,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
 	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xa1\f\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xf7\f\n" +
 	"\x06Header\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12>\n" +
 	"\n" +
@@ -2417,8 +2489,10 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\aentries\x186 \x01(\x04R\aentries\x12C\n" +
 	"\rfirst_entries\x187 \x03(\v2\x1e.swarmbox.ledger.v1.FirstEntryR\ffirstEntries\x12\x1f\n" +
 	"\vrolled_back\x188 \x01(\bR\n" +
-	"rolledBack\x12#\n" +
-	"\rfollowed_life\x189 \x01(\x06R\ffollowedLife\x12)\n" +
+	"rolledBack\x12\x1c\n" +
+	"\tlife_rank\x18\x8c\x01 \x01(\x04R\blifeRank\x12'\n" +
+	"\x0fshown_life_rank\x18\x8d\x01 \x01(\x04R\rshownLifeRank\x12,\n" +
+	"\x04eras\x18\x8e\x01 \x03(\v2\x17.swarmbox.ledger.v1.EraR\x04eras\x12)\n" +
 	"\x10stored_foundings\x18: \x03(\x06R\x0fstoredFoundings\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x06R\x06folder\x12\x1e\n" +
 	"\n" +
@@ -2453,7 +2527,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\brecovery\x18< \x01(\v2\x1c.swarmbox.ledger.v1.RecoveryR\brecovery\x12/\n" +
 	"\x05spent\x18= \x03(\v2\x19.swarmbox.node.v1.SegmentR\x05spent\x12\x19\n" +
 	"\bspent_ms\x18> \x01(\x03R\aspentMsB\x0e\n" +
-	"\f_run_lost_msJ\x04\b*\x10+\"\xd5\x02\n" +
+	"\f_run_lost_msJ\x04\b9\x10:J\x04\b*\x10+\"\xd5\x02\n" +
 	"\bRecovery\x12\x19\n" +
 	"\bbegan_ms\x18\x01 \x01(\x03R\abeganMs\x128\n" +
 	"\vlast_panels\x18\x02 \x03(\v2\x17.swarmbox.node.v1.PanelR\n" +
@@ -2475,7 +2549,10 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"FirstEntry\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
-	"\x05entry\x18\x02 \x01(\x04R\x05entry\"T\n" +
+	"\x05entry\x18\x02 \x01(\x04R\x05entry\"/\n" +
+	"\x03Era\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\aR\x04name\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"T\n" +
 	"\x04Mark\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x1b\n" +
 	"\tfeed_head\x18\x02 \x01(\x04R\bfeedHead\x12\x1a\n" +
@@ -2560,7 +2637,7 @@ func file_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_v1_ledger_proto_rawDescData
 }
 
-var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*Batch)(nil),                 // 0: swarmbox.ledger.v1.Batch
 	(*Command)(nil),               // 1: swarmbox.ledger.v1.Command
@@ -2578,95 +2655,97 @@ var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*Recovery)(nil),              // 13: swarmbox.ledger.v1.Recovery
 	(*Expiry)(nil),                // 14: swarmbox.ledger.v1.Expiry
 	(*FirstEntry)(nil),            // 15: swarmbox.ledger.v1.FirstEntry
-	(*Mark)(nil),                  // 16: swarmbox.ledger.v1.Mark
-	(*Cancel)(nil),                // 17: swarmbox.ledger.v1.Cancel
-	(*StoredSegment)(nil),         // 18: swarmbox.ledger.v1.StoredSegment
-	(*Incarnation)(nil),           // 19: swarmbox.ledger.v1.Incarnation
-	(*Arrival)(nil),               // 20: swarmbox.ledger.v1.Arrival
-	(*Labels)(nil),                // 21: swarmbox.ledger.v1.Labels
-	(*IncarnationCheckpoint)(nil), // 22: swarmbox.ledger.v1.IncarnationCheckpoint
-	(*Adoption)(nil),              // 23: swarmbox.ledger.v1.Adoption
-	(*Run)(nil),                   // 24: swarmbox.ledger.v1.Run
-	nil,                           // 25: swarmbox.ledger.v1.Labels.LabelsEntry
-	nil,                           // 26: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	(*v1.JoinRequest)(nil),        // 27: swarmbox.node.v1.JoinRequest
-	(*v1.DecideRequest)(nil),      // 28: swarmbox.node.v1.DecideRequest
-	(*v1.AdoptRequest)(nil),       // 29: swarmbox.node.v1.AdoptRequest
-	(*v1.CommitRequest)(nil),      // 30: swarmbox.node.v1.CommitRequest
-	(*v1.CancelRunRequest)(nil),   // 31: swarmbox.node.v1.CancelRunRequest
-	(*v1.Binding)(nil),            // 32: swarmbox.node.v1.Binding
-	(*v1.IndexFile)(nil),          // 33: swarmbox.node.v1.IndexFile
-	(*v1.Damage)(nil),             // 34: swarmbox.node.v1.Damage
-	(*v1.ReindexRequest)(nil),     // 35: swarmbox.node.v1.ReindexRequest
-	(*v1.PublishRequest)(nil),     // 36: swarmbox.node.v1.PublishRequest
-	(*v1.Seat)(nil),               // 37: swarmbox.node.v1.Seat
-	(*v11.Counts)(nil),            // 38: swarmbox.v1.Counts
-	(*v1.Panel)(nil),              // 39: swarmbox.node.v1.Panel
-	(*v1.Segment)(nil),            // 40: swarmbox.node.v1.Segment
-	(*v1.WorkerInfo)(nil),         // 41: swarmbox.node.v1.WorkerInfo
-	(*v1.SeqSet)(nil),             // 42: swarmbox.node.v1.SeqSet
+	(*Era)(nil),                   // 16: swarmbox.ledger.v1.Era
+	(*Mark)(nil),                  // 17: swarmbox.ledger.v1.Mark
+	(*Cancel)(nil),                // 18: swarmbox.ledger.v1.Cancel
+	(*StoredSegment)(nil),         // 19: swarmbox.ledger.v1.StoredSegment
+	(*Incarnation)(nil),           // 20: swarmbox.ledger.v1.Incarnation
+	(*Arrival)(nil),               // 21: swarmbox.ledger.v1.Arrival
+	(*Labels)(nil),                // 22: swarmbox.ledger.v1.Labels
+	(*IncarnationCheckpoint)(nil), // 23: swarmbox.ledger.v1.IncarnationCheckpoint
+	(*Adoption)(nil),              // 24: swarmbox.ledger.v1.Adoption
+	(*Run)(nil),                   // 25: swarmbox.ledger.v1.Run
+	nil,                           // 26: swarmbox.ledger.v1.Labels.LabelsEntry
+	nil,                           // 27: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	(*v1.JoinRequest)(nil),        // 28: swarmbox.node.v1.JoinRequest
+	(*v1.DecideRequest)(nil),      // 29: swarmbox.node.v1.DecideRequest
+	(*v1.AdoptRequest)(nil),       // 30: swarmbox.node.v1.AdoptRequest
+	(*v1.CommitRequest)(nil),      // 31: swarmbox.node.v1.CommitRequest
+	(*v1.CancelRunRequest)(nil),   // 32: swarmbox.node.v1.CancelRunRequest
+	(*v1.Binding)(nil),            // 33: swarmbox.node.v1.Binding
+	(*v1.IndexFile)(nil),          // 34: swarmbox.node.v1.IndexFile
+	(*v1.Damage)(nil),             // 35: swarmbox.node.v1.Damage
+	(*v1.ReindexRequest)(nil),     // 36: swarmbox.node.v1.ReindexRequest
+	(*v1.PublishRequest)(nil),     // 37: swarmbox.node.v1.PublishRequest
+	(*v1.Seat)(nil),               // 38: swarmbox.node.v1.Seat
+	(*v11.Counts)(nil),            // 39: swarmbox.v1.Counts
+	(*v1.Panel)(nil),              // 40: swarmbox.node.v1.Panel
+	(*v1.Segment)(nil),            // 41: swarmbox.node.v1.Segment
+	(*v1.WorkerInfo)(nil),         // 42: swarmbox.node.v1.WorkerInfo
+	(*v1.SeqSet)(nil),             // 43: swarmbox.node.v1.SeqSet
 }
 var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: swarmbox.ledger.v1.Batch.commands:type_name -> swarmbox.ledger.v1.Command
 	2,  // 1: swarmbox.ledger.v1.Command.founding:type_name -> swarmbox.ledger.v1.Founding
 	5,  // 2: swarmbox.ledger.v1.Command.retain:type_name -> swarmbox.ledger.v1.Retain
 	3,  // 3: swarmbox.ledger.v1.Command.accept_rollback:type_name -> swarmbox.ledger.v1.AcceptRollback
-	27, // 4: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
+	28, // 4: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
 	6,  // 5: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
 	7,  // 6: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
 	9,  // 7: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
-	28, // 8: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
-	29, // 9: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
-	30, // 10: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
-	31, // 11: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
-	32, // 12: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
+	29, // 8: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
+	30, // 9: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
+	31, // 10: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
+	32, // 11: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
+	33, // 12: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
 	10, // 13: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
-	33, // 14: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
-	34, // 15: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
+	34, // 14: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
+	35, // 15: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
 	8,  // 16: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
-	35, // 17: swarmbox.ledger.v1.Command.partly_reindexed:type_name -> swarmbox.node.v1.ReindexRequest
+	36, // 17: swarmbox.ledger.v1.Command.partly_reindexed:type_name -> swarmbox.node.v1.ReindexRequest
 	5,  // 18: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
 	4,  // 19: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
 	4,  // 20: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
-	36, // 21: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
-	37, // 22: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
+	37, // 21: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
+	38, // 22: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
 	12, // 23: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
-	22, // 24: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
-	24, // 25: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
-	32, // 26: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
+	23, // 24: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
+	25, // 25: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
+	33, // 26: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
 	4,  // 27: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
 	15, // 28: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
-	38, // 29: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
-	39, // 30: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
-	17, // 31: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
-	18, // 32: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
-	33, // 33: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
-	16, // 34: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
-	14, // 35: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
-	13, // 36: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
-	40, // 37: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
-	39, // 38: swarmbox.ledger.v1.Recovery.last_panels:type_name -> swarmbox.node.v1.Panel
-	31, // 39: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
-	40, // 40: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
-	41, // 41: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	36, // 42: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
-	20, // 43: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
-	42, // 44: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
-	42, // 45: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
-	42, // 46: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
-	42, // 47: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
-	42, // 48: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
-	42, // 49: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
-	25, // 50: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	19, // 51: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	26, // 52: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	23, // 53: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
-	38, // 54: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	16, // 29: swarmbox.ledger.v1.Header.eras:type_name -> swarmbox.ledger.v1.Era
+	39, // 30: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
+	40, // 31: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
+	18, // 32: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
+	19, // 33: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
+	34, // 34: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
+	17, // 35: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
+	14, // 36: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
+	13, // 37: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
+	41, // 38: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
+	40, // 39: swarmbox.ledger.v1.Recovery.last_panels:type_name -> swarmbox.node.v1.Panel
+	32, // 40: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
+	41, // 41: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
+	42, // 42: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	37, // 43: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
+	21, // 44: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
+	43, // 45: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
+	43, // 46: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
+	43, // 47: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
+	43, // 48: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
+	43, // 49: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
+	43, // 50: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
+	26, // 51: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	20, // 52: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	27, // 53: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	24, // 54: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	39, // 55: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }
@@ -2675,14 +2754,14 @@ func file_ledger_v1_ledger_proto_init() {
 		return
 	}
 	file_ledger_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
-	file_ledger_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{}
+	file_ledger_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_v1_ledger_proto_rawDesc), len(file_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
