@@ -181,11 +181,12 @@ type Pulse struct {
 	// The same two of the latest pulse that it has had from the receiver.
 	EchoBoot uint64 `protobuf:"fixed64,3,opt,name=echo_boot,json=echoBoot,proto3" json:"echo_boot,omitempty"`
 	EchoUs   int64  `protobuf:"varint,4,opt,name=echo_us,json=echoUs,proto3" json:"echo_us,omitempty"`
-	// The boot of the latest pulse of another founding that it has had from the receiver, heeded or not.
+	// The boot of the latest pulse that it has had from the receiver while they were not bound to one founding, heeded or not.
 	ForeignBoot uint64    `protobuf:"fixed64,24,opt,name=foreign_boot,json=foreignBoot,proto3" json:"foreign_boot,omitempty"`
 	Term        uint64    `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	Last        *Position `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`
 	Leads       bool      `protobuf:"varint,7,opt,name=leads,proto3" json:"leads,omitempty"`
+	Leaderless  bool      `protobuf:"varint,25,opt,name=leaderless,proto3" json:"leaderless,omitempty"`
 	// It is waiting for its disk, so its votes and acknowledgements are late.
 	Busy bool `protobuf:"varint,8,opt,name=busy,proto3" json:"busy,omitempty"`
 	// A bit for each replica that it finds silent.
@@ -303,6 +304,13 @@ func (x *Pulse) GetLeads() bool {
 	return false
 }
 
+func (x *Pulse) GetLeaderless() bool {
+	if x != nil {
+		return x.Leaderless
+	}
+	return false
+}
+
 func (x *Pulse) GetBusy() bool {
 	if x != nil {
 		return x.Busy
@@ -410,9 +418,11 @@ func (x *Pulse) GetOpenedS() int64 {
 
 // Tenure says which process counts as a replica. The greatest does.
 type Tenure struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Boot          uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Boot   uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`
+	// How many records that process has written, at least.
+	Written       uint64 `protobuf:"varint,3,opt,name=written,proto3" json:"written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +467,13 @@ func (x *Tenure) GetNumber() uint64 {
 func (x *Tenure) GetBoot() uint64 {
 	if x != nil {
 		return x.Boot
+	}
+	return 0
+}
+
+func (x *Tenure) GetWritten() uint64 {
+	if x != nil {
+		return x.Written
 	}
 	return 0
 }
@@ -1004,9 +1021,11 @@ func (x *Record) GetBoot() uint64 {
 type Watermark struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The run that last started Raft on the disk, and the end of what is durable in its log.
-	Boot          uint64    `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
-	End           int64     `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
-	Tenures       []*Tenure `protobuf:"bytes,3,rep,name=tenures,proto3" json:"tenures,omitempty"`
+	Boot    uint64    `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	End     int64     `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	Tenures []*Tenure `protobuf:"bytes,3,rep,name=tenures,proto3" json:"tenures,omitempty"`
+	// The latest in which it may have voted.
+	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1062,6 +1081,13 @@ func (x *Watermark) GetTenures() []*Tenure {
 	return nil
 }
 
+func (x *Watermark) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 var File_ledger_v1_replica_proto protoreflect.FileDescriptor
 
 const file_ledger_v1_replica_proto_rawDesc = "" +
@@ -1079,7 +1105,7 @@ const file_ledger_v1_replica_proto_rawDesc = "" +
 	"\rchunk_request\x18\x06 \x01(\v2 .swarmbox.ledger.v1.ChunkRequestR\fchunkRequest\x12<\n" +
 	"\n" +
 	"log_answer\x18\a \x01(\v2\x1d.swarmbox.ledger.v1.LogAnswerR\tlogAnswer\x12/\n" +
-	"\x05chunk\x18\b \x01(\v2\x19.swarmbox.ledger.v1.ChunkR\x05chunk\"\xf4\x05\n" +
+	"\x05chunk\x18\b \x01(\v2\x19.swarmbox.ledger.v1.ChunkR\x05chunk\"\x94\x06\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\asent_us\x18\x02 \x01(\x03R\x06sentUs\x12\x1b\n" +
@@ -1088,7 +1114,10 @@ const file_ledger_v1_replica_proto_rawDesc = "" +
 	"\fforeign_boot\x18\x18 \x01(\x06R\vforeignBoot\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x120\n" +
 	"\x04last\x18\x06 \x01(\v2\x1c.swarmbox.ledger.v1.PositionR\x04last\x12\x14\n" +
-	"\x05leads\x18\a \x01(\bR\x05leads\x12\x12\n" +
+	"\x05leads\x18\a \x01(\bR\x05leads\x12\x1e\n" +
+	"\n" +
+	"leaderless\x18\x19 \x01(\bR\n" +
+	"leaderless\x12\x12\n" +
 	"\x04busy\x18\b \x01(\bR\x04busy\x12\x16\n" +
 	"\x06silent\x18\x12 \x01(\rR\x06silent\x12\"\n" +
 	"\rround_trip_us\x18\x10 \x01(\x03R\vroundTripUs\x12#\n" +
@@ -1106,10 +1135,11 @@ const file_ledger_v1_replica_proto_rawDesc = "" +
 	"\x05bound\x18\x16 \x01(\bR\x05bound\x124\n" +
 	"\atenures\x18\x17 \x03(\v2\x1a.swarmbox.ledger.v1.TenureR\atenures\x122\n" +
 	"\x05proof\x18\x0f \x01(\v2\x1c.swarmbox.ledger.v1.PositionR\x05proof\x12\x19\n" +
-	"\bopened_s\x18\x13 \x01(\x03R\aopenedSJ\x04\b\x0e\x10\x0f\"4\n" +
+	"\bopened_s\x18\x13 \x01(\x03R\aopenedSJ\x04\b\x0e\x10\x0f\"N\n" +
 	"\x06Tenure\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
-	"\x04boot\x18\x02 \x01(\x06R\x04boot\"4\n" +
+	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x18\n" +
+	"\awritten\x18\x03 \x01(\x04R\awritten\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"2\n" +
@@ -1154,11 +1184,12 @@ const file_ledger_v1_replica_proto_rawDesc = "" +
 	"\arestart\x18\b \x01(\bR\arestart\x12\x1a\n" +
 	"\bfounding\x18\t \x01(\x06R\bfounding\x12\x12\n" +
 	"\x04boot\x18\n" +
-	" \x01(\x06R\x04boot\"g\n" +
+	" \x01(\x06R\x04boot\"{\n" +
 	"\tWatermark\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x124\n" +
-	"\atenures\x18\x03 \x03(\v2\x1a.swarmbox.ledger.v1.TenureR\atenures2H\n" +
+	"\atenures\x18\x03 \x03(\v2\x1a.swarmbox.ledger.v1.TenureR\atenures\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term2H\n" +
 	"\aReplica\x12=\n" +
 	"\aDeliver\x12\x1c.swarmbox.ledger.v1.Delivery\x1a\x12.swarmbox.v1.Empty(\x01B7Z5github.com/swarmbox/swarmbox/proto/ledger/v1;ledgerv1b\x06proto3"
 

@@ -16,8 +16,11 @@ import (
 
 // A replica's directory holds its log, as records (ledgerv1.Record), and its checkpoint beside that.
 //
-// Raft reads what it stores back from memory at once. Only votes and acknowledgements wait until that
-// is durable. So a slow disk holds up neither heartbeats nor entries that the other replicas have committed.
+// Raft reads what it stores back from memory at once. Only acknowledgements wait until that is durable. So a slow
+// disk holds up neither heartbeats, nor elections, nor entries that the other replicas have committed.
+//
+// A vote need not be durable, because no replica starts Raft on its disk's word alone. It learns the latest term in which
+// its vote can have counted from its peers (join.go) or from its watermark, and casts no vote in that term.
 const (
 	logDir = "log"
 	// etcdDir is where versions up to 0.2 kept a log, which this one cannot read.
@@ -176,9 +179,13 @@ func (r *Replica) store(m *raftpb.Message) {
 		record.Term, record.Vote, record.Commit = r.term, r.vote, r.commit
 		r.write(record)
 	}
+	if voted {
+		r.writeWatermark()
+	}
 	for _, response := range m.Responses {
+		isVote := response.GetType() == raftpb.MsgVoteResp || response.GetType() == raftpb.MsgPreVoteResp
 		switch {
-		case response.GetType() == raftpb.MsgStorageAppendResp:
+		case response.GetType() == raftpb.MsgStorageAppendResp || isVote && len(r.peers) > 0:
 			r.route(response)
 		case len(r.disk.waiting) < maxHeldResponses || response.GetTo() == raftID(r.cfg.Self):
 			r.whenDurable(func() { r.route(response) })

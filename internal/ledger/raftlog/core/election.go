@@ -26,8 +26,8 @@ const (
 	lonelyLimit = 2 * outOfTouchAfter
 	// slowDiskLimit is how long a leader's disk may lag behind those of a majority.
 	slowDiskLimit = 500 * time.Millisecond
-	// quickFor is how long the others' disks must have been quick before a leader gives way to them. An
-	// election takes several writes in a row, so on slow disks it takes longer than a lease.
+	// quickFor is how long the others' disks must have been quick before a leader gives way to them.
+	// Disks that are all slow take turns to look quick, and each election costs the requests that are under way.
 	quickFor = 3 * time.Second
 	// blockedJoinLimit is how long a leader that commits nothing keeps a starting peer waiting for its proof.
 	// It outlasts a slow write, and leaves time for an election within a harmless cut.
@@ -37,7 +37,6 @@ const (
 type election struct {
 	campaignedAt      time.Duration
 	holdFrom, holdFor time.Duration
-	busyAt            time.Duration
 	lead              leadership
 }
 
@@ -45,10 +44,12 @@ type election struct {
 type leadership struct {
 	outvoted, stalled, slowDisk, inTheWay, blockedJoin time.Duration
 
-	anyEcho, majorityEcho            echoClock
-	progress, othersProgress, commit uint64        // as of the last tick
-	awaited                          uint64        // an entry that is yet to be committed,
-	awaitedAt                        time.Duration // and a time by which it had been sent
+	anyEcho, majorityEcho echoClock
+	// These three are as of the last tick.
+	progress, othersProgress float64
+	commit                   uint64
+	awaited                  uint64        // an entry that is yet to be committed,
+	awaitedAt                time.Duration // and a time by which it had been sent
 }
 
 func (r *Replica) changeRole(to raft.SoftState) {
@@ -67,11 +68,10 @@ func (r *Replica) holdBack() {
 	r.election.holdFrom, r.election.holdFor = r.now(), holdBackFor+jitter
 }
 
-// hasHadTime reports whether a peer has had its time to answer the election. Time that it or this
-// replica spent waiting for a disk does not count.
+// hasHadTime reports whether a peer has had its time to answer the election.
 func (r *Replica) hasHadTime(p *peer) bool {
 	e := &r.election
-	return p.echo >= max(e.holdFrom, e.busyAt, p.busyAt)+e.holdFor
+	return p.echo >= e.holdFrom+e.holdFor
 }
 
 func (r *Replica) holdingBack() bool {
@@ -83,9 +83,6 @@ func (r *Replica) holdingBack() bool {
 
 func (r *Replica) campaignIfDue() {
 	e := &r.election
-	if r.busy() {
-		e.busyAt = r.now()
-	}
 	if r.Lead != raft.None {
 		if r.leads() || !r.gone(r.peer(int(r.Lead)-1)) {
 			return
@@ -94,10 +91,11 @@ func (r *Replica) campaignIfDue() {
 	}
 	recent := r.heardWithin(silenceLimit + r.roundTrip())
 	couldVote := func(p *peer) bool {
-		return recent(p) && !r.silent(p) && !p.pulse.Busy && positionOf(p.pulse.Last).compare(r.log.last()) <= 0
+		return recent(p) && !r.silent(p) && positionOf(p.pulse.Last).compare(r.log.last()) <= 0
 	}
+	leavesItToOthers := r.busy() && r.othersMakeMajority(func(p *peer) bool { return recent(p) && !p.pulse.Busy })
 	awaitsOwnVote := len(r.peers) == 0 && r.RaftState != raft.StateFollower
-	if !r.busy() && !r.campaignedWithin(campaignEvery) && !r.holdingBack() && r.majority(couldVote) && !awaitsOwnVote {
+	if !leavesItToOthers && !r.campaignedWithin(campaignEvery) && !r.holdingBack() && r.majority(couldVote) && !awaitsOwnVote {
 		e.campaignedAt = r.now()
 		_ = r.node.Campaign() // it cannot fail
 	}
@@ -126,6 +124,28 @@ func (r *Replica) heedCandidate(from *peer, m *raftpb.Message) bool {
 	}
 	r.holdBack()
 	return true
+}
+
+// presumeSupport saves half a round trip of an election. A peer that has no leader is sure to support the replica that
+// comes first of all who are left, so that one need not wait to be told.
+func (r *Replica) presumeSupport() {
+	if r.RaftState != raft.StatePreCandidate || r.holdingBack() {
+		return
+	}
+	isLeft := func(p *peer) bool { return r.heardWithin(silenceLimit)(p) && !r.silent(p) }
+	comesBefore := func(p *peer) bool {
+		order := positionOf(p.pulse.Last).compare(r.log.last())
+		return isLeft(p) && (order > 0 || order == 0 && p.replica < r.cfg.Self)
+	}
+	if r.count(comesBefore) > 0 {
+		return
+	}
+	term := r.term
+	for _, p := range r.peers {
+		if p.running() && isLeft(p) && p.pulse.Leaderless && p.pulse.Term == term {
+			_ = r.node.Step(&raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), From: new(raftID(p.replica)), Term: new(term + 1)}) // it cannot fail
+		}
+	}
 }
 
 func (r *Replica) tickLeader() {
@@ -194,7 +214,7 @@ func (r *Replica) reasonToGiveWay() string {
 		l.outvoted = 0
 	}
 
-	progressOf := func(p *peer) uint64 { return p.progress }
+	progressOf := func(p *peer) float64 { return p.progress }
 	needed := r.peersForMajority()
 	progress, othersProgress := reachedBy(r, needed, progressOf, ready), reachedBy(r, needed+1, progressOf, ready)
 	moved := progress != l.progress
@@ -271,7 +291,9 @@ func (r *Replica) followProgress() (ownDurable uint64) {
 	var offered []uint64
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if p := r.peer(int(id) - 1); p != nil {
-			p.progress = progress.Match + uint64(p.pulse.GetFetchedBytes())
+			// A checkpoint that is on its way counts for less than one entry, so its follower still ranks as the furthest behind.
+			fetched := float64(p.pulse.GetFetchedBytes())
+			p.progress = float64(progress.Match) + fetched/(fetched+float64(r.checkpoint.GetBytes())+1)
 		} else {
 			ownDurable = progress.Match
 		}

@@ -24,6 +24,9 @@ func foundingOf(p *ledgerv1.Pulse) founding { return founding{p.GetFounding(), p
 // follows reports whether a replica of this founding may take the log of one of the other.
 func (f founding) follows(other founding) bool { return !f.bound || f.id == other.id }
 
+// sharedWith reports whether one founding binds both.
+func (f founding) sharedWith(other founding) bool { return f.bound && f == other }
+
 // foreignTo reports whether the two can never share a log.
 func (f founding) foreignTo(other founding) bool { return f.bound && other.bound && f.id != other.id }
 

@@ -3,12 +3,14 @@ package core
 import (
 	"fmt"
 	"io"
+	"math"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
 
 	"github.com/swarmbox/swarmbox/internal/wal"
 	"github.com/swarmbox/swarmbox/internal/wal/waltest"
@@ -315,4 +317,102 @@ func TestAnotherClusterThatDialsThisOneStopsNoReplica(t *testing.T) {
 		require.True(t, w.commits(t, time.Second))
 		require.NoError(t, dialled.process.Ready())
 	}
+}
+
+// A process is left from before a rebuild, and its clock was ahead. It dials a replica that starts on an empty disk.
+func TestAnEmptyReplicaPassesOnNoForeignTenure(t *testing.T) {
+	for _, hearsIt := range []bool{false, true} {
+		w, leader, empty, third := startedGroup(1)
+		other := newWorld(2, 3)
+		for _, m := range other.machines {
+			m.clockAhead = time.Hour
+		}
+		other.run(3 * time.Second)
+		empty.wipe()
+		empty.start()
+		pulse := other.machines[leader.number].process.pulse()
+		if hearsIt { // so it has the leader's address, and only the third replica must be spared
+			pulse.EchoBoot, leader.doubled = empty.process.boot, true
+		}
+		spared := third.process
+		empty.process.Receive(leader.number, &ledgerv1.Envelope{Pulse: pulse})
+		require.True(t, w.commits(t, 3*time.Second))
+		require.Same(t, spared, third.process)
+	}
+}
+
+// resume puts a machine back to a snapshot, which is the same machine in a world of the same seed that has not run as far.
+// It returns once the process of the snapshot has exited, or after a second.
+func (w *world) resume(snapshot *machine) {
+	past := snapshot.world
+	for i, m := range past.machines {
+		if m != snapshot {
+			m.process, past.machines[i] = nil, w.machines[i]
+		}
+	}
+	w.machines[snapshot.number].process = nil
+	w.machines[snapshot.number], snapshot.resumed = snapshot, true
+	for end := w.now + time.Second; snapshot.process != nil && w.now < end && w.failure == ""; w.run(time.Millisecond) {
+		past.run(time.Millisecond)
+	}
+	if snapshot.process == nil {
+		snapshot.world, snapshot.links = w, make([]link, len(w.machines))
+		snapshot.start()
+	}
+}
+
+func TestAMachineThatIsResumedFromASnapshotCatchesUpBeforeItVotes(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w, leader, _, behind := startedGroup(1)
+		_, _, snapshot, _ := startedGroup(1)
+		// The third replica hears only the leader's pulses, so the entries from here on are on two disks.
+		w.cut(time.Hour, []*link{&w.machines[snapshot.number].links[behind.number]})
+		w.run(tick)
+		w.cut(3*time.Second, []*link{&leader.links[behind.number]})
+		require.True(t, w.commits(t, 2*time.Second))
+		written := leader.process.pulse()
+		leader.cutPower()
+		behind.process.Receive(leader.number, &ledgerv1.Envelope{Pulse: written})
+		if restarts { // before it has heard anyone, and with the watermark of the snapshot
+			snapshot.process = nil
+			snapshot.start()
+		}
+
+		w.resume(snapshot)
+		require.Nil(t, snapshot.process.node, "it waits for the leader's disk")
+		if !restarts {
+			leader.start()
+			require.True(t, w.commits(t, 5*time.Second))
+		}
+	}
+}
+
+func TestAReplicaThatRestartsCastsNoSecondVoteInATerm(t *testing.T) {
+	w, leader, a, b := startedGroup(1)
+	a.frozenUntil, b.frozenUntil = w.now+time.Hour, w.now+time.Hour
+	leader.cutPower()
+	w.run(2 * time.Second)
+	require.NotNil(t, w.leader(), "no vote waits for a disk")
+	term := w.leader().process.term
+	for _, m := range []*machine{a, b} {
+		m.process, m.frozenUntil = nil, 0
+		m.start()
+	}
+	require.True(t, w.commits(t, 3*time.Second))
+	require.Greater(t, w.leader().process.term, term)
+}
+
+func TestACandidateGivesUpTheVoteOfAProcessThatHasBeenReplaced(t *testing.T) {
+	w := newWorld(1, 5)
+	w.run(3 * time.Second)
+	w.slow(time.Hour, w.allLinks(), 100*time.Millisecond)
+	w.leader().cutPower()
+	isCandidate := func(m *machine) bool { return m.process != nil && m.process.RaftState == raft.StateCandidate }
+	for !slices.ContainsFunc(w.machines, isCandidate) && w.now < time.Minute && w.failure == "" {
+		w.run(time.Millisecond)
+	}
+	candidate := w.machines[slices.IndexFunc(w.machines, isCandidate)]
+	voter := candidate.process.peers[0].replica
+	candidate.process.setTenure(voter, &ledgerv1.Tenure{Number: math.MaxInt64, Boot: 1})
+	require.False(t, isCandidate(candidate))
 }

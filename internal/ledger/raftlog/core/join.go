@@ -124,6 +124,11 @@ func (r *Replica) findSource() (source, error) {
 	case missing >= 0:
 		return source{}, fmt.Errorf("no peer has shown that it leads, so all must answer, and replica %d does not", missing)
 	}
+	for _, p := range r.peers {
+		if !r.knowsTenures(p) { // it could still take an earlier leader's entries, in a term that nobody remembers
+			return source{}, fmt.Errorf("no peer has shown that it leads, so all must hear each other, and replica %d does not", p.replica)
+		}
+	}
 	all[r.cfg.Self] = r.pulse()
 	return choose(all, r.cfg.Self)
 }

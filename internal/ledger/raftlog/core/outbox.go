@@ -96,6 +96,7 @@ func (r *Replica) flush(p *peer) {
 		e.Raft = append(e.Raft, encoded)
 	}
 	p.next, p.messages, p.bytes, p.sentAt = nil, nil, 0, max(r.now(), p.sentAt+time.Microsecond)
+	r.countWrites()
 	e.Pulse = r.pulse()
 	e.Pulse.SentUs = p.sentAt.Microseconds() // which tells it from every other envelope
 	e.Pulse.EchoBoot, e.Pulse.EchoUs = p.pulse.GetBoot(), p.pulse.GetSentUs()

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/swarmbox/swarmbox/internal/timing"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 )
@@ -43,7 +45,7 @@ type peer struct {
 	outbox
 
 	proof        position // see proveLead
-	progress     uint64   // see followProgress
+	progress     float64  // see followProgress
 	readingChunk bool
 	turnedAwayAt time.Duration
 	foreignBoot  uint64 // see isStranger
@@ -70,7 +72,8 @@ func (r *Replica) peer(replica int) *peer {
 // running reports whether the peer, when last heard, took part in Raft.
 func (p *peer) running() bool { return p.pulse != nil && !p.pulse.Joining && !p.foreign }
 
-// heeds is false for a pulse of a process with no tenure, for a copy of a pulse, and for one that a later one has overtaken.
+// heeds is false for a pulse of a process with no tenure, for a copy of a pulse, for one that a later one has overtaken,
+// and for one from a process that has gone back in time.
 func (r *Replica) heeds(p *peer, pulse *ledgerv1.Pulse) bool {
 	if r.isStranger(p, pulse) {
 		r.turnAway(p, pulse)
@@ -81,7 +84,8 @@ func (r *Replica) heeds(p *peer, pulse *ledgerv1.Pulse) bool {
 		r.turnAway(p, pulse)
 		return false
 	}
-	return !r.replaced && (pulse.Boot != p.pulse.GetBoot() || pulse.SentUs > p.pulse.SentUs)
+	wentBack := tenureIn(pulse, p.replica).GetWritten() < tenureIn(p.pulse, p.replica).GetWritten()
+	return !r.replaced && (pulse.Boot != p.pulse.GetBoot() || pulse.SentUs > p.pulse.SentUs && !wentBack)
 }
 
 func (r *Replica) hear(p *peer, pulse *ledgerv1.Pulse) {
@@ -213,7 +217,7 @@ func (r *Replica) pulse() *ledgerv1.Pulse {
 	}
 	return &ledgerv1.Pulse{
 		Boot: r.boot, OpenedS: r.opened.Unix(), RoundTripUs: r.roundTrip().Microseconds(), FetchedBytes: fetched,
-		Term: r.term, Last: r.log.last().proto(), Leads: r.leads(), Busy: r.busy(), Silent: silent,
+		Term: r.term, Last: r.log.last().proto(), Leads: r.leads(), Leaderless: r.Lead == raft.None, Busy: r.busy(), Silent: silent,
 		Checkpoint: r.checkpoint, Checkpointing: r.takingCheckpoint(),
 		Joining: r.node == nil, Blank: r.disk.blank, Damaged: r.disk.damage != nil, AcceptedLoss: r.consent.accepted,
 		Founding: r.founding.id, Bound: r.founding.bound, Tenures: r.tenures,

@@ -262,6 +262,8 @@ func (r *Replica) advance() {
 		r.handleReady()
 		r.campaignIfDue()
 		r.handleReady()
+		r.presumeSupport()
+		r.handleReady()
 		r.found()
 		r.proveLead()
 		r.advanceRequests()

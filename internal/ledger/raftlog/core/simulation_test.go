@@ -309,8 +309,8 @@ func TestALeaderThatCannotServeIsReplacedInOneElection(t *testing.T) {
 			m.change(time.Hour, m.outward(), func(l *link, on bool) { l.losesLarge = on })
 		}},
 		"its disk freezes": {0, 500 * time.Millisecond, func(m *machine) { m.frozenUntil = m.now + time.Hour }},
-		// A worker's last renewal was sent up to 2 s before, and the next answer takes half a second.
-		"killed, with every link 500 ms late": {500 * time.Millisecond, timing.Lease - 2500*time.Millisecond, (*machine).cutPower},
+		// A worker's last renewal was sent up to 2 s before, and the next answer takes half a second. Nearly 2 s are to spare.
+		"killed, with every link 500 ms late": {500 * time.Millisecond, timing.Lease - 4300*time.Millisecond, (*machine).cutPower},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -378,4 +378,36 @@ func TestAFollowerTakesEntriesThatBeginBeforeItsCommit(t *testing.T) {
 	to.advance()
 	require.Equal(t, from.log.last(), to.log.last())
 	require.True(t, w.commits(t, time.Second))
+}
+
+func TestALeaderThatDiesOnSlowDisksIsReplacedWithinTwoWrites(t *testing.T) {
+	const fsync = 2 * time.Second
+	for seed := range *seeds / 4 {
+		w, _, _, _ := startedGroup(seed)
+		for _, m := range w.machines {
+			m.diskLatency = fsync
+		}
+		w.run(4*time.Second + w.upTo(fsync))
+		gap, elections := gapAfter(t, w, (*machine).cutPower)
+		require.LessOrEqual(t, gap, 2*fsync+time.Second, "seed %d\n%s", seed, &w.logs)
+		require.EqualValues(t, 1, elections, "seed %d\n%s", seed, &w.logs)
+	}
+}
+
+// Of five replicas, one is down. The majority needs a follower that is fetching a checkpoint from the leader's disk, which freezes.
+func TestALeaderThatCannotSendItsCheckpointGivesWay(t *testing.T) {
+	w := newWorld(1, 5)
+	w.run(3 * time.Second)
+	leader := w.leader()
+	down, behind := w.machines[(leader.number+1)%5], w.machines[(leader.number+2)%5]
+	behind.frozenUntil = w.now + 30*time.Second
+	w.cut(30*time.Second, behind.inward())
+	w.run(30 * time.Second)
+	for behind.process.pulse().FetchedBytes == 0 && w.now < time.Minute && w.failure == "" {
+		w.run(time.Millisecond / 10)
+	}
+	require.NotZero(t, behind.process.pulse().FetchedBytes)
+	down.cutPower()
+	gap, _ := gapAfter(t, w, func(m *machine) { m.frozenUntil = w.now + time.Hour })
+	require.LessOrEqual(t, gap, commitWithin)
 }

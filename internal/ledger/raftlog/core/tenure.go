@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 )
 
@@ -17,6 +19,9 @@ import (
 // A process takes a greater tenure when it first hears from a peer, which shows that it has the address.
 // It starts Raft only after a leader's proof or an answer from all (join.go). Either way a majority
 // without it has heard of its tenure by then, so no majority includes the process that it replaces.
+//
+// A machine that is resumed from a snapshot of its memory goes on under the same boot, and has forgotten what it acknowledged
+// since. So a tenure also counts the records that its process has written. One that hears a greater count than its own exits.
 
 // tenureStep leaves room between two tenures. A process that restarts with its watermark takes the next
 // number without asking, and must stay below one that has replaced it.
@@ -25,27 +30,46 @@ const tenureStep = 1 << 16
 // ErrReplaced stops a process whose replica has passed to another.
 var ErrReplaced = errors.New("another process has taken this ledger replica's address and its place")
 
+// ErrResumed stops a process that has gone back in time. The next one catches up as from any old disk.
+var ErrResumed = errors.New("this ledger replica has forgotten writes that its peers heard of, as if its machine was resumed from a snapshot: start it again")
+
 func compareTenures(a, b *ledgerv1.Tenure) int {
-	return cmp.Or(cmp.Compare(a.GetNumber(), b.GetNumber()), cmp.Compare(a.GetBoot(), b.GetBoot()))
+	return cmp.Or(cmp.Compare(a.GetNumber(), b.GetNumber()), cmp.Compare(a.GetBoot(), b.GetBoot()), cmp.Compare(a.GetWritten(), b.GetWritten()))
 }
 
-// isStranger is true of a process of another founding until it shows that it hears this one. One that
-// does has the peer's address, and a wrong directory. One that does not may be left from before a rebuild,
-// and dial an address that has passed to this one. Its tenure would stop the real peer.
+// tenureIn returns nil if the pulse has none for the replica.
+func tenureIn(pulse *ledgerv1.Pulse, replica int) *ledgerv1.Tenure {
+	if replica >= len(pulse.GetTenures()) {
+		return nil
+	}
+	return pulse.Tenures[replica]
+}
+
+// countWrites comes before each pulse is sent.
+func (r *Replica) countWrites() {
+	own := r.tenures[r.cfg.Self]
+	if own.Boot == r.boot && own.Written < r.disk.written {
+		r.setTenure(r.cfg.Self, &ledgerv1.Tenure{Number: own.Number, Boot: r.boot, Written: r.disk.written})
+	}
+}
+
+// isStranger is true of a process that may be of another founding, until it shows that it hears this one. One that
+// does has the peer's address. One that does not may be left from before a rebuild, and dial an address that has
+// passed to this one. Its tenure would stop the real peer.
 func (r *Replica) isStranger(from *peer, pulse *ledgerv1.Pulse) bool {
-	if !r.founding.foreignTo(foundingOf(pulse)) {
+	if r.founding.sharedWith(foundingOf(pulse)) {
 		return false
 	}
 	from.foreignBoot = pulse.Boot
-	return pulse.ForeignBoot != r.boot && pulse.EchoBoot != r.boot
+	return pulse.Bound && pulse.ForeignBoot != r.boot && pulse.EchoBoot != r.boot
 }
 
 func (r *Replica) learnTenures(from *peer, pulse *ledgerv1.Pulse) {
 	r.resumeTenure(pulse)
 	started := r.node != nil || r.join.installing
 	for replica, t := range pulse.Tenures[:min(len(pulse.Tenures), len(r.tenures))] {
-		// A peer of another founding speaks only for itself, so that it cannot stop a third replica.
-		believed := !started || replica == from.replica || !r.founding.foreignTo(foundingOf(pulse))
+		// A peer that may be of another founding cannot speak for a third replica, since that could stop it.
+		believed := replica == from.replica || replica == r.cfg.Self && !started || !pulse.Bound || r.founding.sharedWith(foundingOf(pulse))
 		if believed && compareTenures(t, r.tenures[replica]) > 0 {
 			if replica == r.cfg.Self {
 				r.voidWatermark()
@@ -55,11 +79,11 @@ func (r *Replica) learnTenures(from *peer, pulse *ledgerv1.Pulse) {
 	}
 	latest := r.tenures[r.cfg.Self]
 	switch {
+	case latest.Boot == r.boot && latest.Written > r.disk.written:
+		r.retire(ErrResumed)
 	case latest.Boot == r.boot:
 	case started:
-		r.replaced = true
-		r.dropWatermark()
-		r.host.Fail(ErrReplaced)
+		r.retire(ErrReplaced)
 	default:
 		if r.hadTenure { // the other process may have voted since, so what the peers have told this boot is void
 			r.boot = r.cfg.Random.Uint64() | 1
@@ -74,11 +98,31 @@ func (r *Replica) learnTenures(from *peer, pulse *ledgerv1.Pulse) {
 	}
 }
 
+// retire ends this process's part in the group.
+func (r *Replica) retire(why error) {
+	r.replaced = true
+	r.dropWatermark()
+	r.host.Fail(why)
+}
+
 // setTenure does not change the list in place, since pulses share it.
 func (r *Replica) setTenure(replica int, t *ledgerv1.Tenure) {
+	newBoot := t.Boot != r.tenures[replica].Boot
 	r.tenures = slices.Clone(r.tenures)
 	r.tenures[replica] = t
-	r.writeWatermark()
+	if newBoot || replica == r.cfg.Self {
+		r.writeWatermark()
+	}
+	if newBoot && r.RaftState == raft.StateCandidate {
+		r.stepDown() // it may have the last process's vote, which the new one can cast again
+	}
+}
+
+// knowsTenures reports whether a peer has stopped hearing every process that this replica knows to have been replaced.
+func (r *Replica) knowsTenures(p *peer) bool {
+	return p.foreign || !slices.ContainsFunc(r.peers, func(other *peer) bool {
+		return !other.foreign && tenureIn(p.pulse, other.replica).GetBoot() != r.tenures[other.replica].Boot
+	})
 }
 
 func (r *Replica) hasTenure(p *peer, pulse *ledgerv1.Pulse) bool {

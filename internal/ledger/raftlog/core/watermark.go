@@ -16,6 +16,7 @@ import (
 // is not an old copy. So after a restart the replica goes on from it, and needs only one peer.
 //
 // The watermark has the tenures too. If another process has held the replica's since, the watermark is void.
+// So it is if the last process is known to have written more than the watermark says.
 
 // maxWatermarkBytes fits in one page, so that a process which is killed leaves a whole watermark.
 const maxWatermarkBytes = 4096
@@ -53,6 +54,7 @@ func (r *Replica) readWatermark(diskBoot uint64) {
 	}
 	if _, end, _ := r.disk.wal.Bounds(); last.Boot == diskBoot && end >= wal.Pos(last.End) {
 		r.watermark = watermark{boot: last.Boot, end: wal.Pos(last.End), vouches: true, tenures: last.Tenures}
+		r.term = max(r.term, last.Term)
 	}
 }
 
@@ -61,7 +63,7 @@ func (r *Replica) readWatermark(diskBoot uint64) {
 func (r *Replica) resumeTenure(pulse *ledgerv1.Pulse) {
 	switch {
 	case r.hadTenure:
-	case r.watermark.vouches && pulse.Founding == r.founding.id:
+	case r.watermark.vouches && pulse.Founding == r.founding.id && compareTenures(tenureIn(pulse, r.cfg.Self), r.watermark.tenures[r.cfg.Self]) <= 0:
 		r.tenures, r.hadTenure = r.watermark.tenures, true
 		r.setTenure(r.cfg.Self, &ledgerv1.Tenure{Number: r.tenures[r.cfg.Self].Number + 1, Boot: r.boot})
 	default:
@@ -76,7 +78,7 @@ func (r *Replica) writeWatermark() {
 	if r.cfg.Watermarks == nil || !r.founding.bound {
 		return
 	}
-	encoded, _ := (&ledgerv1.Watermark{Boot: r.watermark.boot, End: int64(r.watermark.end), Tenures: r.tenures}).MarshalVT() // it cannot fail
+	encoded, _ := (&ledgerv1.Watermark{Boot: r.watermark.boot, End: int64(r.watermark.end), Tenures: r.tenures, Term: r.term}).MarshalVT() // it cannot fail
 	var err error
 	if r.watermark.file == nil {
 		r.watermark.file, err = r.cfg.Watermarks.Create(r.watermarkPath())

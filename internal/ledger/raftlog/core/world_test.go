@@ -57,6 +57,7 @@ type machine struct {
 	diskGood                         bool // it has joined since its disk was last new or spoiled
 	diskFails, diskFull, diskForeign bool
 	doubled                          bool // two processes have run as its replica
+	resumed                          bool // from a snapshot
 }
 
 // A link carries two ordered streams in one direction.
@@ -237,8 +238,8 @@ func (p *process) Restore(snapshot []byte) error {
 func (p *process) Now() time.Time { return time.Unix(1_800_000_000, 0).Add(p.world.now + p.clockAhead) }
 
 func (p *process) Fail(err error) {
-	p.require(errors.Is(err, ErrReplaced) && p.doubled, "replica %d failed: %v", p.number, err)
-	p.note("a process of replica %d has been replaced", p.number)
+	p.require(errors.Is(err, ErrReplaced) && p.doubled || errors.Is(err, ErrResumed) && p.resumed, "replica %d failed: %v", p.number, err)
+	p.note("a process of replica %d exits: %v", p.number, err)
 	p.process = nil
 	if slices.Contains(p.machines, p.machine) {
 		p.later(tick, p.start)
