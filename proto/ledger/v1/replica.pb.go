@@ -187,6 +187,8 @@ type Pulse struct {
 	Last        *Position `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`
 	Leads       bool      `protobuf:"varint,7,opt,name=leads,proto3" json:"leads,omitempty"`
 	Leaderless  bool      `protobuf:"varint,25,opt,name=leaderless,proto3" json:"leaderless,omitempty"`
+	// It has lately had to give up the lead.
+	GaveWay bool `protobuf:"varint,26,opt,name=gave_way,json=gaveWay,proto3" json:"gave_way,omitempty"`
 	// It is waiting for its disk, so its votes and acknowledgements are late.
 	Busy bool `protobuf:"varint,8,opt,name=busy,proto3" json:"busy,omitempty"`
 	// A bit for each replica that it finds silent.
@@ -307,6 +309,13 @@ func (x *Pulse) GetLeads() bool {
 func (x *Pulse) GetLeaderless() bool {
 	if x != nil {
 		return x.Leaderless
+	}
+	return false
+}
+
+func (x *Pulse) GetGaveWay() bool {
+	if x != nil {
+		return x.GaveWay
 	}
 	return false
 }
@@ -1105,7 +1114,7 @@ const file_ledger_v1_replica_proto_rawDesc = "" +
 	"\rchunk_request\x18\x06 \x01(\v2 .swarmbox.ledger.v1.ChunkRequestR\fchunkRequest\x12<\n" +
 	"\n" +
 	"log_answer\x18\a \x01(\v2\x1d.swarmbox.ledger.v1.LogAnswerR\tlogAnswer\x12/\n" +
-	"\x05chunk\x18\b \x01(\v2\x19.swarmbox.ledger.v1.ChunkR\x05chunk\"\x94\x06\n" +
+	"\x05chunk\x18\b \x01(\v2\x19.swarmbox.ledger.v1.ChunkR\x05chunk\"\xaf\x06\n" +
 	"\x05Pulse\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x17\n" +
 	"\asent_us\x18\x02 \x01(\x03R\x06sentUs\x12\x1b\n" +
@@ -1117,7 +1126,8 @@ const file_ledger_v1_replica_proto_rawDesc = "" +
 	"\x05leads\x18\a \x01(\bR\x05leads\x12\x1e\n" +
 	"\n" +
 	"leaderless\x18\x19 \x01(\bR\n" +
-	"leaderless\x12\x12\n" +
+	"leaderless\x12\x19\n" +
+	"\bgave_way\x18\x1a \x01(\bR\agaveWay\x12\x12\n" +
 	"\x04busy\x18\b \x01(\bR\x04busy\x12\x16\n" +
 	"\x06silent\x18\x12 \x01(\rR\x06silent\x12\"\n" +
 	"\rround_trip_us\x18\x10 \x01(\x03R\vroundTripUs\x12#\n" +

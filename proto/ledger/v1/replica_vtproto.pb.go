@@ -88,6 +88,7 @@ func (m *Pulse) CloneVT() *Pulse {
 	r.Last = m.Last.CloneVT()
 	r.Leads = m.Leads
 	r.Leaderless = m.Leaderless
+	r.GaveWay = m.GaveWay
 	r.Busy = m.Busy
 	r.Silent = m.Silent
 	r.RoundTripUs = m.RoundTripUs
@@ -522,6 +523,18 @@ func (m *Pulse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GaveWay {
+		i--
+		if m.GaveWay {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Leaderless {
 		i--
@@ -1458,6 +1471,9 @@ func (m *Pulse) SizeVT() (n int) {
 		n += 10
 	}
 	if m.Leaderless {
+		n += 3
+	}
+	if m.GaveWay {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2629,6 +2645,26 @@ func (m *Pulse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Leaderless = bool(v != 0)
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GaveWay", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GaveWay = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4885,6 +4921,26 @@ func (m *Pulse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Leaderless = bool(v != 0)
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GaveWay", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GaveWay = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

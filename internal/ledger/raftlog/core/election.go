@@ -20,6 +20,9 @@ const (
 	holdBackFor = 400 * time.Millisecond
 	// campaignEvery repeats the first round of an election, which changes nothing until it succeeds.
 	campaignEvery = 2 * tick
+	// standAsideFor is how long a leader that gave way leaves the lead to others. It outlasts the next leader's trial, or two
+	// replicas that cannot commit would pass the lead between them.
+	standAsideFor = 3 * silenceLimit
 
 	// lonelyLimit is how long a leader that hears nobody stays one. It outlasts a harmless cut. Peers
 	// that can do without it have replaced it long before.
@@ -36,6 +39,7 @@ const (
 
 type election struct {
 	campaignedAt      time.Duration
+	gaveWayAt         time.Duration
 	holdFrom, holdFor time.Duration
 	lead              leadership
 }
@@ -93,7 +97,8 @@ func (r *Replica) campaignIfDue() {
 	couldVote := func(p *peer) bool {
 		return recent(p) && !r.silent(p) && positionOf(p.pulse.Last).compare(r.log.last()) <= 0
 	}
-	leavesItToOthers := r.busy() && r.othersMakeMajority(func(p *peer) bool { return recent(p) && !p.pulse.Busy })
+	fitToLead := func(p *peer) bool { return recent(p) && !p.pulse.Busy && !p.pulse.GaveWay }
+	leavesItToOthers := (r.busy() || r.gaveWay()) && r.othersMakeMajority(fitToLead)
 	awaitsOwnVote := len(r.peers) == 0 && r.RaftState != raft.StateFollower
 	if !leavesItToOthers && !r.campaignedWithin(campaignEvery) && !r.holdingBack() && r.majority(couldVote) && !awaitsOwnVote {
 		e.campaignedAt = r.now()
@@ -106,6 +111,10 @@ func (r *Replica) campaignIfDue() {
 func (r *Replica) gone(leader *peer) bool {
 	steppedDown := !leader.pulse.GetLeads() && leader.pulse.GetTerm() >= r.term
 	return steppedDown || !leader.running() || r.shunned(leader) || r.silent(leader) && !r.heardWithin(silenceLimit)(leader)
+}
+
+func (r *Replica) gaveWay() bool {
+	return r.election.gaveWayAt > 0 && r.now()-r.election.gaveWayAt < standAsideFor
 }
 
 func (r *Replica) campaignedWithin(d time.Duration) bool {
@@ -153,6 +162,7 @@ func (r *Replica) tickLeader() {
 	r.resendProbes()
 	if reason := r.reasonToGiveWay(); reason != "" {
 		r.cfg.Logger.Warn("ledger leader gives way", "reason", reason, "state", r.Describe())
+		r.election.gaveWayAt = r.now()
 		r.handleReady()
 		r.stepDown()
 	}

@@ -217,7 +217,7 @@ func (r *Replica) pulse() *ledgerv1.Pulse {
 	}
 	return &ledgerv1.Pulse{
 		Boot: r.boot, OpenedS: r.opened.Unix(), RoundTripUs: r.roundTrip().Microseconds(), FetchedBytes: fetched,
-		Term: r.term, Last: r.log.last().proto(), Leads: r.leads(), Leaderless: r.Lead == raft.None, Busy: r.busy(), Silent: silent,
+		Term: r.term, Last: r.log.last().proto(), Leads: r.leads(), Leaderless: r.Lead == raft.None, GaveWay: r.gaveWay(), Busy: r.busy(), Silent: silent,
 		Checkpoint: r.checkpoint, Checkpointing: r.takingCheckpoint(),
 		Joining: r.node == nil, Blank: r.disk.blank, Damaged: r.disk.damage != nil, AcceptedLoss: r.consent.accepted,
 		Founding: r.founding.id, Bound: r.founding.bound, Tenures: r.tenures,

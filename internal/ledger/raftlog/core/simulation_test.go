@@ -401,13 +401,25 @@ func TestALeaderThatCannotSendItsCheckpointGivesWay(t *testing.T) {
 	leader := w.leader()
 	down, behind := w.machines[(leader.number+1)%5], w.machines[(leader.number+2)%5]
 	behind.frozenUntil = w.now + 30*time.Second
-	w.cut(30*time.Second, behind.inward())
-	w.run(30 * time.Second)
+	w.run(time.Second)
+	w.cut(28*time.Second, behind.inward())
+	w.run(29 * time.Second)
 	for behind.process.pulse().FetchedBytes == 0 && w.now < time.Minute && w.failure == "" {
 		w.run(time.Millisecond / 10)
 	}
 	require.NotZero(t, behind.process.pulse().FetchedBytes)
 	down.cutPower()
 	gap, _ := gapAfter(t, w, func(m *machine) { m.frozenUntil = w.now + time.Hour })
+	require.LessOrEqual(t, gap, commitWithin)
+}
+
+func TestTwoReplicasThatCannotCommitDoNotPassTheLeadBetweenThem(t *testing.T) {
+	w := newWorld(1, 5)
+	w.run(3 * time.Second)
+	gap, _ := gapAfter(t, w, func(leader *machine) {
+		for _, m := range []*machine{leader, w.machines[1-min(leader.number, 1)]} {
+			w.change(time.Hour, m.outward(), func(l *link, on bool) { l.losesLarge = on })
+		}
+	})
 	require.LessOrEqual(t, gap, commitWithin)
 }
