@@ -122,6 +122,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [copy-of-a-workers-disk](bug-copy-of-a-workers-disk.md) | A copy of a worker's directory made live sandboxes read lost |
 | [costly-death-test-fails-by-chance](bug-costly-death-test-fails-by-chance.md) | `TestAVerdictDoesNotWaitForACostlyDeath` failed by chance |
 | [creates-time-out-as-links-turn-slow](bug-creates-time-out-as-links-turn-slow.md) | Creates timed out in the first seconds after links turned slow |
+| [cursor-skips-after-rollback](bug-cursor-skips-after-rollback.md) | A cursor skipped results after a rollback that no receipt showed |
 | [cut-output-succeeds](bug-cut-output-succeeds.md) | Output that was cut or unread passed for a success |
 | [damaged-cached-image-runs](bug-damaged-cached-image-runs.md) | A damaged image ran from a worker's cache |
 | [disk-that-fails-reads](bug-disk-that-fails-reads.md) | A disk that failed only its reads lost a spool's results |
@@ -130,7 +131,9 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [e2b-late-write](bug-e2b-late-write.md) | A write of E2B's SDK that was held up undid a later one (partly open) |
 | [e2b-silent-cut](bug-e2b-silent-cut.md) | Through E2B's SDK, a silent cut read as a timeout, and a stale list as whole (partly open) |
 | [e2b-timeouts](bug-e2b-timeouts.md) | E2B's SDK took the platform's faults for timeouts |
+| [elections-outlast-a-lease](bug-elections-outlast-a-lease.md) | An election on slow disks or links outlasted a lease |
 | [empty-ledger-founds-a-cell](bug-empty-ledger-founds-a-cell.md) | Empty ledger directories founded an empty cell |
+| [empty-replica-passes-on-foreign-tenures](bug-empty-replica-passes-on-foreign-tenures.md) | A replica on an empty disk passed on another founding's tenures |
 | [exec-batch-hangs](bug-exec-batch-hangs.md) | One local exception hung every exec of its batch |
 | [expired-key-gives-a-dead-id](bug-expired-key-gives-a-dead-id.md) | Around its expiry, a key gave an ID that never ran |
 | [expiry-of-many-runs-stalls-ledger](bug-expiry-of-many-runs-stalls-ledger.md) | The expiry of many runs stalled the ledger |
@@ -175,6 +178,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [locked-terminal-reads-as-bad-disk](bug-locked-terminal-reads-as-bad-disk.md) | A program got itself lost with a link to a locked terminal |
 | [lost-is-late-after-restart](bug-lost-is-late-after-restart.md) | A restart of the ledger made `lost` late |
 | [lost-reads-as-ended](bug-lost-reads-as-ended.md) | A lost sandbox was scored |
+| [missing-ledger-and-store-read-as-empty](bug-missing-ledger-and-store-read-as-empty.md) | A cell whose ledger and store were both missing read as empty |
 | [model-escapes-score](bug-model-escapes-score.md) | A model could fail its own sample, and so escape its score |
 | [mute-replica-says-ready](bug-mute-replica-says-ready.md) | A replica that nobody heard said that it was ready |
 | [new-life-forgets-keys](bug-new-life-forgets-keys.md) | A new life threw the witnesses' keys away |
@@ -185,6 +189,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [old-copy-of-store](bug-old-copy-of-store.md) | An old copy of a store, or a balancer, made results read `result_lost` |
 | [old-witness-disks-forget-published-keys](bug-old-witness-disks-forget-published-keys.md) | Old witness disks forgot published keys |
 | [old-witness-disks-forget-unpublished-keys](bug-old-witness-disks-forget-unpublished-keys.md) | Old witness disks forgot keys that were never published |
+| [one-ledger-down-and-one-reboots](bug-one-ledger-down-and-one-reboots.md) | With one ledger node down, a reboot of another stops the cell. No safe mend exists |
 | [one-ledger-down-and-one-restarts](bug-one-ledger-down-and-one-restarts.md) | With one ledger node down, a restart of another lost the cell's sandboxes |
 | [one-repair-begins-two-lives](bug-one-repair-begins-two-lives.md) | One founding or repair began two lives |
 | [outage-gives-new-scheduler-old-image](bug-outage-gives-new-scheduler-old-image.md) | In a registry's outage, a scheduler that had just started got an older image |
@@ -205,6 +210,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [replica-trims-its-checkpoint-record](bug-replica-trims-its-checkpoint-record.md) | A replica trimmed the record of its checkpoint |
 | [resume-misses-a-try](bug-resume-misses-a-try.md) | A trainer that resumed missed a job's later try, or believed a false `result_lost` |
 | [resume-runs-job-twice](bug-resume-runs-job-twice.md) | A resume ran a job twice |
+| [resumed-ledger-machine-forgets](bug-resumed-ledger-machine-forgets.md) | A ledger machine that was resumed from a snapshot forgot what it had confirmed |
 | [reused-key-gets-expired-id](bug-reused-key-gets-expired-id.md) | A reused key got its expired ID |
 | [rootless-worker-loses-last-output](bug-rootless-worker-loses-last-output.md) | Without root, a command's last output was dropped |
 | [run-code-overload](bug-run-code-overload.md) | `/run_code` gave 503 |

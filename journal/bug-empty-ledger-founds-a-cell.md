@@ -14,7 +14,7 @@ and its first life waits for the last. If the store is missing too, the cell loo
 
 **Cost.** A first start needs the store, and takes a few tenths of a second longer. A rebuild needs a consent. Each cluster needs its own prefix in a store.
 
-**Left.** With the ledger's disks and the store both missing, a feed reads empty until the first old worker is heard, or once a fresh worker has joined. Nothing that the cell can reach knows better.
+**Left.** The case where the ledger's disks and the store are both missing has [its own file](bug-missing-ledger-and-store-read-as-empty.md).
 
 **Attacked by a non-author.** Five first starts of two cells with two collectors each, with 24 kills at random moments in each, all served with no consent. The procedure for a ledger and a store that are both gone
-works as written. Disks that come back after a rebuild [were not noticed](bug-ledger-rolls-back-silently.md). What is left is `missing_ledger_and_store_read_as_empty`.
+works as written. Disks that come back after a rebuild [were not noticed](bug-ledger-rolls-back-silently.md).

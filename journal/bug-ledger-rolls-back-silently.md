@@ -14,7 +14,7 @@ As a backstop each incarnation's first sequence number is random, so no ID is gi
 
 **Cost.** 48 bytes each way and one HMAC for each publish, and one write that is not synced. A busy collector writes one more small object every 3 s. A worker that comes back days after an unnoticed rollback stops its cell then.
 
-**Left.** If the workers are away for longer than that, the ledger answers from its old state until one is back. If no receipt ever comes, because the store was restored too and so was every worker, a cursor can still skip.
+**Left.** Rollbacks that no receipt showed were [mended later](bug-cursor-skips-after-rollback.md).
 
 **Attacked by a non-author, and broken twice.**
 
@@ -24,4 +24,4 @@ As a backstop each incarnation's first sequence number is random, so no ID is gi
   Now a collector marks each founding in the store before it writes a segment for it, and tells the ledger of all the marks. The first list is logged, and one with a new mark stops the cell for the same consent
   (`TestALedgerFromBeforeARebuildStopsUntilAnOperatorConsents`, `TestAFoundingIsMarkedInTheStoreAndToldOfTheOthers`). It costs one listing when a collector starts. The old disks serve for the second or two that this takes.
 
-Reading found no way for a lagging replica, a checkpoint or an accepted loss to stop a sound cell. A backup from before two accepted losses is still not found, since a receipt names only two lives.
+Reading found no way for a lagging replica, a checkpoint or an accepted loss to stop a sound cell.

@@ -15,4 +15,4 @@ replicas (`foreign_ledger_disk_kills_running_cell`). They now count only once a 
 
 **Cost.** One small write to memory for each sync.
 
-**What is left.** A reboot or a new pod has no watermark, so it still needs all three. A virtual machine that is resumed from a snapshot of its memory is an old disk that nothing detects.
+**What is left.** A reboot or a new pod has no watermark, so it [still needs all three](bug-one-ledger-down-and-one-reboots.md). A machine that is resumed from a snapshot was [mended later](bug-resumed-ledger-machine-forgets.md).

@@ -12,7 +12,7 @@ The first attempt had only the rule of 3 s. `TestFaults` then missed its 2 s in 
 
 **Test.** `TestALeaderGivesWayOnlyToQuickerDisks`. `TestFaults` now also slows a majority's disks. Two tests there that ran a quarter of their seeds run all of them again.
 
-**Cost.** A slow leader stays up to 3 s longer. If the leader dies while all fsyncs take 1-2 s, the cell can still be fenced: see docs/limits.md.
+**Cost.** A slow leader stays up to 3 s longer.
 
 ## Is this the loss at full size?
 
@@ -31,7 +31,4 @@ Seed 616 of `TestFaults` missed the 2 s. A follower's slow disk had held up its 
 Raft ignores such a message whole, and refuses those that follow. That cost a round trip of 0.7 s, in which the other follower restarted and the leader gave way.
 A follower now passes over the committed entries, and takes the rest (`skipCommitted`; `TestAFollowerTakesEntriesThatBeginBeforeItsCommit`). It costs nothing.
 
-## Still open
-
-That mend moves the seeds. Of the first 1,500, seed 331 now misses the 2 s, for another reason (`-first-seed 331 -seeds 1`; `make test` runs the first 32). Of five replicas, one's disk is full and the
-leader's is frozen. The majority needs a follower that is fetching a checkpoint from that frozen disk, and the leader waits for that follower's disk to have been quick for 3 s. No answer is wrong.
+That mend moved the seeds, and seed 331 then missed the 2 s for [another reason](bug-elections-outlast-a-lease.md).

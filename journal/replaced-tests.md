@@ -369,3 +369,11 @@ These rules replaced nothing. Someone who wrote neither them nor the mends read 
 | `ledger/state`, `testCell.pass` | It stores the ledger's notes, as a collector would. `TestAPositionIsRefusedIfItIsAnotherCellsOrYetToComeOrExpired` turns that off, since it counts segments. | |
 | `TestARequestThatComesLateKillsNothing` | Its worker published for 30 s without hearing an overtaken cancellation, which now costs a lease. It hears first, and must still be told of nothing. | |
 | The simulation's `undelivered`; the checker's `foundLate` and `execAnswer` | Stricter. A loss must return after a repair unless it is older than the result retention, as a result must. `lost` may never become `exited`. A command may be told `lost` only of a lost sandbox. | |
+## Session 2: ledgers
+
+| test | why it changed | what it demands now |
+|---|---|---|
+| `loneLedger.requireServes` | A cell that no worker has joined now refuses reads. | To serve is to take a commit. A refusal must hold for a commit, a read and readiness. Reads have their own test. |
+| `TestANewCellThatHearsOnlyAnotherCellsWorkerDoesNotServe` | It demanded the bug: that one new worker ends the doubt. | The cell stays stopped until its own workers are more. |
+| `TestARestartedLedgerLetsItsWorkersSpeakBeforeItAnswers` | It demanded the bug: an answer after 2 s with nothing heard. | An answer once an earlier worker or the store has been heard, and none before. |
+| `TestAReceiptShowsARollbackToBeforeTheLastRepair` | It is widened. | The same for one, two and three repairs. |

@@ -3,14 +3,12 @@ package core
 import (
 	"fmt"
 	"io"
-	"math"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3"
 
 	"github.com/swarmbox/swarmbox/internal/wal"
 	"github.com/swarmbox/swarmbox/internal/wal/waltest"
@@ -400,19 +398,4 @@ func TestAReplicaThatRestartsCastsNoSecondVoteInATerm(t *testing.T) {
 	}
 	require.True(t, w.commits(t, 3*time.Second))
 	require.Greater(t, w.leader().process.term, term)
-}
-
-func TestACandidateGivesUpTheVoteOfAProcessThatHasBeenReplaced(t *testing.T) {
-	w := newWorld(1, 5)
-	w.run(3 * time.Second)
-	w.slow(time.Hour, w.allLinks(), 100*time.Millisecond)
-	w.leader().cutPower()
-	isCandidate := func(m *machine) bool { return m.process != nil && m.process.RaftState == raft.StateCandidate }
-	for !slices.ContainsFunc(w.machines, isCandidate) && w.now < time.Minute && w.failure == "" {
-		w.run(time.Millisecond)
-	}
-	candidate := w.machines[slices.IndexFunc(w.machines, isCandidate)]
-	voter := candidate.process.peers[0].replica
-	candidate.process.setTenure(voter, &ledgerv1.Tenure{Number: math.MaxInt64, Boot: 1})
-	require.False(t, isCandidate(candidate))
 }

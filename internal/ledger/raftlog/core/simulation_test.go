@@ -414,12 +414,14 @@ func TestALeaderThatCannotSendItsCheckpointGivesWay(t *testing.T) {
 }
 
 func TestTwoReplicasThatCannotCommitDoNotPassTheLeadBetweenThem(t *testing.T) {
-	w := newWorld(1, 5)
-	w.run(3 * time.Second)
-	gap, _ := gapAfter(t, w, func(leader *machine) {
-		for _, m := range []*machine{leader, w.machines[1-min(leader.number, 1)]} {
-			w.change(time.Hour, m.outward(), func(l *link, on bool) { l.losesLarge = on })
-		}
-	})
-	require.LessOrEqual(t, gap, commitWithin)
+	for seed := range *seeds / 4 {
+		w := newWorld(seed, 5)
+		w.run(3 * time.Second)
+		gap, _ := gapAfter(t, w, func(*machine) {
+			for _, m := range w.machines[:2] { // which come first in an election
+				w.change(time.Hour, m.outward(), func(l *link, on bool) { l.losesLarge = on })
+			}
+		})
+		require.LessOrEqual(t, gap, commitWithin, "seed %d", seed)
+	}
 }

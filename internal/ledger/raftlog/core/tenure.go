@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 )
 
@@ -112,9 +110,6 @@ func (r *Replica) setTenure(replica int, t *ledgerv1.Tenure) {
 	r.tenures[replica] = t
 	if newBoot || replica == r.cfg.Self {
 		r.writeWatermark()
-	}
-	if newBoot && r.RaftState == raft.StateCandidate {
-		r.stepDown() // it may have the last process's vote, which the new one can cast again
 	}
 }
 
