@@ -4074,8 +4074,12 @@ type AnnounceRequest struct {
 	// The foundings that had served from the collector's store, when it first heard the founding listed_under.
 	StoredFoundings []uint64 `protobuf:"fixed64,52,rep,packed,name=stored_foundings,json=storedFoundings,proto3" json:"stored_foundings,omitempty"`
 	ListedUnder     uint64   `protobuf:"fixed64,53,opt,name=listed_under,json=listedUnder,proto3" json:"listed_under,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The store's receipt is among the receipts, or it has none.
+	StoreReceiptRead bool `protobuf:"varint,140,opt,name=store_receipt_read,json=storeReceiptRead,proto3" json:"store_receipt_read,omitempty"`
+	// The collector's store lacks the ledger's cell ID, and has this one, which another founding drew.
+	OtherCellId   string `protobuf:"bytes,141,opt,name=other_cell_id,json=otherCellId,proto3" json:"other_cell_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AnnounceRequest) Reset() {
@@ -4141,6 +4145,20 @@ func (x *AnnounceRequest) GetListedUnder() uint64 {
 		return x.ListedUnder
 	}
 	return 0
+}
+
+func (x *AnnounceRequest) GetStoreReceiptRead() bool {
+	if x != nil {
+		return x.StoreReceiptRead
+	}
+	return false
+}
+
+func (x *AnnounceRequest) GetOtherCellId() string {
+	if x != nil {
+		return x.OtherCellId
+	}
+	return ""
 }
 
 type AnnounceResponse struct {
@@ -4416,7 +4434,7 @@ type FeedRequest struct {
 	// Entries after this position.
 	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	// That of the response which gave out the position. With neither, it is the start of what is kept.
-	Origin uint32 `protobuf:"fixed32,7,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin uint64 `protobuf:"fixed64,7,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Only the entries that fall in this one of so many parts. No parts means all.
 	Part  uint32 `protobuf:"varint,3,opt,name=part,proto3" json:"part,omitempty"`
 	Parts uint32 `protobuf:"varint,4,opt,name=parts,proto3" json:"parts,omitempty"`
@@ -4474,7 +4492,7 @@ func (x *FeedRequest) GetAfter() uint64 {
 	return 0
 }
 
-func (x *FeedRequest) GetOrigin() uint32 {
+func (x *FeedRequest) GetOrigin() uint64 {
 	if x != nil {
 		return x.Origin
 	}
@@ -4520,7 +4538,7 @@ type TailRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If entries after this have been filed, or origin is not the cell's, none is listed.
 	After  uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
-	Origin uint32 `protobuf:"fixed32,2,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin uint64 `protobuf:"fixed64,2,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The fingerprints of the runs, in order. None means all.
 	Runs []uint32 `protobuf:"fixed32,3,rep,packed,name=runs,proto3" json:"runs,omitempty"`
 	// How long to wait for the feed to grow.
@@ -4566,7 +4584,7 @@ func (x *TailRequest) GetAfter() uint64 {
 	return 0
 }
 
-func (x *TailRequest) GetOrigin() uint32 {
+func (x *TailRequest) GetOrigin() uint64 {
 	if x != nil {
 		return x.Origin
 	}
@@ -4674,8 +4692,9 @@ type FeedResponse struct {
 	Expired bool `protobuf:"varint,3,opt,name=expired,proto3" json:"expired,omitempty"`
 	// This cell never gave out the requested position.
 	Foreign bool `protobuf:"varint,4,opt,name=foreign,proto3" json:"foreign,omitempty"`
-	// Stands for the cell's life, and is never zero.
-	Origin uint32 `protobuf:"fixed32,5,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Stands for the history in which position has its meaning, and is never zero. The low half is from the cell's life, and
+	// the high half names an era of its feed. A request whose high half is zero takes any era.
+	Origin uint64 `protobuf:"fixed64,5,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The feed goes on after position.
 	More bool `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
 	// In place of entries.
@@ -4744,7 +4763,7 @@ func (x *FeedResponse) GetForeign() bool {
 	return false
 }
 
-func (x *FeedResponse) GetOrigin() uint32 {
+func (x *FeedResponse) GetOrigin() uint64 {
 	if x != nil {
 		return x.Origin
 	}
@@ -6177,13 +6196,15 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x03(\fR\x04data\"\\\n" +
 	"\x06Damage\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\x12*\n" +
-	"\x05sound\x18F \x03(\v2\x14.swarmbox.node.v1.IDR\x05sound\"\xc9\x01\n" +
+	"\x05sound\x18F \x03(\v2\x14.swarmbox.node.v1.IDR\x05sound\"\x9d\x02\n" +
 	"\x0fAnnounceRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12&\n" +
 	"\x0fstored_cell_ids\x182 \x03(\tR\rstoredCellIds\x12\x1a\n" +
 	"\breceipts\x183 \x03(\fR\breceipts\x12)\n" +
 	"\x10stored_foundings\x184 \x03(\x06R\x0fstoredFoundings\x12!\n" +
-	"\flisted_under\x185 \x01(\x06R\vlistedUnderJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xa7\x02\n" +
+	"\flisted_under\x185 \x01(\x06R\vlistedUnder\x12-\n" +
+	"\x12store_receipt_read\x18\x8c\x01 \x01(\bR\x10storeReceiptRead\x12#\n" +
+	"\rother_cell_id\x18\x8d\x01 \x01(\tR\votherCellIdJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xa7\x02\n" +
 	"\x10AnnounceResponse\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12\x1a\n" +
 	"\bfounding\x183 \x01(\x06R\bfounding\x12\x18\n" +
@@ -6217,7 +6238,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\vFeedRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +
-	"\x06origin\x18\a \x01(\aR\x06origin\x12\x12\n" +
+	"\x06origin\x18\a \x01(\x06R\x06origin\x12\x12\n" +
 	"\x04part\x18\x03 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x04 \x01(\rR\x05parts\x12\x1b\n" +
 	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\x12\"\n" +
@@ -6225,7 +6246,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\tunread_ms\x18F \x01(\x03R\bunreadMsJ\x04\b\x06\x10\a\"h\n" +
 	"\vTailRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
-	"\x06origin\x18\x02 \x01(\aR\x06origin\x12\x12\n" +
+	"\x06origin\x18\x02 \x01(\x06R\x06origin\x12\x12\n" +
 	"\x04runs\x18\x03 \x03(\aR\x04runs\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"\xce\x01\n" +
 	"\tFeedEntry\x12\x1a\n" +
@@ -6240,7 +6261,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
 	"\aexpired\x18\x03 \x01(\bR\aexpired\x12\x18\n" +
 	"\aforeign\x18\x04 \x01(\bR\aforeign\x12\x16\n" +
-	"\x06origin\x18\x05 \x01(\aR\x06origin\x12\x12\n" +
+	"\x06origin\x18\x05 \x01(\x06R\x06origin\x12\x12\n" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12:\n" +
 	"\x05filed\x18\a \x01(\v2$.swarmbox.node.v1.FeedResponse.ChunkR\x05filed\x12\x18\n" +
 	"\adamaged\x18F \x01(\bR\adamaged\x1aS\n" +
