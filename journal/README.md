@@ -252,6 +252,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [worker-adopts-others-results](bug-worker-adopts-others-results.md) | A worker moved another's results into a run of its choice |
 | [worker-at-dead-workers-address](bug-worker-at-dead-workers-address.md) | A hostile worker answered for a dead one |
 | [worker-hides-others-results](bug-worker-hides-others-results.md) | A worker hid other workers' results |
+| [worker-is-slow-to-stop](bug-worker-is-slow-to-stop.md) | A worker on a crowded host is slow to join and to stop |
 | [worker-joins-another-cluster](bug-worker-joins-another-cluster.md) | A few seconds in the wrong cluster erased a witness's keys |
 | [worker-keeps-kill-run-waiting](bug-worker-keeps-kill-run-waiting.md) | A hostile worker kept `KillRun` waiting |
 | [worker-outgrows-its-bounds](bug-worker-outgrows-its-bounds.md) | Four things that a hostile worker could do without bound |

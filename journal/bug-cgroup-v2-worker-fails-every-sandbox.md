@@ -11,3 +11,5 @@
 **Cost.** One sandbox at each start of a worker. A worker that cannot start one does not ship its spool until it can.
 
 **Attacked by a non-author.** A worker that was killed, and came back on a full disk, passed its trial and shipped its spool. The rest was only read: no guest was booted.
+
+**A non-author's check.** The tests of `cgroup_test.go` fail if the step up from `swarmbox-nodes`, the check for one directory, or the first sandbox is taken out. `TestWithoutRoot` now checks that `TestRunsWithoutLimitsOnlyIfAllowed` has run.

@@ -9,3 +9,5 @@
 **Test.** `TestALeanWorkerIsOfferedNothingThatNeedsANetwork`, `TestALeanWorkerRefusesWhatNeedsANetwork`.
 
 **Cost.** One field in a join.
+
+**A non-author's attack.** Nothing broke with only lean workers, a worker that was restarted with and without `--lean`, a mixed batch, or the only ordinary worker full or down.

@@ -11,3 +11,5 @@
 **Cost.** A collector converts three images of one registry at once, and not four; with under six cores, one and not two.
 
 **Attacked by a non-author.** Only by reading, which found nothing.
+
+**A non-author's check.** The tests of `places_test.go` fail if the bound for a registry, the giving up of an unwanted conversion, or the bound on large trees is taken out.

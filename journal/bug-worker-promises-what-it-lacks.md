@@ -16,3 +16,4 @@ The default `--memory-mib` is bounded by the host and the cgroup. A flag that is
 Their copies give the worker a large `--scratch-mib`, which makes the same case as before. Under a `pids` limit of 200 a worker takes no sandbox, so that copy has a limit of 700 and a neighbour with 450 processes.
 
 **Left.** Workers that share a disk, memory or a `pids` limit each promise all of it (`workers_share_one_disk`). Reserving each quota with `fallocate` would mend that for the disk. It was not tried: each worker's 8 spare disks would take 32 GiB.
+A table of promises in the memory that a host's workers share would mend it too, and is the thing to try next. It would let a 50 GiB disk run 12 default sandboxes among all the clusters on a machine.
