@@ -4,11 +4,13 @@
 
 **Cause.** The SDK listed only running sandboxes, took any list for whole, and took the feed's word for final.
 
-**Mend.** The label does not count towards the limit. `List` can ask for a label, so the SDK gets the later tries in every state. A list is whole if it is not stale and was asked for 5 s after the run was opened. Any other is used only while the cluster keeps all the run's keys, and is then made again. A `result_lost` is looked up by ID, and its result is asked for if it was stored.
+**Mend.** The label does not count towards the limit. `List` can ask for a label, so the SDK gets the later tries in every state. A list can also say its lag, and is whole if it has all that started before the run was opened. Any other is used only while the cluster keeps all the run's keys, and is then made again. A `result_lost` is looked up by ID, and its result is asked for if it was stored.
 
-**Open.** A create that the earlier trainer had sent, and that is held up for longer than those 5 s, is in no list. If it is a later try and the first key has expired, the job has two sandboxes, and one outcome (`sdk_held_try_runs_beside_resumed_job`).
+**Open.** A create that the earlier trainer had sent, and that is still on its way, is in no list. If it is a later try and the first key has expired, the job has two sandboxes, and one outcome (`sdk_held_try_runs_beside_resumed_job`).
 No trainer can bar it: a create can be held for any time, and its try can have any number. It would take keys that are kept for as long as a job has any later try.
+
+A fixed wait of 5 s was tried first. The trainers of `sdk_resume_runs_job_twice` live for only 4 s.
 
 **Test.** `test_a_resumed_job_finds_a_try_that_has_full_labels_and_is_not_stored_yet`, `test_a_list_that_may_lack_tries_is_made_again_before_keys_can_expire` and `test_a_result_that_the_feed_calls_lost_is_asked_for`.
 
-**Cost.** A run that is about as old as the retention waits 5 s when it is opened again, and for as long as any worker is silent. A younger one reads its list and its feed once more, within 5 minutes. A sandbox's labels can be 64 bytes larger.
+**Cost.** A run that is about as old as the retention waits about 2 s when it is opened again, and for as long as any worker is silent. A younger one reads its list and its feed once more, within 5 minutes. A sandbox's labels can be 64 bytes larger.

@@ -138,12 +138,20 @@ func (r *runFlags) run(ctx context.Context, s session, command []string) error {
 		// This sees a tag that has just been pushed. The create has the last word, since its key may be bound.
 		_, _ = s.PrepareImage(ctx, req.Image, req.RegistryAuth)
 	}
-	sb, err := createDespiteInterrupt(ctx, s, req)
+	detach := r.detach || req.Idle
+	findable := detach && req.Key != "" // its caller can ask again, so an interrupt leaves it running
+	var sb *apiv1.Sandbox
+	var err error
+	if findable {
+		sb, err = s.Create(ctx, req)
+	} else {
+		sb, err = createDespiteInterrupt(ctx, s, req)
+	}
 	s.progress.End()
 	if err != nil {
 		return err
 	}
-	if (r.detach || req.Idle) && ctx.Err() == nil {
+	if findable || detach && ctx.Err() == nil {
 		s.show.Created(sb)
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -106,8 +107,9 @@ func (l *ledger) List(ctx context.Context, req *nodev1.ListRequest) (*nodev1.Lis
 		return nil, sandbox.Unavailable("cell %d has been repaired, and has yet to learn what became of its earlier sandboxes", l.cfg.Cell)
 	}
 	var stale, overdue bool
+	var lag time.Duration
 	waits, err := inTurn(ctx, l, func(s *state.State) bool {
-		stale = s.AnyStale(l.env.Now())
+		stale, lag = s.AnyStale(l.env.Now()), s.Lag(l.env.Now())
 		return stale && s.JustBack(l.env.Now())
 	})
 	if err != nil {
@@ -135,7 +137,7 @@ func (l *ledger) List(ctx context.Context, req *nodev1.ListRequest) (*nodev1.Lis
 				break
 			}
 		}
-		return &nodev1.ListResponse{Sandboxes: all[:min(len(all), int(req.Limit))], Stale: stale}, nil
+		return &nodev1.ListResponse{Sandboxes: all[:min(len(all), int(req.Limit))], Stale: stale, LagS: lag.Seconds()}, nil
 	})
 }
 

@@ -104,6 +104,9 @@ func (s *Scheduler) List(ctx context.Context, req *apiv1.ListRequest) (*apiv1.Li
 		}
 		resp.Sandboxes = append(resp.Sandboxes, found.Sandboxes...)
 		resp.Stale = resp.Stale || found.Stale
+		if req.WithLag {
+			resp.LagS = new(max(resp.GetLagS(), found.LagS))
+		}
 		if len(resp.Sandboxes) >= int(limit) {
 			resp.Cursor = resp.Sandboxes[len(resp.Sandboxes)-1].Id
 			break

@@ -380,6 +380,14 @@ func (s *State) AnyStale(now time.Time) bool {
 	return slices.ContainsFunc(s.live, func(inc *incarnation) bool { return s.stale(inc, now) })
 }
 
+// Lag bounds how far lists are behind, unless AnyStale.
+func (s *State) Lag(now time.Time) (lag time.Duration) {
+	for _, inc := range s.live {
+		lag = max(lag, min(s.publishedAge(inc, now), timing.StatusLag)+time.Duration(inc.Last.BacklogMs)*time.Millisecond)
+	}
+	return lag
+}
+
 // JustBack reports whether the replica has restarted, or its log has paused, so lately that its workers may have yet to be heard.
 func (s *State) JustBack(now time.Time) bool {
 	return !s.warm(now) || now.Sub(s.resumedAt) <= warmAfter

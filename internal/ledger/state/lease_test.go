@@ -151,6 +151,17 @@ func TestAStatusIsStaleIfItsWorkersNewsIsWaiting(t *testing.T) {
 	require.True(t, c.AnyStale(c.now), "and so is a list, which cannot flag a sandbox that it lacks")
 }
 
+func TestAListsLagCoversNewsThatIsWaiting(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	c.pass(2 * time.Second)
+	prompt := c.Lag(c.now)
+	require.LessOrEqual(t, prompt, 2*timing.PublishEvery)
+	w.next.BacklogMs = 1500
+	c.pass(time.Second)
+	require.Equal(t, prompt+1500*time.Millisecond, c.Lag(c.now))
+}
+
 // leased returns a worker's real lease, which has been renewed once.
 func (w *testWorker) leased() *lease.Lease {
 	l := lease.New(w.info.Name, &nodev1.JoinResponse{Incarnation: w.next.Incarnation, Cancels: w.cell.Cancels()})

@@ -3075,7 +3075,9 @@ type ListRequest struct {
 	Limit  uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Only sandboxes that have a label of this name, if set.
-	Label         string `protobuf:"bytes,120,opt,name=label,proto3" json:"label,omitempty"`
+	Label string `protobuf:"bytes,120,opt,name=label,proto3" json:"label,omitempty"`
+	// Asks for lag_s.
+	WithLag       bool `protobuf:"varint,121,opt,name=with_lag,json=withLag,proto3" json:"with_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3145,13 +3147,22 @@ func (x *ListRequest) GetLabel() string {
 	return ""
 }
 
+func (x *ListRequest) GetWithLag() bool {
+	if x != nil {
+		return x.WithLag
+	}
+	return false
+}
+
 type ListResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Sandboxes []*Sandbox             `protobuf:"bytes,1,rep,name=sandboxes,proto3" json:"sandboxes,omitempty"`
 	// Empty after the last page.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Some worker's news is over 5 s late, so the page may be missing sandboxes that started before that.
-	Stale         bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
+	// Unless it is stale, the page lacks no sandbox that had started this long before the call. It is usually 1 to 2 s.
+	LagS          *float64 `protobuf:"fixed64,120,opt,name=lag_s,json=lagS,proto3,oneof" json:"lag_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3205,6 +3216,13 @@ func (x *ListResponse) GetStale() bool {
 		return x.Stale
 	}
 	return false
+}
+
+func (x *ListResponse) GetLagS() float64 {
+	if x != nil && x.LagS != nil {
+		return *x.LagS
+	}
+	return 0
 }
 
 type KillRunRequest struct {
@@ -4483,17 +4501,20 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tH\x02R\x06cursor\x88\x01\x01B\x0e\n" +
 	"\f_keys_kept_sB\b\n" +
 	"\x06_staleB\t\n" +
-	"\a_cursor\"\x8d\x01\n" +
+	"\a_cursor\"\xa8\x01\n" +
 	"\vListRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.swarmbox.v1.StateR\x05state\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05label\x18x \x01(\tR\x05label\"p\n" +
+	"\x05label\x18x \x01(\tR\x05label\x12\x19\n" +
+	"\bwith_lag\x18y \x01(\bR\awithLag\"\x94\x01\n" +
 	"\fListResponse\x122\n" +
 	"\tsandboxes\x18\x01 \x03(\v2\x14.swarmbox.v1.SandboxR\tsandboxes\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\"4\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\x12\x18\n" +
+	"\x05lag_s\x18x \x01(\x01H\x00R\x04lagS\x88\x01\x01B\b\n" +
+	"\x06_lag_s\"4\n" +
 	"\x0eKillRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"\xab\x01\n" +
@@ -4814,6 +4835,7 @@ func file_api_v1_api_proto_init() {
 	file_api_v1_api_proto_msgTypes[24].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[33].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[37].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -178,9 +178,9 @@ def test_a_run_that_is_opened_again_creates_while_its_feed_cannot_be_read(
 def test_a_resumed_job_finds_a_try_that_has_full_labels_and_is_not_stored_yet(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    """The first lists lack it, and say that they are stale. The first key seems to have gone."""
+    """The first lists lack it, and say that they are behind. The first key seems to have gone."""
     job = Job(["true"], key="k", labels={"a": "b" * 1023})
-    call, stale_lists = Transport.call, [pb.ListResponse(stale=True)] * 2
+    call, stale_lists = Transport.call, [pb.ListResponse(stale=True), pb.ListResponse(lag_s=4)]
 
     async def call_old_run(transport: Transport, method: str, *args: Any) -> Any:
         if method == "ListRuns":
@@ -192,18 +192,20 @@ def test_a_resumed_job_finds_a_try_that_has_full_labels_and_is_not_stored_yet(
     with up("--workers=1", "--schedulers=1") as cluster, swarmbox.Client(cluster.urls) as client:
         second_try = RequestMaker("step", named=True).make(job).as_try("k", 1)
         request = pb.CreateRequest.FromString(b"".join(second_try.pieces()))
-        cluster.signal("collector", 0, signal.SIGSTOP)
+        collectors = range(len(cluster.nodes("collector")))
+        for index in collectors:
+            cluster.signal("collector", index, signal.SIGSTOP)
         try:
             box = client.attach(
                 wait(client._twin._transport.call("Create", request, pb.Sandbox)).id
             )
             eventually(lambda: box.state() == "exited")
             monkeypatch.setattr(Transport, "call", call_old_run)
-            monkeypatch.setattr("swarmbox._driver._LIST_LAG_S", 0)
             run = client.run("step")
             run.submit([job])
             run.flush()
             assert list(run._twin._state.jobs.by_id) == [box.id]
         finally:
-            cluster.signal("collector", 0, signal.SIGCONT)
+            for index in collectors:
+                cluster.signal("collector", index, signal.SIGCONT)
         assert [(o.id, o.labels) for o in run.results()] == [(box.id, job.labels)]

@@ -27,11 +27,10 @@ _GLANCE_S = 1.0
 # If the run has a past, its feed has this much longer, since it spares finished jobs their calls.
 _FEED_PATIENCE_S = 8.0
 _ERROR_STANDS_S = 1.0
-# A list that is not stale has every sandbox that began this long before.
-_LIST_LAG_S = 5.0
+_LIST_LAG_S = 5.0  # the most, unless a list is stale
 # A list that may lack some is of no use unless it is good for this long.
 _LEAST_GOOD_S = 5.0
-_RELIST_S = 0.5
+_RELIST_S = 0.25
 _LIST_LIMIT = 10_000  # the platform's
 
 
@@ -164,30 +163,30 @@ class Driver:
         """Wait for a whole list, unless the cluster keeps all the run's keys."""
         give_up_at = time.monotonic() + _LIST_LAG_S + self._transport.patience_s
         while (asked_at := time.monotonic()) < give_up_at:
-            tries, stale = await self._list_tries()
+            tries, lag_s = await self._list_tries()
             good_until = math.inf
-            if stale or asked_at < self._opened_at + _LIST_LAG_S:
+            if asked_at - lag_s < self._opened_at:
                 counted = await self._count_run()
                 if counted.runs or not counted.keys_kept_s:  # or else the run has no past
                     good_until = trusted_until(counted.keys_kept_s, asked_at)
             if good_until > time.monotonic() + _LEAST_GOOD_S:
                 self._state.on_live_tries(tries, good_until, time.monotonic())
                 return
-            await asyncio.sleep(max(_RELIST_S, self._opened_at + _LIST_LAG_S - time.monotonic()))
+            await asyncio.sleep(_RELIST_S)
         raise Unavailable(f"the list of run {self._run} is stale, so a job could run twice")
 
-    async def _list_tries(self) -> tuple[dict[bytes, int], bool]:
-        """Return the last try of each job that had several, and whether the list is stale."""
-        request = pb.ListRequest(run=self._run, label=TRY_LABEL, limit=_LIST_LIMIT)
+    async def _list_tries(self) -> tuple[dict[bytes, int], float]:
+        """Return the last try of each job that had several, and how far behind the list is."""
+        request = pb.ListRequest(run=self._run, label=TRY_LABEL, limit=_LIST_LIMIT, with_lag=True)
         tries: dict[bytes, int] = {}
-        stale = False
+        lag_s = 0.0
         while True:
             page = await self._transport.call("List", request, pb.ListResponse, reading(0))
-            stale |= page.stale
+            lag_s = max(lag_s, math.inf if page.stale else page.lag_s)
             for mark, number in filter(None, (labelled_try(b.labels) for b in page.sandboxes)):
                 tries[mark] = max(number, tries.get(mark, 0))
             if not page.cursor:
-                return tries, stale
+                return tries, lag_s
             request.cursor = page.cursor
 
     async def _read_feed(self) -> None:

@@ -625,28 +625,32 @@ class ListRunsResponse(_message.Message):
     def __init__(self, runs: _Optional[_Iterable[_Union[Run, _Mapping]]] = ..., keys_kept_s: _Optional[float] = ..., stale: bool = ..., cursor: _Optional[str] = ...) -> None: ...
 
 class ListRequest(_message.Message):
-    __slots__ = ("run", "state", "limit", "cursor", "label")
+    __slots__ = ("run", "state", "limit", "cursor", "label", "with_lag")
     RUN_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     LABEL_FIELD_NUMBER: _ClassVar[int]
+    WITH_LAG_FIELD_NUMBER: _ClassVar[int]
     run: str
     state: State
     limit: int
     cursor: str
     label: str
-    def __init__(self, run: _Optional[str] = ..., state: _Optional[_Union[State, str]] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ..., label: _Optional[str] = ...) -> None: ...
+    with_lag: bool
+    def __init__(self, run: _Optional[str] = ..., state: _Optional[_Union[State, str]] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ..., label: _Optional[str] = ..., with_lag: bool = ...) -> None: ...
 
 class ListResponse(_message.Message):
-    __slots__ = ("sandboxes", "cursor", "stale")
+    __slots__ = ("sandboxes", "cursor", "stale", "lag_s")
     SANDBOXES_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     STALE_FIELD_NUMBER: _ClassVar[int]
+    LAG_S_FIELD_NUMBER: _ClassVar[int]
     sandboxes: _containers.RepeatedCompositeFieldContainer[Sandbox]
     cursor: str
     stale: bool
-    def __init__(self, sandboxes: _Optional[_Iterable[_Union[Sandbox, _Mapping]]] = ..., cursor: _Optional[str] = ..., stale: bool = ...) -> None: ...
+    lag_s: float
+    def __init__(self, sandboxes: _Optional[_Iterable[_Union[Sandbox, _Mapping]]] = ..., cursor: _Optional[str] = ..., stale: bool = ..., lag_s: _Optional[float] = ...) -> None: ...
 
 class KillRunRequest(_message.Message):
     __slots__ = ("run", "key")
