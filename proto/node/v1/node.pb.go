@@ -2737,7 +2737,8 @@ type ListResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Sandboxes []*v1.Sandbox          `protobuf:"bytes,1,rep,name=sandboxes,proto3" json:"sandboxes,omitempty"`
 	// As in the API's ListResponse.
-	Stale         bool `protobuf:"varint,70,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale         bool    `protobuf:"varint,70,opt,name=stale,proto3" json:"stale,omitempty"`
+	LagS          float64 `protobuf:"fixed64,120,opt,name=lag_s,json=lagS,proto3" json:"lag_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2784,6 +2785,13 @@ func (x *ListResponse) GetStale() bool {
 		return x.Stale
 	}
 	return false
+}
+
+func (x *ListResponse) GetLagS() float64 {
+	if x != nil {
+		return x.LagS
+	}
+	return 0
 }
 
 // Moment is a point in a cell's history.
@@ -6091,10 +6099,11 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.swarmbox.v1.StateR\x05state\x12*\n" +
 	"\x05after\x18\x03 \x01(\v2\x14.swarmbox.node.v1.IDR\x05after\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x14\n" +
-	"\x05label\x18x \x01(\tR\x05label\"X\n" +
+	"\x05label\x18x \x01(\tR\x05label\"m\n" +
 	"\fListResponse\x122\n" +
 	"\tsandboxes\x18\x01 \x03(\v2\x14.swarmbox.v1.SandboxR\tsandboxes\x12\x14\n" +
-	"\x05stale\x18F \x01(\bR\x05stale\"=\n" +
+	"\x05stale\x18F \x01(\bR\x05stale\x12\x13\n" +
+	"\x05lag_s\x18x \x01(\x01R\x04lagS\"=\n" +
 	"\x06Moment\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x18\n" +
 	"\acancels\x18\x02 \x01(\x04R\acancels\"j\n" +

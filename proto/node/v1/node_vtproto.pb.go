@@ -12,6 +12,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 	unsafe "unsafe"
 )
 
@@ -918,6 +919,7 @@ func (m *ListResponse) CloneVT() *ListResponse {
 	}
 	r := new(ListResponse)
 	r.Stale = m.Stale
+	r.LagS = m.LagS
 	if rhs := m.Sandboxes; rhs != nil {
 		tmpContainer := make([]*v1.Sandbox, len(rhs))
 		for k, v := range rhs {
@@ -4710,6 +4712,14 @@ func (m *ListResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LagS != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.LagS))))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.Stale {
 		i--
@@ -8745,6 +8755,9 @@ func (m *ListResponse) SizeVT() (n int) {
 	}
 	if m.Stale {
 		n += 3
+	}
+	if m.LagS != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16343,6 +16356,17 @@ func (m *ListResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stale = bool(v != 0)
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagS", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.LagS = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -29946,6 +29970,17 @@ func (m *ListResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Stale = bool(v != 0)
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagS", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.LagS = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
