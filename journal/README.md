@@ -229,6 +229,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [small-images-kill-collector](bug-small-images-kill-collector.md) | Four small images killed a collector |
 | [small-sandbox-loses-output](bug-small-sandbox-loses-output.md) | A small sandbox's output was lost with a scheduler |
 | [socket-options-take-host-memory](bug-socket-options-take-host-memory.md) | A sandbox took the host's memory with socket options |
+| [spliced-pages-starve-neighbour](bug-spliced-pages-starve-neighbour.md) | A sandbox made its neighbour read `out_of_memory`, with `splice` |
 | [stale-view-gives-final-refusal](bug-stale-view-gives-final-refusal.md) | A scheduler with a stale view gave a final 400 |
 | [stalled-kernel](bug-stalled-kernel.md) | On a stalled kernel a restarted worker exited, and an accepted sandbox waits |
 | [status-keeps-result-lost](bug-status-keeps-result-lost.md) | A status kept `result_lost` after a repair |
@@ -240,6 +241,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [two-collectors-convert-one-image](bug-two-collectors-convert-one-image.md) | Two collectors converted one image, and a test failed by chance |
 | [two-processes-as-one-replica](bug-two-processes-as-one-replica.md) | Two processes counted as one replica |
 | [two-spellings-give-two-images](bug-two-spellings-give-two-images.md) | Two spellings of one name gave two images |
+| [uncharged-memory](bug-uncharged-memory.md) | A sandbox took the host's memory through sockets and file locks |
 | [uncounted-result-is-acknowledged](bug-uncounted-result-is-acknowledged.md) | The ledger acknowledged a result that it had never counted |
 | [unwritten-tag-gives-old-image](bug-unwritten-tag-gives-old-image.md) | A pull succeeded though its record was not written |
 | [valid-images-fail-to-start](bug-valid-images-fail-to-start.md) | Images that Docker runs read `failed_to_start` |

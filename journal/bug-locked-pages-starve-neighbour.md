@@ -8,6 +8,6 @@
 
 **Test.** `TestCannotUseUpOrChangeWhatTheKernelShares`.
 
-**Cost.** `RLIMIT_MEMLOCK` reads 0. **Not mended:** the same through `splice`, and locks on a shared file.
+**Cost.** `RLIMIT_MEMLOCK` reads 0. The same through `splice` is [another entry](bug-spliced-pages-starve-neighbour.md).
 
 **Attacked by a non-author.** gpg, ssh-agent and openssl still work, with no warning.

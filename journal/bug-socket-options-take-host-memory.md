@@ -8,7 +8,7 @@
 
 **Test.** `TestCannotUseUpOrChangeWhatTheKernelShares`.
 
-**Cost.** A program cannot use `SO_ZEROCOPY`, or another rare option. **Not mended:** netlink answers, spliced pages, file locks and overlayfs listings. No filter can refuse those and keep ordinary programs working, so they need a guard that measures.
+**Cost.** A program cannot use `SO_ZEROCOPY`, or another rare option. Netlink answers, spliced pages, file locks and overlayfs listings are [another entry](bug-uncharged-memory.md).
 
 **Attacked by a non-author.** Python, pip, Node.js, Java, Go, gRPC, curl, wget, git, ssh, apt's http method and `ip` still work on loopback, and every option was compared with the host's. Joining an IPv6 group fails in Node.js and Java (`ipv6_multicast_is_refused`), as does joining one source of an IPv4 group.
 

@@ -122,6 +122,7 @@ func (c *command) Follow(emit func(*apiv1.ExecEvent) error) error {
 	if err != nil {
 		return err
 	}
+	exit.Reason = c.process.standing.blameGuard(exit.Reason)
 	return emit(&apiv1.ExecEvent{Exit: exit})
 }
 

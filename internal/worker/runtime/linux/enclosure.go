@@ -37,6 +37,7 @@ type enclosure struct {
 
 	forks forkRefusals
 	awake awakeClock
+	guard guard
 	drawn chan struct{}  // a start has taken from the pools
 	users sync.WaitGroup // starts in flight, and calls of done that are still owed
 
@@ -59,6 +60,7 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 	e.users.Go(func() { keepMeasuring(e.broken, e.noticeStalls) })
 	go keepMeasuring(e.broken, e.measureDisk)
 	e.users.Go(func() { e.awake.run(e.broken) })
+	e.users.Go(func() { e.guard.run(e.broken) })
 	e.users.Go(e.keepSpares)
 	e.users.Go(func() { r.berths.shared.watch(e.broken, r.berths.cgroups) })
 	return e, nil

@@ -44,6 +44,7 @@ type process struct {
 	env              map[string]string
 	outputFiles      []string
 	idle, hasNetwork bool
+	memoryBytes      int64
 	berth            *berth
 	container        *container // nil unless it has an image
 	init             channel
@@ -73,6 +74,7 @@ func (e *enclosure) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec
 		e.users.Done()
 		return nil, err
 	}
+	e.guard.add(p)
 	// This goroutine sleeps until the end. Its stack is about 1% of what the kernel spends.
 	go func() {
 		defer e.users.Done()
@@ -83,7 +85,7 @@ func (e *enclosure) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec
 }
 
 func (e *enclosure) startProcess(ctx context.Context, id sandbox.ID, spec *sandbox.Spec) (*process, error) {
-	p := &process{enclosure: e, id: id, env: spec.Env, outputFiles: spec.OutputFiles, idle: spec.Idle, hasNetwork: len(spec.AllowNetwork) > 0}
+	p := &process{enclosure: e, id: id, env: spec.Env, outputFiles: spec.OutputFiles, memoryBytes: int64(spec.MemoryMib) << 20, idle: spec.Idle, hasNetwork: len(spec.AllowNetwork) > 0}
 	p.live, p.end = context.WithCancelCause(context.Background())
 	p.standing.refusedForks = e.forks.refused()
 	err := p.start(ctx, spec)

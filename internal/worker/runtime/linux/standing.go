@@ -3,6 +3,7 @@ package linux
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
@@ -15,8 +16,9 @@ import (
 
 // A standing is what the worker has found out about one sandbox's host.
 type standing struct {
-	refusedForks int64  // the enclosure's count at the start
-	delays       delays // likewise
+	refusedForks int64       // the enclosure's count at the start
+	delays       delays      // likewise
+	heldTooMuch  atomic.Bool // the guard has killed it
 
 	mu          sync.Mutex // held while looking, so that the berth cannot pass to another sandbox meanwhile
 	settled     bool       // there is nothing more to find out
@@ -59,6 +61,10 @@ func (p *process) settle(result *apiv1.Result) *apiv1.Result {
 	if !p.idle {
 		p.doubtLocked(result, s.delays)
 	}
+	if !s.settled && s.memoryKills > 0 && blameMemory(result.Reason, result.ExitCode) != result.Reason && p.hasPagesPinnedByOthers() {
+		p.logLoss(errPinnedByOthers)
+		p.loseLocked(errPinnedByOthers)
+	}
 	s.settled = true
 	s.traces.end()
 	p.end(runtime.ErrEnded)
@@ -70,6 +76,7 @@ func (p *process) settle(result *apiv1.Result) *apiv1.Result {
 		p.berth.spoil()
 		result.Reason = blameMemory(result.Reason, result.ExitCode)
 	}
+	result.Reason = s.blameGuard(result.Reason)
 	return result
 }
 
@@ -151,4 +158,20 @@ func (p *process) loseLocked(why error) {
 	s.traces.end()
 	p.Kill()
 	p.end(s.lost)
+}
+
+// killForMemory ends a sandbox that holds too much outside its cgroup, as the kernel would have if it had counted that.
+func (p *process) killForMemory(why error) {
+	if p.live.Err() != nil || p.standing.heldTooMuch.Swap(true) { // what was counted may be its berth's next sandbox's
+		return
+	}
+	p.enclosure.logger.Warn("a sandbox is out of memory", "id", p.id, "because", why)
+	p.Kill()
+}
+
+func (s *standing) blameGuard(reason apiv1.Reason) apiv1.Reason {
+	if reason == apiv1.Reason_killed && s.heldTooMuch.Load() {
+		return apiv1.Reason_out_of_memory
+	}
+	return reason
 }

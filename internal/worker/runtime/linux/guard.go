@@ -1,0 +1,105 @@
+package linux
+
+import (
+	"context"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+)
+
+// Taking what uncharged.go counts takes CPU. So a sandbox is counted again only once it has used some, and one
+// that sleeps costs next to nothing.
+
+const (
+	// At each tick the guard looks at the CPU of every sandbox that is new or was busy, and of a few others in turn.
+	busyTick, idleTick, idlePerTick = 40 * time.Millisecond, 100 * time.Millisecond, 2
+	// staysBusy outlasts the waits of a sandbox that is throttled.
+	staysBusy = 2 * cpuPeriod
+	// A sandbox is counted once it has used countAfter more CPU, and countCostShare times what its last count took.
+	countAfter, countCostShare = 20 * time.Millisecond, 8
+)
+
+// A guard ends the sandboxes that hold too much of the kernel's memory outside their cgroups.
+type guard struct {
+	mu    sync.Mutex
+	added []*watched
+}
+
+type watched struct {
+	*process
+	busyAt time.Time
+	// Its live processes' CPU at busyAt and at the last count, and how long that count took.
+	seen, counted, cost time.Duration
+}
+
+func (g *guard) add(p *process) {
+	if p.berth.cgroups == nil {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.added = append(g.added, &watched{process: p})
+}
+
+func (g *guard) takeAdded() (added []*watched) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	added, g.added = g.added, nil
+	return added
+}
+
+func (g *guard) run(ctx context.Context) {
+	var busy, idle []*watched
+	for tick := idleTick; ctxtime.Sleep(ctx, tick); {
+		idle = slices.DeleteFunc(idle, (*watched).hasEnded)
+		turn := min(idlePerTick, len(idle))
+		due := slices.Concat(busy, g.takeAdded(), idle[:turn])
+		busy, idle, tick = nil, idle[turn:], idleTick
+		for _, w := range slices.DeleteFunc(due, (*watched).hasEnded) {
+			if w.look(ctx) {
+				busy, tick = append(busy, w), busyTick
+			} else {
+				idle = append(idle, w)
+			}
+		}
+	}
+}
+
+func (w *watched) hasEnded() bool { return w.live.Err() != nil }
+
+// look reports whether the sandbox may be using its CPU.
+func (w *watched) look(ctx context.Context) bool {
+	pids, used := w.berth.cgroups.processes()
+	if (used - w.counted).Abs() >= countAfter+countCostShare*w.cost {
+		began := time.Now()
+		if excess := w.excess(ctx, pids); excess != nil {
+			w.killForMemory(excess)
+		}
+		w.counted, w.cost = used, time.Since(began)
+	}
+	if (used - w.seen).Abs() >= countAfter {
+		w.seen, w.busyAt = used, time.Now()
+	}
+	return time.Since(w.busyAt) < staysBusy
+}
+
+// processes returns those of a berth, and the CPU that they have used.
+func (c *cgroups) processes() (pids []int, used time.Duration) {
+	const processClock = 2 // CPUCLOCK_SCHED
+	list, _ := os.ReadFile(c.memoryDir() + "/cgroup.procs")
+	for text := range strings.FieldsSeq(string(list)) {
+		pid, _ := strconv.Atoi(text)
+		var cpu unix.Timespec
+		if pid > 0 && unix.ClockGettime(^int32(pid)<<3|processClock, &cpu) == nil {
+			pids, used = append(pids, pid), used+time.Duration(cpu.Nano())
+		}
+	}
+	return pids, used
+}

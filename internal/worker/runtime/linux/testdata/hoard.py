@@ -1,0 +1,56 @@
+# Holds so many MiB that no cgroup is charged for, or so many locks, and then spins for so many seconds of CPU.
+import fcntl, resource, struct, threading
+
+way, amount, seconds = sys.argv[1], int(sys.argv[2]), float(sys.argv[3])
+resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+
+
+def splice(hide):
+    source, held = os.open("/dev/urandom", os.O_RDONLY), 0
+    keeper = socket.socketpair()
+    while held < amount << 20:
+        ours, theirs = socket.socketpair()
+        ours.setblocking(False)
+        try:
+            while True:
+                held += os.sendfile(ours.fileno(), source, None, 1 << 16)
+        except BlockingIOError:
+            ours.close()
+        if hide:
+            socket.send_fds(keeper[0], [b"x"], [theirs.fileno()])
+            theirs.close()
+        theirs.detach()
+    return keeper
+
+
+def netlink():
+    RTM_GETLINK, SO_MEMINFO, held = 18, 55, 0
+    while held < amount << 20:
+        link = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW)
+        for _ in range(100):
+            link.send(struct.pack("IHHIIBxHiII", 32, RTM_GETLINK, 1, 0, 0, 0, 0, 1, 0, 0))
+        held += struct.unpack("I", link.getsockopt(socket.SOL_SOCKET, SO_MEMINFO, 4))[0]
+        link.detach()
+
+
+def lock(command, open_file, each):
+    for _ in range(amount // each):
+        file = open_file()
+        for at in range(each):
+            fcntl.fcntl(file, command, struct.pack("hhqqi4x", fcntl.F_RDLCK, 0, 2 * at, 1, 0))
+
+
+kept = {
+    "splice": lambda: splice(False),
+    "splice-in-flight": lambda: splice(True),
+    "netlink": netlink,
+    "locks": lambda: lock(fcntl.F_SETLK, lambda: os.memfd_create(""), 200),
+    "ofd-locks": lambda: lock(fcntl.F_OFD_SETLK, lambda: os.memfd_create(""), 200),
+    "shared-locks": lambda: lock(fcntl.F_SETLK, lambda: os.open("/etc/hosts", os.O_RDONLY), amount),
+    "shared-flocks": lambda: [fcntl.flock(os.open("/etc/hosts", os.O_RDONLY), fcntl.LOCK_SH) for _ in range(amount)],
+}[way]()
+for _ in range(20):  # which must not be counted once each
+    threading.Thread(target=time.sleep, args=[1000], daemon=True).start()
+until = time.process_time() + seconds
+while time.process_time() < until:
+    pass

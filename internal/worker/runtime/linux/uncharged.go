@@ -1,0 +1,202 @@
+package linux
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"os"
+	goruntime "runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// The kernel charges no cgroup for file locks, for netlink's answers, or for the pages that splice puts in a socket.
+// No filter can refuse those and keep ordinary programs working, so the worker counts them. guard.go says when.
+
+const (
+	// maxLocks take 12 MiB.
+	maxLocks = 1 << 16
+	// maxSharedLocks is for one file that other sandboxes have too, since each of their closes walks its locks.
+	maxSharedLocks = 4 * MaxProcesses
+	// maxDescriptorsRead bounds the cost of one count.
+	maxDescriptorsRead = 1 << 14
+)
+
+// excess says what a sandbox holds too much of, or returns nil. What cannot be read counts as nothing.
+func (p *process) excess(ctx context.Context, pids []int) error {
+	tasks := descriptorTables(pids)
+	if len(tasks) == 0 {
+		return nil
+	}
+	owner := anyOwner
+	if p.enclosure.lean { // they share a network namespace
+		owner = p.berth.uid
+	}
+	if held := unreadNetlinkBytes(tasks[0]) + unreadUnixBytes(tasks[0], owner); held > p.memoryBytes {
+		return fmt.Errorf("its sockets hold %d MiB", held>>20)
+	}
+	return excessOfLocks(ctx, tasks)
+}
+
+// descriptorTables returns a thread's directory in /proc for each table of descriptors that some processes have.
+func descriptorTables(pids []int) (tasks []string) {
+	const compareFiles = 2 // KCMP_FILES
+	for _, pid := range pids {
+		last := 0
+		for _, name := range namesIn(fmt.Sprintf("/proc/%d/task", pid)) {
+			tid, _ := strconv.Atoi(name)
+			differ, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(last), uintptr(tid), compareFiles, 0, 0, 0)
+			task := fmt.Sprintf("/proc/%d/task/%d", pid, tid)
+			if (last == 0 || errno == 0 && differ != 0) && unix.Access(task+"/ns/net", unix.F_OK) == nil { // or it has exited
+				tasks, last = append(tasks, task), tid
+			}
+		}
+	}
+	return tasks
+}
+
+func namesIn(path string) []string {
+	dir, err := os.Open(path)
+	if err != nil {
+		return nil
+	}
+	defer dir.Close()
+	names, _ := dir.Readdirnames(-1)
+	return names
+}
+
+func excessOfLocks(ctx context.Context, tasks []string) error {
+	type inode struct{ device, number uint64 }
+	locks, read, onShared := 0, 0, map[inode]int{}
+	for _, task := range tasks {
+		for _, fd := range namesIn(task + "/fdinfo") {
+			read++
+			if read > maxDescriptorsRead || ctx.Err() != nil {
+				return nil
+			}
+			info, _ := os.ReadFile(task + "/fdinfo/" + fd)
+			count := bytes.Count(info, []byte("\nlock:"))
+			locks += count
+			if locks > maxLocks {
+				return fmt.Errorf("it holds over %d file locks", maxLocks)
+			}
+			var file unix.Stat_t
+			if count == 0 || !isShared(task+"/fd/"+fd, &file) {
+				continue
+			}
+			onShared[inode{file.Dev, file.Ino}] += count
+			if onShared[inode{file.Dev, file.Ino}] > maxSharedLocks {
+				return fmt.Errorf("it holds over %d locks on a file that other sandboxes have too", maxSharedLocks)
+			}
+		}
+	}
+	return nil
+}
+
+// isShared reports whether a file is on a read-only mount, as all that sandboxes share is.
+func isShared(path string, file *unix.Stat_t) bool {
+	var mount unix.Statfs_t
+	return unix.Statfs(path, &mount) == nil && mount.Flags&unix.ST_RDONLY != 0 && unix.Stat(path, file) == nil
+}
+
+func unreadNetlinkBytes(task string) (held int64) {
+	const receivedColumn = 4
+	table, _ := os.ReadFile(task + "/net/netlink")
+	for line := range strings.Lines(string(table)) {
+		if columns := strings.Fields(line); len(columns) > receivedColumn {
+			size, _ := strconv.ParseInt(columns[receivedColumn], 10, 64) // the heading is not a number
+			held += size
+		}
+	}
+	return held
+}
+
+const anyOwner = -1
+
+// unreadUnixBytes asks sock_diag, which also knows the sockets that no process has open. See linux/unix_diag.h.
+func unreadUnixBytes(task string, owner int) (held int64) {
+	const showQueues, showOwner, established = 0x10, 0x40, 1
+	fd, err := diagSocketOf(task)
+	if err != nil {
+		return 0
+	}
+	defer unix.Close(fd)
+	var question struct {
+		unix.NlMsghdr
+		Family, Protocol    uint8
+		_                   uint16
+		States, Inode, Show uint32
+		Cookie              [2]uint32
+	}
+	question.NlMsghdr = unix.NlMsghdr{Len: uint32(binary.Size(question)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP}
+	question.Family, question.States, question.Show = unix.AF_UNIX, 1<<established, showQueues|showOwner
+	encoded, _ := binary.Append(nil, binary.NativeEndian, question) // its size is fixed
+	if _, err := unix.Write(fd, encoded); err != nil {
+		return 0
+	}
+	for buffer := make([]byte, 32<<10); ; {
+		size, _ := unix.Read(fd, buffer)
+		messages, _ := syscall.ParseNetlinkMessage(buffer[:max(size, 0)])
+		for _, message := range messages {
+			held += unreadOf(message, owner)
+		}
+		if len(messages) == 0 || slices.ContainsFunc(messages, endsDump) {
+			return held
+		}
+	}
+}
+
+func endsDump(m syscall.NetlinkMessage) bool { return m.Header.Type != unix.SOCK_DIAG_BY_FAMILY }
+
+func unreadOf(m syscall.NetlinkMessage, owner int) (unread int64) {
+	const headBytes, attributeBytes, queuesAttribute, ownerAttribute = 16, 8, 4, 7
+	if endsDump(m) {
+		return 0
+	}
+	for rest := m.Data[headBytes:]; len(rest) >= attributeBytes; {
+		size, kind, value := binary.NativeEndian.Uint16(rest), binary.NativeEndian.Uint16(rest[2:]), binary.NativeEndian.Uint32(rest[4:])
+		if kind == ownerAttribute && owner != anyOwner && int(value) != owner {
+			return 0
+		}
+		if kind == queuesAttribute {
+			unread = int64(value)
+		}
+		rest = rest[(size+3)&^3:]
+	}
+	return unread
+}
+
+// diagSocketOf makes a socket in a thread's network namespace. Only root can.
+func diagSocketOf(task string) (fd int, err error) {
+	theirs, err := os.Open(task + "/ns/net")
+	if err != nil {
+		return -1, err
+	}
+	defer theirs.Close()
+	made := make(chan struct{})
+	go func() {
+		defer close(made)
+		goruntime.LockOSThread() // if it cannot come back, the thread ends with this goroutine
+		var ours *os.File
+		ours, err = os.Open("/proc/thread-self/ns/net")
+		if err == nil {
+			defer ours.Close()
+			err = unix.Setns(int(theirs.Fd()), unix.CLONE_NEWNET)
+		}
+		if err != nil {
+			goruntime.UnlockOSThread()
+			return
+		}
+		fd, err = unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_SOCK_DIAG)
+		if unix.Setns(int(ours.Fd()), unix.CLONE_NEWNET) == nil {
+			goruntime.UnlockOSThread()
+		}
+	}()
+	<-made
+	return fd, err
+}

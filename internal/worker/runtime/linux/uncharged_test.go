@@ -1,0 +1,85 @@
+package linux_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+func hoard(way string, amount int, spinS float64) *sandbox.Spec {
+	spec := python("hoard", way, amount, spinS)
+	spec.MemoryMib = 32
+	return spec
+}
+
+func TestMemoryThatNoCgroupCountsIsLimitedToo(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h := enclose(t, linux.Config{})
+	for way, amounts := range map[string]struct{ fine, tooMuch int }{
+		"splice": {24, 40}, "splice-in-flight": {24, 40}, "netlink": {24, 40},
+		"locks": {20_000, 70_000}, "ofd-locks": {20_000, 70_000}, "shared-locks": {1000, 3000}, "shared-flocks": {1000, 3000},
+	} {
+		fine, tooMuch := h.Begin(hoard(way, amounts.fine, 0.3)), h.Begin(hoard(way, amounts.tooMuch, 20))
+		require.Equal(t, apiv1.Reason_out_of_memory, tooMuch.Wait().Reason, way)
+		runtimetest.RequireEnding(t, fine.Wait(), apiv1.Reason_completed, 0)
+	}
+	exit := h.Begin(&sandbox.Spec{Idle: true, MemoryMib: 32}).Do(&apiv1.ExecRequest{Command: hoard("splice", 40, 20).Command})
+	require.Equal(t, apiv1.Reason_out_of_memory, exit.Reason, "a command")
+}
+
+func TestALeanSandboxIsNotBlamedForItsNeighboursSockets(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h := enclose(t, linux.Config{Lean: true})
+	first, second, third := h.Begin(hoard("splice", 24, 1)), h.Begin(hoard("splice", 24, 1)), h.Begin(hoard("splice", 40, 20))
+	require.Equal(t, apiv1.Reason_out_of_memory, third.Wait().Reason)
+	runtimetest.RequireEnding(t, first.Wait(), apiv1.Reason_completed, 0)
+	runtimetest.RequireEnding(t, second.Wait(), apiv1.Reason_completed, 0)
+}
+
+func TestPagesThatANeighbourPinsAreNotTheProgramsFault(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	dir, err := os.MkdirTemp("/var/tmp", "") // which is on a disk
+	require.NoError(t, err)
+	defer os.RemoveAll(dir)
+	require.NoError(t, os.Chmod(dir, 0o755))
+	// scripts/test-cgroup-v2 has no compiler, and brings the program.
+	built, err := exec.Command("sh", "-c", "cp /swarmbox-pin $0 || gcc -static -o $0 testdata/pin.c", dir+"/pin").CombinedOutput()
+	require.NoError(t, err, "%s", built)
+	large, err := os.Create(dir + "/large")
+	require.NoError(t, err)
+	defer large.Close()
+	h := enclose(t, linux.Config{Roots: map[string]string{"data": dir}})
+	begin := func(steps ...string) *runtimetest.Sandbox {
+		return h.Begin(&sandbox.Spec{Root: "data", Command: append([]string{"/pin"}, steps...), MemoryMib: 32})
+	}
+	writeAnew := func() {
+		require.NoError(t, large.Truncate(0))
+		_, err = large.WriteAt(bytes.Repeat([]byte("x"), 24<<20), 0)
+		require.NoError(t, errors.Join(err, large.Sync(), unix.Fadvise(int(large.Fd()), 0, 0, unix.FADV_DONTNEED)))
+	}
+
+	writeAnew()
+	runtimetest.RequireEnding(t, begin("read", "grow").Wait(), apiv1.Reason_completed, 0)
+	writeAnew()
+	require.Equal(t, apiv1.Reason_out_of_memory, begin("read", "pin", "grow").Wait().Reason, "it has pinned them itself")
+
+	writeAnew()
+	victim := begin("read", "wait", "grow")
+	awaitFile(t, victim, "read")
+	awaitFile(t, begin("pin", "wait"), "pin")
+	_ = victim.WriteFile(t.Context(), &apiv1.File{Path: "go"}) // it may be lost before this returns
+	require.Nil(t, victim.Verdict())
+}

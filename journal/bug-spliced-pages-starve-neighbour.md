@@ -1,0 +1,15 @@
+# A sandbox made its neighbour read `out_of_memory`, with `splice`
+
+**How it showed.** It pinned the cached pages that the neighbour had been charged for (`spliced_pages_starve_neighbour`).
+
+**Cause.** A cached page is charged to its first reader, and `splice` and `sendfile` keep it from being evicted. Ordinary programs need both.
+
+**Mend.** When a sandbox has run out of memory and is dead, the worker has the kernel evict its cached pages. What it had pinned itself is free by then.
+If over an eighth of its limit stays, another sandbox has pinned that, and it is `lost`. The reproduction expects a result, so it now stops at that loss, and says that it cannot set its case up.
+
+**Test.** `TestPagesThatANeighbourPinsAreNotTheProgramsFault`, which also shows that a program cannot get itself `lost` this way.
+
+**Cost.** One more read of the cgroup for each `out_of_memory`, and a second's wait before such a loss.
+
+**Still open.** The neighbour still loses its run. And while a sandbox lives, or has a connection that may hold its pages, the kernel does not say who has pinned them (`pinned_pages_starve_a_command`).
+Calling those `lost` would let any program escape its score. A neighbour that lets go at once is not seen either.

@@ -1,0 +1,20 @@
+# A sandbox took the host's memory through sockets and file locks
+
+**How it showed.** One of 32 MiB held 256 MiB in spliced pages, netlink's answers or file locks (`splice_takes_host_memory`, `netlink_takes_host_memory`, `file_locks_take_host_memory`).
+With 30,000 locks on a shared file it made a neighbour read `timeout` (`locks_time_out_neighbour`).
+
+**Cause.** The kernel charges these to no cgroup, and a filter that refused them would break `sendfile`, `getifaddrs` and SQLite.
+
+**Mend.** The worker counts them, for each sandbox that has used 20 ms more CPU. It ends one as `out_of_memory` if its sockets hold more than its `memory_mib`,
+or it has over 65,536 locks, or over 2,048 on one shared file. The counts are the kernel's own, so an ordinary program is never blamed on an estimate. The reproductions now end at 32 to 80 MiB.
+
+**Test.** `TestMemoryThatNoCgroupCountsIsLimitedToo` and `TestALeanSandboxIsNotBlamedForItsNeighboursSockets`.
+
+**Cost.** Each worker wakes ten times a second, and a busy sandbox is counted up to 25 times a second. The bound comes late: on a worker with 200 sleeping sandboxes, one that wakes is seen within 10 s.
+
+**Still open.** This bounds the known ways, and not the class.
+
+- The kernel does not list a connection that has not been accepted (`unaccepted_sockets_take_host_memory`), or the locks of a file that is only mapped or in flight. Pipes are not counted, nor descriptors beyond 16,384.
+- It does not say how large an overlay's listing is, or which descriptors share one (`overlay_listings_take_host_memory`). An estimate from the directory's size would end 64 honest readers of one large directory.
+  That reproduction can say ok by the host's slab, as it did after the first mends: `/proc/slabinfo` showed its 486,000 objects filling gaps in slabs that were already there.
+- The host's own total does not say whose the memory is, and on a busy host it moves by more than a sandbox's limit. Asking the init before each such call, by seccomp's notifications, would give `EINTR` to calls that never had it.
