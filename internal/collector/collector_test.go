@@ -46,6 +46,7 @@ type cell struct {
 	commits []*nodev1.CommitRequest
 
 	foundings []uint64 // in the latest announcement
+	tails     atomic.Int32
 	dueNotes  atomic.Pointer[nodev1.Notes]
 	announced *nodev1.AnnounceRequest
 }

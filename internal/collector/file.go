@@ -23,13 +23,17 @@ const (
 // fileLoop moves the older part of the feed from the ledger's memory to the store.
 func (c *collector) fileLoop() {
 	for ctxtime.Sleep(c.ctx, minFilePause+rand.N(maxFilePause-minFilePause)) {
-		c.mu.Lock()
-		due, storeIsUp := c.latest, c.storeErr == nil
-		c.mu.Unlock()
-		if storeIsUp && due.GetFileThrough() > due.GetFileAfter() {
-			if err := c.file(due); err != nil && c.ctx.Err() == nil {
-				c.Logger.Warn("cannot file the feed's older entries; the ledger keeps them", "error", err)
-			}
+		c.fileIfDue()
+	}
+}
+
+func (c *collector) fileIfDue() {
+	c.mu.Lock()
+	due, storeIsUp := c.latest, c.storeErr == nil
+	c.mu.Unlock()
+	if storeIsUp && due.GetFileThrough() > due.GetFileAfter() {
+		if err := c.file(due); err != nil && c.ctx.Err() == nil {
+			c.Logger.Warn("cannot file the feed's older entries; the ledger keeps them", "error", err)
 		}
 	}
 }

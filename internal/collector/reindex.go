@@ -132,6 +132,7 @@ func (c *collector) recommitAll(life uint64, all []*nodev1.CommitRequest) error 
 	// One segment that cannot be read must not keep the others from their feeds.
 	var firstErr, firstUnread error
 	for commits := range slices.Chunk(all, reindexAtOnce) {
+		c.fileIfDue() // results come far faster than usual, and would otherwise fill the ledger's memory
 		req := &nodev1.ReindexRequest{Life: life}
 		for _, commit := range commits {
 			req.Segments = append(req.Segments, commit.Segment)

@@ -142,3 +142,17 @@ func TestALedgersNotesAreStoredAndAreTheFirstThingThatANewLifeIsGiven(t *testing
 	require.Equal(t, "w", commits()[2].Notes.GetIncarnations()[0].Worker)
 	require.Len(t, commits()[3].Entries, 1)
 }
+
+func (c *cell) Tail(context.Context, *nodev1.TailRequest) (*nodev1.FeedResponse, error) {
+	c.tails.Add(1)
+	return &nodev1.FeedResponse{Expired: true}, nil
+}
+
+func TestACollectorFilesTheFeedAsFastAsItIndexesAgain(t *testing.T) {
+	c := newCell(t)
+	collector := reindexerOf(t, c, &scratchedStore{})
+	collector.latest = c.announcement(t)
+	collector.latest.FileThrough = 1
+	collector.tryReindex(&reindexing{}, collector.latest)
+	require.NotZero(t, c.tails.Load())
+}
