@@ -10,3 +10,7 @@ Such a join is not refused, since an intruder could then keep a fenced witness f
 **Test.** `TestAWorkerWithAWitnesssBootDoesNotHoldItsSeat`, `TestTheMapIsGivenUpOnlyWhenEveryWitnessHasHandedItOver`, and an attack in `internal/lab/hostile`.
 
 **Cost.** When a whole cell drains, a witness that stays up and cannot hand over holds the other two until `--drain-timeout`.
+
+**A non-author** found one more place that went by the boot alone. After a repair, a new witness skipped an honest worker's earlier map if it had read one from an intruder with the same boot, and so forgot
+keys that were never published. It now goes by the name too (`TestAWorkerWithAnothersBootDoesNotStandInForItsEarlierMap`).
+An intruder could also keep every list at 503 after a repair, by always having more news. That now ends after 3 minutes (`TestAWorkerThatAlwaysHasMoreNewsDoesNotStopListsForEver`).

@@ -38,9 +38,9 @@ type catchUp struct {
 	publishedAt time.Time
 	// enoughSince is when the sources first offered enough to go on with.
 	enoughSince time.Time
-	// The maps of earlier lives that it has read so far, and the boots of their holders.
+	// The maps of earlier lives that it has read so far, and their holders.
 	inherited     *witness.Merge
-	inheritedFrom []uint64
+	inheritedFrom []*nodev1.Seat
 	// sources are connections of its own, so that a large copy does not hold up votes. They outlast a try, since on a slow
 	// link a dial takes longer than one.
 	sources []source
@@ -140,9 +140,9 @@ func (c *catchUp) inherit(ctx context.Context, panel *nodev1.Panel) (*witness.Me
 	var unread []string
 	for _, holder := range panel.EarlierMaps {
 		switch {
-		case slices.Contains(c.inheritedFrom, holder.Boot):
+		case slices.ContainsFunc(c.inheritedFrom, holder.SameProcess):
 		case c.copyEarlierMap(ctx, panel, holder):
-			c.inheritedFrom = append(c.inheritedFrom, holder.Boot)
+			c.inheritedFrom = append(c.inheritedFrom, holder)
 		default:
 			unread = append(unread, holder.Name)
 		}

@@ -71,6 +71,8 @@ func TestAWorkerMaySendOnlyWhatAnHonestOneCould(t *testing.T) {
 	}
 	_, err := nodev1.NewLedgerClient(conn).Decide(t.Context(), &nodev1.DecideRequest{Candidates: []*nodev1.Binding{{Run: long}}})
 	require.ErrorContains(t, err, "bytes of a binding")
+	_, err = nodev1.NewLedgerClient(conn).Adopt(t.Context(), &nodev1.AdoptRequest{Winners: []*nodev1.Binding{{Worker: "b"}}, Fenced: true})
+	require.ErrorContains(t, err, "cannot speak for")
 }
 
 func TestIsLoopback(t *testing.T) {

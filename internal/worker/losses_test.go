@@ -23,15 +23,17 @@ type repairedLedger struct {
 	running, adopts    bool
 	reports            int
 	adopted            []*nodev1.Binding
+	fenced             bool
+	secret             []byte
 	latest             *nodev1.PublishRequest
 }
 
 func (l *repairedLedger) panel() *nodev1.Panel { return &nodev1.Panel{Life: l.life, Epoch: 1} }
 
-func (l *repairedLedger) Join(context.Context, *nodev1.JoinRequest) (*nodev1.JoinResponse, error) {
+func (l *repairedLedger) Join(_ context.Context, req *nodev1.JoinRequest) (*nodev1.JoinResponse, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.incarnation = l.ended + 1
+	l.incarnation, l.secret = l.ended+1, req.CloneVT().Secret
 	return &nodev1.JoinResponse{Incarnation: l.incarnation, Panel: l.panel()}, nil
 }
 
@@ -61,7 +63,7 @@ func (l *repairedLedger) Adopt(_ context.Context, req *nodev1.AdoptRequest) (*ap
 	if !l.adopts {
 		return nil, sandbox.Unavailable("not yet")
 	}
-	l.adopted = req.CloneVT().Winners
+	l.adopted, l.fenced = req.CloneVT().Winners, req.Fenced
 	return &apiv1.Empty{}, nil
 }
 
@@ -105,6 +107,9 @@ func TestAWorkerTellsANewLifeOfTheSandboxesThatItsFenceKilled(t *testing.T) {
 		require.Equal(t, sandbox.IDOf(winner.Id), sandbox.IDOf(got.Id))
 		key := sandbox.KeyOf(&sandbox.Spec{Run: "run", Key: "key"})
 		require.Equal(t, []any{key[:], winner.SpecHash, "run", "a"}, []any{got.Key, got.SpecHash, got.Run, got.Worker})
+		require.True(t, l.fenced)
+		require.NotEmpty(t, l.secret)
+		require.Equal(t, got.SealFor(l.secret), got.Seal)
 	})
 }
 

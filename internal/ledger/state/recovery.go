@@ -26,6 +26,8 @@ const (
 	lastLifeEndsWithin = timing.FenceWithin
 	// absentWorkerWait is how long a new life waits for a worker before it tells the feeds that its sandboxes are lost.
 	absentWorkerWait = deafWitnessGrace
+	// listsWaitForNews bounds the wait for a worker that says it has more news. Lists then leave its earlier sandboxes out, and say stale.
+	listsWaitForNews = 2 * absentWorkerWait
 	// maxLastPanels bounds the earlier lives whose witnesses are waited for by name.
 	maxLastPanels = 8
 )
@@ -159,7 +161,7 @@ func (s *State) listEarlierMaps() {
 			holders = append(holders, &nodev1.Seat{Name: inc.Worker.Name, Address: inc.Worker.Address, Boot: inc.Worker.Boot})
 		}
 	}
-	if !slices.EqualFunc(holders, s.head.Panel.EarlierMaps, func(a, b *nodev1.Seat) bool { return a.Boot == b.Boot }) {
+	if !slices.EqualFunc(holders, s.head.Panel.EarlierMaps, (*nodev1.Seat).SameProcess) {
 		s.head.Panel = s.head.Panel.CloneVT()
 		s.head.Panel.EarlierMaps = holders
 	}
@@ -208,7 +210,7 @@ func (s *State) closeEarlier(inc *incarnation, inDoubt bool) {
 // Recovering reports whether some sandbox of an earlier life may be missing from a list, or be listed as live.
 func (s *State) Recovering() bool {
 	r := s.head.Recovery
-	return r != nil && (!r.Indexed || len(r.Recovering) > 0)
+	return r != nil && (!r.Indexed || len(r.Recovering) > 0 && s.age(r.BeganMs) < listsWaitForNews)
 }
 
 // awaitsNews reports whether what find has returned may be contradicted by news of an earlier life.

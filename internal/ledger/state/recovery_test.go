@@ -282,3 +282,17 @@ func TestARunIsNotKilledUntilTheLastLifeIsFenced(t *testing.T) {
 		require.True(t, c.KillProgress().CarriedOut("run", c.CancelNumber(req)))
 	})
 }
+
+func TestAWorkerThatAlwaysHasMoreNewsDoesNotStopListsForEver(t *testing.T) {
+	forEachRepair(t, func(t *testing.T, w *testWorker, repair func() *testCell) {
+		c := repair()
+		c.reindexAll()
+		c.rejoin(w)
+		c.apply(&ledgerv1.Command{Adopt: &nodev1.AdoptRequest{Winners: []*nodev1.Binding{w.binding(1)}}})
+		c.pass(listsWaitForNews)
+		require.False(t, c.Recovering())
+		walk := &Walk{}
+		require.Empty(t, c.List(&nodev1.ListRequest{Run: "run"}, walk, c.now))
+		require.True(t, walk.Unsure)
+	})
+}

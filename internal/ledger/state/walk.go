@@ -74,12 +74,12 @@ func (s *State) List(req *nodev1.ListRequest, w *Walk, now time.Time) (found []*
 		if r.run != run.Number || req.Label != "" && !inc.hasLabel(r, req.Label) {
 			return false
 		}
-		if s.overdue(inc, r, now) { // whatever state is asked for, since it may belong in any
-			w.Overdue = true
-			return false
-		}
 		if s.awaitsNews(nodev1.AuditResponse_KEPT, inc, r.seq, r) {
 			w.Unsure = true
+			return false
+		}
+		if s.overdue(inc, r, now) { // whatever state is asked for, since it may belong in any
+			w.Overdue = true
 			return false
 		}
 		return req.State == apiv1.State_unknown || req.State == r.state()
