@@ -51,6 +51,7 @@ func (c *Client) pages(ctx context.Context, feed Feed, wait time.Duration) iter.
 		timeout, more := c.config.AttemptTimeout, true
 		s, answering := c.pick(nil, nil)
 		for since, bytes := time.Now(), 0; ; {
+			began := time.Now()
 			err := s.readFeed(ctx, answering, req, wait, timeout, func(page *apiv1.ReadFeedResponse) bool {
 				p, timeout, req.Cursor = patience{}, c.config.AttemptTimeout, page.Cursor
 				bytes += page.SizeVT()
@@ -61,11 +62,11 @@ func (c *Client) pages(ctx context.Context, feed Feed, wait time.Duration) iter.
 				return
 			}
 			if err != nil {
+				timeout = c.longer(timeout, time.Since(began))
 				if e := errorOf(err); !c.pause(ctx, &p, e) {
 					yield(nil, e)
 					return
 				}
-				timeout = c.longer(timeout)
 			}
 			if stayed := time.Since(since); err != nil || answering.Err() != nil || stayed > lightFeedStay || stayed > feedStay && bytes > lightFeedBytes {
 				s, answering = c.pick(nil, s)

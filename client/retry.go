@@ -79,7 +79,8 @@ func (c *Client) persist(ctx context.Context, how manner, try attempt) *Error {
 	defer attempts.Wait()
 	var p patience
 	var last *scheduler
-	for timeout, paid := c.config.AttemptTimeout, false; ; timeout = c.longer(timeout) {
+	for timeout, paid := c.config.AttemptTimeout, false; ; {
+		began := time.Now()
 		s, answering := c.pick(how.preferred, last)
 		silent, ended, refund := answering.Done(), make(chan error, 1), paid
 		if how.inTurn {
@@ -101,6 +102,7 @@ func (c *Client) persist(ctx context.Context, how manner, try attempt) *Error {
 			return nil
 		}
 
+		timeout = c.longer(timeout, time.Since(began))
 		e := errorOf(err)
 		last, paid = s, how.wait == 0 && answering.Err() == nil && !connectionFailed(err) && e.Image == nil
 		c.showImage(e.Image)
@@ -169,7 +171,11 @@ func call[Request, Response any](ctx context.Context, c *Client, m method[Reques
 }
 
 // longer gives each attempt more time than the last, since an answer may be slow only because it is large.
-func (c *Client) longer(timeout time.Duration) time.Duration {
+// Past a minute, that is only for one that has used all of its time.
+func (c *Client) longer(timeout, took time.Duration) time.Duration {
+	if timeout >= time.Minute && took >= timeout {
+		return 2 * timeout
+	}
 	return min(timeout+c.config.AttemptTimeout, max(timeout, time.Minute))
 }
 

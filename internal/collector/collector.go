@@ -172,7 +172,10 @@ func (c *collector) heard(resp *nodev1.AnnounceResponse) {
 	if len(resp.Receipt) > 0 && c.hasCommitted.Load() {
 		c.receipt = resp.Receipt
 	}
-	if resp.CellId != c.latest.GetCellId() || resp.Founding != c.latest.GetFounding() {
+	if time.Since(c.heardIDAt) > relistAfter {
+		c.listedUnder = 0
+	}
+	if resp.CellId != c.latest.GetCellId() || resp.Founding != c.latest.GetFounding() || c.listedUnder == 0 && !c.probing {
 		c.storeDown(errNotTried)
 	}
 	if c.server.Life.Swap(resp.Life) != resp.Life {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // A cell may be rebuilt while its ledger's disks are only missing. If those come back, they must not go on as if nothing had
@@ -15,6 +16,8 @@ const (
 	// foundingPrefix and a founding ID name an object, whose content does not matter.
 	foundingPrefix = "founding-"
 	foundingText   = "The name of this object says that a set of ledger disks has served this cell. Never delete it.\n"
+	// The marks are listed again after the ledger has been silent this long, since the cell may have been rebuilt meanwhile.
+	relistAfter = 10 * time.Second
 )
 
 func (c *collector) storedFoundings() (foundings []uint64, listedUnder uint64) {

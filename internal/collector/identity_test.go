@@ -11,9 +11,11 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/rpc/wire"
 	"github.com/swarmbox/swarmbox/internal/store"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -230,4 +232,24 @@ func TestACollectorOnAnEarlierCellsStoreNamesThatCellAndVouchesForNothing(t *tes
 	require.Eventually(t, announces(earlier, false), patience, poll)
 	require.NoError(t, os.WriteFile(filepath.Join(folder, idPrefix+c.id()), []byte("x"), 0o600))
 	require.Eventually(t, announces("", true), patience, poll)
+}
+
+func TestTheFoundingsAreListedAgainAfterTheLedgerWasAway(t *testing.T) {
+	objects, folder := otherStore(t)
+	id := nodev1.NewCellID(1, 1)
+	require.NoError(t, os.WriteFile(filepath.Join(folder, idPrefix+id), []byte(idText), 0o600))
+	synctest.Test(t, func(t *testing.T) {
+		c := readerOf(t, objects)
+		c.server = &wire.Server{}
+		hear := func() []uint64 {
+			c.heard(&nodev1.AnnounceResponse{CellId: id, Founding: testFounding})
+			time.Sleep(time.Second)
+			foundings, _ := c.storedFoundings()
+			return foundings
+		}
+		require.Equal(t, []uint64{testFounding}, hear())
+		require.NoError(t, objects.Put(t.Context(), "cell-0", "founding-00000000000000ab", nil))
+		time.Sleep(time.Minute)
+		require.Equal(t, []uint64{testFounding, 0xab}, hear())
+	})
 }

@@ -350,3 +350,17 @@ async def test_refused_creates_do_not_hold_up_other_retries(batched: bool) -> No
             task.cancel()
         await asyncio.wait(refused)
     assert went_first < len(jobs) / 2
+
+
+async def test_a_page_that_is_slow_to_come_gets_more_time(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("swarmbox._scheduler.CALL_TIMEOUT_S", 0.5)
+
+    async def slowly(*_: object) -> bytes:
+        await asyncio.sleep(1.5)
+        return pb.ReadFeedResponse(cursor="next").SerializeToString()
+
+    async with (
+        scheduler(accept, ReadFeed=grpc.unary_unary_rpc_method_handler(slowly)) as address,
+        swarmbox.AsyncClient([address]) as client,
+    ):
+        assert (await client.read_feed("run", wait_s=0)).cursor == "next"

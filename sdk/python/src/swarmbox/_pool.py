@@ -36,6 +36,8 @@ class Pool:
     def __init__(self, addresses: Sequence[str], credentials: Credentials, budget: Budget) -> None:
         self.round_trip_s = 0.0
         """The shortest seen. Every deadline for silence allows for it."""
+        self.read_timeouts = 0
+        """How often the time for a large reply has been doubled."""
         self._budget = budget
         self._all = [Scheduler(address, credentials, self) for address in addresses]
         random.shuffle(self._all)

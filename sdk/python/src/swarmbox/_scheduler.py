@@ -21,6 +21,8 @@ CALL_TIMEOUT_S = 10.0
 _OVERDUE_AFTER_S = 0.03
 # A call that goes on waiting, rightly or not, makes it a suspect this often.
 _SUSPECT_EVERY_S = 1.0
+# gRPC's deadline, and the scheduler's copy of it, can pass a little before ours.
+_NEARLY_ALL = 0.95
 _CERTIFIED_NAME = "scheduler.swarmbox"  # whatever address is dialled
 _SERVICE = "/swarmbox.v1.Swarmbox/"
 _CHANNEL_OPTIONS = [
@@ -49,6 +51,8 @@ class Manner(NamedTuple):
     """How long it stays with a scheduler that is down, if another is up."""
     bulk: bool = False
     """It may carry megabytes, so it takes a connection on which no create or probe waits."""
+    grows: bool = False
+    """Its reply may be slow only because it is large, so it gets more time after a timeout."""
     output: bool = False
     """It carries a command's output, so it takes a connection with a small window."""
 
@@ -62,6 +66,7 @@ class Judge(Protocol):
     """Decides which schedulers are down. See `Pool`."""
 
     round_trip_s: float
+    read_timeouts: int
 
     def any_up(self) -> bool: ...
     def suspect(self, scheduler: "Scheduler") -> None: ...
@@ -89,9 +94,10 @@ class Scheduler:
 
     async def call(self, method: str, request: bytes, reply: type[Reply], how: Manner) -> Reply:
         stub: Any = self._channel_for(how).unary_unary(_SERVICE + method, None, reply.FromString)
-        call = stub(request, timeout=how.wait_s + CALL_TIMEOUT_S, metadata=self._metadata)
-        with self.watching(call, how):
-            answer: Reply = await call
+        with self.timing(how) as timeout_s:
+            call = stub(request, timeout=timeout_s, metadata=self._metadata)
+            with self.watching(call, how):
+                answer: Reply = await call
         return answer
 
     def stream(
@@ -113,6 +119,18 @@ class Scheduler:
                 return failure
         self.heard_at = time.monotonic()
         return None
+
+    @contextlib.contextmanager
+    def timing(self, how: Manner) -> Iterator[float]:
+        """Give the time for one reply. Reads get twice as long each time that one uses it all."""
+        doublings = self._judge.read_timeouts if how.grows else 0
+        began, timeout_s = time.monotonic(), how.wait_s + CALL_TIMEOUT_S * 2**doublings
+        try:
+            yield timeout_s
+        except Unavailable:
+            if how.grows and time.monotonic() - began >= timeout_s * _NEARLY_ALL:
+                self._judge.read_timeouts = max(self._judge.read_timeouts, doublings + 1)
+            raise
 
     @contextlib.contextmanager
     def watching(self, call: grpc.aio.Call, how: Manner) -> Iterator[None]:
@@ -205,13 +223,13 @@ class Stream(Generic[Reply]):
 
     async def read(self) -> Reply | None:
         """Return the next reply, or None after the last."""
-        timeout_s = self._how.wait_s + CALL_TIMEOUT_S
-        try:
-            async with asyncio.timeout(timeout_s if timeout_s < math.inf else None):
-                with self._scheduler.watching(self._call, self._how):
-                    reply: Reply = await self._call.read()
-        except TimeoutError:
-            raise self._scheduler.timed_out(timeout_s) from None
+        with self._scheduler.timing(self._how) as timeout_s:
+            try:
+                async with asyncio.timeout(timeout_s if timeout_s < math.inf else None):
+                    with self._scheduler.watching(self._call, self._how):
+                        reply: Reply = await self._call.read()
+            except TimeoutError:
+                raise self._scheduler.timed_out(timeout_s) from None
         return None if reply is grpc.aio.EOF else reply  # type: ignore[comparison-overlap]
 
     def __enter__(self) -> "Stream[Reply]":

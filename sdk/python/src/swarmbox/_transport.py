@@ -24,7 +24,7 @@ SETTLE_CREATES_S = 20.0
 
 def reading(wait_s: float) -> Manner:
     """A reply that is on its way is worth waiting for, in case its scheduler was only busy."""
-    return Manner(wait_s, grace_s=1, bulk=True)
+    return Manner(wait_s, grace_s=1, bulk=True, grows=True)
 
 
 class Transport:
