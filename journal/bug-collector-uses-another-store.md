@@ -18,3 +18,6 @@ The ID is in the same folder as the segments, so that nothing can take those awa
 **Attacked by a non-author, and broken.** One flipped bit in the cell ID's own object stopped every write to SeaweedFS (`failing_cell_id_stops_the_store`). Only its name counts, so the guard now looks in a listing
 if the read fails as damage does, or takes over a second (`TestACellIDThatCannotBeReadCountsIfItIsListed`). Each check then costs that second, until the object is written again.
 The old copy is [now mended](bug-old-copy-of-store.md).
+
+**The marks of foundings, attacked by a non-author.** A collector listed them once for each founding. One that was cut off through a rebuild, and then heard the old disks again, never told them of it.
+It now lists them again after 10 s without its ledger (`TestTheFoundingsAreListedAgainAfterTheLedgerWasAway`).

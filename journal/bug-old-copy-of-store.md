@@ -14,4 +14,4 @@ One mark for each collector would be cheaper, but a copy that is a second old wo
 A collector still writes to an old copy. Those results get 503 from the right store, until their objects are copied there.
 
 **Left** (`balancer_takes_one_segment`). No request to S3 both writes an object and shows another, so a balancer can send a write and its read-back one way, and every check the other.
-Strict alternation is caught at the first write. More checks would only lower the odds, at a cost to every segment.
+A store that strictly alternates is caught at the first write, unless other calls fall between. More checks would only lower the odds, at a cost to every segment.

@@ -16,10 +16,10 @@
 **Tried first.** Progress alone passed the narrow link to the ledger in one run of two. The commit was hedged, the copies shared the link, and each kept moving and starting again. So a large commit
 that breaks off is now divided. Doubling a lone result's time was replaced by pieces, which need no such state.
 
-**Test.** `collector/write_test.go`, `wire/moving_test.go`, `TestALargeResultIsShippedAloneAndWithNoDeadline`, `TestAPostponedResultBlocksNoOtherAndIsKept` and `TestAReadThatCrossesANarrowLinkHasNoDeadline`.
+**Test.** The plan *backlog* of the independent check now comes clean. `collector/write_test.go`, `TestATurnIsWaitedForOnASlowLink`, `wire/moving_test.go`, `TestALargeResultIsShippedAloneAndWithNoDeadline`, `TestAPostponedResultBlocksNoOtherAndIsKept` and `TestAReadThatCrossesANarrowLinkHasNoDeadline`.
 
-**Cost.** A new frame between nodes, and a new kind of object. Segments are smaller for a while after a failure. A worker leaves a collector whose store hangs after about 5 s, and not 3.
+**Cost.** A new frame between nodes, and a new kind of object. Segments are smaller for a while after a failure. A worker leaves a collector whose store hangs after about 5 s, and not 3: in *collector-lost*, the slowest hundredth of results take 5.3 s, and took 3.4.
 A read of a missing range of over 256 KiB asks for one more object.
 
 **Limits.** A segment must be committed within 10 minutes, so a result of 16 MiB needs a store of 28 KB/s. Results behind a large one wait while it moves.
-A reader's own timeout must allow for its page to cross from the collector.
+The Go client and the Python SDK lengthen their own timeouts after a page has used them up (`test_a_page_that_is_slow_to_come_gets_more_time`). A plain HTTP reader must do the same.

@@ -60,7 +60,13 @@ func (g *guardedStore) check(ctx context.Context) error {
 		}
 	case <-time.After(listIDsAfter):
 	}
-	go func() { listed <- g.checkListing(ctx, id) }()
+	go func() {
+		err := g.checkListing(ctx, id)
+		if err == nil { // a balancer may have sent the read to another store, and would send the next call there too
+			err = g.checkListing(ctx, id)
+		}
+		listed <- err
+	}()
 	for {
 		select {
 		case err := <-read:

@@ -37,13 +37,17 @@ func (c *collector) putPieces(ctx context.Context, name string, data []byte) err
 
 // get returns as much of an object's range as there is.
 func (c *collector) get(ctx context.Context, name string, offset int64, into []byte) ([]byte, error) {
-	n, err := c.getFrom(ctx, name, offset, into)
+	return c.getAcrossPieces(ctx, c.store, name, offset, into)
+}
+
+func (c *collector) getAcrossPieces(ctx context.Context, from store.Store, name string, offset int64, into []byte) ([]byte, error) {
+	n, err := c.getFrom(ctx, from, name, offset, into)
 	_, isSegment := segment.ParseName(name)
 	for err == nil && isSegment && n < len(into) && offset+int64(n) >= pieceBytes {
 		at := offset + int64(n)
 		rest := into[n:min(len(into), n+pieceBytes-int(at%pieceBytes))]
 		var got int
-		got, err = c.getFrom(ctx, pieceOf(name, at/pieceBytes), at%pieceBytes, rest)
+		got, err = c.getFrom(ctx, from, pieceOf(name, at/pieceBytes), at%pieceBytes, rest)
 		n += got
 		if got < len(rest) {
 			break
@@ -52,8 +56,8 @@ func (c *collector) get(ctx context.Context, name string, offset int64, into []b
 	return into[:n], err
 }
 
-func (c *collector) getFrom(ctx context.Context, name string, offset int64, into []byte) (int, error) {
-	err := c.store.Get(ctx, c.folder(), name, offset, into)
+func (c *collector) getFrom(ctx context.Context, from store.Store, name string, offset int64, into []byte) (int, error) {
+	err := from.Get(ctx, c.folder(), name, offset, into)
 	if n, short := errors.AsType[store.Short](err); short {
 		return int(n), nil
 	}

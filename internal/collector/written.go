@@ -62,10 +62,12 @@ func (c *collector) confirmShort(ctx context.Context, key extentKey) ([]byte, er
 		return nil, fmt.Errorf("%w. Bring the right store back, or to give up all that this one lacks, empty the object %s/%s",
 			errNeverHad, c.folder(), idPrefix+c.cellID())
 	}
-	// The mark may have come from another store than the answer before it.
-	last := extentKey{key.name, key.offset + key.length - 1, 1}
+	// The mark may have come from another store than the answer before it. These reads skip the guard, whose own calls could
+	// keep them in step with a balancer.
+	asking, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
 	err = askOften(func() error {
-		data, err := c.getInTime(ctx, last, make([]byte, 1))
+		data, err := c.getAcrossPieces(asking, c.store.Store, key.name, int64(key.offset+key.length-1), make([]byte, 1))
 		if err == nil && len(data) > 0 {
 			return errors.New("the store has the object at one moment, and not at the next")
 		}
@@ -93,7 +95,7 @@ func (g *guardedStore) isGivenUp(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	return askOften(func() error {
-		err := g.Get(ctx, g.folder, idPrefix+g.cellID(), 0, make([]byte, 1))
+		err := g.Store.Get(ctx, g.folder, idPrefix+g.cellID(), 0, make([]byte, 1))
 		if isShort(err) {
 			return nil
 		}

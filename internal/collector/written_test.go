@@ -94,3 +94,16 @@ func TestABalancerBetweenTwoStoresMakesNothingReadAsLost(t *testing.T) {
 		}
 	}
 }
+
+func TestABalancerThatAlternatesWithAnEmptyStoreGetsNoSegment(t *testing.T) {
+	c := newCell(t)
+	c.start(t).await(true).kill()
+	empty, _ := otherStore(t)
+	for i := range int32(2) {
+		b := &balancer{Store: c.objects, other: empty}
+		b.calls.Store(i)
+		writer := readerOf(t, b)
+		writer.latest.CellId = c.id()
+		require.Error(t, writer.putSegment(t.Context(), &nodev1.Segment{Nonce: uint64(i)}, []byte("x"), false))
+	}
+}
