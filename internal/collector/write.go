@@ -105,7 +105,13 @@ func (c *collector) write(d *delivery, from, to, limit int) error {
 	}
 	id := &nodev1.Segment{BornMs: clockMs, Nonce: rand.Uint64(), Folder: folder}
 	data, entries := segment.Pack(requests)
-	ctx := progress.Listen(c.ctx, c.writeMoved)
+	// The quick start of a write does not count, or new ones would hide that every commit hangs.
+	began := time.Now()
+	ctx := progress.Listen(c.ctx, func() {
+		if time.Since(began) > stuckAfter/2 {
+			c.writeMoved()
+		}
+	})
 	err = c.putSegment(ctx, id, data, bytes > limit)
 	if err != nil {
 		if bytes <= minSegmentBytes || errors.Is(err, errForeignStore) || c.probeWithin(stuckAfter) != nil {

@@ -9,6 +9,7 @@ import (
 
 const (
 	// These bound how long a call may stand still. One that moves can take any time.
+	minTurnTimeout = 2 * time.Second
 	minShipTimeout = 3 * time.Second
 	maxShipTimeout = 24 * time.Second
 	minBackoff     = 50 * time.Millisecond
@@ -22,18 +23,19 @@ const (
 
 // A route decides which collector to try, when, for how long, and with how much. It does no I/O.
 type route struct {
-	home       uint32 // spreads workers over collectors, so that each needs one connection
-	detour     uint32
-	failedAt   time.Time
-	failures   int // in a row
-	timeout    time.Duration
-	batchBytes int
-	jitter     *rand.Rand
+	home        uint32 // spreads workers over collectors, so that each needs one connection
+	detour      uint32
+	failedAt    time.Time
+	failures    int // in a row
+	timeout     time.Duration
+	turnTimeout time.Duration
+	batchBytes  int
+	jitter      *rand.Rand
 }
 
 func newRoute(worker string) route {
 	jitter := rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(worker))), 0))
-	return route{home: jitter.Uint32(), timeout: minShipTimeout, batchBytes: bufferBytes, jitter: jitter}
+	return route{home: jitter.Uint32(), timeout: minShipTimeout, turnTimeout: minTurnTimeout, batchBytes: bufferBytes, jitter: jitter}
 }
 
 func (r *route) pick(collectors []string, now time.Time) (address string, ok bool) {
@@ -56,6 +58,11 @@ func (r *route) failed(now time.Time) time.Duration {
 // waited lengthens the timeout after a long wait, so that a slow store still makes progress.
 func (r *route) waited(took time.Duration) {
 	r.timeout = min(max(r.timeout, 2*took), maxShipTimeout)
+}
+
+// askedForTurn lengthens a turn's timeout after a long wait, so that a slow link still gets one.
+func (r *route) askedForTurn(took time.Duration) {
+	r.turnTimeout = min(max(minTurnTimeout, took*3/2), maxShipTimeout)
 }
 
 // shrink halves the batch after one has failed, for a link that breaks before a large one has crossed it.

@@ -112,7 +112,11 @@ func (sh *shipper) shipBatch(ctx context.Context) error {
 	collector := nodev1.NewCollectorClient(sh.Peers.Conn(rpc.Target{Address: address, Cell: sh.Cell, Life: life}))
 	// Ask for a turn first, or a fleet would read and send its whole backlog at every try.
 	for waiting := sh.catchingUp; waiting; {
-		resp, err := sh.send(ctx, collector, &nodev1.ShipRequest{WantsBytes: uint32(min(sh.spool.Bytes(), fullBatchBytes, int64(sh.route.batchBytes)))})
+		start, wanted := sh.env.Now(), min(sh.spool.Bytes(), fullBatchBytes, int64(sh.route.batchBytes))
+		resp, err := sh.send(ctx, collector, &nodev1.ShipRequest{WantsBytes: uint32(wanted)}, sh.route.turnTimeout)
+		if took := sh.env.Since(start); err == nil || took >= sh.route.turnTimeout {
+			sh.route.askedForTurn(took)
+		}
 		if err != nil {
 			return err
 		}
@@ -129,7 +133,10 @@ func (sh *shipper) shipBatch(ctx context.Context) error {
 		return nil
 	}
 	start := sh.env.Now()
-	resp, err := sh.send(ctx, collector, &nodev1.ShipRequest{Shipments: b.shipments})
+	resp, err := sh.send(ctx, collector, &nodev1.ShipRequest{Shipments: b.shipments}, sh.route.timeout)
+	if err == progress.ErrStalled {
+		sh.route.waited(sh.route.timeout)
+	}
 	if err != nil {
 		sh.route.shrink()
 		return err
@@ -153,17 +160,13 @@ func (sh *shipper) shipBatch(ctx context.Context) error {
 	return nil
 }
 
-// send gives a call up only once it has stood still for the route's timeout.
-func (sh *shipper) send(ctx context.Context, to nodev1.CollectorClient, req *nodev1.ShipRequest) (*nodev1.ShipResponse, error) {
-	ctx, cancel := progress.Watch(ctx, sh.env, sh.route.timeout)
+// send gives a call up only once it has stood still for the timeout.
+func (sh *shipper) send(ctx context.Context, to nodev1.CollectorClient, req *nodev1.ShipRequest, timeout time.Duration) (*nodev1.ShipResponse, error) {
+	ctx, cancel := progress.Watch(ctx, sh.env, timeout)
 	defer cancel()
 	req.Worker = sh.Worker
 	resp, err := to.Ship(ctx, req)
-	err = progress.Explain(ctx, err)
-	if err == progress.ErrStalled {
-		sh.route.waited(sh.route.timeout)
-	}
-	return resp, err
+	return resp, progress.Explain(ctx, err)
 }
 
 func (sh *shipper) acknowledged(b batch) {

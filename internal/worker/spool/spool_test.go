@@ -35,7 +35,8 @@ type collector struct {
 	notYet, crowded atomic.Bool
 	disowns         atomic.Uint32 // an incarnation
 	calls, loaded   atomic.Int32  // all calls, and those that had results
-	postpones       atomic.Int32  // results of over so many bytes, if set
+	delay           atomic.Int64
+	postpones       atomic.Int32 // results of over so many bytes, if set
 
 	mu          sync.Mutex
 	seqs        []uint64
@@ -52,11 +53,13 @@ func newCollector(t *testing.T) *collector {
 func (c *collector) Ship(ctx context.Context, req *nodev1.ShipRequest) (*nodev1.ShipResponse, error) {
 	c.loaded.Add(int32(min(len(req.Shipments), 1)))
 	c.calls.Add(1)
+	refuses := c.refuses.Load()
+	time.Sleep(time.Duration(c.delay.Load()))
 	if c.hung.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	if c.refuses.Load() {
+	if refuses {
 		return nil, sandbox.Unavailable("the store is down")
 	}
 	c.mu.Lock()
@@ -422,4 +425,15 @@ func TestAPostponedResultBlocksNoOtherAndIsKept(t *testing.T) {
 	ship(t, s, c.address)
 	awaitShipped(t, s)
 	require.Contains(t, c.got(), uint64(1))
+}
+
+func TestATurnIsWaitedForOnASlowLink(t *testing.T) {
+	c, s := newCollector(t), open(t, waltest.NewDisk(1))
+	c.refuses.Store(true)
+	<-record(s, 1, 0)
+	ship(t, s, c.address)
+	require.Eventually(t, func() bool { return c.calls.Load() >= 2 }, patience, poll)
+	c.delay.Store(int64(minTurnTimeout + 100*time.Millisecond))
+	c.refuses.Store(false)
+	awaitShipped(t, s)
 }
