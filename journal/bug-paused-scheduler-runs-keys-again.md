@@ -10,4 +10,9 @@
 
 **Cost.** Those 2 s of 503s.
 
-**What is left.** A pause that stops the monotonic clock too, or a delay in a proxy, cannot be seen.
+**A pause that stops the clock too, mended later.** No clock of a suspended machine need show the pause, so the ledger's is used: the one by which keys expire. Digests and acknowledgements carry it.
+Each offer says what time its scheduler thinks it is, and a worker refuses one that is over 6 s behind. When a new stream of digests shows the scheduler such a jump, it sends no offer and gives 503 for 6 s,
+by when all that it held has been given up. The tests are `TestAnOfferFromASchedulerWhoseClockStoppedIsRefused`, `TestASchedulerWhoseClockStoppedDropsWhatItHeld` and `TestALedgersTroublesAreNoPause`. No real machine was suspended.
+It costs a few bytes in three messages. A scheduler that has been cut from a ledger for so long that their clocks have drifted 6 s apart is refused by that cell's workers.
+
+**What is left.** A delay before a create reaches its scheduler, as in a proxy, cannot be seen.

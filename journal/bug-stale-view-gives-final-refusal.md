@@ -10,4 +10,6 @@
 
 **Cost.** While a cell is down, a create that fits nowhere is retried.
 
-**What is left.** A healthy view is still up to a second behind a join, and one that has just been cut off up to 2.5 s.
+**The rest, mended later.** A healthy view was still up to a second behind a join, and one that had just been cut off up to 2.5 s. So before either final answer, a scheduler now reads from every cell's ledger how many
+workers have joined, waits up to 2.5 s for its view to have them, and looks again. If it cannot, the answer is 503. `TestNoWorkerIsSaidToBeMissingUntilTheLedgerAgrees` shows it.
+That costs one read of each ledger for a call that has such a create, which is answered after the call's others.

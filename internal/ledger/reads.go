@@ -81,6 +81,9 @@ func (l *ledger) Status(ctx context.Context, req *nodev1.StatusRequest) (*nodev1
 	if err := l.barrier(ctx); err != nil {
 		return nil, err
 	}
+	if len(req.Ids) == 0 {
+		return peek(l, (*state.State).Joins), nil
+	}
 	build := func() (*nodev1.StatusResponse, error) {
 		resp, starting := &nodev1.StatusResponse{Statuses: make([]*nodev1.Status, 0, len(req.Ids))}, false
 		err := l.inTurns(ctx, req.Ids, func(s *state.State, ids []*nodev1.ID) {

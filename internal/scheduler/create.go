@@ -83,7 +83,7 @@ func (s *Scheduler) createAll(ctx context.Context, req *apiv1.CreateBatchRequest
 	}
 	if req.Void { // it starts nothing, so it is safe however late it comes
 		go s.void(ctx, valid)
-		return s.answerAll(ctx, ended, len(specs), send)
+		return s.answerAll(ctx, time.Now().Add(timing.CreateWithin), ended, len(specs), send)
 	}
 	deadline := time.Now().Add(timing.CreateWithin)
 	s.pinImages(ctx, valid)
@@ -93,7 +93,7 @@ func (s *Scheduler) createAll(ctx context.Context, req *apiv1.CreateBatchRequest
 	s.placer.Do(func() { s.placer.core.Place(valid) })
 	giveUp := func() { s.placer.Do(func() { s.placer.core.GiveUp(valid) }) }
 	defer time.AfterFunc(time.Until(deadline), giveUp).Stop()
-	err := s.answerAll(ctx, ended, len(specs), send)
+	err := s.answerAll(ctx, deadline, ended, len(specs), send)
 	if err != nil {
 		giveUp()
 	}
@@ -101,15 +101,19 @@ func (s *Scheduler) createAll(ctx context.Context, req *apiv1.CreateBatchRequest
 }
 
 // answerAll sends the answers of so many creates, as they end.
-func (s *Scheduler) answerAll(ctx context.Context, ended <-chan *create, left int, send func(*apiv1.SomeAnswers) error) error {
+func (s *Scheduler) answerAll(ctx context.Context, deadline time.Time, ended <-chan *create, left int, send func(*apiv1.SomeAnswers) error) error {
+	var unfit []*create
 	for left > 0 {
 		var ready, retries []*create
 		for _, c := range gather(ctx, ended, left) {
 			left--
 			c.makeAnswer()
-			if c.answer.Sandbox.GetStale() {
+			switch {
+			case c.FitsNone && c.Error.GetCode() == apiv1.Error_bad_request:
+				unfit = append(unfit, c)
+			case c.answer.Sandbox.GetStale():
 				retries = append(retries, c)
-			} else {
+			default:
 				ready = append(ready, c)
 			}
 		}
@@ -117,7 +121,23 @@ func (s *Scheduler) answerAll(ctx context.Context, ended <-chan *create, left in
 			return err
 		}
 	}
-	return nil
+	return sendAnswers(s.confirmUnfit(ctx, deadline, unfit), send)
+}
+
+// confirmUnfit leaves a create that fitted no worker with its final refusal only if none has joined that the view lacked.
+func (s *Scheduler) confirmUnfit(ctx context.Context, deadline time.Time, unfit []*create) []*create {
+	if len(unfit) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	complete := s.awaitEveryWorker(ctx)
+	for _, c := range unfit {
+		if !complete || s.view.CannotRefuse(time.Now(), c.Spec).GetCode() != apiv1.Error_bad_request {
+			c.answer.Error = sandbox.Unavailable("no worker that this scheduler knew could run it, but another may have joined; retry with the same key")
+		}
+	}
+	return unfit
 }
 
 // gather waits for a create to end, and then briefly for the rest.

@@ -5,10 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/memory/budget"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -39,23 +43,54 @@ func (s *Scheduler) Drain(ctx context.Context, req *apiv1.DrainRequest) (*apiv1.
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	fleet, err := s.GetFleet(ctx, &apiv1.GetFleetRequest{})
+	worker, err := s.findWorker(ctx, req.Worker)
 	if err != nil {
 		return nil, err
 	}
-	for _, worker := range slices.Backward(fleet.Workers) { // a worker's latest incarnation comes last
-		if worker.Name == req.Worker {
-			target := rpc.Target{Address: worker.Address, Cell: worker.Cell, Worker: worker.Name}
-			if _, err := nodev1.NewWorkerClient(s.peers.Conn(target)).Drain(ctx, req); err != nil {
-				return nil, apiv1.ErrorOf(err)
+	target := rpc.Target{Address: worker.Address, Cell: worker.Cell, Worker: worker.Name}
+	if _, err := nodev1.NewWorkerClient(s.peers.Conn(target)).Drain(ctx, req); err != nil {
+		return nil, apiv1.ErrorOf(err)
+	}
+	return &apiv1.Empty{}, nil
+}
+
+func (s *Scheduler) findWorker(ctx context.Context, name string) (*apiv1.Fleet_Worker, error) {
+	for complete := false; ; complete = true {
+		fleet, err := s.GetFleet(ctx, &apiv1.GetFleetRequest{})
+		if err != nil {
+			return nil, err
+		}
+		for _, worker := range slices.Backward(fleet.Workers) { // a worker's latest incarnation comes last
+			if worker.Name == name {
+				return worker, nil
 			}
-			return &apiv1.Empty{}, nil
+		}
+		if complete {
+			return nil, sandbox.NotFound("there is no worker %.128q", name)
+		}
+		if !s.awaitEveryWorker(ctx) {
+			return nil, sandbox.Unavailable("this scheduler knows no such worker, but has not heard from every cell lately")
 		}
 	}
-	if !s.view.Current(time.Now()) {
-		return nil, sandbox.Unavailable("this scheduler knows no such worker, but has not heard from every cell lately")
+}
+
+// awaitEveryWorker waits until the view has every worker that joined before now, and reports whether it has. A view is
+// always a little behind, so this comes before any final answer that there is no such worker.
+func (s *Scheduler) awaitEveryWorker(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, placement.SilentAfter)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	for cell, ledger := range s.ledgers {
+		group.Go(func() error {
+			joins, err := ledgerclient.Hedge(ctx, ledger, ledgerclient.Patience, nodev1.LedgerClient.Status, &nodev1.StatusRequest{})
+			for err == nil && !s.view.HasSeen(uint32(cell), joins) {
+				ctxtime.Sleep(ctx, rewatchWait)
+				err = ctx.Err()
+			}
+			return err
+		})
 	}
-	return nil, sandbox.NotFound("there is no worker %.128q", req.Worker)
+	return group.Wait() == nil
 }
 
 func (s *Scheduler) AcceptKeyLoss(ctx context.Context, req *apiv1.AcceptKeyLossRequest) (*apiv1.Empty, error) {

@@ -31,9 +31,15 @@ func (p *placer) Offer(home uint32, offer *placement.Offer, replied func(*nodev1
 	p.silence.offered(time.Now(), p.core.UsualResponse())
 	goruntime.Go(func() {
 		defer cancel()
+		req := offer.Request(p.claimant.Panel(home))
+		req.SteadyMs = p.clocks.read(time.Now(), offer.Cell())
+		if p.clocks.justWoke(time.Now()) { // the time is right again, and would hide how old these creates are
+			p.Do(func() { replied(nil, false) })
+			return
+		}
 		metrics.Attempts.Add(float64(len(offer.Specs)))
 		var reached peer.Peer
-		stream, err := nodev1.NewWorkerClient(offer.Conn().(workerConn)).Place(ctx, offer.Request(p.claimant.Panel(home)), grpc.Peer(&reached), wire.Dated{})
+		stream, err := nodev1.NewWorkerClient(offer.Conn().(workerConn)).Place(ctx, req, grpc.Peer(&reached), wire.Dated{})
 		for last := false; !last; {
 			var resp *nodev1.PlaceResponse
 			if err == nil {

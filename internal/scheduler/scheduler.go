@@ -67,6 +67,7 @@ type Scheduler struct {
 	// watchErrors has, by cell, why its digests last stopped.
 	watchErrors sync.Map
 	pauses      pauses.Watch
+	clocks      cellClocks
 }
 
 // New returns a scheduler whose view stays empty until Run.
@@ -76,6 +77,7 @@ func New(cfg Config) *Scheduler {
 		ledgers: ledgerclient.New(cfg.Network, cfg.Ledgers),
 		peers:   rpc.NewPeers(cfg.Network),
 		pauses:  pauses.Watch{Least: timing.CreateWithin, CatchUp: backlogReadWithin},
+		clocks:  cellClocks{cells: map[uint32]*cellClock{}},
 	}
 	s.execPeers = rpc.NewListeningPeers(cfg.Network)
 	s.view = placement.NewView(len(cfg.Ledgers), rand.New(rand.NewPCG(rand.Uint64(), 0)), s.dialWorker)
@@ -112,7 +114,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 // checkCaller comes before a call changes anything. After a long pause, a call's age is unknown: its caller may have sent
 // it through another scheduler long ago, and its key may have expired since. A caller that has left need not have closed its connection.
 func (s *Scheduler) checkCaller(ctx context.Context) error {
-	if s.pauses.JustWoke() {
+	if s.pauses.JustWoke() || s.clocks.justWoke(time.Now()) {
 		return sandbox.Unavailable("this scheduler has just woken from a pause, and did nothing for this call; send it again")
 	}
 	return ctx.Err()
@@ -166,6 +168,7 @@ func (s *Scheduler) watchReplica(ctx context.Context, cell uint32, replica nodev
 			return err
 		}
 		silence.Reset(placement.SilentAfter)
+		s.clocks.hear(time.Now(), cell, digest, first)
 		s.claimant.LearnFromLedger(digest.Panel)
 		held <- heldDigest{digest, first, time.Now().Add(s.cfg.ViewDelay)}
 	}

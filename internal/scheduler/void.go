@@ -60,7 +60,7 @@ func (s *Scheduler) offerVoids(ctx context.Context, home uint32, creates []*disp
 	if len(workers) == 0 {
 		return
 	}
-	req, bytes := &nodev1.PlaceRequest{Panel: s.claimant.Panel(home), Void: true}, 0
+	req, bytes := &nodev1.PlaceRequest{Panel: s.claimant.Panel(home), Void: true, SteadyMs: s.clocks.read(time.Now(), home)}, 0
 	for _, c := range creates[:min(len(creates), voidsPerOffer)] {
 		bytes += c.Spec.SizeVT()
 		if len(req.Specs) > 0 && bytes > voidOfferBytes {

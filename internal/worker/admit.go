@@ -33,6 +33,9 @@ func (w *worker) Place(req *nodev1.PlaceRequest, stream nodev1.Worker_PlaceServe
 	if err := ctx.Err(); err != nil {
 		return err // it waited too long, perhaps while this process was paused
 	}
+	if w.fromThePast(req) {
+		return sandbox.Unavailable("by the ledger's clock, this offer was made over %v ago", timing.CreateWithin)
+	}
 	waitForHedges := w.headStart(ctx)
 	w.claimant.Learn(req.Panel)
 
@@ -58,6 +61,14 @@ func (w *worker) Place(req *nodev1.PlaceRequest, stream nodev1.Worker_PlaceServe
 	w.desk.Reply(w.conditions(), resp)
 	w.mu.Unlock()
 	return stream.Send(resp)
+}
+
+// fromThePast reports whether an offer's scheduler has missed some time, as one does whose machine was suspended. Its
+// callers have left by now, and their keys may have run and expired.
+func (w *worker) fromThePast(req *nodev1.PlaceRequest) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.current != nil && req.SteadyMs > 0 && w.current.steadyMs-req.SteadyMs > timing.CreateWithin.Milliseconds()
 }
 
 // admit returns the indexes of the boxes that it admitted.

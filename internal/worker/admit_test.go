@@ -119,3 +119,23 @@ func TestAWorkerSaysWhatItKnowsWhileAKeyIsUndecided(t *testing.T) {
 	_, err = stream.Recv()
 	require.Equal(t, io.EOF, err)
 }
+
+type hourOldLedger struct{ yesLedger }
+
+func (l hourOldLedger) Publish(ctx context.Context, req *nodev1.PublishRequest) (*nodev1.PublishResponse, error) {
+	resp, err := l.yesLedger.Publish(ctx, req)
+	resp.SteadyMs = time.Hour.Milliseconds()
+	return resp, err
+}
+
+func TestAnOfferFromASchedulerWhoseClockStoppedIsRefused(t *testing.T) {
+	worker := startWorker(t, hourOldLedger{}, sandbox.Resources{Slots: 1, CPUMillis: 1000, MemoryMiB: 512})
+	spec := &sandbox.Spec{Command: []string{"true"}}
+	require.NoError(t, sandbox.Normalize(spec))
+	_, err := offer(t, worker, &nodev1.PlaceRequest{Specs: []*sandbox.Spec{spec}, SteadyMs: time.Minute.Milliseconds()})
+	require.ErrorContains(t, err, "by the ledger's clock")
+
+	resp, err := offer(t, worker, &nodev1.PlaceRequest{Specs: []*sandbox.Spec{spec}, SteadyMs: (time.Hour - time.Second).Milliseconds()})
+	require.NoError(t, err)
+	require.True(t, resp.Placements[0].Fresh)
+}

@@ -46,6 +46,7 @@ type incarnation struct {
 	kills      kills
 	published  atomic.Uint64 // the number of its latest publish
 	heardClock atomic.Int64  // the latest answer to listen
+	steadyMs   int64         // the latest time that an acknowledgement gave
 }
 
 // live runs one incarnation after another. It returns nil when ctx ends, and errDrained once the worker has drained.
@@ -251,6 +252,7 @@ func (w *worker) hear(inc *incarnation, a answer) error {
 	}
 	before := inc.lease.Deadline()
 	w.mu.Lock()
+	inc.steadyMs = max(inc.steadyMs, a.resp.SteadyMs)
 	goesOn := inc.lease.Acknowledged(a.resp, time.Now())
 	w.mu.Unlock()
 	if !goesOn {

@@ -23,7 +23,13 @@ func (s *State) Digest() *nodev1.Digest {
 	d.CpuMillis = column(free, (*apiv1.Resources).GetCpuMillis)
 	d.MemoryMib = column(free, (*apiv1.Resources).GetMemoryMib)
 	d.Wanted, d.LingerMs = s.wanted(), s.lingerMs()
+	d.SteadyMs, d.NextIncarnation = s.steadyMs(), s.head.NextIncarnation
 	return d
+}
+
+// Joins answers a status request that has no IDs. A scheduler learns from it whether its view has every worker.
+func (s *State) Joins() *nodev1.StatusResponse {
+	return &nodev1.StatusResponse{Life: s.head.Panel.GetLife(), NextIncarnation: s.head.NextIncarnation}
 }
 
 // Absent returns the kinds of worker whose incarnations have ended and are still remembered. Without

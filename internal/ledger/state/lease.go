@@ -240,7 +240,7 @@ func (s *State) accountedFor(inc *incarnation, from, to *nodev1.PublishRequest) 
 
 // Published answers a publish that has been applied.
 func (s *State) Published(req *nodev1.PublishRequest) *nodev1.PublishResponse {
-	resp := &nodev1.PublishResponse{Number: req.Number, Panel: s.head.Panel, Cancels: s.Cancels()}
+	resp := &nodev1.PublishResponse{Number: req.Number, Panel: s.head.Panel, Cancels: s.Cancels(), SteadyMs: s.steadyMs()}
 	inc := s.publisher(req)
 	if inc == nil {
 		resp.Ended = true

@@ -63,6 +63,8 @@ type Create struct {
 	Fresh    bool // the winner was minted for this create
 	Error    *apiv1.Error
 	Attempts uint32
+	// FitsNone says that Error, if it is final, rests on the view's having every kind of worker.
+	FitsNone bool
 
 	state  state
 	lane   *lane
@@ -196,7 +198,11 @@ func (l *lane) refuse(creates []*Create) {
 		if c.state == answered || c.state == lookingUp {
 			continue
 		}
-		c.Blocked = cmp.Or(c.Blocked, c.fetching, l.view.CannotRefuse(l.world.Now(), c.Spec))
+		c.Blocked = cmp.Or(c.Blocked, c.fetching)
+		if c.Blocked == nil {
+			c.Blocked = l.view.CannotRefuse(l.world.Now(), c.Spec)
+			c.FitsNone = c.Blocked != nil
+		}
 		switch {
 		case c.behind == nodev1.PlaceResponse_CLAIMS:
 			c.answer(nil, l.comeBack(sandbox.Unavailable("the key's witnesses are out of reach; retry with the same key")))

@@ -63,6 +63,9 @@ func (c *cell) take(w *worker, specs []*sandbox.Spec, room sandbox.Resources, co
 // Conn is the connection to the offer's worker.
 func (o *Offer) Conn() Conn { return o.link.conn }
 
+// Cell is the worker's cell, which need not be the keys' home.
+func (o *Offer) Cell() uint32 { return o.cell.number }
+
 // Request is what to send the worker.
 func (o *Offer) Request(panel *nodev1.Panel) *nodev1.PlaceRequest {
 	return &nodev1.PlaceRequest{Specs: o.Specs, Panel: panel, LastResort: o.LastResort, LingerMs: uint32(o.Linger.Milliseconds())}

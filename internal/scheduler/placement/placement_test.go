@@ -214,7 +214,6 @@ func TestALeanWorkerIsOfferedNothingThatNeedsANetwork(t *testing.T) {
 func TestAStaleViewGivesNoFinalRefusal(t *testing.T) {
 	v, huge, later := viewOf(t, digestOf(70), digestOf(70)), &sandbox.Spec{CpuMillis: 1 << 30, MemoryMib: 1}, now.Add(SilentAfter)
 	v.Update(later, 0, columnsOf([]uint32{70}), false)
-	require.False(t, v.Current(later))
 	require.Equal(t, apiv1.Error_unavailable, v.CannotRefuse(later, huge).Code)
 	require.Nil(t, v.CannotRefuse(later, small))
 	v.Update(later, 1, columnsOf([]uint32{70}), false)

@@ -177,15 +177,17 @@ func (v *View) CannotRefuse(now time.Time, spec *sandbox.Spec) *apiv1.Error {
 	return sandbox.BadRequest("no worker has %d cpu_millis and %d memory_mib%s, even when it is empty", spec.CpuMillis, spec.MemoryMib, also)
 }
 
-// Current reports whether every cell has been heard from lately. If not, a worker may have joined unseen.
-func (v *View) Current(now time.Time) bool {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.current(now)
-}
-
+// current reports whether every cell has been heard from lately. Even then, a worker may have just joined unseen.
 func (v *View) current(now time.Time) bool {
 	return !slices.ContainsFunc(v.cells, func(c *cell) bool { return now.Sub(c.heardAt) >= SilentAfter })
+}
+
+// HasSeen reports whether the view has all the workers that had joined a cell when its ledger gave this answer.
+func (v *View) HasSeen(cell uint32, joins *nodev1.StatusResponse) bool {
+	c := v.cells[cell]
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return c.life == joins.Life && c.digest.GetNextIncarnation() >= joins.NextIncarnation
 }
 
 // Collectors returns the addresses of a cell's collectors.
