@@ -233,7 +233,11 @@ func (l *lane) lookUp() {
 	})
 	l.world.After(leastTarget, next) // one key that waits for a frozen ledger must not hold up the rest
 	l.world.LookUp(l.home, keys, func(i int, winner *nodev1.Binding) {
-		l.decidedAt = l.world.Now()
+		if winner.GetId() == nil {
+			l.decidedAt = l.world.Now()
+		} else {
+			l.noteFound(l.world.Now())
+		}
 		if c := asking[i]; c.state == lookingUp {
 			c.found(winner)
 		}

@@ -29,7 +29,8 @@ type lane struct {
 
 	queue     []*Create // oldest first
 	out       int
-	decidedAt time.Time // when a key was last decided or looked up, or else when the lane was last idle
+	decidedAt time.Time // when its witnesses last showed that they work, or else when the lane was last idle
+	offers    []*offer  // oldest first; the first has not ended
 	placed    rate
 	decisions retry.Latency // the time to a worker's last response to an offer
 	delay     delay
@@ -63,6 +64,16 @@ func (l *lane) advance() {
 
 // stuck reports whether the lane has long decided nothing, while others have. In a stall of every cell, none is stuck.
 func (l *lane) stuck() bool { return l.out > 0 && l.load.placedAt.Sub(l.decidedAt) > stuckAfter }
+
+// noteFound takes an answer that gives a key's earlier sandbox. Witnesses that cannot vote still give those that are
+// published, so this shows nothing about the offers that are still waiting.
+func (l *lane) noteFound(now time.Time) {
+	if len(l.offers) == 0 {
+		l.decidedAt = now
+	} else if oldest := l.offers[0].sentAt; oldest.After(l.decidedAt) {
+		l.decidedAt = oldest
+	}
+}
 
 // turnAway answers the queued creates, but for enough to keep stuckOut out.
 func (l *lane) turnAway() {

@@ -65,6 +65,7 @@ func (l *lane) send(o *offer) {
 		c.Attempts, c.offers = c.Attempts+1, append(c.offers, o)
 	}
 	l.newest, o.sentAt, o.Linger = o, l.world.Now(), l.workers.Patience()/2
+	l.offers = append(l.offers, o)
 	l.workers.Sent(o.sentAt)
 	l.decisions.Sent(o.sentAt)
 	l.delay.sent(o, light)
@@ -125,6 +126,9 @@ func (l *lane) takeReply(o *offer, resp *nodev1.PlaceResponse, sent bool) {
 		if l.newest == o {
 			l.newest = nil
 		}
+		for len(l.offers) > 0 && l.offers[0].over {
+			l.offers[0], l.offers = nil, l.offers[1:]
+		}
 	}
 
 	var again []*Create
@@ -140,7 +144,7 @@ func (l *lane) takeReply(o *offer, resp *nodev1.PlaceResponse, sent bool) {
 		switch {
 		case placed.GetWinner() != nil:
 			o.decided = true
-			l.notePlaced(o.sentAt, now)
+			l.notePlaced(o.sentAt, now, placed.Fresh)
 			c.Fresh = placed.Fresh
 			c.found(placed.Winner)
 			continue
@@ -168,13 +172,17 @@ func (l *lane) takeReply(o *offer, resp *nodev1.PlaceResponse, sent bool) {
 	}
 }
 
-func (l *lane) notePlaced(sentAt, now time.Time) {
+func (l *lane) notePlaced(sentAt, now time.Time, fresh bool) {
 	// A placement is dated halfway between the offer and the reply. If it were dated at the reply, a slow reply to a whole
 	// window would never shrink the window.
 	target, took := l.load.target(), now.Sub(sentAt)
 	l.placed.add(now, target, math.Exp(-float64(took)/float64(2*target)))
 	l.load.place(now, took)
-	l.decidedAt = now
+	if fresh {
+		l.decidedAt = now
+	} else {
+		l.noteFound(now)
+	}
 	l.decisions.Answered(sentAt, now)
 	l.throttle.Earn(now, 1)
 }
