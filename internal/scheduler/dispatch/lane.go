@@ -80,12 +80,16 @@ func (l *lane) turnAway() {
 	n := max(0, len(l.queue)-max(0, stuckOut-l.out))
 	for _, c := range l.queue[:n] {
 		if c.state != answered {
-			err := sandbox.Unavailable("cell %d, which has this key, is deciding no keys at present; retry with the same key", l.home)
-			err.RetryAfterS = patience.Seconds()
-			c.answer(nil, err)
+			c.turnAway()
 		}
 	}
 	l.queue = slices.Delete(l.queue, 0, n)
+}
+
+func (c *Create) turnAway() {
+	err := sandbox.Unavailable("cell %d, which has this key, is deciding no keys at present; retry with the same key", c.lane.home)
+	err.RetryAfterS = patience.Seconds()
+	c.answer(nil, err)
 }
 
 // othersOut counts the creates that other lanes have out, but for those of lanes that have gone silent.

@@ -48,10 +48,14 @@ func (l *lane) offer(search *placement.Search, creates []*Create) {
 			wanting, specs = append(wanting, c), append(specs, c.Spec)
 		}
 	}
+	search.HomeOnly = l.stuck()
 	for i, found := range search.Offers(now, specs) {
-		if found == nil {
+		switch {
+		case found == nil && search.HomeOnly && len(wanting[i].offers) == 0:
+			wanting[i].turnAway()
+		case found == nil:
 			unplaced = append(unplaced, wanting[i])
-		} else {
+		default:
 			l.send(&offer{Offer: found, search: search, open: slices.Clone(wanting[i : i+len(found.Specs)])})
 		}
 	}

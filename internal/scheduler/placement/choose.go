@@ -13,6 +13,9 @@ const samples = 8
 
 // A Search finds workers for some specs, and tries each worker only until it fails.
 type Search struct {
+	// HomeOnly keeps specs that have no image to the workers of their keys' home cell.
+	HomeOnly bool
+
 	view     *View
 	home     uint32
 	failed   []*worker
@@ -66,7 +69,7 @@ func (s *Search) next(now time.Time, specs []*sandbox.Spec) *Offer {
 		if offer := cells[s.home].offer(now, s, specs, lastResort); offer != nil {
 			return offer
 		}
-		for i, first := 0, s.view.random.IntN(len(cells)); i < len(cells); i++ {
+		for i, first := 0, s.view.random.IntN(len(cells)); i < len(cells) && !s.HomeOnly; i++ {
 			if c := cells[(first+i)%len(cells)]; c != cells[s.home] {
 				if offer := c.offer(now, s, specs, lastResort); offer != nil {
 					return offer
