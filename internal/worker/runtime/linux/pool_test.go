@@ -2,10 +2,14 @@ package linux
 
 import (
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestAFullWorkerWithMixedShapesSeldomChangesALimit(t *testing.T) {
@@ -28,4 +32,24 @@ func TestAFullWorkerWithMixedShapesSeldomChangesALimit(t *testing.T) {
 	}
 	require.Less(t, changes, starts/15, "in turn it would be 58%")
 	require.LessOrEqual(t, pool.made, berthsFor(slots))
+}
+
+// A FIFO stands for a quota that takes long to write.
+func TestBerthsAreTakenWhileASharedQuotaEnds(t *testing.T) {
+	dock, slow := &cgroups{dirs: []string{t.TempDir()}}, &berth{cgroups: &cgroups{dirs: []string{t.TempDir()}}}
+	require.NoError(t, os.WriteFile(dock.cpuDir()+"/cpu.cfs_quota_us", nil, 0o600))
+	fifo := slow.cgroups.cpuDir() + "/cpu.cfs_quota_us"
+	require.NoError(t, unix.Mkfifo(fifo, 0o600))
+	var shared sharedQuota
+	require.NoError(t, shared.begin(dock, 1000))
+	shared.owed.Store(slow, int64(2000))
+	go shared.end(dock)
+
+	mayTake := func() bool { return shared.millis.Load() == 0 && shared.ending.TryRLock() }
+	assert.Eventually(t, mayTake, 10*time.Second, time.Millisecond)
+	require.NoError(t, os.WriteFile(fifo, nil, 0o600)) // it first reads the old quota
+	require.Eventually(t, func() bool {
+		written, _ := os.ReadFile(fifo)
+		return string(written) == "200000"
+	}, 10*time.Second, time.Millisecond)
 }

@@ -23,7 +23,7 @@ const (
 type sharedQuota struct {
 	millis atomic.Int64 // 0 if there is none
 	owed   sync.Map     // the berths in use that have no quota, and the millis that each is owed
-	ending sync.RWMutex // keeps berths from being taken meanwhile
+	ending sync.RWMutex // keeps berths from being taken while the dock's quota is lifted
 }
 
 // begin also clears what an earlier worker left. If the kernel refuses, berths have their own quotas.
@@ -59,15 +59,32 @@ func (s *sharedQuota) watch(ctx context.Context, dock *cgroups) {
 	}
 }
 
-// end lifts the dock's quota first, since v1 allows no berth a higher one.
+// end lifts the dock's quota first, since v1 allows no berth a higher one. Writing the berths' can take seconds, and
+// sandboxes start meanwhile.
 func (s *sharedQuota) end(dock *cgroups) {
-	s.ending.Lock()
-	defer s.ending.Unlock()
-	if dock.setQuota(noQuota) != nil {
+	if s.lift(dock) != nil {
 		return // the next check tries again
 	}
+	for b := range s.owed.Range {
+		s.giveOwnQuota(b.(*berth))
+	}
+}
+
+func (s *sharedQuota) lift(dock *cgroups) error {
+	s.ending.Lock()
+	defer s.ending.Unlock()
+	if err := dock.setQuota(noQuota); err != nil {
+		return err
+	}
 	s.millis.Store(0)
-	for b, millis := range s.owed.Range {
-		_ = b.(*berth).cgroups.setQuota(millis.(int64)) // it fails only where an ancestor's is lower
+	return nil
+}
+
+// giveOwnQuota leaves a berth alone if its sandbox has ended, since the next may have another quota.
+func (s *sharedQuota) giveOwnQuota(b *berth) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if millis, owed := s.owed.Load(b); owed {
+		_ = b.cgroups.setQuota(millis.(int64)) // it fails only where an ancestor's is lower
 	}
 }
