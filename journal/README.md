@@ -220,6 +220,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [scheduler-runs-out-of-connections](bug-scheduler-runs-out-of-connections.md) | Sandboxes, or a flood of handshakes, used up a scheduler's connections (partly open) |
 | [sdk-takes-forged-result](bug-sdk-takes-forged-result.md) | The SDK took a forged result |
 | [sdk-takes-forged-tag](bug-sdk-takes-forged-tag.md) | A worker that knew a job's request could forge its result |
+| [shared-quota-end-queues-starts](bug-shared-quota-end-queues-starts.md) | Starts waited while a shared CPU quota ended |
 | [slow-clock-reads-running](bug-slow-clock-reads-running.md) | A replica whose clock had fallen behind said `running` late |
 | [slow-disks-depose-a-working-leader](bug-slow-disks-depose-a-working-leader.md) | Slow disks deposed a leader that was committing |
 | [slow-host-drops-last-output](bug-slow-host-drops-last-output.md) | A slow host dropped a command's last output |
@@ -234,6 +235,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [stalled-kernel](bug-stalled-kernel.md) | On a stalled kernel a restarted worker exited, and an accepted sandbox waits |
 | [status-keeps-result-lost](bug-status-keeps-result-lost.md) | A status kept `result_lost` after a repair |
 | [stdin-dropped](bug-stdin-dropped.md) | Input was dropped or doubled |
+| [stopped-scheduler-kills-commands](bug-stopped-scheduler-kills-commands.md) | A scheduler that was stopped killed the commands that had no key |
 | [stuck-cell-stalls-others](bug-stuck-cell-stalls-others.md) | One cell that could not decide keys stalled the others |
 | [tag-moves-backwards](bug-tag-moves-backwards.md) | A second collector moved a tag backwards |
 | [tar-fails-in-an-overlay](bug-tar-fails-in-an-overlay.md) | `tar -x` failed at random in an image or a writable root |

@@ -22,7 +22,7 @@ process, as part of a cluster of many machines. Machines can start in any order.
 A node that fails is started again, with backoff. One that exits with code 0, as a drained worker
 does, stays down until this command is next run.
 
-SIGTERM stops them all. Workers drain first, each for at most its --drain-timeout, and the exit code is 0 only
+SIGTERM stops them all. Workers and schedulers drain first, each for at most its --drain-timeout, and the exit code is 0 only
 if they all did. Another SIGTERM changes nothing. SIGINT stops workers at once, and their sandboxes are lost.
 
 Ledgers need no count or port: they are the addresses in --ledgers whose host is --advertise-host.

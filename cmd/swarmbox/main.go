@@ -27,7 +27,7 @@ Any flag can also be set in the environment: --some-flag is SWARMBOX_SOME_FLAG.`
 	PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return flagsFromEnvironment(cmd.Flags()) },
 }
 
-// interrupted ends at SIGINT. A command's own context ends at SIGTERM too, which only workers tell apart:
+// interrupted ends at SIGINT. A command's own context ends at SIGTERM too, which only workers and schedulers tell apart:
 // they drain at SIGTERM, however often it comes, and stop at once at SIGINT.
 var interrupted context.Context
 

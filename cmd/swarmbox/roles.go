@@ -123,6 +123,7 @@ func schedulerCommand() *cobra.Command {
 	var permitted sandbox.NetworkPolicy
 	var memoryMiB int64
 	var e2bBaseImage string
+	var drainTimeout time.Duration
 	cmd := n.command("scheduler", "Serve the API, and place sandboxes on workers", func(ctx context.Context) error {
 		if memoryMiB < gateway.MinMemoryBytes>>20 {
 			return fmt.Errorf("--memory-budget-mib must be at least %d", gateway.MinMemoryBytes>>20)
@@ -130,12 +131,20 @@ func schedulerCommand() *cobra.Command {
 		// The gateway bounds what is in use, and this the garbage. It leaves room for the program itself.
 		debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), memoryMiB<<20/5*4))
 		api := scheduler.New(scheduler.Config{Ledgers: n.ledgers, ViewDelay: viewDelay, PermitNetwork: permitted, Network: n.network, Logger: n.logger})
-		group, ctx := errgroup.WithContext(ctx)
-		group.Go(func() error { return api.Run(ctx) })
+		terminated := ctx
+		ctx, stop := context.WithCancel(interrupted)
+		defer stop()
+		context.AfterFunc(terminated, func() {
+			defer time.AfterFunc(drainTimeout, stop).Stop()
+			api.AwaitCommands(ctx)
+			stop()
+		})
+		group, serving := errgroup.WithContext(ctx)
+		group.Go(func() error { return api.Run(serving) })
 		group.Go(func() error {
-			return gateway.Serve(ctx, gateway.Config{
+			return gateway.Serve(serving, gateway.Config{
 				Listener: n.listener, API: api, DialPort: api.DialPort, MemoryBytes: memoryMiB << 20, E2BBaseImage: e2bBaseImage,
-				Network: n.network, Logger: n.logger,
+				Draining: terminated.Done(), Network: n.network, Logger: n.logger,
 			})
 		})
 		return group.Wait()
@@ -143,6 +152,7 @@ func schedulerCommand() *cobra.Command {
 	cmd.Flags().Int64Var(&memoryMiB, "memory-budget-mib", gateway.DefaultMemoryBytes>>20, "the memory to stay within, whatever clients do")
 	cmd.Flags().Var(&permitted, "permit-network", permitNetworkHelp+"; give every scheduler the same")
 	cmd.Flags().StringVar(&e2bBaseImage, "e2b-base-image", "", "the image for E2B's default template (default: the workers' default root)")
+	cmd.Flags().DurationVar(&drainTimeout, "drain-timeout", 10*time.Minute, "how long it waits after SIGTERM for commands that have no key, before it stops and they are killed")
 	cmd.Flags().DurationVar(&viewDelay, "view-delay", 0, "hold capacity digests back, to test placement on a stale view")
 	return cmd
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -15,6 +16,8 @@ const (
 	// An event of a batch waits eventLinger for others to share its message, unless that is full.
 	eventLinger       = time.Millisecond
 	eventMessageBytes = 64 << 10
+	// lastAnswersTake is how long a scheduler that is stopping gives short calls to end, and a command's exit to be sent.
+	lastAnswersTake = 250 * time.Millisecond
 )
 
 // Exec implements the API.
@@ -26,7 +29,22 @@ func (s *Scheduler) exec(ctx context.Context, req *apiv1.ExecRequest, emit func(
 	if err := sandbox.CheckExec(req); err != nil {
 		return err
 	}
+	if req.Key == "" {
+		s.keylessCommands.Add(1)
+		defer s.keylessCommands.Add(-1)
+	}
 	return relay(ctx, s, nodev1.WorkerClient.Exec, req, emit)
+}
+
+// AwaitCommands is for a scheduler that takes no more calls. It waits until ctx ends for the commands that have no key, which
+// would be killed with their calls. Any other call can be made again through another scheduler.
+func (s *Scheduler) AwaitCommands(ctx context.Context) {
+	for {
+		hadNone := s.keylessCommands.Load() == 0
+		if !ctxtime.Sleep(ctx, lastAnswersTake) || hadNone && s.keylessCommands.Load() == 0 {
+			return
+		}
+	}
 }
 
 // AttachExec implements the API.

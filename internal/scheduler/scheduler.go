@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -68,6 +69,8 @@ type Scheduler struct {
 	watchErrors sync.Map
 	pauses      pauses.Watch
 	clocks      cellClocks
+	// keylessCommands counts those that run through this scheduler.
+	keylessCommands atomic.Int64
 }
 
 // New returns a scheduler whose view stays empty until Run.

@@ -218,3 +218,23 @@ func TestAWorkerHoldsNoWholeFile(t *testing.T) {
 	require.Len(t, ok[file](a, "GET", path+"/file?path=sparse", nil).Content, 100<<20)
 	require.Less(t, peakKB()-before, 95<<10, "garbage counts too")
 }
+
+func TestASchedulerThatIsStoppedFinishesACommandThatHasNoKey(t *testing.T) {
+	c, a := start(t, cluster.Plan{Workers: workers(1, 2)})
+	_, path := a.idle()
+	body, _ := json.Marshal(object{"command": sh("echo began; sleep 2")})
+	resp, err := httpClient.Post(a.urls[0]+path+"/exec", "application/json", bytes.NewReader(body))
+	require.NoError(t, err)
+	defer resp.Body.Close()
+	events := json.NewDecoder(resp.Body)
+	var event execEvent
+	require.NoError(t, events.Decode(&event))
+
+	stopped := make(chan error, 1)
+	go func() { stopped <- cluster.Terminate(t.Context(), c.Role(cluster.Scheduler)...) }()
+	for event.Exit == nil {
+		require.NoError(t, events.Decode(&event))
+	}
+	require.EqualValues(t, "completed", event.Exit.Reason)
+	require.NoError(t, <-stopped)
+}

@@ -125,10 +125,10 @@ func (n *Node) Kill() {
 }
 
 // Stop ends the process with SIGTERM, or SIGKILL if that takes too long, and returns when it is gone.
-// A worker also gets SIGINT, so it does not drain.
+// A worker or a scheduler also gets SIGINT, so it does not drain.
 func (n *Node) Stop() {
 	l := n.life()
-	if n.Role == Worker {
+	if n.Role == Worker || n.Role == Scheduler {
 		l.signal(syscall.SIGINT)
 	}
 	l.signal(syscall.SIGTERM)

@@ -59,14 +59,18 @@ func (f Fleet) Run(ctx context.Context, logger *slog.Logger) error {
 	if err := s.run(ctx); !errors.Is(err, errTerminated) {
 		return err
 	}
-	if f.Role == Worker {
+	switch f.Role {
+	case Worker:
 		logger.Info("draining; SIGINT stops at once, and loses the live sandboxes")
 		return Terminate(ctx, nodes...)
+	case Scheduler:
+		logger.Info("draining; SIGINT stops at once, and kills the commands that have no key")
+		_ = Terminate(ctx, nodes...) // one that had failed has lost nothing
 	}
 	return nil
 }
 
-// Terminate sends SIGTERM to nodes, which drains workers, and waits until they have exited or ctx ends.
+// Terminate sends SIGTERM to nodes, which drains workers and schedulers, and waits until they have exited or ctx ends.
 // It returns an error if any exit code was not 0.
 func Terminate(ctx context.Context, nodes ...*Node) error {
 	for _, n := range nodes {

@@ -35,8 +35,10 @@ type Config struct {
 	MemoryBytes int64
 	// E2BBaseImage, if set, is the image for E2B's default template.
 	E2BBaseImage string
-	Network      rpc.Network
-	Logger       *slog.Logger
+	// Draining, if set, is closed when no more calls are to be taken. Those that are open go on until Serve's context ends.
+	Draining <-chan struct{}
+	Network  rpc.Network
+	Logger   *slog.Logger
 }
 
 // Serve serves until ctx ends, and closes the listener.
@@ -64,6 +66,12 @@ func (d door) serve(ctx context.Context, config Config) error {
 	go func() { failed <- split(listener, grpcSide, httpSide) }()
 	select {
 	case <-ctx.Done():
+		return nil
+	case <-config.Draining:
+		_ = listener.Close()
+		go grpcServer.GracefulStop()
+		_ = httpServer.Shutdown(ctx) // it fails only when ctx ends
+		<-ctx.Done()
 		return nil
 	case err := <-failed:
 		return fmt.Errorf("serving on %s: %w", config.Listener.Addr(), err)

@@ -15,6 +15,7 @@ spec:
       labels: {{- include "swarmbox.labels" $group | nindent 8 }}
     spec:
       {{- include "swarmbox.pod" $group | nindent 6 }}
+      terminationGracePeriodSeconds: 630 # its --drain-timeout, and 30 s more
       {{- include "swarmbox.spread" $group | nindent 6 }}
       containers:
         - {{- include "swarmbox.container" $group | nindent 10 }}
