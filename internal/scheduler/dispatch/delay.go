@@ -29,7 +29,8 @@ type delay struct {
 	all, light time.Duration // how long offers take
 	lightOut   []*offer      // oldest first; the first has not ended
 	out        int           // offers
-	endedAt    time.Time     // when an offer last ended, or the first of those that are out was sent
+	peak       peak
+	endedAt    time.Time // when an offer last ended, or the first of those that are out was sent
 }
 
 func (d *delay) sent(o *offer, light bool) {
@@ -52,6 +53,9 @@ func (d *delay) ended(o *offer, now time.Time) {
 	switch took := now.Sub(o.sentAt); {
 	case o.decided:
 		d.all += (took - d.all) / meanOffers
+		if d.peak.noQuicker(o.crowd, took, now) {
+			d.light = max(d.light, d.all)
+		}
 	case took > timedOutAfter:
 		d.all += (timedOutLatency - d.all) / meanOffers
 	}
@@ -77,4 +81,31 @@ func (d *delay) queueing() bool { return float64(d.all) > queueingFactor*float64
 func (d *delay) slowAnyway(now time.Time) bool {
 	d.age(now)
 	return min(d.all, d.light) > leastDelay && !d.queueing()
+}
+
+// A peak is how long offers lately took when the most creates were out. No light offer is sent in a surge, but if a link
+// turns slow the window shrinks, and the offers that follow can be compared with the peak.
+type peak struct {
+	crowd  int
+	took   time.Duration
+	at     time.Time
+	asSlow int // offers in a row
+}
+
+// noQuicker takes an offer that has been decided, and reports whether far fewer creates out have proved about as slow.
+func (p *peak) noQuicker(crowd int, took time.Duration, now time.Time) bool {
+	switch {
+	case now.Sub(p.at) > 2*timing.CreateWithin || crowd > p.crowd/2 && took > p.took || crowd > 2*p.crowd:
+		*p = peak{crowd: crowd, took: took, at: now}
+	case crowd > p.crowd/3:
+	case queueingFactor*float64(took) < float64(p.took):
+		p.asSlow = 0
+	default:
+		p.asSlow++
+	}
+	if p.asSlow < meanOffers {
+		return false
+	}
+	*p = peak{}
+	return true
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/async/retry"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -20,6 +21,8 @@ const (
 	stuckOut = 32
 	// After silentAfter they no longer count against other lanes' windows. After stuckAfter, more get 503 at once.
 	silentAfter, stuckAfter = patience / 4, 3 * patience / 2
+	// hopsToDecide is the most messages of workers that one create waits for in turn.
+	hopsToDecide = 6
 )
 
 // A lane holds the creates of one home cell, so that a cell in trouble holds up no other's.
@@ -27,18 +30,19 @@ type lane struct {
 	*Placer
 	home uint32
 
-	queue     []*Create // oldest first
-	out       int
-	decidedAt time.Time // when its witnesses last showed that they work, or else when the lane was last idle
-	offers    []*offer  // oldest first; the first has not ended
-	placed    rate
-	decisions retry.Latency // the time to a worker's last response to an offer
-	delay     delay
-	newest    *offer // the latest offer, or nil once it has ended
-	waking    bool
-	waiting   []*Create // the creates that are backing off
-	toLookUp  []*Create
-	looking   bool
+	queue      []*Create // oldest first
+	out        int
+	decidedAt  time.Time     // when its witnesses last showed that they work, or else when the lane was last idle
+	offers     []*offer      // oldest first; the first has not ended
+	slowestHop time.Duration // the longest that a worker's first response was on its way, since the last new sandbox
+	placed     rate
+	decisions  retry.Latency // the time to a worker's last response to an offer
+	delay      delay
+	newest     *offer // the latest offer, or nil once it has ended
+	waking     bool
+	waiting    []*Create // the creates that are backing off
+	toLookUp   []*Create
+	looking    bool
 }
 
 // advance offers what the window allows.
@@ -63,7 +67,11 @@ func (l *lane) advance() {
 }
 
 // stuck reports whether the lane has long decided nothing, while others have. In a stall of every cell, none is stuck.
-func (l *lane) stuck() bool { return l.out > 0 && l.load.placedAt.Sub(l.decidedAt) > stuckAfter }
+// A cell whose workers' responses come late is on slow links, and gets the time that a create then needs.
+func (l *lane) stuck() bool {
+	needed := min(hopsToDecide*l.slowestHop, timing.CreateWithin)
+	return l.out > 0 && l.load.placedAt.Sub(l.decidedAt) > max(stuckAfter, needed)
+}
 
 // noteFound takes an answer that gives a key's earlier sandbox. Witnesses that cannot vote still give those that are
 // published, so this shows nothing about the offers that are still waiting.

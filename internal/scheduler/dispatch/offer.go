@@ -24,6 +24,7 @@ type offer struct {
 	search  *placement.Search
 	open    []*Create // its creates, with nil for each that is decided or no longer wanted
 	sentAt  time.Time
+	crowd   int  // how many creates its lane had out when it was sent
 	heard   bool // the worker has responded, so it is alive
 	hedged  bool
 	decided bool // one of its keys has a winner
@@ -68,6 +69,7 @@ func (l *lane) send(o *offer) {
 		c.enter(offered)
 		c.Attempts, c.offers = c.Attempts+1, append(c.offers, o)
 	}
+	o.crowd = l.out
 	l.newest, o.sentAt, o.Linger = o, l.world.Now(), l.workers.Patience()/2
 	l.offers = append(l.offers, o)
 	l.workers.Sent(o.sentAt)
@@ -121,6 +123,7 @@ func (l *lane) takeReply(o *offer, resp *nodev1.PlaceResponse, sent bool) {
 		l.workers.Answered(o.sentAt, now)
 		if !resp.Last {
 			o.Acknowledged()
+			l.slowestHop = max(l.slowestHop, now.Sub(o.sentAt)-o.Linger)
 		}
 	}
 	o.over = resp == nil || resp.Last
@@ -183,7 +186,7 @@ func (l *lane) notePlaced(sentAt, now time.Time, fresh bool) {
 	l.placed.add(now, target, math.Exp(-float64(took)/float64(2*target)))
 	l.load.place(now, took)
 	if fresh {
-		l.decidedAt = now
+		l.decidedAt, l.slowestHop = now, 0
 	} else {
 		l.noteFound(now)
 	}

@@ -1,0 +1,97 @@
+package dispatch
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// In these tests cell 0 is in trouble, and cell 1 is sound. Each has one worker.
+
+func newTwoCells(freeInTroubled uint32) *script {
+	s := &script{}
+	view := placement.NewView(2, rand.New(rand.NewPCG(1, 0)), func(uint32, uint64, string) placement.Conn { return s })
+	for cell, free := range []uint32{freeInTroubled, 1000} {
+		column := &nodev1.Digest_Column{Unit: 1, Amounts: []uint32{free}}
+		joined := []*nodev1.WorkerInfo{{Incarnation: 1, Host: fmt.Sprint(cell), Capacity: plenty}}
+		view.Update(s.Now(), uint32(cell), &nodev1.Digest{Joined: joined, Slots: column, CpuMillis: column, MemoryMib: column}, true)
+	}
+	s.Placer = New(s, view, 2)
+	return s
+}
+
+// createIn also returns the offer that the create led to, if any.
+func (s *script) createIn(home uint32) (*Create, *sentOffer) {
+	c := &Create{Spec: &sandbox.Spec{CpuMillis: 1, MemoryMib: 1}, Done: func() {}}
+	for n := 0; c.Key.Home(2) != home; n++ {
+		c.Key = sandbox.KeyOf(&sandbox.Spec{Key: fmt.Sprint(n)})
+	}
+	before := len(s.offers)
+	s.Place([]*Create{c})
+	if len(s.offers) == before {
+		return c, nil
+	}
+	return c, &s.offers[before]
+}
+
+func (o sentOffer) acknowledge() {
+	o.replied(&nodev1.PlaceResponse{Placements: []*nodev1.Placement{{}}}, true)
+}
+
+// pass moves the clock with no timers, so that nothing is hedged. The sound cell then places a create.
+func (s *script) pass(d time.Duration) {
+	s.now += d
+	_, sound := s.createIn(1)
+	sound.accept()
+}
+
+func TestRetriesThatFindTheirSandboxesDoNotHideAStuckCell(t *testing.T) {
+	s := newTwoCells(1000)
+	_, waiting := s.createIn(0)
+	waiting.acknowledge()
+	s.pass(stuckAfter)
+	_, retried := s.createIn(0)
+	retried.answer(&nodev1.Placement{Winner: winner}, 0, plenty)
+	s.lanes[0].refuse([]*Create{{lane: s.lanes[0], Spec: &sandbox.Spec{}, Done: func() {}}})
+	s.lookUps[0].found(0, winner)
+	s.pass(time.Millisecond)
+	require.True(t, s.lanes[0].stuck())
+
+	waiting.answer(&nodev1.Placement{Winner: winner}, 0, plenty)
+	s.createIn(0)
+	require.False(t, s.lanes[0].stuck())
+}
+
+func TestAStuckCellsCreatesStayOffOtherCellsWorkers(t *testing.T) {
+	s := newTwoCells(0)
+	_, waiting := s.createIn(0)
+	require.EqualValues(t, 1, waiting.Cell())
+	waiting.acknowledge()
+	s.pass(2 * stuckAfter)
+	c, offered := s.createIn(0)
+	if offered != nil { // in case its own worker has room after all
+		require.Zero(t, offered.Cell())
+		offered.refuse()
+	}
+	require.Equal(t, apiv1.Error_unavailable, c.Error.GetCode())
+}
+
+func TestACellOnSlowLinksIsNotStuck(t *testing.T) {
+	const hop = 950 * time.Millisecond
+	s := newTwoCells(1000)
+	_, waiting := s.createIn(0)
+	s.pass(hop + waiting.Linger)
+	waiting.acknowledge()
+	s.pass(4 * hop)
+	require.False(t, s.lanes[0].stuck())
+	s.pass(2 * hop)
+	require.True(t, s.lanes[0].stuck())
+}
