@@ -179,6 +179,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [lost-is-late-after-restart](bug-lost-is-late-after-restart.md) | A restart of the ledger made `lost` late |
 | [lost-reads-as-ended](bug-lost-reads-as-ended.md) | A lost sandbox was scored |
 | [missing-ledger-and-store-read-as-empty](bug-missing-ledger-and-store-read-as-empty.md) | A cell whose ledger and store were both missing read as empty |
+| [mixed-shapes-refused](bug-mixed-shapes-refused.md) | A mixed fleet refused creates with a third of its CPUs free |
 | [model-escapes-score](bug-model-escapes-score.md) | A model could fail its own sample, and so escape its score |
 | [mute-replica-says-ready](bug-mute-replica-says-ready.md) | A replica that nobody heard said that it was ready |
 | [new-life-forgets-keys](bug-new-life-forgets-keys.md) | A new life threw the witnesses' keys away |

@@ -116,9 +116,17 @@ func (s *Search) weigh(now time.Time, c *cell, w *worker, spec *sandbox.Spec, la
 		return 0
 	}
 	if trust := w.trust(now); trust == 1 || lastResort {
-		return float64(room.Holds(shape)) * trust
+		return float64(room.Holds(shape)) * balance(room, shape) * trust
 	}
 	return 0
+}
+
+// balance is 1 if sandboxes of a shape would use up some room's CPU and memory together, and nearer 0 the more of one they
+// would leave unusable. Without it, shapes that need much memory strand the CPUs of the workers that have little.
+func balance(room, shape sandbox.Resources) float64 {
+	byCPU := min(float64(room.Slots), float64(room.CPUMillis)/float64(shape.CPUMillis))
+	byMemory := min(float64(room.Slots), float64(room.MemoryMiB)/float64(shape.MemoryMiB))
+	return min(byCPU, byMemory) / max(byCPU, byMemory)
 }
 
 // draw picks among a few random workers, in proportion to their weights. Always taking the one with most room would make

@@ -53,6 +53,9 @@ func (c *cell) take(w *worker, specs []*sandbox.Spec, room sandbox.Resources, co
 		if !w.spare(room, sandbox.Shape(spec)).Fits(more) || !w.suits(spec) || spec.Image != specs[0].Image || bytes > maxOfferBytes {
 			break
 		}
+		if balance(room, sandbox.Shape(spec)) < balance(room, sandbox.Shape(specs[0]))/2 { // the worker was drawn for the first
+			break
+		}
 		offer.Specs, offer.shape = specs[:len(offer.Specs)+1], more
 	}
 	w.link.offers++

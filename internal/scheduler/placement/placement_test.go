@@ -255,3 +255,29 @@ func TestAWorkerCannotGetAnothersHostDistrusted(t *testing.T) {
 	require.Less(t, workers[1].trust(now), 1.0)
 	require.Equal(t, 1.0, workers[2].trust(now))
 }
+
+func TestShapesGoToTheWorkersThatTheyFillEvenly(t *testing.T) {
+	richInCPU := sandbox.Resources{Slots: 64, CPUMillis: 48_000, MemoryMiB: 48 << 10}
+	richInMemory := sandbox.Resources{Slots: 64, CPUMillis: 12_000, MemoryMiB: 192 << 10}
+	column := func(a, b int64) *nodev1.Digest_Column {
+		return &nodev1.Digest_Column{Unit: 1, Amounts: []uint32{uint32(a), uint32(b)}}
+	}
+	v := viewOf(t, &nodev1.Digest{
+		Joined: []*nodev1.WorkerInfo{{Incarnation: 1, Capacity: richInCPU.Proto()}, {Incarnation: 2, Capacity: richInMemory.Proto()}},
+		Slots:  column(64, 64), CpuMillis: column(richInCPU.CPUMillis, richInMemory.CPUMillis), MemoryMib: column(richInCPU.MemoryMiB, richInMemory.MemoryMiB),
+	})
+	suitedTo := []*sandbox.Spec{{CpuMillis: 3000, MemoryMib: 1536}, {CpuMillis: 400, MemoryMib: 9216}}
+	const calls = 1000
+	misplaced := 0
+	for range calls {
+		for _, offer := range v.Search(0).Offers(now, suitedTo) {
+			for _, spec := range offer.Specs {
+				if spec != suitedTo[offer.worker.index] {
+					misplaced++
+				}
+			}
+			offer.Answered(now, nil)
+		}
+	}
+	require.Less(t, misplaced, calls/10)
+}
