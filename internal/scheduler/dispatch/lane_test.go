@@ -18,7 +18,7 @@ import (
 
 func newTwoCells(freeInTroubled uint32) *script {
 	s := &script{}
-	view := placement.NewView(2, rand.New(rand.NewPCG(1, 0)), func(uint32, uint64, string) placement.Conn { return s })
+	view := placement.NewView(2, rand.New(rand.NewPCG(1, 0)), func(uint32, uint64, string, string) placement.Conn { return s })
 	for cell, free := range []uint32{freeInTroubled, 1000} {
 		column := &nodev1.Digest_Column{Unit: 1, Amounts: []uint32{free}}
 		joined := []*nodev1.WorkerInfo{{Incarnation: 1, Host: fmt.Sprint(cell), Capacity: plenty}}
