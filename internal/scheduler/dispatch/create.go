@@ -35,7 +35,7 @@ type World interface {
 //
 //	queued      its lane's window is full, or it waits for others to share an offer
 //	offered     a worker has it, or two if the first is silent
-//	backingOff  workers refused it, but one may take it in a moment
+//	backingOff  no worker can have it now, but one may in a moment
 //	lookingUp   it has no worker, and the witnesses are asked whether its key has a sandbox already
 //	answered    Winner or Error is set
 type state int

@@ -21,6 +21,8 @@ const (
 	stuckOut = 32
 	// After silentAfter they no longer count against other lanes' windows. After stuckAfter, more get 503 at once.
 	silentAfter, stuckAfter = patience / 4, 3 * patience / 2
+	// With fewer offers out than keepHomeOffers, it may still use other cells, since its own may have no worker.
+	keepHomeOffers = 4
 	// hopsToDecide is the most messages of workers that one create waits for in turn.
 	hopsToDecide = 6
 )
@@ -41,6 +43,7 @@ type lane struct {
 	newest     *offer // the latest offer, or nil once it has ended
 	waking     bool
 	waiting    []*Create // the creates that are backing off
+	atHome     []*Create // those that wait for the lane to use other cells again
 	toLookUp   []*Create
 	looking    bool
 }
@@ -67,10 +70,37 @@ func (l *lane) advance() {
 }
 
 // stuck reports whether the lane has long decided nothing, while others have. In a stall of every cell, none is stuck.
+func (l *lane) stuck() bool { return l.out > 0 && l.undecidedFor(stuckAfter) }
+
+// undecidedFor reports whether other lanes have decided keys for so long since this one last did.
 // A cell whose workers' responses come late is on slow links, and gets the time that a create then needs.
-func (l *lane) stuck() bool {
+func (l *lane) undecidedFor(d time.Duration) bool {
 	needed := min(hopsToDecide*l.slowestHop, timing.CreateWithin)
-	return l.out > 0 && l.load.placedAt.Sub(l.decidedAt) > max(stuckAfter, needed)
+	return l.load.placedAt.Sub(l.decidedAt) > max(d, needed)
+}
+
+// keepsHome reports whether the lane's creates must stay off other cells' workers. A candidate holds its room until it is
+// decided, so a cell that may be stuck would fill them before that is sure.
+func (l *lane) keepsHome() bool {
+	return l.delay.out >= keepHomeOffers && l.undecidedFor(min(max(leastDelay, 2*l.decisions.Usual()), stuckAfter))
+}
+
+// waitAtHome takes a create that only another cell may have room for, until the lane decides a key or proves stuck.
+// Looking again sends nothing unless there is room, so it needs no token.
+func (l *lane) waitAtHome(c *Create) {
+	if l.stuck() {
+		c.turnAway()
+		return
+	}
+	c.enter(backingOff)
+	l.atHome = append(l.atHome, c)
+	if len(l.atHome) == 1 {
+		l.world.After(retry.MinPatience, func() {
+			creates := l.atHome
+			l.atHome = nil
+			l.offer(l.view.Search(l.home), creates)
+		})
+	}
 }
 
 // noteFound takes an answer that gives a key's earlier sandbox. Witnesses that cannot vote still give those that are

@@ -70,18 +70,30 @@ func TestRetriesThatFindTheirSandboxesDoNotHideAStuckCell(t *testing.T) {
 	require.False(t, s.lanes[0].stuck())
 }
 
-func TestAStuckCellsCreatesStayOffOtherCellsWorkers(t *testing.T) {
-	s := newTwoCells(0)
-	_, waiting := s.createIn(0)
-	require.EqualValues(t, 1, waiting.Cell())
-	waiting.acknowledge()
-	s.pass(2 * stuckAfter)
-	c, offered := s.createIn(0)
-	if offered != nil { // in case its own worker has room after all
-		require.Zero(t, offered.Cell())
-		offered.refuse()
+func TestASilentCellsCreatesStayOffOtherCellsWorkers(t *testing.T) {
+	for _, recovers := range []bool{true, false} {
+		s := newTwoCells(0)
+		for range keepHomeOffers {
+			s.createIn(0)
+			s.wait(leastTarget / 2) // for company
+			s.offers[len(s.offers)-1].acknowledge()
+		}
+		require.EqualValues(t, 1, s.offers[keepHomeOffers-1].Cell())
+		s.pass(leastDelay)
+		c, _ := s.createIn(0)
+		s.wait(leastTarget)
+		require.Equal(t, backingOff, c.state)
+
+		if recovers {
+			s.offers[0].accept()
+			s.wait(leastTarget)
+			require.Equal(t, offered, c.state)
+		} else {
+			s.pass(stuckAfter)
+			s.wait(leastTarget)
+			require.Equal(t, apiv1.Error_unavailable, c.Error.GetCode())
+		}
 	}
-	require.Equal(t, apiv1.Error_unavailable, c.Error.GetCode())
 }
 
 func TestACellOnSlowLinksIsNotStuck(t *testing.T) {

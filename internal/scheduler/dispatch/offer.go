@@ -49,11 +49,11 @@ func (l *lane) offer(search *placement.Search, creates []*Create) {
 			wanting, specs = append(wanting, c), append(specs, c.Spec)
 		}
 	}
-	search.HomeOnly = l.stuck()
+	search.HomeOnly = l.keepsHome()
 	for i, found := range search.Offers(now, specs) {
 		switch {
-		case found == nil && search.HomeOnly && len(wanting[i].offers) == 0:
-			wanting[i].turnAway()
+		case found == nil && search.HomeOnly && len(wanting[i].offers) == 0 && specs[i].Image == "":
+			l.waitAtHome(wanting[i])
 		case found == nil:
 			unplaced = append(unplaced, wanting[i])
 		default:

@@ -13,7 +13,7 @@ const samples = 8
 
 // A Search finds workers for some specs, and tries each worker only until it fails.
 type Search struct {
-	// HomeOnly keeps specs that have no image to the workers of their keys' home cell.
+	// HomeOnly keeps specs that have no image to the workers of their keys' home cell that seem to have room.
 	HomeOnly bool
 
 	view     *View
@@ -76,6 +76,9 @@ func (s *Search) next(now time.Time, specs []*sandbox.Spec) *Offer {
 				}
 			}
 		}
+	}
+	if s.HomeOnly {
+		return nil
 	}
 	return cells[s.home].probe(now, s, specs)
 }
