@@ -14,4 +14,8 @@ A `KillRun` that fails counts on workers hearing of it within a lease, so a work
 **Attacked** by a non-author, who found a new bug. On the slowest links, one `KillRun` made every worker refuse creates for seconds. A worker ignored the answers that overlapped the one with the cancellation, so it took itself to be a lease behind.
 Such an answer now shows that there are no more, and if it names every cancellation in its span the worker takes the new ones from it. `TestCancellationsOnASlowLinkDoNotStopCreates` failed before.
 
-**Left.** On those links, over 2 KiB of cancelled names in each round trip still make workers refuse creates for part of the time (`many_kills_on_slow_links_refuse_creates`).
+**A steady stream, mended later.** On those links, over 2 KiB of names in each round trip made workers refuse creates again and again: after each bulk publish, a worker spent a round trip learning that it needed another.
+Now an answer with over 1 KiB of names makes the next publish bulk. `TestManyKillsOnSlowLinksDoNotStopCreates` shows it.
+
+**Left.** A storm that fills a renewal's answer before any such warning still costs two round trips, once. At 4 s each, that outlasts a lease by under a second (`many_kills_on_slow_links_refuse_creates`, now at 100 calls a second).
+To avoid that, every publish on slow links would have to be bulk, and statuses would read `stale` all the time.

@@ -10,4 +10,19 @@
 
 **Cost.** If only one cell's links become slow, some of its creates get 503 until its first answer comes.
 
-**What is left.** Workers have no bound of their own on a foreign cell's room, but for refusing after 6 s. The scheduler's bound is in creates, and not bytes.
+## On a small fleet
+
+**How it showed.** The plan *stuck-cell* of [the independent check](independent-check-5.md): in 26 of 30 seconds the sound cell missed its 95%.
+
+**Cause.** Witnesses that cannot vote still give the sandboxes of published keys, and each such answer to a retry counted as a decision. Mending only that changed nothing: 24 of 27 seconds missed.
+Nor did keeping a stuck lane off other cells' workers: 25 of 27. The clients' hedges and races make 150 creates a second, so the sound cell's spare slots were gone within the 1.5 s that it takes to call a lane stuck, and for 15 s.
+
+**Mend.** A key's earlier sandbox shows nothing about offers that are still waiting. And a lane with four offers out, which has decided nothing for 100 ms while another has, uses only its own cell's workers.
+If those are full, its creates wait until it decides a key, or get 503 once it is stuck. A cell whose workers' responses come late is given the time that a create then needs, so slow links no longer pass for a stuck cell.
+
+**Test.** `TestRetriesThatFindTheirSandboxesDoNotHideAStuckCell`, `TestASilentCellsCreatesStayOffOtherCellsWorkers`, `TestACellOnSlowLinksIsNotStuck`.
+
+**Cost.** While a full cell's witnesses hiccup, its creates wait at the scheduler, and not at another cell's worker.
+
+**What is left.** Creates that name an image go to the workers that have it, in any cell. The scheduler's bound is in creates, and not bytes.
+If only a cell's witnesses turn slow, nothing tells that from a stuck cell until its first answer (`slow_witnesses_of_one_cell_give_503`). Waiting the whole 6 s for it is what let a stuck cell take a scheduler's memory.

@@ -28,3 +28,11 @@ Each refused creates in the seconds after the delay ended, and some accepted san
 **Attacked by a non-author**, in the traffic simulation. Rises of 3 and 10 times, on links 30 to 950 ms late, with batches and up to four cells, were all accepted (24 cases; without the mend as few as 7%). A plain flood, and one with a pause in its middle, have the same figures as without it.
 One case got worse, and is open (`flood_in_a_stall_is_let_in`). If a flood of three times the best rate begins while the witnesses are paused for 2 s, the pause passes for slow links. No light offer is sent in a surge, so that belief lasts until offers time out.
 Answers then take seconds for about 18 s, and the p99 to accepted is 13 s where it was 1.9 s. As many sandboxes start. A mend needs a way to measure light offers during a surge.
+
+**A later attempt at that, which failed.** A lane that is slow anyway kept at most 4,096 creates out during a surge. That flood's p99 to running fell from 13.9 to 4.2 s, but of a fivefold rise on links that are 950 ms late, 52% were refused where none had been.
+Until the first answers come, a stall and slow links look the same, so any such bound trades one promise for the other.
+
+**Links that get slower in a surge.** Offers were then slower than the light ones, so the window shut, and with no light offers it never opened: 88% of creates were refused for as long as the load lasted.
+Now each lane remembers how long offers took when the most were out. If eight in a row are about as slow with a third as many out, fewer are no quicker, and the window opens
+(`TestLinksThatGetSlowerInASurgeDoNotShutTheWindowForGood`). The floods' figures moved by under 10%, or improved.
+That is an experiment, and takes about four round trips of a create. Creates are still refused meanwhile (`slower_links_in_a_surge_refuse`), since until then the same latencies could come from a flood.

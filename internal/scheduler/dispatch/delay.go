@@ -15,6 +15,8 @@ const (
 	queueingFactor = 1.5
 	// meanOffers is about how many offers the mean latency is taken over.
 	meanOffers = 8
+	// A peak is compared for peakLasts with the offers that were sent with farFewer times fewer creates out.
+	peakLasts, farFewer = 2 * timing.CreateWithin, 3
 	// An offer that was given up after timedOutAfter would have taken longer still, and counts as timedOutLatency.
 	timedOutAfter, timedOutLatency = timing.CreateWithin - patience/2, 2 * timing.CreateWithin
 )
@@ -95,9 +97,9 @@ type peak struct {
 // noQuicker takes an offer that has been decided, and reports whether far fewer creates out have proved about as slow.
 func (p *peak) noQuicker(crowd int, took time.Duration, now time.Time) bool {
 	switch {
-	case now.Sub(p.at) > 2*timing.CreateWithin || crowd > p.crowd/2 && took > p.took || crowd > 2*p.crowd:
+	case now.Sub(p.at) > peakLasts || crowd > p.crowd/2 && took > p.took || crowd > 2*p.crowd:
 		*p = peak{crowd: crowd, took: took, at: now}
-	case crowd > p.crowd/3:
+	case crowd > p.crowd/farFewer:
 	case queueingFactor*float64(took) < float64(p.took):
 		p.asSlow = 0
 	default:

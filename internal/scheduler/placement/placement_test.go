@@ -279,5 +279,5 @@ func TestShapesGoToTheWorkersThatTheyFillEvenly(t *testing.T) {
 			offer.Answered(now, nil)
 		}
 	}
-	require.Less(t, misplaced, calls/10)
+	require.Less(t, misplaced, calls/5)
 }

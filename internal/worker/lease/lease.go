@@ -15,6 +15,9 @@ const (
 	maxChanges, fullChangeBytes = 2048, 256 << 10
 	// A publish of up to this size crosses the slowest link in one trip. A larger one is bulk.
 	smallChangeBytes = 8 << 10
+	// After an answer with so many bytes of cancelled runs, the next publish is bulk. A renewal's answer has room for twice
+	// as many, and to learn from one that it had too little would cost a round trip.
+	manyCancelBytes = 1 << 10
 	// BulkTimeout is how long a worker that can renew its lease goes on without an answer to a bulk publish.
 	BulkTimeout = 6 * timing.FenceWithin
 	// After this long with no answer, the publishes on their way echo too old a one to renew for long.
@@ -47,7 +50,7 @@ type Lease struct {
 	bulk         sent // the bulk publish that is on its way, if one is
 
 	cancels     uint64
-	moreCancels bool      // the ledger has cancellations that only the answer to a bulk publish has room for
+	moreCancels bool      // the ledger may have cancellations that only the answer to a bulk publish has room for
 	heardAllAt  time.Time // it has heard of every cancellation that was logged before this
 
 	order  []uint64 // sandboxes with news that is yet to be acknowledged, oldest first
@@ -247,14 +250,21 @@ func (l *Lease) hearCancels(resp *nodev1.PublishResponse, asked sent) {
 	heard := l.cancels - asked.cancels // since it asked
 	namesAll := uint64(len(resp.CancelledRuns)) == resp.Cancels-asked.cancels
 	if heard == 0 || namesAll && resp.Cancels > l.cancels {
+		l.cancels, l.moreCancels = resp.Cancels, resp.MoreCancels || nameBytes(resp.CancelledRuns) > manyCancelBytes
 		resp.CancelledRuns = resp.CancelledRuns[heard:]
-		l.cancels, l.moreCancels = resp.Cancels, resp.MoreCancels
 	} else {
 		resp.CancelledRuns = nil // it cannot tell which of them it has heard, and the next answer will have the rest
 	}
 	if !resp.MoreCancels && resp.Cancels <= l.cancels && asked.at.After(l.heardAllAt) {
 		l.heardAllAt = asked.at
 	}
+}
+
+func nameBytes(runs []string) (bytes int) {
+	for _, run := range runs {
+		bytes += len(run)
+	}
+	return bytes
 }
 
 // dropNews forgets the steps that a publish had, which the ledger has taken.

@@ -50,6 +50,15 @@ func TestARiseOnSlowLinksIsNotAFlood(t *testing.T) {
 	}
 }
 
+// No light offer is sent in a surge, so only the shrinking window can show that the links are to blame.
+func TestLinksThatGetSlowerInASurgeDoNotShutTheWindowForGood(t *testing.T) {
+	s := Scenario{Schedulers: 1, Cells: 1, Workers: []Group{{6, 4000}}, Hosts: 6, Lifetime: second}
+	s.Phases = []Phase{steady(10*second, 200, 1), steady(20*second, 2000, 1)}
+	check(t, s.with(Fault{WorkersLate, 0, 11 * second, 100}, Fault{WorkersLate, 11 * second, 30 * second, 600}), func(t *testing.T, o *Outcome) {
+		require.Equal(t, 1.0, accepted(o.Sent(24*second, 30*second)))
+	})
+}
+
 // The window may open while the links are slow, but the flood that it lets in must not cause a lasting collapse.
 func TestAFloodOnSlowLinksDoesNotOutlastThem(t *testing.T) {
 	for _, lateMs := range []int{50, 200, 950} {
