@@ -20,7 +20,7 @@ Nor did keeping a stuck lane off other cells' workers: 25 of 27. The clients' he
 **Mend.** A key's earlier sandbox shows nothing about offers that are still waiting. And a lane with four offers out, which has decided nothing for 100 ms while another has, uses only its own cell's workers.
 If those are full, its creates wait until it decides a key, or get 503 once it is stuck. A cell whose workers' responses come late is given the time that a create then needs, so slow links no longer pass for a stuck cell.
 
-**Test.** `TestRetriesThatFindTheirSandboxesDoNotHideAStuckCell`, `TestASilentCellsCreatesStayOffOtherCellsWorkers`, `TestACellOnSlowLinksIsNotStuck`.
+**Test.** `TestRetriesThatFindTheirSandboxesDoNotHideAStuckCell`, `TestASilentCellsCreatesStayOffOtherCellsWorkers`, `TestACellOnSlowLinksIsNotStuck`. The plan then held every promise.
 
 **Cost.** While a full cell's witnesses hiccup, its creates wait at the scheduler, and not at another cell's worker.
 

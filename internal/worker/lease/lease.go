@@ -50,7 +50,8 @@ type Lease struct {
 	bulk         sent // the bulk publish that is on its way, if one is
 
 	cancels     uint64
-	moreCancels bool      // the ledger may have cancellations that only the answer to a bulk publish has room for
+	moreCancels bool      // the ledger has cancellations that only the answer to a bulk publish has room for
+	manyCancels bool      // it may well have
 	heardAllAt  time.Time // it has heard of every cancellation that was logged before this
 
 	order  []uint64 // sandboxes with news that is yet to be acknowledged, oldest first
@@ -179,7 +180,7 @@ func (l *Lease) Next(now time.Time) *nodev1.PublishRequest {
 		l.backlog = min(now.Sub(l.news[leftOut[0]].since), time.Hour)
 	}
 	req.Settled, req.Voided, req.BacklogMs = l.settled, l.voided, uint32(l.backlog.Milliseconds())
-	req.Bulk = bytes > l.SmallBytes || l.moreCancels
+	req.Bulk = bytes > l.SmallBytes || l.moreCancels || l.manyCancels
 	if req.Bulk {
 		l.bulk = l.sent[len(l.sent)-1]
 	}
@@ -250,7 +251,8 @@ func (l *Lease) hearCancels(resp *nodev1.PublishResponse, asked sent) {
 	heard := l.cancels - asked.cancels // since it asked
 	namesAll := uint64(len(resp.CancelledRuns)) == resp.Cancels-asked.cancels
 	if heard == 0 || namesAll && resp.Cancels > l.cancels {
-		l.cancels, l.moreCancels = resp.Cancels, resp.MoreCancels || nameBytes(resp.CancelledRuns) > manyCancelBytes
+		l.cancels, l.moreCancels = resp.Cancels, resp.MoreCancels
+		l.manyCancels = nameBytes(resp.CancelledRuns) > manyCancelBytes
 		resp.CancelledRuns = resp.CancelledRuns[heard:]
 	} else {
 		resp.CancelledRuns = nil // it cannot tell which of them it has heard, and the next answer will have the rest
