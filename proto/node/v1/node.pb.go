@@ -260,7 +260,9 @@ type PlaceRequest struct {
 	// How long the worker may keep what it knows to itself. Zero means until every key is decided.
 	LingerMs uint32 `protobuf:"varint,4,opt,name=linger_ms,json=lingerMs,proto3" json:"linger_ms,omitempty"`
 	// As in the API's CreateBatchRequest.
-	Void          bool `protobuf:"varint,120,opt,name=void,proto3" json:"void,omitempty"`
+	Void bool `protobuf:"varint,120,opt,name=void,proto3" json:"void,omitempty"`
+	// Digest.steady_ms of the worker's cell, as the scheduler reckons it now. Zero if it is unknown.
+	SteadyMs      int64 `protobuf:"varint,180,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +330,13 @@ func (x *PlaceRequest) GetVoid() bool {
 		return x.Void
 	}
 	return false
+}
+
+func (x *PlaceRequest) GetSteadyMs() int64 {
+	if x != nil {
+		return x.SteadyMs
+	}
+	return 0
 }
 
 // Placement is the answer for one spec. With no winner and no refusal, the outcome is unknown.
@@ -2165,7 +2174,9 @@ type PublishResponse struct {
 	// The ledger was too busy to take the publish's changes. The worker keeps them for its next.
 	ChangesDeferred bool `protobuf:"varint,16,opt,name=changes_deferred,json=changesDeferred,proto3" json:"changes_deferred,omitempty"`
 	// Cancellations follow those in this answer. The worker asks for them with a bulk publish.
-	MoreCancels   bool `protobuf:"varint,70,opt,name=more_cancels,json=moreCancels,proto3" json:"more_cancels,omitempty"`
+	MoreCancels bool `protobuf:"varint,70,opt,name=more_cancels,json=moreCancels,proto3" json:"more_cancels,omitempty"`
+	// As in Digest.
+	SteadyMs      int64 `protobuf:"varint,180,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2298,6 +2309,13 @@ func (x *PublishResponse) GetMoreCancels() bool {
 	return false
 }
 
+func (x *PublishResponse) GetSteadyMs() int64 {
+	if x != nil {
+		return x.SteadyMs
+	}
+	return 0
+}
+
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2356,9 +2374,13 @@ type Digest struct {
 	// with nothing but its capacity, roots and runtime.
 	Absent []*WorkerInfo `protobuf:"bytes,13,rep,name=absent,proto3" json:"absent,omitempty"`
 	// Why its witnesses may be unable to decide keys, if the ledger knows of a reason.
-	KeyTrouble    string `protobuf:"bytes,80,opt,name=key_trouble,json=keyTrouble,proto3" json:"key_trouble,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeyTrouble string `protobuf:"bytes,80,opt,name=key_trouble,json=keyTrouble,proto3" json:"key_trouble,omitempty"`
+	// The clock by which the cell expires keys. It stops while the ledger is down.
+	SteadyMs int64 `protobuf:"varint,180,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
+	// The number that the next worker to join will get.
+	NextIncarnation uint32 `protobuf:"varint,181,opt,name=next_incarnation,json=nextIncarnation,proto3" json:"next_incarnation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Digest) Reset() {
@@ -2489,6 +2511,20 @@ func (x *Digest) GetKeyTrouble() string {
 	return ""
 }
 
+func (x *Digest) GetSteadyMs() int64 {
+	if x != nil {
+		return x.SteadyMs
+	}
+	return 0
+}
+
+func (x *Digest) GetNextIncarnation() uint32 {
+	if x != nil {
+		return x.NextIncarnation
+	}
+	return 0
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           []*ID                  `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
@@ -2608,9 +2644,12 @@ type StatusResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Statuses []*Status              `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
 	// A status is unavailable until its worker is heard from or given up, which will be soon.
-	VerdictNear   bool `protobuf:"varint,2,opt,name=verdict_near,json=verdictNear,proto3" json:"verdict_near,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VerdictNear bool `protobuf:"varint,2,opt,name=verdict_near,json=verdictNear,proto3" json:"verdict_near,omitempty"`
+	// Only if no ID was asked about: the cell's life, and Digest.next_incarnation.
+	Life            uint64 `protobuf:"fixed64,180,opt,name=life,proto3" json:"life,omitempty"`
+	NextIncarnation uint32 `protobuf:"varint,181,opt,name=next_incarnation,json=nextIncarnation,proto3" json:"next_incarnation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -2655,6 +2694,20 @@ func (x *StatusResponse) GetVerdictNear() bool {
 		return x.VerdictNear
 	}
 	return false
+}
+
+func (x *StatusResponse) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetNextIncarnation() uint32 {
+	if x != nil {
+		return x.NextIncarnation
+	}
+	return 0
 }
 
 type ListRequest struct {
@@ -5855,14 +5908,15 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x02ID\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xc1\x01\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xdf\x01\n" +
 	"\fPlaceRequest\x120\n" +
 	"\x05specs\x18\x01 \x03(\v2\x1a.swarmbox.v1.CreateRequestR\x05specs\x12-\n" +
 	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x1f\n" +
 	"\vlast_resort\x18\x03 \x01(\bR\n" +
 	"lastResort\x12\x1b\n" +
 	"\tlinger_ms\x18\x04 \x01(\rR\blingerMs\x12\x12\n" +
-	"\x04void\x18x \x01(\bR\x04void\"\xa9\x01\n" +
+	"\x04void\x18x \x01(\bR\x04void\x12\x1c\n" +
+	"\tsteady_ms\x18\xb4\x01 \x01(\x03R\bsteadyMs\"\xa9\x01\n" +
 	"\tPlacement\x121\n" +
 	"\x06winner\x18\x01 \x01(\v2\x19.swarmbox.node.v1.BindingR\x06winner\x12\x14\n" +
 	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x18\n" +
@@ -6037,7 +6091,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\acancels\x18\x0e \x01(\x04R\acancels\x12!\n" +
 	"\fkilling_runs\x18\x16 \x03(\aR\vkillingRuns\x12.\n" +
 	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wanted\x12!\n" +
-	"\fearlier_news\x18< \x01(\bR\vearlierNewsJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\xbe\x03\n" +
+	"\fearlier_news\x18< \x01(\bR\vearlierNewsJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\xdc\x03\n" +
 	"\x0fPublishResponse\x12\x18\n" +
 	"\areceipt\x182 \x01(\fR\areceipt\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x16\n" +
@@ -6055,8 +6109,9 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\acancels\x18\x06 \x01(\x04R\acancels\x12\x1b\n" +
 	"\tlinger_ms\x18\a \x01(\rR\blingerMs\x12)\n" +
 	"\x10changes_deferred\x18\x10 \x01(\bR\x0fchangesDeferred\x12!\n" +
-	"\fmore_cancels\x18F \x01(\bR\vmoreCancels\"\x1a\n" +
-	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xea\x05\n" +
+	"\fmore_cancels\x18F \x01(\bR\vmoreCancels\x12\x1c\n" +
+	"\tsteady_ms\x18\xb4\x01 \x01(\x03R\bsteadyMs\"\x1a\n" +
+	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xb4\x06\n" +
 	"\x06Digest\x124\n" +
 	"\x06joined\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06joined\x12\x12\n" +
 	"\x04left\x18\x02 \x03(\rR\x04left\x125\n" +
@@ -6077,7 +6132,9 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\tlinger_ms\x18\f \x01(\rR\blingerMs\x124\n" +
 	"\x06absent\x18\r \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06absent\x12\x1f\n" +
 	"\vkey_trouble\x18P \x01(\tR\n" +
-	"keyTrouble\x1a6\n" +
+	"keyTrouble\x12\x1c\n" +
+	"\tsteady_ms\x18\xb4\x01 \x01(\x03R\bsteadyMs\x12*\n" +
+	"\x10next_incarnation\x18\xb5\x01 \x01(\rR\x0fnextIncarnation\x1a6\n" +
 	"\x06Column\x12\x12\n" +
 	"\x04unit\x18\x01 \x01(\x03R\x04unit\x12\x18\n" +
 	"\aamounts\x18\x02 \x03(\rR\aamounts\x1aN\n" +
@@ -6090,10 +6147,12 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\asandbox\x18\x01 \x01(\v2\x14.swarmbox.v1.SandboxR\asandbox\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x120\n" +
-	"\x06result\x18\x04 \x01(\v2\x18.swarmbox.node.v1.ExtentR\x06result\"i\n" +
+	"\x06result\x18\x04 \x01(\v2\x18.swarmbox.node.v1.ExtentR\x06result\"\xaa\x01\n" +
 	"\x0eStatusResponse\x124\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x18.swarmbox.node.v1.StatusR\bstatuses\x12!\n" +
-	"\fverdict_near\x18\x02 \x01(\bR\vverdictNear\"\xa1\x01\n" +
+	"\fverdict_near\x18\x02 \x01(\bR\vverdictNear\x12\x13\n" +
+	"\x04life\x18\xb4\x01 \x01(\x06R\x04life\x12*\n" +
+	"\x10next_incarnation\x18\xb5\x01 \x01(\rR\x0fnextIncarnation\"\xa1\x01\n" +
 	"\vListRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12(\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x12.swarmbox.v1.StateR\x05state\x12*\n" +

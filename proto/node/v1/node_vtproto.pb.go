@@ -51,6 +51,7 @@ func (m *PlaceRequest) CloneVT() *PlaceRequest {
 	r.LastResort = m.LastResort
 	r.LingerMs = m.LingerMs
 	r.Void = m.Void
+	r.SteadyMs = m.SteadyMs
 	if rhs := m.Specs; rhs != nil {
 		tmpContainer := make([]*v1.CreateRequest, len(rhs))
 		for k, v := range rhs {
@@ -663,6 +664,7 @@ func (m *PublishResponse) CloneVT() *PublishResponse {
 	r.LingerMs = m.LingerMs
 	r.ChangesDeferred = m.ChangesDeferred
 	r.MoreCancels = m.MoreCancels
+	r.SteadyMs = m.SteadyMs
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -764,6 +766,8 @@ func (m *Digest) CloneVT() *Digest {
 	r.Leader = m.Leader
 	r.LingerMs = m.LingerMs
 	r.KeyTrouble = m.KeyTrouble
+	r.SteadyMs = m.SteadyMs
+	r.NextIncarnation = m.NextIncarnation
 	if rhs := m.Joined; rhs != nil {
 		tmpContainer := make([]*WorkerInfo, len(rhs))
 		for k, v := range rhs {
@@ -874,6 +878,8 @@ func (m *StatusResponse) CloneVT() *StatusResponse {
 	}
 	r := new(StatusResponse)
 	r.VerdictNear = m.VerdictNear
+	r.Life = m.Life
+	r.NextIncarnation = m.NextIncarnation
 	if rhs := m.Statuses; rhs != nil {
 		tmpContainer := make([]*Status, len(rhs))
 		for k, v := range rhs {
@@ -2114,6 +2120,13 @@ func (m *PlaceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SteadyMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyMs))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Void {
 		i--
@@ -3967,6 +3980,13 @@ func (m *PublishResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SteadyMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyMs))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.MoreCancels {
 		i--
 		if m.MoreCancels {
@@ -4263,6 +4283,20 @@ func (m *Digest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextIncarnation))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.SteadyMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SteadyMs))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.KeyTrouble) > 0 {
 		i -= len(m.KeyTrouble)
@@ -4588,6 +4622,21 @@ func (m *StatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextIncarnation))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Life != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Life))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.VerdictNear {
 		i--
@@ -7747,6 +7796,9 @@ func (m *PlaceRequest) SizeVT() (n int) {
 	if m.Void {
 		n += 3
 	}
+	if m.SteadyMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SteadyMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8496,6 +8548,9 @@ func (m *PublishResponse) SizeVT() (n int) {
 	if m.MoreCancels {
 		n += 3
 	}
+	if m.SteadyMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SteadyMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8630,6 +8685,12 @@ func (m *Digest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SteadyMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SteadyMs))
+	}
+	if m.NextIncarnation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextIncarnation))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8702,6 +8763,12 @@ func (m *StatusResponse) SizeVT() (n int) {
 	}
 	if m.VerdictNear {
 		n += 2
+	}
+	if m.Life != 0 {
+		n += 10
+	}
+	if m.NextIncarnation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextIncarnation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10137,6 +10204,25 @@ func (m *PlaceRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Void = bool(v != 0)
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyMs", wireType)
+			}
+			m.SteadyMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14795,6 +14881,25 @@ func (m *PublishResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MoreCancels = bool(v != 0)
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyMs", wireType)
+			}
+			m.SteadyMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15657,6 +15762,44 @@ func (m *Digest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.KeyTrouble = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyMs", wireType)
+			}
+			m.SteadyMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextIncarnation", wireType)
+			}
+			m.NextIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextIncarnation |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16054,6 +16197,35 @@ func (m *StatusResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.VerdictNear = bool(v != 0)
+		case 180:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
+			}
+			m.Life = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Life = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextIncarnation", wireType)
+			}
+			m.NextIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextIncarnation |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23666,6 +23838,25 @@ func (m *PlaceRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Void = bool(v != 0)
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyMs", wireType)
+			}
+			m.SteadyMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28385,6 +28576,25 @@ func (m *PublishResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MoreCancels = bool(v != 0)
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyMs", wireType)
+			}
+			m.SteadyMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -29259,6 +29469,44 @@ func (m *Digest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.KeyTrouble = stringValue
 			iNdEx = postIndex
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SteadyMs", wireType)
+			}
+			m.SteadyMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SteadyMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextIncarnation", wireType)
+			}
+			m.NextIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextIncarnation |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -29660,6 +29908,35 @@ func (m *StatusResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.VerdictNear = bool(v != 0)
+		case 180:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
+			}
+			m.Life = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Life = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextIncarnation", wireType)
+			}
+			m.NextIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextIncarnation |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
