@@ -208,6 +208,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [renewal-waits-behind-changes](bug-renewal-waits-behind-changes.md) | On a slow link, a renewal waited behind its own changes |
 | [reopened-run-needs-store](bug-reopened-run-needs-store.md) | A trainer that restarted could not create while the store was down |
 | [repair-changes-statuses](bug-repair-changes-statuses.md) | A repair changed statuses that had been read |
+| [repair-fills-ledger](bug-repair-fills-ledger.md) | Indexing a large store again filled the ledger's memory |
 | [replica-trims-its-checkpoint-record](bug-replica-trims-its-checkpoint-record.md) | A replica trimmed the record of its checkpoint |
 | [resume-misses-a-try](bug-resume-misses-a-try.md) | A trainer that resumed missed a job's later try, or believed a false `result_lost` |
 | [resume-runs-job-twice](bug-resume-runs-job-twice.md) | A resume ran a job twice |

@@ -12,7 +12,7 @@ A result that is well past the retention of its status gets a place in the feed 
 **Test.** `TestAnEarlierLifesSegmentIsDeletedOnlyOnceItHasBeenIndexedAndHasExpired`, `TestANewLifeCountsEachResultOfTheStoreAndTheSpoolsOnce`, `TestAnOldResultReturnsToTheFeedWithoutARecord`,
 `TestASegmentGivesItsIntactResultsWhateverIsDamaged`, `TestACollectorIndexesEarlierLivesAgain`, and `TestPromisesOutliveACellsLives`.
 
-**Cost.** The segment format changed, and grows by about 80 bytes and the labels for each result. A repair reads the cell's whole store once: over a terabyte for a day of a full-size cell, which has not been timed.
+**Cost.** The segment format changed, and grows by about 80 bytes and the labels for each result. A repair reads the cell's whole store once: over a terabyte for a day of a full-size cell, which [takes about 90 minutes](bug-repair-fills-ledger.md).
 Nothing is called lost meanwhile. The results are kept for a whole retention again.
 
 **A non-author's attack** found three bugs in this mend.
