@@ -111,6 +111,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [candidate-never-given-up](bug-candidate-never-given-up.md) | A worker never gave a candidate up |
 | [retry-near-expiry](bug-retry-near-expiry.md) | A retry near its key's expiry ran the key again |
 | [loser-wins-a-freed-key](bug-loser-wins-a-freed-key.md) | A losing candidate could win its key once that was freed |
+| [exits-repeat-their-labels](bug-exits-repeat-their-labels.md) | Exits repeated their labels, and made statuses late |
 | [hostile-witnesses](bug-hostile-witnesses.md) | A hostile witness could stall its cell, and can still lie |
 | [cgroup-v2-tests-fail](bug-cgroup-v2-tests-fail.md) | `make test-cgroup-v2` failed |
 | [cgroup-v2-worker-exits-or-has-no-limits](bug-cgroup-v2-worker-exits-or-has-no-limits.md) | Under cgroup v2 a worker exited, or silently had no limits |

@@ -5,6 +5,7 @@
 **Cause.** A claimant believed any panel that came with an answer, and the ledger believed any progress.
 
 **Mend.** Of a witness's panel, a claimant takes only the term. For anything else it asks the ledger, and believes the witness only if that is silent for a second. A witness has 10 minutes to catch up, once another has.
+With credentials, whoever answers at a seat's address must have a certificate for the seat's name.
 
 **Test.** `TestAWitnessIsBelievedAboutANewPanelOnlyIfTheLedgerIsSilent`, `TestAWitnessCannotKeepItsSeatForEverBySayingThatItIsCatchingUp`.
 

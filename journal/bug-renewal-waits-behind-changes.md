@@ -14,4 +14,4 @@ Small publishes are as they were, so a cell's usual traffic did not double.
 
 **Attacked** by a non-author, in [a test of all orders](bug-full-publish-drops-a-sandbox.md). No change was dropped, and no `KillRun` returned before its worker had heard of it.
 
-**Left.** News waits behind a bulk publish, so on the slowest links a status was up to 9.4 s behind. It said `stale` (`big_publish_is_late_on_slow_link`).
+**Left.** News waits behind a bulk publish, so on the slowest links a status was up to 9.4 s behind. It said `stale` ([mended for exits](bug-exits-repeat-their-labels.md)).

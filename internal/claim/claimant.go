@@ -99,7 +99,8 @@ func (w world) Vote(seat *nodev1.Seat, req *nodev1.ClaimRequest, then func(*node
 		if w.isOwn(seat) {
 			return w.keeper.Claim(ctx, req)
 		}
-		return nodev1.NewWitnessClient(w.peers.Conn(rpc.Target{Address: seat.Address, Cell: req.Cell, Life: req.Life})).Claim(ctx, req, wire.Dated{})
+		target := targetOf(&nodev1.Panel{Cell: req.Cell, Life: req.Life}, seat)
+		return nodev1.NewWitnessClient(w.peers.Conn(target)).Claim(ctx, req, wire.Dated{})
 	})
 }
 
@@ -110,7 +111,7 @@ func (w world) Decide(cell uint32, req *nodev1.DecideRequest, then func(*nodev1.
 }
 
 func targetOf(panel *nodev1.Panel, seat *nodev1.Seat) rpc.Target {
-	return rpc.Target{Address: seat.Address, Cell: panel.Cell, Life: panel.Life}
+	return rpc.Target{Address: seat.Address, Cell: panel.Cell, Life: panel.Life, Worker: seat.Name}
 }
 
 func (w world) isOwn(seat *nodev1.Seat) bool {

@@ -213,6 +213,9 @@ func (s *State) takeChanges(inc *incarnation, req *nodev1.PublishRequest) {
 			s.abandon(inc, change.Seq)
 			continue
 		}
+		if _, recorded := inc.search(change.GetSeq()); !recorded && change.GetRun() == "" {
+			continue // the step that named it went with a rollback, and its result will name it again
+		}
 		if change.GetState() == apiv1.State_accepted && !inc.isAbandoned(change.Seq) { // its start is slow
 			s.recordFor(inc, change)
 		}

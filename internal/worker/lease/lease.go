@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/timing"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -57,6 +58,8 @@ type Lease struct {
 	order  []uint64 // sandboxes with news that is yet to be acknowledged, oldest first
 	news   map[uint64]news
 	unsent int
+	// recorded has the live sandboxes of which the ledger has taken a step. It needs their keys, runs and labels no more.
+	recorded map[uint64]bool
 	// The latest publish that was not bare, and how long the news that it left out had waited.
 	lastNextAt time.Time
 	backlog    time.Duration
@@ -94,7 +97,7 @@ type news struct {
 func New(name string, joined *nodev1.JoinResponse) *Lease {
 	return &Lease{
 		FullBytes: fullChangeBytes, SmallBytes: smallChangeBytes, incarnation: joined.Incarnation, name: name, cancels: joined.Cancels,
-		news: map[uint64]news{}, settled: max(joined.FirstSeq, 1),
+		news: map[uint64]news{}, recorded: map[uint64]bool{}, settled: max(joined.FirstSeq, 1),
 	}
 }
 
@@ -133,6 +136,10 @@ func (l *Lease) close(seq uint64, as fate) {
 
 // Note queues a sandbox's latest step, in place of any that is yet to be acknowledged.
 func (l *Lease) Note(change *nodev1.Change) {
+	if l.recorded[change.Seq] {
+		change = &nodev1.Change{Seq: change.Seq, State: change.State, ExitCode: change.ExitCode, Reason: change.Reason, ResultLost: change.ResultLost}
+	}
+	delete(l.recorded, change.Seq) // until this step is taken, if it is not the last
 	old, queued := l.news[change.Seq]
 	if !queued {
 		l.order, old.since = append(l.order, change.Seq), l.lastNextAt
@@ -275,6 +282,9 @@ func (l *Lease) dropNews(taken uint64) {
 		firstIn := l.news[seq].firstIn
 		if firstIn == 0 || firstIn > taken {
 			return false
+		}
+		if state := l.news[seq].change.State; state == apiv1.State_accepted || state == apiv1.State_running {
+			l.recorded[seq] = true
 		}
 		delete(l.news, seq)
 		return true

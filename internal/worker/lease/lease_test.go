@@ -217,3 +217,31 @@ func TestAWorkerThatStaysBehindWithCancellationsStopsAccepting(t *testing.T) {
 		require.Equal(t, now.Sub(start) < timing.Lease, l.Accepting(now))
 	}
 }
+
+func TestHundredsOfExitsFitASmallPublishWhateverTheirLabels(t *testing.T) {
+	l := New("w", &nodev1.JoinResponse{FirstSeq: 1 << 33})
+	step := func(seq uint64, state apiv1.State) {
+		l.Note(&nodev1.Change{Seq: seq, Key: make([]byte, 16), Run: "run", State: state, Labels: map[string]string{"task": string(make([]byte, 700))}})
+	}
+	var seqs []uint64
+	for i := range 400 {
+		seqs = append(seqs, l.Mint())
+		step(seqs[i], apiv1.State_running)
+	}
+	for !l.AllTaken() {
+		l.Acknowledged(renewed(l.Next(start).Number), start)
+	}
+	late := l.Mint()
+	step(late, apiv1.State_running)
+	l.Next(start) // which may never arrive
+
+	for _, seq := range append(seqs, late) {
+		step(seq, apiv1.State_exited)
+	}
+	req := l.Next(start)
+	require.Len(t, req.Changes, 401)
+	require.False(t, req.Bulk)
+	require.NotEmpty(t, req.Changes[0].Labels, "the ledger may have yet to hear of this one")
+	l.Acknowledged(renewed(req.Number), start)
+	require.Empty(t, l.recorded)
+}
