@@ -11,3 +11,6 @@ decides only when all of its seats agree, so it decides nothing after that. Unti
 **Test.** `TestAMapIsNotGivenUpWhileItsWitnessesMayBeVoting`, and `TestAMapIsGivenUpAtOnceIfOneOfItsWitnessesHasRestarted`.
 
 **Cost.** If all three machines are gone for good, the cell takes no new key for 90 s.
+
+**Attacked by a non-author.** Any live worker with a witness's name counted as its restart, even a replacement on another machine while the first ran on behind a cut, or the witness's own earlier run.
+It must now have joined later, and at the same address (`TestAWitnessThatIsOnlyReplacedElsewhereMayStillBeVoting`). A replacement that takes over both the name and the address of a machine that still runs cannot be told from a restart.

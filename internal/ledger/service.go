@@ -109,7 +109,7 @@ func (l *ledger) AcceptKeyLoss(ctx context.Context, _ *apiv1.Empty) (*apiv1.Empt
 	}
 	if wait := peek(l, (*state.State).OldWitnessesMayVoteFor); wait > 0 {
 		return nil, sandbox.Conflict("the witnesses of cell %d may only be cut off, and still deciding keys: "+
-			"try again in %d s, or once one of them has restarted", l.cfg.Cell, int(wait.Seconds())+1)
+			"try again in %d s, or once one of them has restarted at its own address", l.cfg.Cell, int(wait.Seconds())+1)
 	}
 	if command == nil {
 		return nil, sandbox.Conflict("cell %d is not missing its witnesses' map, so there is no loss to accept", l.cfg.Cell)

@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // cellMissingItsMap returns a cell whose only witness has gone silent, and whose next cannot settle.
@@ -65,4 +66,11 @@ func TestASandboxWhoseStartIsSlowHasItsKeyPublishedAndReachesItsFeed(t *testing.
 	w.silent = true
 	c.pass(15 * time.Second)
 	require.Equal(t, []string{"lost 1"}, c.feed())
+}
+
+func TestAWitnessThatIsOnlyReplacedElsewhereMayStillBeVoting(t *testing.T) {
+	c := cellMissingItsMap(t)
+	namesake := &nodev1.WorkerInfo{Name: c.workers[0].info.Name, Address: "elsewhere:1", Boot: 99}
+	c.apply(&ledgerv1.Command{Join: &nodev1.JoinRequest{Worker: namesake, Nonce: 99}})
+	require.Positive(t, c.OldWitnessesMayVoteFor())
 }

@@ -135,13 +135,18 @@ func (s *State) OldWitnessesMayVoteFor() time.Duration {
 	if !s.missingMap() {
 		return 0
 	}
-	for _, source := range s.head.Panel.Sources {
-		restarted := func(inc *incarnation) bool { return inc.Worker.Name == source.Name && inc.Worker.Boot != source.Boot }
-		if slices.ContainsFunc(s.live, restarted) {
+	for _, old := range s.incarnations {
+		if seated(s.head.Panel.Sources, old) && slices.ContainsFunc(s.live, old.restartedAs) {
 			return 0
 		}
 	}
 	return max(0, deafWitnessGrace-s.age(s.head.SlowSinceMs))
+}
+
+// restartedAs goes by the address too. A worker of the same name elsewhere may replace one that is only cut off.
+func (inc *incarnation) restartedAs(later *incarnation) bool {
+	was, is := inc.Worker, later.Worker
+	return is.Incarnation > was.Incarnation && is.Boot != was.Boot && is.Name == was.Name && is.Address == was.Address
 }
 
 // AbandonBase returns the command that gives up on a missing map. It returns nil if none is missing, or if its witnesses
