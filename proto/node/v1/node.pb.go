@@ -1774,7 +1774,8 @@ func (x *JoinResponse) GetFirstSeq() uint64 {
 	return 0
 }
 
-// Change is all that a ledger keeps of one sandbox, as of its latest step.
+// Change is all that a ledger keeps of one sandbox, as of its latest step. A publish leaves out the key, the spec's hash,
+// the run and the labels, if the ledger has acknowledged an earlier step.
 type Change struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Seq      uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
