@@ -19,6 +19,8 @@ const (
 	// gets longer.
 	cellPatience = 2 * time.Second
 	retryAfter   = 200 * time.Millisecond
+	// retryGapAfter is longer, since a cursor can have many gaps, and the store is ailing.
+	retryGapAfter = 2 * time.Second
 	// A page costs far more than a small result. So once a scheduler is returning over smallPagesPerS small pages, it
 	// delays each until its run's next beat, a fixed time that recurs every beatEvery. Empty pages are treated the same
 	// way. Runs with the same beat share their calls to collectors. There are several beats, so that the readers do not
@@ -71,7 +73,7 @@ func (p *page) gather(ctx context.Context, wait time.Duration) (*apiv1.ReadFeedR
 	if p.shouldLinger() {
 		ctxtime.Sleep(ctx, p.untilBeat(0))
 	}
-	var retry, impatient <-chan time.Time
+	var retry, retryGaps, impatient <-chan time.Time
 	for {
 		var news <-chan struct{}
 		if isEmpty(resp) {
@@ -96,7 +98,11 @@ func (p *page) gather(ctx context.Context, wait time.Duration) (*apiv1.ReadFeedR
 				if !e.Retryable && (isEmpty(resp) || e.Code != apiv1.Error_result_lost) {
 					return nil, p.explain(e, got)
 				}
-				l.retryAt, retry = time.Now().Add(retryAfter), time.After(retryAfter)
+				if got.shard.isGap() {
+					l.retryAt, retryGaps = time.Now().Add(retryGapAfter), time.After(retryGapAfter)
+				} else {
+					l.retryAt, retry = time.Now().Add(retryAfter), time.After(retryAfter)
+				}
 			}
 			add(resp, got.found)
 			if impatient == nil && !isEmpty(resp) {
@@ -113,6 +119,7 @@ func (p *page) gather(ctx context.Context, wait time.Duration) (*apiv1.ReadFeedR
 			over = true
 		case <-news:
 		case <-retry:
+		case <-retryGaps:
 		case <-ctx.Done():
 			return nil, apiv1.ErrorOf(ctx.Err())
 		}
