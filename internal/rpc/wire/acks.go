@@ -27,12 +27,14 @@ type ackWatch struct {
 
 	// Only look uses these.
 	seriesSeenAt time.Time // zero outside a series
-	extended     bool
+	ackedBytes   uint64
+	extension    time.Duration
 }
 
 // An ackState is how a connection's acknowledgements stand.
 type ackState struct {
 	awaited, retransmitting bool
+	bytes                   uint64 // acknowledged so far
 	lastAgo                 time.Duration
 }
 
@@ -49,22 +51,27 @@ func (w *ackWatch) watch() {
 }
 
 func (w *ackWatch) look() {
-	acks, now := w.socket.acks(), time.Now()
-	switch ackedAt := now.Add(-acks.lastAgo); {
-	case !acks.retransmitting:
-		if w.extended {
-			w.socket.dropAfter(w.deadAfter)
-		}
-		w.seriesSeenAt, w.extended = time.Time{}, false
-	case w.seriesSeenAt.IsZero():
-		w.seriesSeenAt = now
-	case ackedAt.After(w.seriesSeenAt):
-		seriesBegan := w.seriesSeenAt.Add(-lookEvery) // at the earliest
-		w.socket.dropAfter(w.deadAfter + min(ackedAt.Sub(seriesBegan)+lookEvery/2, maxExtension))
-		w.extended = true
+	acks, before := w.socket.acks(), w.extension
+	w.extend(time.Now(), acks)
+	if w.extension != before {
+		w.socket.dropAfter(w.deadAfter + w.extension)
 	}
 	w.watching.Store(false)
 	if acks.awaited {
 		w.watch()
 	}
+}
+
+// extend counts only acknowledgements of new bytes. In a cut of one direction, old ones are repeated.
+func (w *ackWatch) extend(now time.Time, acks ackState) {
+	switch {
+	case !acks.retransmitting:
+		w.seriesSeenAt, w.extension = time.Time{}, 0
+	case w.seriesSeenAt.IsZero():
+		w.seriesSeenAt = now
+	case acks.bytes > w.ackedBytes:
+		seriesBegan := w.seriesSeenAt.Add(-lookEvery) // at the earliest
+		w.extension = min(now.Add(-acks.lastAgo).Sub(seriesBegan)+lookEvery/2, maxExtension)
+	}
+	w.ackedBytes = acks.bytes
 }

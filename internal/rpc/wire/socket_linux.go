@@ -100,7 +100,7 @@ func (d *direct) acks() (state ackState) {
 			if err == nil && info.State != unix.BPF_TCP_CLOSE {
 				state.awaited = info.Unacked > 0
 				state.retransmitting = state.awaited && (info.Retrans > 0 || info.Backoff > 0 || info.Ca_state != 0)
-				state.lastAgo = time.Duration(info.Last_ack_recv) * time.Millisecond
+				state.bytes, state.lastAgo = info.Bytes_acked, time.Duration(info.Last_ack_recv)*time.Millisecond
 			}
 		})
 	}
