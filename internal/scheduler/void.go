@@ -20,9 +20,10 @@ import (
 const (
 	// One offer has so many creates, and more than one only up to so many bytes.
 	voidsPerOffer, voidOfferBytes = 256, 1 << 20
-	// voidOfferTimeout leaves time for a second worker.
-	voidOfferTimeout = timing.CreateWithin * 2 / 3
-	voidRetryPause   = 50 * time.Millisecond
+	// A worker that is waiting for its witnesses says so after voidLinger. One that says nothing is left after voidSilence.
+	voidLinger     = 250 * time.Millisecond
+	voidSilence    = timing.SlowRoundTrip + 2*voidLinger
+	voidRetryPause = 50 * time.Millisecond
 )
 
 // void answers each create within timing.CreateWithin.
@@ -60,7 +61,7 @@ func (s *Scheduler) offerVoids(ctx context.Context, home uint32, creates []*disp
 	if len(workers) == 0 {
 		return
 	}
-	req, bytes := &nodev1.PlaceRequest{Panel: s.claimant.Panel(home), Void: true, SteadyMs: s.clocks.read(time.Now(), home)}, 0
+	req, bytes := &nodev1.PlaceRequest{Panel: s.claimant.Panel(home), Void: true, LingerMs: uint32(voidLinger.Milliseconds()), SteadyMs: s.clocks.read(time.Now(), home)}, 0
 	for _, c := range creates[:min(len(creates), voidsPerOffer)] {
 		bytes += c.Spec.SizeVT()
 		if len(req.Specs) > 0 && bytes > voidOfferBytes {
@@ -68,14 +69,17 @@ func (s *Scheduler) offerVoids(ctx context.Context, home uint32, creates []*disp
 		}
 		req.Specs = append(req.Specs, c.Spec)
 	}
-	ctx, cancel := context.WithTimeout(ctx, voidOfferTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	silence := time.AfterFunc(voidSilence, cancel)
+	defer silence.Stop()
 	chosen := workers[rand.N(len(workers))]
 	worker := rpc.Target{Address: chosen.Address, Cell: home, Worker: chosen.Name}
 	stream, err := nodev1.NewWorkerClient(s.peers.Conn(worker)).Place(ctx, req, wire.Dated{})
 	for err == nil {
 		var resp *nodev1.PlaceResponse
 		resp, err = stream.Recv()
+		silence.Stop()
 		if len(resp.GetPlacements()) != len(req.Specs) {
 			return
 		}
