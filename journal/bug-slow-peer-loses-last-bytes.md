@@ -6,6 +6,8 @@
 
 **Mend.** They last for as long as bytes move. One with bytes left is reset after 5 minutes with no progress, which is about when Linux gives up on a closed socket's data. A drain waits until no connection is open. A worker that is killed still resets them, so the peer knows.
 
-**Test.** `TestAnEndedSandboxsConnectionsLastWhileTheirPeersTakeBytes` and `TestADrainWaitsForAPeerToTakeItsLastBytes`.
+The way in had the same bug, found by trying uploads of many sizes. A program that had ended its own data and paused for 40 s lost most of an upload of 300 to 500 KB, since the scheduler hung up after 30 s. It now waits for 5 minutes too, unless it needs the room.
+
+**Test.** `TestACallerWaitsForAProgramThatIsSlowToTakeTheLastBytes`, `TestAnEndedSandboxsConnectionsLastWhileTheirPeersTakeBytes` and `TestADrainWaitsForAPeerToTakeItsLastBytes`.
 
 **Cost.** A stalled peer keeps a network namespace and its descriptors for 5 minutes, which admission counts. A peer that has everything and does not close delays a drain by up to a minute.

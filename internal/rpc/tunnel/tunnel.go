@@ -17,6 +17,8 @@ const (
 	pieceBytes = 16 << 10
 	// Linger is how long a connection that one side has left waits for the other.
 	Linger = 30 * time.Second
+	// StalledAfter replaces it while bytes are left to take. It is about how long Linux goes on offering a closed socket's data.
+	StalledAfter = 5 * time.Minute
 )
 
 // An End is one end of a connection whose two directions can end apart. Read gives io.EOF only at the true end of the data.
@@ -113,6 +115,7 @@ type streamEnd struct {
 	hangUp         func()
 	unread         []byte
 	ended, sentEnd atomic.Bool
+	awaiting       atomic.Bool // Close is waiting for the worker
 	receiving      sync.Mutex
 	closing        sync.Once
 }
@@ -155,24 +158,29 @@ func (e *streamEnd) CloseWrite() error {
 
 // Close lets the worker end a call whose caller has ended its data, since a caller that hung up would take with it
 // whatever the worker had yet to pass on. It waits for that only if the worker's data has ended too.
+// Another Close meanwhile cuts that wait short.
 func (e *streamEnd) Close() error {
+	if e.awaiting.Load() {
+		e.hangUp()
+	}
 	e.closing.Do(func() {
 		caller, isCaller := e.stream.(grpc.ClientStream)
 		switch {
 		case !isCaller || !e.sentEnd.Load():
 			e.hangUp()
 		case e.ended.Load():
-			e.awaitEnd(caller)
+			e.awaiting.Store(true)
+			e.awaitEnd(caller, StalledAfter)
 		default:
-			go e.awaitEnd(caller)
+			go e.awaitEnd(caller, Linger)
 		}
 	})
 	return nil
 }
 
-func (e *streamEnd) awaitEnd(caller grpc.ClientStream) {
+func (e *streamEnd) awaitEnd(caller grpc.ClientStream, patience time.Duration) {
 	defer e.hangUp()
-	defer time.AfterFunc(Linger, e.hangUp).Stop()
+	defer time.AfterFunc(patience, e.hangUp).Stop()
 	for err := caller.CloseSend(); err == nil; {
 		_, err = e.receive()
 	}

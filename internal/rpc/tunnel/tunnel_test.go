@@ -1,12 +1,19 @@
 package tunnel
 
 import (
+	"context"
+	"errors"
 	"io"
 	"net"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 func pair(t *testing.T) (ours *Socket, peer *net.TCPConn) {
@@ -55,4 +62,37 @@ func TestAResetThatAWriteHasSeenIsNoCleanEnd(t *testing.T) {
 	}
 	_, err := ours.Read(make([]byte, 1))
 	require.ErrorIs(t, err, syscall.ECONNRESET)
+}
+
+// A slowCall's worker has ended its data, and its program takes nothing.
+type slowCall struct {
+	grpc.ClientStream
+	open  context.Context
+	ended bool
+}
+
+func (*slowCall) Send(*nodev1.Traffic) error { return nil }
+func (*slowCall) CloseSend() error           { return nil }
+
+func (c *slowCall) Recv() (*nodev1.Traffic, error) {
+	if !c.ended {
+		c.ended = true
+		return &nodev1.Traffic{End: true}, nil
+	}
+	<-c.open.Done()
+	return nil, c.open.Err()
+}
+
+func TestACallerWaitsForAProgramThatIsSlowToTakeTheLastBytes(t *testing.T) {
+	for _, evictAfter := range []time.Duration{time.Hour, time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			open, hangUp := context.WithCancel(t.Context())
+			end, began := Over(&slowCall{open: open}, hangUp), time.Now()
+			_, err := io.ReadAll(end)
+			require.NoError(t, errors.Join(err, end.CloseWrite()))
+			defer time.AfterFunc(evictAfter, func() { end.Close() }).Stop()
+			end.Close()
+			require.Equal(t, min(evictAfter, StalledAfter), time.Since(began))
+		})
+	}
 }

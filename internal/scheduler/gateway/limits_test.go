@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -13,6 +14,8 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -330,5 +333,34 @@ func TestTunnelsLeaveHalfOfTheConnections(t *testing.T) {
 			tunnels++
 		}
 		require.InDelta(t, min(known/2, 1024), tunnels, 1)
+	}
+}
+
+// A breakingEnd takes whatever is written to it. Its reads fail with what the other end of its pipe was closed with.
+type breakingEnd struct {
+	*io.PipeReader
+	written func()
+}
+
+func (e breakingEnd) Write(p []byte) (int, error) { e.written(); return len(p), nil }
+func (breakingEnd) CloseWrite() error             { return nil }
+
+func TestAWebSocketThatBreaksIsReset(t *testing.T) {
+	for _, broke := range []error{nil, sandbox.Lost("lost")} {
+		reader, program := io.Pipe()
+		accept := sync.OnceFunc(func() {
+			go fmt.Fprint(program, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
+		})
+		address := serve(t, Config{DialPort: func(context.Context, string, uint16) (tunnel.End, error) { return breakingEnd{reader, accept}, nil }})
+		response, err := http.DefaultClient.Do(&http.Request{
+			URL:    &url.URL{Scheme: "http", Host: address, Path: "/v1/sandboxes/a/ports/80/"},
+			Header: http.Header{"Upgrade": {"websocket"}, "Connection": {"Upgrade"}},
+		})
+		require.NoError(t, err)
+		defer response.Body.Close()
+		require.Equal(t, http.StatusSwitchingProtocols, response.StatusCode)
+		program.CloseWithError(broke)
+		_, err = io.ReadAll(response.Body)
+		require.Equal(t, broke != nil, errors.Is(err, syscall.ECONNRESET), err)
 	}
 }

@@ -180,6 +180,9 @@ func proxyHTTP(w http.ResponseWriter, r *http.Request, inside tunnel.End) {
 			}
 			resp.Header.Set("Content-Security-Policy", "sandbox allow-scripts allow-forms")
 			confineRedirect(resp, prefix)
+			if upgraded, ok := resp.Body.(tunnel.End); ok {
+				resp.Body = resetOnBreak{upgraded, watched, socketOf(r)}
+			}
 			return nil
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
@@ -213,6 +216,22 @@ func proxyHTTP(w http.ResponseWriter, r *http.Request, inside tunnel.End) {
 	proxy.ServeHTTP(w, r)
 	whole = true
 	_ = socket.SetLinger(-1)
+}
+
+// resetOnBreak is the sandbox's side of a WebSocket. If that breaks, the proxy would end the client's side in order.
+type resetOnBreak struct {
+	tunnel.End
+	inside *tunnel.Watched
+	client *net.TCPConn
+}
+
+func (c resetOnBreak) Read(p []byte) (int, error) {
+	n, err := c.End.Read(p)
+	if err != nil && c.inside.ReadErr() != nil {
+		_ = c.client.SetLinger(0)
+		c.client.Close()
+	}
+	return n, err
 }
 
 // confineRedirect keeps a redirect below the port's own path, and drops one that leads anywhere else.

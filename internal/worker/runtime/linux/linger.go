@@ -9,9 +9,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/rpc/tunnel"
 )
 
-// stalledPeerAfter is about how long Linux goes on offering a closed socket's data to a peer that takes none.
-const stalledPeerAfter = 5 * time.Minute
-
 // outflow is how far what a sandbox has sent on some connections has been passed on.
 type outflow struct {
 	// unfinished counts the connections whose data has not been read to its end.
@@ -21,7 +18,7 @@ type outflow struct {
 
 // await is for a sandbox that has ended. It returns once its peers have had their time to take the last bytes, or ctx ends.
 func (o *outflow) await(ctx context.Context) {
-	for stalled := time.Duration(0); stalled < stalledPeerAfter; {
+	for stalled := time.Duration(0); stalled < tunnel.StalledAfter; {
 		before := o.reads.Load()
 		if !ctxtime.Sleep(ctx, tunnel.Linger) {
 			return

@@ -21,9 +21,9 @@ func TestAnEndedSandboxsConnectionsLastWhileTheirPeersTakeBytes(t *testing.T) {
 
 		stalled := &outflow{}
 		stalled.unfinished.Add(1)
-		require.Equal(t, stalledPeerAfter, lasts(stalled))
+		require.Equal(t, tunnel.StalledAfter, lasts(stalled))
 
-		const pause, pauses = stalledPeerAfter - time.Second, 3
+		const pause, pauses = tunnel.StalledAfter - time.Second, 3
 		slow := &outflow{}
 		slow.unfinished.Add(1)
 		go func() {
