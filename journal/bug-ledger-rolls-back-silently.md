@@ -22,6 +22,13 @@ As a backstop each incarnation's first sequence number is random, so no ID is gi
   before the rollback was found, and showed it to the real one. A collector now keeps no receipt until it has committed a segment (`TestACollectorThatHasCommittedNothingKeepsNoReceipt`).
 - Disks that were missing at a rebuild came back and served, and results that had been stored since left their feeds with no error (`ledger_from_before_a_rebuild_rolls_back_silently`). A rebuilt ledger signs with another secret.
   Now a collector marks each founding in the store before it writes a segment for it, and tells the ledger of all the marks. The first list is logged, and one with a new mark stops the cell for the same consent
-  (`TestALedgerFromBeforeARebuildStopsUntilAnOperatorConsents`, `TestAFoundingIsMarkedInTheStoreAndToldOfTheOthers`). It costs one listing when a collector starts. The old disks serve for the second or two that this takes.
+  (`TestALedgerFromBeforeARebuildStopsUntilAnOperatorConsents`, `TestAFoundingIsMarkedInTheStoreAndToldOfTheOthers`). It costs one listing when a collector starts.
 
 Reading found no way for a lagging replica, a checkpoint or an accepted loss to stop a sound cell.
+
+**The founding marks were attacked by a non-author, and broken twice.**
+
+- A cell was rebuilt, went back to its first disks with a consent, and then got the rebuilt ones again. Those knew both marks, and served. A ledger that goes on after a rollback now has a new mark
+  (`TestDisksThatWereGivenUpForEarlierOnesStopToo`). It costs one more object for each such repair.
+- Disks from before a rebuild answered reads as soon as any worker was heard, and before the marks had been listed. Only a worker whose receipt or incarnation is this log's own now counts
+  (`TestDisksFromBeforeARebuildAnswerNothingForAWorkerOfTheRebuiltCell`).

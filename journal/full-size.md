@@ -80,3 +80,13 @@ Real lean sandboxes, 400 workers and 533 creates a second in calls of 14, on ten
 
 Both have `2cbca09`, after which one worker sweeps a host's docks for all that started before it, where each had swept them all. Its gain was not timed.
 So on one quiet machine a sandbox takes 3.1-3.9 ms, in a launch's first 30 s, when few have exited. The 7.25 and 8.8 ms of runs on many machines include the exits, their tunnelled network, and slower processors.
+
+## Causes that have been found since
+
+The run's logs are gone, so none of these can be shown to be its cause. Each has been reproduced on one machine, and mended with its own test.
+
+| bug | what it needs | does that fit the run? |
+|---|---|---|
+| [Slow disks deposed a working leader](bug-slow-disks-depose-a-working-leader.md) | Fsyncs of 1-2 s under two replicas of a cell | Ledgers shared machines with busy stores. No fsync time was recorded. |
+| [An election waited for several fsyncs](bug-elections-outlast-a-lease.md) | The same, and any change of leader | The same. |
+| [A renewal waited behind its own changes](bug-renewal-waits-behind-changes.md) | A ledger that is behind with its log | Results came late before the losses began. Nothing more is known. |

@@ -175,7 +175,7 @@ func (c *collector) heard(resp *nodev1.AnnounceResponse) {
 	if time.Since(c.heardIDAt) > relistAfter {
 		c.listedUnder = 0
 	}
-	if resp.CellId != c.latest.GetCellId() || resp.Founding != c.latest.GetFounding() || c.listedUnder == 0 && !c.probing {
+	if resp.CellId != c.latest.GetCellId() || foundingMark(resp) != foundingMark(c.latest) || c.listedUnder == 0 && !c.probing {
 		c.storeDown(errNotTried)
 	}
 	if c.server.Life.Swap(resp.Life) != resp.Life {

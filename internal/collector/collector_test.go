@@ -49,6 +49,7 @@ type cell struct {
 	tails     atomic.Int32
 	dueNotes  atomic.Pointer[nodev1.Notes]
 	announced *nodev1.AnnounceRequest
+	storeMark uint64
 }
 
 func newCell(t *testing.T) *cell {
@@ -67,7 +68,7 @@ func (c *cell) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*nodev1
 	if c.cellID == "" && len(req.StoredCellIds) > 0 {
 		c.cellID = req.StoredCellIds[0]
 	}
-	return &nodev1.AnnounceResponse{ClockMs: 1234, Folder: 0xabc, Life: 0xabc, CellId: c.cellID, Founding: testFounding, Receipt: []byte("receipt"), Reindex: c.needsReindex.Load(), NotesDue: c.dueNotes.Load() != nil}, nil
+	return &nodev1.AnnounceResponse{ClockMs: 1234, Folder: 0xabc, Life: 0xabc, CellId: c.cellID, Founding: testFounding, StoreMark: c.storeMark, Receipt: []byte("receipt"), Reindex: c.needsReindex.Load(), NotesDue: c.dueNotes.Load() != nil}, nil
 }
 
 func (c *cell) Commit(ctx context.Context, req *nodev1.CommitRequest) (*nodev1.CommitResponse, error) {

@@ -1,11 +1,14 @@
 package collector
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
+
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 	"time"
 )
 
@@ -26,13 +29,18 @@ func (c *collector) storedFoundings() (foundings []uint64, listedUnder uint64) {
 	return c.foundings, c.listedUnder
 }
 
+// foundingMark is what stands for a ledger in the store. One that goes on after a rollback counts as a new founding.
+func foundingMark(ledger *nodev1.AnnounceResponse) uint64 {
+	return cmp.Or(ledger.GetStoreMark(), ledger.GetFounding())
+}
+
 // isMarked reports whether markFounding has been done for the ledger that was last heard. The caller holds mu.
-func (c *collector) isMarked() bool { return c.listedUnder == c.latest.GetFounding() }
+func (c *collector) isMarked() bool { return c.listedUnder == foundingMark(c.latest) }
 
 // markFounding is for a store that has just been found to be the cell's.
 func (c *collector) markFounding(ctx context.Context) error {
 	c.mu.Lock()
-	founding, done := c.latest.GetFounding(), c.isMarked()
+	founding, done := foundingMark(c.latest), c.isMarked()
 	c.mu.Unlock()
 	if done || founding == 0 {
 		return nil

@@ -214,6 +214,16 @@ func TestAFoundingIsMarkedInTheStoreAndToldOfTheOthers(t *testing.T) {
 		return slices.Equal(c.foundings, []uint64{testFounding, 0xab})
 	}, patience, poll)
 	require.FileExists(t, filepath.Join(c.dir, "cell-0", "founding-00000000000000f0"))
+
+	c.mu.Lock()
+	c.storeMark = 0xcd // the ledger has gone on after a rollback
+	c.mu.Unlock()
+	require.Eventually(t, func() bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.announced.ListedUnder == 0xcd && len(c.foundings) == 3
+	}, patience, poll)
+	require.FileExists(t, filepath.Join(c.dir, "cell-0", "founding-00000000000000cd"))
 }
 
 func TestACollectorOnAnEarlierCellsStoreNamesThatCellAndVouchesForNothing(t *testing.T) {

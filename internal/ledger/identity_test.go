@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -275,8 +276,52 @@ func TestALedgerFromBeforeARebuildStopsUntilAnOperatorConsents(t *testing.T) {
 		list(own, own, earlier, later)
 		l.requireServes("rolled back")
 		l.consent()
-		list(own, own, earlier, later)
+		mark := peek(l.ledger, (*state.State).StoreMark)
+		list(mark, mark, own, earlier, later)
 		l.requireServes("")
+	})
+}
+
+// The cell is rebuilt, goes back to its first disks with a consent, and then gets the rebuilt ones again.
+func TestDisksThatWereGivenUpForEarlierOnesStopToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const other = 0xea
+		marks := []uint64{testFounding}
+		announce := func(l loneLedger) { // as a collector does
+			resp, err := l.Announce(t.Context(), &nodev1.AnnounceRequest{})
+			require.NoError(t, err)
+			own := cmp.Or(resp.StoreMark, resp.Founding)
+			marks = append(marks, own)
+			l.announce(&nodev1.AnnounceRequest{ListedUnder: own, StoredFoundings: marks, StoreReceiptRead: true})
+			time.Sleep(time.Second)
+		}
+		first, rebuilt := startLoneLedger(t, Config{}, nil), startLoneLedger(t, Config{}, nil)
+		first.found()
+		announce(first)
+		marks = append(marks, other)
+		rebuilt.found()
+		announce(rebuilt)
+
+		announce(first)
+		first.requireServes("rolled back")
+		first.consent()
+		announce(first)
+		first.requireServes("")
+		announce(rebuilt)
+		rebuilt.requireServes("rolled back")
+	})
+}
+
+func TestDisksFromBeforeARebuildAnswerNothingForAWorkerOfTheRebuiltCell(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old := startLoneLedger(t, Config{}, nil)
+		own, later := old.found(), startLoneLedger(t, Config{}, nil).found()
+		l := startLoneLedger(t, Config{}, old.Snapshot())
+		time.Sleep(time.Second)
+		_, _ = l.Publish(t.Context(), &nodev1.PublishRequest{Incarnation: own.Incarnation - 1, Name: "w", Receipt: later.Receipt})
+		_, err := l.join(&nodev1.JoinRequest{Nonce: 1, CellId: newID, Receipt: later.Receipt})
+		require.NoError(t, err)
+		require.ErrorContains(t, l.read(), "rolled back")
 	})
 }
 

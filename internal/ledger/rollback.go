@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -34,11 +35,14 @@ func (l *ledger) collectorsReceipt(shown [][]byte) []byte {
 	return peek(l, (*state.State).Receipt)
 }
 
-// hearFoundings ignores a list that was made for another ledger, since that may have had another store.
-func (l *ledger) hearFoundings(req *nodev1.AnnounceRequest) {
-	if req.ListedUnder == l.log.Founding() && len(peek(l, func(s *state.State) []uint64 { return s.NewFoundings(req.StoredFoundings) })) > 0 {
+// hearFoundings logs no list that was made for another ledger, since that may have had another store.
+func (l *ledger) hearFoundings(req *nodev1.AnnounceRequest) (anyNew bool) {
+	own := cmp.Or(peek(l, (*state.State).StoreMark), l.log.Founding())
+	anyNew = len(peek(l, func(s *state.State) []uint64 { return s.NewFoundings(req.StoredFoundings) })) > 0
+	if anyNew && req.ListedUnder == own {
 		l.identity.foundings.Store(new(slices.Clone(req.StoredFoundings)))
 	}
+	return anyNew
 }
 
 // nextReceipt is for a worker whose call has been applied.

@@ -29,8 +29,9 @@ func (l *ledger) Join(ctx context.Context, req *nodev1.JoinRequest) (*nodev1.Joi
 	if !l.shares.take(wire.PeerOf(ctx), joinCost) {
 		return nil, errOverShare
 	}
+	vouches := peek(l, func(s *state.State) bool { return s.Signed(req.Receipt) })
 	req.Receipt = l.receiptToLog(req.Receipt)
-	if err := l.leases.Do(ctx, &ledgerv1.Command{Join: req, Certificate: wire.PeerOf(ctx)}); err != nil {
+	if err := l.leases.Do(ctx, &ledgerv1.Command{Join: req, Vouches: vouches, Certificate: wire.PeerOf(ctx)}); err != nil {
 		return nil, err
 	}
 	receipt, err := l.nextReceipt()
@@ -121,9 +122,9 @@ func (l *ledger) AcceptKeyLoss(ctx context.Context, _ *apiv1.Empty) (*apiv1.Empt
 func (l *ledger) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*nodev1.AnnounceResponse, error) {
 	l.collectors.hear(req.Address, l.env.Now())
 	l.identity.hearStore(req, l.env.Now())
-	l.hearFoundings(req)
+	newFoundings := l.hearFoundings(req)
 	resp := peek(l, func(s *state.State) *nodev1.AnnounceResponse {
-		resp := &nodev1.AnnounceResponse{ClockMs: s.ClockMs(l.env.Now()), Folder: s.Folder(), Life: s.Life(), CellId: s.CellID()}
+		resp := &nodev1.AnnounceResponse{ClockMs: s.ClockMs(l.env.Now()), Folder: s.Folder(), Life: s.Life(), CellId: s.CellID(), StoreMark: s.StoreMark()}
 		resp.FileAfter, resp.FileThrough = s.DueForFiling()
 		resp.Reindex, resp.NotesDue = s.NeedsReindex(), s.NotesDue()
 		return resp
@@ -132,7 +133,7 @@ func (l *ledger) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*node
 	if _, caughtUp := l.log.Leader(); !caughtUp || resp.Founding == 0 {
 		return nil, errStarting
 	}
-	if req.StoreReceiptRead && resp.Receipt != nil {
+	if req.StoreReceiptRead && resp.Receipt != nil && !newFoundings {
 		l.identity.storeVouched.Store(true)
 	}
 	return resp, nil

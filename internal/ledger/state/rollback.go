@@ -74,7 +74,12 @@ func (s *State) Lacks(receipt []byte) bool {
 	life, rank, entry := le.Uint64(receipt), rankOf(receipt), le.Uint64(receipt[16:])
 	boot, known := s.latestBootAt(entry)
 	lacks := rank > s.head.LifeRank || life == s.Life() && (entry > s.head.Entries || known && boot != le.Uint64(receipt[24:]))
-	return lacks && hmac.Equal(receipt[receiptBodyBytes:], s.signature(receipt[:receiptBodyBytes]))
+	return lacks && s.Signed(receipt)
+}
+
+// Signed is false for a forged receipt, and for one from before or after a rebuild.
+func (s *State) Signed(receipt []byte) bool {
+	return len(receipt) == receiptBodyBytes+signatureBytes && hmac.Equal(receipt[receiptBodyBytes:], s.signature(receipt[:receiptBodyBytes]))
 }
 
 // receiptIn returns the receipt that a command shows, if any.
@@ -133,5 +138,13 @@ func (s *State) hearWorker(earlier bool, now time.Time) {
 func (s *State) acceptRollback(a *ledgerv1.AcceptRollback) {
 	if s.RolledBack() && a.Life == s.Life() && a.NextLife != 0 {
 		s.beginLife(a.NextLife, s.Generation())
+		// The disks that were given up know this log's founding already, so only a new mark would stop them.
+		s.head.StoreMark = a.NextLife
+		if len(s.head.StoredFoundings) > 0 {
+			s.head.StoredFoundings = append(s.head.StoredFoundings, a.NextLife)
+		}
 	}
 }
+
+// StoreMark is zero while the log's founding stands for it in the store.
+func (s *State) StoreMark() uint64 { return s.head.StoreMark }

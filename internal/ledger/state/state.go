@@ -131,10 +131,11 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 			s.retain(c.Retain)
 		case c.Join != nil:
 			s.join(c.Join, c.Certificate, now)
-			s.hearWorker(c.Join.CellId != "", now)
+			s.hearWorker(c.Vouches, now)
 		case c.Publish != nil:
 			s.publish(c.Publish, now)
-			s.hearWorker(c.Publish.Request.GetIncarnation() < s.firstNewIncarnation, now)
+			number := c.Publish.Request.GetIncarnation()
+			s.hearWorker(s.incarnations[number] != nil && number < s.firstNewIncarnation, now)
 		case c.Verdict != nil:
 			s.verdict(c.Verdict)
 		case c.Silence != nil:

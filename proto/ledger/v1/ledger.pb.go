@@ -101,6 +101,8 @@ func (x *Batch) GetBoot() uint64 {
 // Applying one twice does no more than applying it once.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// With a join: the worker has a receipt that this log's secret signed, so it could have shown a rollback.
+	Vouches bool `protobuf:"varint,140,opt,name=vouches,proto3" json:"vouches,omitempty"`
 	// Gives the state its cell ID, and begins its first life. No other command counts before it.
 	Founding *Founding `protobuf:"bytes,50,opt,name=founding,proto3" json:"founding,omitempty"`
 	Retain   *Retain   `protobuf:"bytes,51,opt,name=retain,proto3" json:"retain,omitempty"`
@@ -169,6 +171,13 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
 	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Command) GetVouches() bool {
+	if x != nil {
+		return x.Vouches
+	}
+	return false
 }
 
 func (x *Command) GetFounding() *Founding {
@@ -975,6 +984,8 @@ type Header struct {
 	// Grows with each life that follows another in this log. A receipt has shown that it once reached shown_life_rank.
 	LifeRank      uint64 `protobuf:"varint,140,opt,name=life_rank,json=lifeRank,proto3" json:"life_rank,omitempty"`
 	ShownLifeRank uint64 `protobuf:"varint,141,opt,name=shown_life_rank,json=shownLifeRank,proto3" json:"shown_life_rank,omitempty"`
+	// Stands for this log in the store, in place of its founding, once it has gone on after a rollback.
+	StoreMark uint64 `protobuf:"fixed64,143,opt,name=store_mark,json=storeMark,proto3" json:"store_mark,omitempty"`
 	// The stretches of the feed that have not expired, oldest first.
 	Eras []*Era `protobuf:"bytes,142,rep,name=eras,proto3" json:"eras,omitempty"`
 	// All that Command.stored_foundings has named.
@@ -1116,6 +1127,13 @@ func (x *Header) GetLifeRank() uint64 {
 func (x *Header) GetShownLifeRank() uint64 {
 	if x != nil {
 		return x.ShownLifeRank
+	}
+	return 0
+}
+
+func (x *Header) GetStoreMark() uint64 {
+	if x != nil {
+		return x.StoreMark
 	}
 	return 0
 }
@@ -2400,8 +2418,9 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\x12&\n" +
 	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\x12\x12\n" +
-	"\x04boot\x182 \x01(\x06R\x04boot\"\xd1\t\n" +
-	"\aCommand\x128\n" +
+	"\x04boot\x182 \x01(\x06R\x04boot\"\xec\t\n" +
+	"\aCommand\x12\x19\n" +
+	"\avouches\x18\x8c\x01 \x01(\bR\avouches\x128\n" +
 	"\bfounding\x182 \x01(\v2\x1c.swarmbox.ledger.v1.FoundingR\bfounding\x122\n" +
 	"\x06retain\x183 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12\x18\n" +
 	"\areceipt\x184 \x01(\fR\areceipt\x12K\n" +
@@ -2477,7 +2496,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
 	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xf7\f\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\x97\r\n" +
 	"\x06Header\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12>\n" +
 	"\n" +
@@ -2491,7 +2510,9 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\vrolled_back\x188 \x01(\bR\n" +
 	"rolledBack\x12\x1c\n" +
 	"\tlife_rank\x18\x8c\x01 \x01(\x04R\blifeRank\x12'\n" +
-	"\x0fshown_life_rank\x18\x8d\x01 \x01(\x04R\rshownLifeRank\x12,\n" +
+	"\x0fshown_life_rank\x18\x8d\x01 \x01(\x04R\rshownLifeRank\x12\x1e\n" +
+	"\n" +
+	"store_mark\x18\x8f\x01 \x01(\x06R\tstoreMark\x12,\n" +
 	"\x04eras\x18\x8e\x01 \x03(\v2\x17.swarmbox.ledger.v1.EraR\x04eras\x12)\n" +
 	"\x10stored_foundings\x18: \x03(\x06R\x0fstoredFoundings\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\x06R\x06folder\x12\x1e\n" +

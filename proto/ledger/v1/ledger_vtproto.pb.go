@@ -54,6 +54,7 @@ func (m *Command) CloneVT() *Command {
 		return (*Command)(nil)
 	}
 	r := new(Command)
+	r.Vouches = m.Vouches
 	r.Founding = m.Founding.CloneVT()
 	r.Retain = m.Retain.CloneVT()
 	r.AcceptRollback = m.AcceptRollback.CloneVT()
@@ -404,6 +405,7 @@ func (m *Header) CloneVT() *Header {
 	r.RolledBack = m.RolledBack
 	r.LifeRank = m.LifeRank
 	r.ShownLifeRank = m.ShownLifeRank
+	r.StoreMark = m.StoreMark
 	r.Folder = m.Folder
 	r.Generation = m.Generation
 	r.LifeFirstIncarnation = m.LifeFirstIncarnation
@@ -1024,6 +1026,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Vouches {
+		i--
+		if m.Vouches {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.PartlyReindexed != nil {
 		if vtmsg, ok := interface{}(m.PartlyReindexed).(interface {
@@ -2011,6 +2025,14 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StoreMark != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StoreMark))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf9
 	}
 	if len(m.Eras) > 0 {
 		for iNdEx := len(m.Eras) - 1; iNdEx >= 0; iNdEx-- {
@@ -3768,6 +3790,9 @@ func (m *Command) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Vouches {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4179,6 +4204,9 @@ func (m *Header) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.StoreMark != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5677,6 +5705,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vouches", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Vouches = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8031,6 +8079,16 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 143:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreMark", wireType)
+			}
+			m.StoreMark = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoreMark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11827,6 +11885,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vouches", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Vouches = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14180,6 +14258,16 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 143:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreMark", wireType)
+			}
+			m.StoreMark = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoreMark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4229,6 +4229,8 @@ type AnnounceResponse struct {
 	CellId string `protobuf:"bytes,50,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
 	// Names the ledger's set of disks.
 	Founding uint64 `protobuf:"fixed64,51,opt,name=founding,proto3" json:"founding,omitempty"`
+	// If set, it is marked in the store and listed under in place of the founding.
+	StoreMark uint64 `protobuf:"fixed64,140,opt,name=store_mark,json=storeMark,proto3" json:"store_mark,omitempty"`
 	// Empty while the replica cannot match one that it was shown.
 	Receipt []byte `protobuf:"bytes,52,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// The ledger's clock: how long the cell has been up, whatever wall clocks do.
@@ -4287,6 +4289,13 @@ func (x *AnnounceResponse) GetCellId() string {
 func (x *AnnounceResponse) GetFounding() uint64 {
 	if x != nil {
 		return x.Founding
+	}
+	return 0
+}
+
+func (x *AnnounceResponse) GetStoreMark() uint64 {
+	if x != nil {
+		return x.StoreMark
 	}
 	return 0
 }
@@ -6273,10 +6282,12 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x10stored_foundings\x184 \x03(\x06R\x0fstoredFoundings\x12!\n" +
 	"\flisted_under\x185 \x01(\x06R\vlistedUnder\x12-\n" +
 	"\x12store_receipt_read\x18\x8c\x01 \x01(\bR\x10storeReceiptRead\x12#\n" +
-	"\rother_cell_id\x18\x8d\x01 \x01(\tR\votherCellIdJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xa7\x02\n" +
+	"\rother_cell_id\x18\x8d\x01 \x01(\tR\votherCellIdJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xc7\x02\n" +
 	"\x10AnnounceResponse\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12\x1a\n" +
-	"\bfounding\x183 \x01(\x06R\bfounding\x12\x18\n" +
+	"\bfounding\x183 \x01(\x06R\bfounding\x12\x1e\n" +
+	"\n" +
+	"store_mark\x18\x8c\x01 \x01(\x06R\tstoreMark\x12\x18\n" +
 	"\areceipt\x184 \x01(\fR\areceipt\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\x06R\x06folder\x12\x12\n" +

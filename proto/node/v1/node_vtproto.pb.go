@@ -1547,6 +1547,7 @@ func (m *AnnounceResponse) CloneVT() *AnnounceResponse {
 	r := new(AnnounceResponse)
 	r.CellId = m.CellId
 	r.Founding = m.Founding
+	r.StoreMark = m.StoreMark
 	r.ClockMs = m.ClockMs
 	r.Folder = m.Folder
 	r.Life = m.Life
@@ -6356,6 +6357,14 @@ func (m *AnnounceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoreMark != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StoreMark))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe1
+	}
 	if m.NotesDue {
 		i--
 		if m.NotesDue {
@@ -9421,6 +9430,9 @@ func (m *AnnounceResponse) SizeVT() (n int) {
 	}
 	if m.NotesDue {
 		n += 3
+	}
+	if m.StoreMark != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20340,6 +20352,16 @@ func (m *AnnounceResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NotesDue = bool(v != 0)
+		case 140:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreMark", wireType)
+			}
+			m.StoreMark = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoreMark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -34081,6 +34103,16 @@ func (m *AnnounceResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NotesDue = bool(v != 0)
+		case 140:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreMark", wireType)
+			}
+			m.StoreMark = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoreMark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
