@@ -110,6 +110,8 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [caller-reaches-collectors-loopback](bug-caller-reaches-collectors-loopback.md) | A caller reached a collector's loopback |
 | [cancelled-run-reruns-killed-job](bug-cancelled-run-reruns-killed-job.md) | A cancelled run ran its killed job again |
 | [candidate-never-given-up](bug-candidate-never-given-up.md) | A worker never gave a candidate up |
+| [deaf-scheduler-holds-creates](bug-deaf-scheduler-holds-creates.md) | A scheduler that is cut from all workers holds creates (open) |
+| [flood-queues-accepted-creates](bug-flood-queues-accepted-creates.md) | In a flood, accepted sandboxes wait for seconds (open) |
 | [retry-near-expiry](bug-retry-near-expiry.md) | A retry near its key's expiry ran the key again |
 | [loser-wins-a-freed-key](bug-loser-wins-a-freed-key.md) | A losing candidate could win its key once that was freed |
 | [exits-repeat-their-labels](bug-exits-repeat-their-labels.md) | Exits repeated their labels, and made statuses late |
