@@ -89,4 +89,4 @@ The run's logs are gone, so none of these can be shown to be its cause. Each has
 |---|---|---|
 | [Slow disks deposed a working leader](bug-slow-disks-depose-a-working-leader.md) | Fsyncs of 1-2 s under two replicas of a cell | Ledgers shared machines with busy stores. No fsync time was recorded. |
 | [An election waited for several fsyncs](bug-elections-outlast-a-lease.md) | The same, and any change of leader | The same. |
-| [A renewal waited behind its own changes](bug-renewal-waits-behind-changes.md) | A ledger that is behind with its log | Results came late before the losses began. Nothing more is known. |
+| [A renewal waited behind its own changes](bug-renewal-waits-behind-changes.md) | A slow link to the ledger, and a worker with much news | Ledgers shared their machines' links with stores. But capping such a link, above, fenced nobody. |
