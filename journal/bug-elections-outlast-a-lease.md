@@ -16,7 +16,7 @@
 After an answer from all, the replica casts no vote in the latest term that any of them has. That now also waits until each has heard of the others' present processes, so none can still take a forgotten leader's entries.
 A watermark, the third way to start, now has the term, and is written before the vote is sent.
 
-**Test.** `TestALeaderThatDiesOnSlowDisksIsReplacedWithinTwoWrites`, `TestAReplicaThatRestartsCastsNoSecondVoteInATerm`, `TestALeaderThatCannotSendItsCheckpointGivesWay`,
+**Test.** `TestALeaderThatDiesOnSlowDisksIsReplacedWithinTwoWrites`, `TestAReplicaThatRestartsCastsNoSecondVoteInATerm`, `TestAStartWithNoLeaderWaitsUntilEachPeerKnowsTheOthersProcesses`, `TestALeaderThatCannotSendItsCheckpointGivesWay`,
 `TestTwoReplicasThatCannotCommitDoNotPassTheLeadBetweenThem`, and a tighter bound in `TestALeaderThatCannotServeIsReplacedInOneElection`.
 
 **Result.** In the simulation the longest gap is 4.5 s with fsyncs of 2 s, and 4.0 s with the slow links, where it was 4.45 s.

@@ -399,3 +399,20 @@ func TestAReplicaThatRestartsCastsNoSecondVoteInATerm(t *testing.T) {
 	require.True(t, w.commits(t, 3*time.Second))
 	require.Greater(t, w.leader().process.term, term)
 }
+
+// A peer that has not heard of a restart could still take the last process's entries, in a term that nobody else remembers.
+func TestAStartWithNoLeaderWaitsUntilEachPeerKnowsTheOthersProcesses(t *testing.T) {
+	w, leader, a, b := startedGroup(1)
+	for _, m := range []*machine{leader, b} {
+		m.cutPower()
+		m.frozenUntil = w.now + time.Hour // so that it stays at its start
+		m.start()
+	}
+	w.run(time.Second)
+	_, err := b.process.findSource()
+	require.NoError(t, err)
+
+	b.process.peer(a.number).pulse.Tenures[leader.number] = &ledgerv1.Tenure{Number: 1, Boot: 1}
+	_, err = b.process.findSource()
+	require.ErrorContains(t, err, "all must hear each other")
+}
