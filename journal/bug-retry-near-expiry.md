@@ -17,5 +17,8 @@ The simulation has a new promise, that a call which could find its key's sandbox
 **Cost.** A key gets 410 for at least 21 s after it has expired, and the ledger keeps each record 21 s longer. Offers, relays and votes are 8 bytes longer, and on slow links a candidate has one round trip less.
 If the two ends' clocks drift 6 s apart while a connection is idle, its next offer is refused. Drift the other way hides as much of a delay.
 
+**A bug that it brought.** In the plan *expiry*, which replaces a witness every 2 s, 2 keys were freed late. Each newcomer held a copied key as unexpired, put its first audit off for 2 s, and then waited two terms.
+It now audits as soon as it has settled, and needs no terms for a key that it copied as expired (`TestANewcomerFreesAKeyThatItCopiedAsExpiredWithoutWaitingTwoTerms`).
+
 **Options that lost.** Counting from a witness's last vote fails, because any one witness that has dropped the key can open the slow path, and it may have missed that vote.
 Marking the key only after the 21 s adds the two terms to them, which breaks the promise that a key is free after twice the retention plus 30 s.

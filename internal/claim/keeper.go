@@ -209,9 +209,10 @@ func (k *Keeper) serve(ctx context.Context, panel *nodev1.Panel) {
 		k.handedOver.Store(panel)
 		k.news()
 	}
-	for k.env.Sleep(ctx, auditEvery) {
+	for ctx.Err() == nil { // at once, since epochs can be shorter than auditEvery
 		k.audit(ctx)
 		k.sweep(ctx, panel)
+		k.env.Sleep(ctx, auditEvery)
 	}
 }
 

@@ -81,7 +81,7 @@ func (w *Witness) Due(now time.Time) (next func() *Audit) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		for _, key := range (*keys)[:n] {
-			if e, ok := w.held[key]; ok && e.expiry == 0 {
+			if e, ok := w.held[key]; ok && (e.expiry == 0 || e.expiry == copiedExpiry) {
 				audit.Bindings = append(audit.Bindings, e.binding(key))
 			}
 		}
@@ -108,8 +108,10 @@ func (w *Witness) Audited(audit *Audit, fates []nodev1.AuditResponse_Fate, reten
 			continue
 		case fates[i] == nodev1.AuditResponse_JUST_EXPIRED:
 			expired[keptFor] = append(expired[keptFor], key)
+			continue
 		case fates[i] == nodev1.AuditResponse_EXPIRED && (audit.aged || keptFor < 0):
 			expired[0] = append(expired[0], key)
+			continue
 		case fates[i] == nodev1.AuditResponse_EXPIRED: // if its ledger has only lost track of it, it may be recent
 			wait := max(retention, timing.KeyKept)
 			e.sureUntil, later[wait] = 0, append(later[wait], key)
@@ -118,6 +120,9 @@ func (w *Witness) Audited(audit *Audit, fates []nodev1.AuditResponse_Fate, reten
 			e.sureUntil, later[wait] = w.seconds(audit.began.Add(keptFor)), append(later[wait], key)
 		default:
 			a.fresh = append(a.fresh, key)
+		}
+		if e.expiry == copiedExpiry { // it has only another witness's word
+			e.expiry = 0
 		}
 		w.held[key] = e
 	}

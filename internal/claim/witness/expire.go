@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -20,11 +21,18 @@ type expiry struct {
 	safeIn uint32
 }
 
+// copiedExpiry is that of a key which had expired when it was copied, until an audit says how long it must stay bound.
+const copiedExpiry = math.MaxUint32
+
 // beginExpiry marks keys as expired. They stay bound for at least so long.
 func (w *Witness) beginExpiry(keys []sandbox.Key, boundFor time.Duration, now time.Time) {
 	a := &w.audits
 	a.lastExpiry++
-	a.expiries = append(a.expiries, &expiry{number: a.lastExpiry, keys: keys})
+	begun := &expiry{number: a.lastExpiry, keys: keys}
+	if !slices.ContainsFunc(keys, func(key sandbox.Key) bool { return w.held[key].expiry != copiedExpiry }) {
+		begun.safeIn = w.term // all its votes for them have said that they have expired
+	}
+	a.expiries = append(a.expiries, begun)
 	for _, key := range keys {
 		e := w.held[key]
 		e.expiry = a.lastExpiry
@@ -41,7 +49,7 @@ func (w *Witness) beginExpiry(keys []sandbox.Key, boundFor time.Duration, now ti
 // mayFree reports whether an expiry's keys need stay bound no longer. Zero stands for a key that has not expired.
 func (a *audits) mayFree(number uint32) bool {
 	_, bound := a.boundUntil[number]
-	return number != 0 && !bound
+	return number != 0 && number != copiedExpiry && !bound
 }
 
 // Sweep frees the expired keys that it can. It asks the ledger through decide, which returns nil if

@@ -8,6 +8,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/claim/round"
 	"github.com/swarmbox/swarmbox/internal/timing"
+	"github.com/swarmbox/swarmbox/internal/wal/waltest"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -117,6 +118,24 @@ func TestAKeyOutlastsItsCreatesOtherCandidatesHoweverShortTheRetention(t *testin
 	require.Empty(t, merge(panel, w).held)
 	sweep(panel, 9, 9, &nodev1.Binding{}, w)
 	require.Empty(t, w.held, "the two terms have passed meanwhile")
+}
+
+func TestANewcomerFreesAKeyThatItCopiedAsExpiredWithoutWaitingTwoTerms(t *testing.T) {
+	ws, _, panel := seatThree(t)
+	vote(t, panel, 1, ws...)
+	audit(ws[0], nodev1.AuditResponse_JUST_EXPIRED, timing.KeyKept, now)
+	w := open(t, waltest.NewDisk(9), 9)
+	next := inTerm(panelOf(3, panel, w), 5)
+	settle(t, w, next, nil, ws[0])
+	require.Nil(t, proposal(vote(t, next, 2, w)).Id)
+	require.Len(t, merge(next, w).held, 1)
+
+	audit(w, nodev1.AuditResponse_JUST_EXPIRED, time.Second, now)
+	sweep(next, 5, 5, &nodev1.Binding{}, w)
+	require.Len(t, w.held, 1)
+	w.Due(now.Add(time.Second))
+	sweep(next, 5, 5, &nodev1.Binding{}, w)
+	require.Empty(t, w.held)
 }
 
 func TestALoserIsInDoubtBeforeItCanWinAFreedKey(t *testing.T) {

@@ -61,7 +61,11 @@ func (m *Merge) Add(bindings []*nodev1.Binding) {
 			m.disputed[e.id], m.disputed[sandbox.IDOf(b.Id)] = true, true
 		}
 		if !ok || b.Term > e.term {
-			m.held[key] = entryOf(b, b.Term)
+			e = entryOf(b, b.Term)
+			if b.Expired {
+				e.expiry = copiedExpiry
+			}
+			m.held[key] = e
 		}
 	}
 }
