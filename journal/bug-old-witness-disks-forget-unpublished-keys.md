@@ -16,6 +16,7 @@ The simulation has `TestPromisesHoldWhenTwoWitnessesRestartOnOldDisks`, in which
 
 **Cost.** A cell takes keys 5 s later if only two witnesses restart of three that died. With two old disks and the third gone, it needs `accept-key-loss`.
 Three disks that were all copied after their last publish now forget the keys of sandboxes in a cell whose ledger is down, where they used to wait.
+That is kept because the wait was worse: one power cut could bring it about, and this takes three restores from copies of the last second.
 
 **What is left.** `disks_copied_just_now_forget_a_key`: two disks that were copied after their witnesses' last publish, which is usually their last second, with the third away for over 5 s.
 Those two disks, the ledger and the workers are then exactly as they would be had nothing more been decided, so no rule can tell the two cases apart.
