@@ -26,8 +26,8 @@
 // sooner than timing.KeyKept after its sandbox has expired. So a create that began while the key had a sandbox never starts
 // another. An abandoned candidate never runs. It may have won, or may yet, and then the witnesses report it as lost.
 //
-// A witness may still hold a loser when the key is freed, and that can then win. Its votes are doubtful by then, and a
-// scheduler gives a doubtful winner out only once its ledger has a record of it.
+// A witness may still hold a loser when the key is freed, and that can then win. Its votes are doubtful by then, so a scheduler
+// asks its ledger. That has heard by then that it lost or was abandoned, or else says that its worker's news is held up.
 //
 // Packages round and witness are the protocol, and do no network I/O. Claimant and Keeper drive them.
 // models/claim.pml is the same protocol for a model checker.

@@ -205,7 +205,7 @@ func (s *Scheduler) findStates(ctx context.Context, retries []*create) []*create
 	}
 	for i, status := range s.statuses(ctx, ids, retryStatusTimeout/4) {
 		switch c := retries[i]; {
-		case c.Winner.Doubtful && status.Sandbox.GetState() == apiv1.State_accepted:
+		case c.Winner.Doubtful && status.HeldUp:
 			// It may have lost the key to a sandbox that has since expired. Its worker has then dropped it, and will say so.
 			c.answer.Sandbox = nil
 			c.answer.Error = sandbox.Unavailable("the worker that may have the sandbox of key %.64q has yet to report it; retry with the same key", c.Spec.Key)

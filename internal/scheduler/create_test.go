@@ -74,22 +74,31 @@ func TestARetryWhoseSandboxMayHaveExpiredNeedsItsLedger(t *testing.T) {
 	require.Equal(t, apiv1.Error_unavailable, retries[1].answer.Error.GetCode())
 }
 
-// A pendingLedger has yet to hear of any sandbox.
+// A pendingLedger has yet to hear of any sandbox, and the news of the first is held up.
 type pendingLedger struct {
 	nodev1.UnimplementedLedgerServer
 }
 
 func (pendingLedger) Status(context.Context, *nodev1.StatusRequest) (*nodev1.StatusResponse, error) {
-	return &nodev1.StatusResponse{Statuses: []*nodev1.Status{{Sandbox: &apiv1.Sandbox{State: apiv1.State_accepted}}}}, nil
+	return &nodev1.StatusResponse{Statuses: []*nodev1.Status{
+		{Sandbox: &apiv1.Sandbox{State: apiv1.State_accepted}, HeldUp: true},
+		{Sandbox: &apiv1.Sandbox{State: apiv1.State_accepted}},
+	}}, nil
 }
 
-func TestADoubtfulWinnerIsNotGivenOutUntilItsWorkerHasReportedIt(t *testing.T) {
+func TestADoubtfulWinnerIsNotGivenOutWhileItsWorkersNewsIsHeldUp(t *testing.T) {
 	s := New(Config{Ledgers: topology.Ledgers{{rpctest.Serve(t, &nodev1.Ledger_ServiceDesc, pendingLedger{})}}})
 	defer s.ledgers.Close()
-	c := &create{Create: dispatch.Create{Spec: &apiv1.CreateRequest{}}}
-	c.Winner = &nodev1.Binding{Id: &nodev1.ID{Incarnation: 1, Seq: 1}, SpecHash: sandbox.SpecHash(c.Spec), Doubtful: true}
-	c.makeAnswer()
-	s.findStates(t.Context(), []*create{c})
-	require.Nil(t, c.answer.Sandbox)
-	require.Equal(t, apiv1.Error_unavailable, c.answer.Error.GetCode())
+	var retries []*create
+	require.Eventually(t, func() bool { // on a busy machine the ledger may not answer in time
+		retries = nil
+		for seq := range uint64(2) {
+			c := &create{Create: dispatch.Create{Spec: &apiv1.CreateRequest{}}}
+			c.Winner = &nodev1.Binding{Id: &nodev1.ID{Incarnation: 1, Seq: seq + 1}, SpecHash: sandbox.SpecHash(c.Spec), Doubtful: true}
+			c.makeAnswer()
+			retries = append(retries, c)
+		}
+		return s.findStates(t.Context(), retries)[1].answer.Sandbox != nil
+	}, time.Minute, time.Millisecond)
+	require.Equal(t, apiv1.Error_unavailable, retries[0].answer.Error.GetCode())
 }

@@ -30,3 +30,11 @@ func TestAKeyMustStayBoundForAWhileAfterItsSandboxHasExpired(t *testing.T) {
 	require.Equal(t, nodev1.AuditResponse_EXPIRED, c.Audit(req).Fates[0])
 	require.Negative(t, c.Audit(req).KeptForMs[0])
 }
+
+func TestAnUnknownSandboxIsHeldUpOnlyWhileItsWorkerRenewsWithoutNews(t *testing.T) {
+	w := newCell().join("host")
+	require.False(t, w.status(1).HeldUp)
+	w.next.Bare = true
+	w.publish()
+	require.True(t, w.status(1).HeldUp)
+}

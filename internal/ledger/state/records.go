@@ -293,6 +293,7 @@ func (s *State) Status(id sandbox.ID, now time.Time) *nodev1.Status {
 	status := &nodev1.Status{Sandbox: s.describe(inc, r, now), Result: s.extent([]item{r.item(id.Incarnation, itemResult)})}
 	if !inc.Ended {
 		status.Address = inc.Worker.Address
+		status.HeldUp = fate == nodev1.AuditResponse_PENDING && (inc.ChangesTaken < inc.Last.Number || inc.Last.BacklogMs > 0)
 	}
 	return status
 }

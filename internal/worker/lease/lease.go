@@ -25,6 +25,9 @@ const (
 	longSilence = timing.PublishEvery * 3 / 2
 	// maxBacklog is longer than any outage of the ledger that a lease survives, since creates go on through those.
 	maxBacklog = timing.FenceWithin
+	// A witness may hold a loser, which can win once its key is freed. By then the ledger must know that it lost, or have
+	// ended its incarnation. So one that the settled mark has not passed in this time is abandoned instead.
+	voidWithin = timing.KeyKept - timing.LostWithin - timing.PublishEvery
 )
 
 // A Lease is not safe for concurrent use.
@@ -64,8 +67,9 @@ type Lease struct {
 	lastNextAt time.Time
 	backlog    time.Duration
 	settled    uint64
-	voided     uint64 // how many numbers below settled were voided
-	fates      []fate // for each minted seq from settled on
+	voided     uint64  // how many numbers below settled were voided
+	losers     []loser // oldest first, until the settled mark has passed them
+	fates      []fate  // for each minted seq from settled on
 }
 
 // A fate is what has become of a sequence number.
@@ -76,6 +80,11 @@ const (
 	published
 	void
 )
+
+type loser struct {
+	seq   uint64
+	since time.Time // it lost no earlier than this
+}
 
 type sent struct {
 	number  uint64
@@ -117,7 +126,21 @@ func (l *Lease) Mint() uint64 {
 }
 
 // Void says that a candidate lost its claim, so that nobody will ever be told of it.
-func (l *Lease) Void(seq uint64) { l.close(seq, void) }
+func (l *Lease) Void(seq uint64) {
+	l.close(seq, void)
+	l.losers = append(l.losers, loser{seq, l.lastNextAt})
+}
+
+func (l *Lease) abandonLateLosers(now time.Time) {
+	l.losers = slices.DeleteFunc(l.losers, func(c loser) bool {
+		late := c.seq >= l.settled && now.Sub(c.since) > voidWithin
+		if late {
+			l.fates[c.seq-l.settled] = open
+			l.Abandon(c.seq)
+		}
+		return late || c.seq < l.settled
+	})
+}
 
 // Abandon says that a candidate will never run, although it may have won its key and been given to a client.
 func (l *Lease) Abandon(seq uint64) { l.Note(&nodev1.Change{Seq: seq, Abandoned: true}) }
@@ -167,6 +190,7 @@ func (l *Lease) Due() time.Time { return l.due }
 
 // Next returns the next publish that has changes. It may be repeated, but not changed.
 func (l *Lease) Next(now time.Time) *nodev1.PublishRequest {
+	l.abandonLateLosers(now)
 	req := l.begin(now)
 	bytes := 0
 	for _, seq := range l.order[:min(len(l.order), maxChanges)] {

@@ -245,3 +245,19 @@ func TestHundredsOfExitsFitASmallPublishWhateverTheirLabels(t *testing.T) {
 	l.Acknowledged(renewed(req.Number), start)
 	require.Empty(t, l.recorded)
 }
+
+func TestALoserThatTheSettledMarkIsSlowToPassIsAbandoned(t *testing.T) {
+	l := New("w", &nodev1.JoinResponse{})
+	l.Next(start)
+	undecided, loser := l.Mint(), l.Mint()
+	l.Void(loser)
+	require.Empty(t, l.Next(start.Add(voidWithin)).Changes)
+	req := l.Next(start.Add(voidWithin + time.Second))
+	require.Len(t, req.Changes, 1)
+	require.True(t, req.Changes[0].Abandoned && req.Changes[0].Seq == loser)
+
+	l.Void(undecided)
+	req = l.Next(start.Add(time.Minute))
+	require.Len(t, req.Changes, 1)
+	require.EqualValues(t, []uint64{loser + 1, 1}, []uint64{req.Settled, req.Voided})
+}
