@@ -2578,7 +2578,9 @@ type Status struct {
 	// Its worker, while the incarnation lives.
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// Its result, once stored.
-	Result        *Extent `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
+	Result *Extent `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
+	// The ledger has yet to hear of it, and its worker's news is held up while its lease goes on. That can last for long.
+	HeldUp        bool `protobuf:"varint,160,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2639,6 +2641,13 @@ func (x *Status) GetResult() *Extent {
 		return x.Result
 	}
 	return nil
+}
+
+func (x *Status) GetHeldUp() bool {
+	if x != nil {
+		return x.HeldUp
+	}
+	return false
 }
 
 type StatusResponse struct {
@@ -6152,12 +6161,13 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x05shape\x18\x01 \x01(\v2\x16.swarmbox.v1.ResourcesR\x05shape\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\"7\n" +
 	"\rStatusRequest\x12&\n" +
-	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\"\xae\x01\n" +
+	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\"\xc8\x01\n" +
 	"\x06Status\x12.\n" +
 	"\asandbox\x18\x01 \x01(\v2\x14.swarmbox.v1.SandboxR\asandbox\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x120\n" +
-	"\x06result\x18\x04 \x01(\v2\x18.swarmbox.node.v1.ExtentR\x06result\"\xaa\x01\n" +
+	"\x06result\x18\x04 \x01(\v2\x18.swarmbox.node.v1.ExtentR\x06result\x12\x18\n" +
+	"\aheld_up\x18\xa0\x01 \x01(\bR\x06heldUp\"\xaa\x01\n" +
 	"\x0eStatusResponse\x124\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x18.swarmbox.node.v1.StatusR\bstatuses\x12!\n" +
 	"\fverdict_near\x18\x02 \x01(\bR\vverdictNear\x12\x13\n" +
