@@ -83,7 +83,7 @@ const (
 
 type loser struct {
 	seq   uint64
-	since time.Time // it lost no earlier than this
+	since time.Time // the first publish after it lost
 }
 
 type sent struct {
@@ -128,10 +128,13 @@ func (l *Lease) Mint() uint64 {
 // Void says that a candidate lost its claim, so that nobody will ever be told of it.
 func (l *Lease) Void(seq uint64) {
 	l.close(seq, void)
-	l.losers = append(l.losers, loser{seq, l.lastNextAt})
+	l.losers = append(l.losers, loser{seq: seq})
 }
 
 func (l *Lease) abandonLateLosers(now time.Time) {
+	for i := len(l.losers) - 1; i >= 0 && l.losers[i].since.IsZero(); i-- {
+		l.losers[i].since = now
+	}
 	l.losers = slices.DeleteFunc(l.losers, func(c loser) bool {
 		late := c.seq >= l.settled && now.Sub(c.since) > voidWithin
 		if late {

@@ -248,9 +248,9 @@ func TestHundredsOfExitsFitASmallPublishWhateverTheirLabels(t *testing.T) {
 
 func TestALoserThatTheSettledMarkIsSlowToPassIsAbandoned(t *testing.T) {
 	l := New("w", &nodev1.JoinResponse{})
-	l.Next(start)
 	undecided, loser := l.Mint(), l.Mint()
 	l.Void(loser)
+	l.Next(start)
 	require.Empty(t, l.Next(start.Add(voidWithin)).Changes)
 	req := l.Next(start.Add(voidWithin + time.Second))
 	require.Len(t, req.Changes, 1)
