@@ -27,5 +27,8 @@
 | with 1 and 2 | 20 | 0 | 4.3, 4.7, 5.1 | none |
 | with all three | 20 | 0 | 4.6, 4.8, 5.1 | 1; 1 |
 
+With real sandboxes, on a busy machine, this scenario and *workers-late-and-load-rises* each passed 10 runs of 10, begun 4 s apart. The p99 was 4.5 to 5.2 s.
+When ten clusters began together, 17 runs of 20 failed in another way. Their delays ended at one moment, their one kernel fell seconds behind with about 3,000 starts, and workers then refused creates, as they should.
+
 **Cost.** One timer and one system call a second for each connection that is sending. If a cut follows retransmissions that have lasted for seconds, as on a lossy link, the connection is dropped up to 6 s later.
 Clients' gRPC connections keep the kernel's plain timeout: one that it ends costs a retry.
