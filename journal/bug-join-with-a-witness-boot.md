@@ -14,3 +14,6 @@ Such a join is not refused, since an intruder could then keep a fenced witness f
 **A non-author** found one more place that went by the boot alone. After a repair, a new witness skipped an honest worker's earlier map if it had read one from an intruder with the same boot, and so forgot
 keys that were never published. It now goes by the name too (`TestAWorkerWithAnothersBootDoesNotStandInForItsEarlierMap`).
 An intruder could also keep every list at 503 after a repair, by always having more news. That now ends after 3 minutes (`TestAWorkerThatAlwaysHasMoreNewsDoesNotStopListsForEver`).
+
+**Still open** (`worker_shortens_new_lifes_wait`). A new life learns who the last witnesses were from the workers that join it, so an intruder can cut its wait for them from 90 s to 10 s.
+It can also offer an earlier map of its own making. The store's notes could name each panel, so that no worker's word was needed. That was not tried.

@@ -10,6 +10,7 @@ A segment that was missing, or a part of the store that was down for 30 s, also 
 
 A guess now goes only to the feed, so that no reader waits for ever. The status stays 503 until the result comes, or the worker is back and the whole store has been read, or the record expires.
 A worker's own report of what its fence killed is no guess. Both excuses are gone.
+Notes do not say when a sandbox expired, so its key is kept as if that had been at the repair.
 
 **Test.** `state/notes_test.go`, `TestANewLifeCallsNothingLostWhileItsWorkerStaysAway`, `TestALedgersNotesAreStoredAndAreTheFirstThingThatANewLifeIsGiven`, and `TestPromisesOutliveACellsLives`.
 Two reproductions were adapted. `unread_segment_turns_exited_into_lost` waited for every 503 to end, and now waits for the feed's loss and allows no `lost` status at any time.

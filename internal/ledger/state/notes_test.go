@@ -236,3 +236,18 @@ func TestScatteredFallingNumbersDoNotMakeNotesCostly(t *testing.T) {
 	w.publish(falling...)
 	require.Less(t, len(c.incarnations[w.next.Incarnation].UnnotedLosses.Words), changes/4, "each new word moves those after it")
 }
+
+func TestAKeyWhoseSandboxExpiredJustBeforeARepairIsStillKeptForAWhile(t *testing.T) {
+	forEachRepair(t, func(t *testing.T, w *testWorker, repair func() *testCell) {
+		w.ship(1, 1)
+		for w.cell.reads(w, 1) != "expired" {
+			w.cell.pass(time.Second)
+		}
+		c := repair()
+		c.reindexAll(w.cell.notes...)
+		audit := &nodev1.AuditRequest{Ids: []*nodev1.ID{w.binding(1).Id}}
+		require.Equal(t, nodev1.AuditResponse_JUST_EXPIRED, c.Audit(audit).Fates[0])
+		c.pass(2 * timing.KeyKept)
+		require.Equal(t, nodev1.AuditResponse_EXPIRED, c.Audit(audit).Fates[0])
+	})
+}

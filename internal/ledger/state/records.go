@@ -249,6 +249,8 @@ func (s *State) Audit(req *nodev1.AuditRequest) *nodev1.AuditResponse {
 		if fate == nodev1.AuditResponse_EXPIRED && inc != nil {
 			if expired, found := inc.search(id.GetSeq()); found && s.keyKeptFor(expired) > 0 {
 				fate, keptFor = nodev1.AuditResponse_JUST_EXPIRED, s.keyKeptFor(expired)
+			} else if left := s.earlierKeysKeptFor(); inc.Earlier && left > 0 {
+				fate, keptFor = nodev1.AuditResponse_JUST_EXPIRED, left
 			}
 		}
 		resp.Fates, resp.KeptForMs = append(resp.Fates, fate), append(resp.KeptForMs, keptFor.Milliseconds())

@@ -127,6 +127,14 @@ func (s *State) lastLifeMayRun() bool {
 	return s.head.Recovery != nil && s.age(s.head.Recovery.BeganMs) < lastLifeEndsWithin
 }
 
+// earlierKeysKeptFor is keyKeptFor for a sandbox of an earlier life, which may have expired just as that ended.
+func (s *State) earlierKeysKeptFor() time.Duration {
+	if s.head.Recovery == nil {
+		return 0
+	}
+	return timing.KeyKept - s.age(s.head.Recovery.BeganMs)
+}
+
 // lastLifeMayDecide reports whether an earlier life's witnesses may still be deciding keys, or have decided some that are
 // not yet published.
 func (s *State) lastLifeMayDecide() bool {
