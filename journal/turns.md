@@ -80,3 +80,12 @@ At full size the backlog took 60 s, and the aim is 30. So we ran one cell's shar
 
 Both passed. The pace was keeping a quarter of the machine idle for ledgers and creates. But creates do not use that machine, and renewals now [come first](renewals-first.md).
 It was removed in `e1d7582`. Where every role shares a few cores, creates will be slower during a catch-up, as the first table shows.
+
+## Timed again for 0.4.0
+
+The README listed the 60 s at full size as a known issue. That run had the pace, which is gone, and no run since has shown it. One machine can show one cell's share:
+
+    swarmbox bench workloads/cell-outage.json --runtime simulated --scale-workers 0.12 --seaweed .tools/weed
+
+At `191ff8d2`, with every role on 10 cores and the full rate on 150 workers, 90,876 results (1.8 GB) had waited for 86 s. Readers had caught up 9 s after the store was back, and every promise held. That is one run.
+Cells share no collector and no ledger, so a full cluster can be slower only through a store, a network or readers that they share. [The limits](../docs/limits.md#7-results) make that a condition, and it cannot be tested here.
