@@ -15,6 +15,9 @@ By reading, so did one collector with an empty store that was heard first, and r
 **Test.** `TestACellThatNoWorkerHasJoinedSaysNothingOfItsHistory`, both `TestANewCellDoesNotServeWhile...`, `TestANewCellLetsNoWitnessForgetAnEarlierCellsKeyEarly`
 and `TestACollectorOnAnEarlierCellsStoreNamesThatCellAndVouchesForNothing`.
 
+The first attempt counted a cell's own workers as strangers if they came while a replica was replaying its log, so a restart gave 503 for 10 s.
+*everything-at-once* showed that (`TestAWorkerThatComesWhileTheLogIsReplayedIsNoStranger`).
+
 **Cost.** Lists and empty pages get 503 until every cell has had a worker. A first start waits while as many machines with old worker directories are running as new ones.
 
 ## Still open

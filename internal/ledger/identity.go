@@ -238,7 +238,11 @@ func (l *ledger) whyNoCellID() error {
 // noticeStranger remembers a join that shows that some cell was here before this log.
 func (l *ledger) noticeStranger(ctx context.Context, request any) {
 	join, isJoin := request.(*nodev1.JoinRequest)
-	if !isJoin || !peek(l, func(s *state.State) bool { return s.IsStranger(join) }) {
+	if !isJoin {
+		return
+	}
+	knowsItsCell := peek(l, func(s *state.State) bool { return s.Life() != 0 && s.HasCaughtUp() })
+	if !peek(l, func(s *state.State) bool { return s.IsStranger(join) }) {
 		return
 	}
 	if _, ok := nodev1.FoundingOf(join.CellId); !ok {
@@ -247,13 +251,16 @@ func (l *ledger) noticeStranger(ctx context.Context, request any) {
 	i := &l.identity
 	i.mu.Lock()
 	defer i.mu.Unlock()
+	i.stranger = join.CellId
+	if !knowsItsCell { // its own workers look like strangers until it has replayed its log
+		return
+	}
 	if i.strangers == nil {
 		i.strangers = map[string]time.Time{}
 	}
 	if now := l.env.Now(); now.Sub(i.countedAt) >= choresEvery {
 		i.ownWorkers, i.countedAt = peek(l, (*state.State).Owners), now
 	}
-	i.stranger = join.CellId
 	if len(i.strangers) < maxStrangers {
 		i.strangers[fmt.Sprintf("%.128s", cmp.Or(wire.PeerOf(ctx), join.Worker.GetName()))] = l.env.Now()
 	}

@@ -211,6 +211,21 @@ func TestANewCellDoesNotServeWhileItHearsAsManyOfAnotherCellsWorkers(t *testing.
 	})
 }
 
+func TestAWorkerThatComesWhileTheLogIsReplayedIsNoStranger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old := startLoneLedger(t, Config{}, nil)
+		old.found()
+		l := startLoneLedger(t, Config{}, nil)
+		time.Sleep(time.Second)
+		_, err := l.join(&nodev1.JoinRequest{CellId: newID})
+		require.Error(t, err)
+		require.NoError(t, l.Restore(old.Snapshot()))
+		l.announce(&nodev1.AnnounceRequest{StoreReceiptRead: true})
+		time.Sleep(2 * time.Second)
+		l.requireServes("")
+	})
+}
+
 func TestANewCellDoesNotServeWhileACollectorHasAnEarlierCellsStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := startLoneLedger(t, Config{}, nil)

@@ -309,7 +309,7 @@ func TestALeaderThatCannotServeIsReplacedInOneElection(t *testing.T) {
 			m.change(time.Hour, m.outward(), func(l *link, on bool) { l.losesLarge = on })
 		}},
 		"its disk freezes": {0, 500 * time.Millisecond, func(m *machine) { m.frozenUntil = m.now + time.Hour }},
-		// A worker's last renewal was sent up to 2 s before, and the next answer takes half a second. Nearly 2 s are to spare.
+		// A worker's last renewal was sent up to 2 s before, and the next answer takes half a second. The rest is to spare.
 		"killed, with every link 500 ms late": {500 * time.Millisecond, timing.Lease - 4300*time.Millisecond, (*machine).cutPower},
 	} {
 		t.Run(name, func(t *testing.T) {
