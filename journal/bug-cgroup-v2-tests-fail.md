@@ -8,4 +8,7 @@
 
 **Test.** The target itself, which passed once, on Linux 6.1. It is not yet part of `make test`. It skips the tests that need erofs, or the freezer or `pids` of cgroup v1.
 
+**Later runs.** It passed 0 times of 4, on a machine with a load of 60 to 180 on 32 cores, and two of those were stopped once they had failed. One failure was [a real bug](bug-uncharged-memory.md).
+The others were of tests that assume a CPU faster than an emulated one on a busy host, most often `TestASharedQuotaGivesWayToOneEachWhenSandboxesGetBusy`. So it stays out of `make test`.
+
 **Cost.** None.

@@ -11,3 +11,5 @@
 **Cost.** `swarmbox worker` needs the new flag where it has neither root nor a cgroup.
 
 **Attacked by a non-author.** Only by reading, which found nothing.
+
+**A non-author's attack.** In the guest, as root and as nobody, four workers started at once in a cgroup whose other processes kept forking, and again after a kill. All ran sandboxes with their limits.

@@ -18,3 +18,5 @@ or it has over 65,536 locks, or over 2,048 on one shared file. The counts are th
 - It does not say how large an overlay's listing is, or which descriptors share one (`overlay_listings_take_host_memory`). An estimate from the directory's size would end 64 honest readers of one large directory.
   That reproduction can say ok by the host's slab, as it did after the first mends: `/proc/slabinfo` showed its 486,000 objects filling gaps in slabs that were already there.
 - The host's own total does not say whose the memory is, and on a busy host it moves by more than a sandbox's limit. Asking the init before each such call, by seccomp's notifications, would give `EINTR` to calls that never had it.
+
+**A bug of this mend.** Locks were counted once for each copy of their descriptor, so a program with 14,000 read `out_of_memory`, and `TestAVerdictDoesNotWaitForACostlyDeath` failed. Copies are now found with `kcmp`, and counted once.

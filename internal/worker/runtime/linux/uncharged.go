@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"path/filepath"
 	goruntime "runtime"
 	"slices"
 	"strconv"
@@ -70,23 +71,57 @@ func namesIn(path string) []string {
 	return names
 }
 
+type descriptor struct{ tid, fd int }
+
+func descriptorOf(task, fd string) (d descriptor) {
+	d.tid, _ = strconv.Atoi(filepath.Base(task))
+	d.fd, _ = strconv.Atoi(fd)
+	return d
+}
+
+// isCopyOf reports whether both name one open file.
+func (d descriptor) isCopyOf(other descriptor) bool {
+	const compareFile = 0 // KCMP_FILE
+	if other.tid == 0 {
+		return false
+	}
+	differ, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(d.tid), uintptr(other.tid), compareFile, uintptr(d.fd), uintptr(other.fd), 0)
+	return errno == 0 && differ == 0
+}
+
 func excessOfLocks(ctx context.Context, tasks []string) error {
 	type inode struct{ device, number uint64 }
 	locks, read, onShared := 0, 0, map[inode]int{}
+	// Each copy of a descriptor, by dup or by fork, lists the same locks.
+	listedBy := map[string]descriptor{}
 	for _, task := range tasks {
+		var lastWithLocks descriptor
 		for _, fd := range namesIn(task + "/fdinfo") {
 			read++
 			if read > maxDescriptorsRead || ctx.Err() != nil {
 				return nil
 			}
+			this := descriptorOf(task, fd)
+			if this.isCopyOf(lastWithLocks) { // which spares reading a long list again
+				continue
+			}
 			info, _ := os.ReadFile(task + "/fdinfo/" + fd)
+			_, list, hasLocks := bytes.Cut(info, []byte("\nlock:"))
+			if !hasLocks {
+				continue
+			}
+			lastWithLocks = this
+			if this.isCopyOf(listedBy[string(list)]) {
+				continue
+			}
+			listedBy[string(list)] = this
 			count := bytes.Count(info, []byte("\nlock:"))
 			locks += count
 			if locks > maxLocks {
 				return fmt.Errorf("it holds over %d file locks", maxLocks)
 			}
 			var file unix.Stat_t
-			if count == 0 || !isShared(task+"/fd/"+fd, &file) {
+			if !isShared(task+"/fd/"+fd, &file) {
 				continue
 			}
 			onShared[inode{file.Dev, file.Ino}] += count
