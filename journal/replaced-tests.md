@@ -377,3 +377,17 @@ These rules replaced nothing. Someone who wrote neither them nor the mends read 
 | `TestANewCellThatHearsOnlyAnotherCellsWorkerDoesNotServe` | It demanded the bug: that one new worker ends the doubt. | The cell stays stopped until its own workers are more. |
 | `TestARestartedLedgerLetsItsWorkersSpeakBeforeItAnswers` | It demanded the bug: an answer after 2 s with nothing heard. | An answer once an earlier worker or the store has been heard, and none before. |
 | `TestAReceiptShowsARollbackToBeforeTheLastRepair` | It is widened. | The same for one, two and three repairs. |
+
+## Session 2: the independent check's judge
+
+Its runner, who wrote none of the system, corrected [two errors](independent-check-5.md#the-breaks) and tightened the four allowances that were found too wide above. The self-test has 15 more planted violations.
+Judged again, the last check's *store-damage* holds, its *backlog* breaks as before, and two of its runs with the SDK break `sdk-leaves-nothing` 59 times in place of 38.
+
+| rule | what was wrong | what it demands now | verdict |
+|---|---|---|---|
+| `result-in-60s` | It took a result to be stored when a client first saw that, which damage to its segment can put off. | The same, unless the result read `result_lost` before it was due, while a segment that may hold it was damaged, and its worker kept its lease. It then has 60 s from when the segment is put back. | |
+| every rule that asks for a sandbox's worker | For a sandbox that was not seen to run, it went by the worker's name, which two machines can have. | The machine of that name on which the ID's incarnation was seen. If that is none or both, the name, as before. It now also accuses the second machine. | |
+| `sdk-answers` | It allowed `Conflict` for some writes. | Never. | |
+| `sdk-answers`, `image-stays` | It allowed a hang, or giving up, during any fault. | No hang. A call on a sandbox may give up only for a fault of a scheduler, its cell's ledger, its worker or a link between them. A start may not for a collector's or the store's. Runs and images need every node, so for those any fault still counts. | |
+| `sdk-outcomes` | It allowed `Lost` during any fault. | The worker that last ran the job may have lost it. For a job that never ran, some worker may have. | |
+| `sdk-leaves-nothing` | It allowed any time if the worker was silent during the call. | 2 s from when the worker is heard again, or has fenced. A cancelled start without a key is still not tried. | |

@@ -117,8 +117,7 @@ class Agent(Client):
             held = bad_link and n == 1
             size = 40 if held else r.choice([5, 5, 300, 70_000, 1_500_000])
             data = bytes([ord("a") + n]) * size + f"HOLD-{key}-{n};".encode() * held
-            doubt = len(handles) > 1 or any(answer != "ok" for _, answer in writes)
-            answer, _ = await self.attempt("write", r.choice(handles).write(data, close=n == 4), box, cancel_after=held and r.choice([0.01, None]), may_refuse=doubt)
+            answer, _ = await self.attempt("write", r.choice(handles).write(data, close=n == 4), box, cancel_after=held and r.choice([0.01, None]))
             writes.append([size, answer])
             if bad_link and n == 3:
                 await asyncio.sleep(HELD_S + 0.3)
