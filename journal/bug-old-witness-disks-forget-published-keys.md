@@ -11,4 +11,4 @@
 
 **Cost.** A scan of every cell after all of a cell's witnesses restart.
 
-**A non-author** restarted witnesses while another cell's ledger was down. With two restarted, the cell served. With all three it took no key until that ledger was back, and two old disks could still forget a key that was never published. [Both were mended later](bug-old-witness-disks-forget-unpublished-keys.md).
+**A non-author** restarted witnesses while another cell's ledger was down. With two restarted, the cell served. With all three it took no key until that ledger was back, and two old disks could still forget a key that was never published. [The first is still so](bug-restarted-witnesses-wait-for-other-cell.md), and [the second was mended later](bug-old-witness-disks-forget-unpublished-keys.md).

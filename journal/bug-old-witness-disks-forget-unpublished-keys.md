@@ -1,7 +1,6 @@
 # Old witness disks forgot keys that were never published
 
 **How it showed.** The plan *bad-disks-rebooted* of [the independent check](independent-check-5.md): all three witnesses restarted, two on old disks. Six keys were forgotten, one ran twice, and their first IDs reached no feed.
-`restarted_witnesses_wait_for_other_cell` showed the cost of [the earlier mend](bug-old-witness-disks-forget-published-keys.md): three sound disks waited for another cell's ledger.
 
 **Cause.** A witness took the first two disks that answered, and could not tell an old one. A sandbox was first published when it ran, and a stalled kernel kept some from that for 7 s.
 
@@ -9,14 +8,10 @@
 A witness that finds no live map reads every disk that answers. It waits 5 s for a missing one, and for good if the others are known to be old.
 If all have answered and none is sound, it waits 5 s for workers to publish. A worker publishes a sandbox as `accepted` once its start has taken a second.
 
-With three disks of which none is known to be old, it waits only 5 s for another cell's ledger. With fewer it goes on waiting, since one old disk more would then be enough to forget a key.
-
-**Test.** `TestTwoDisksThatAreKnownToBeOldAreNotEnough`, `TestAPanelSaysHowFarEachSourcesLogHadGot`, `TestASandboxWhoseStartIsSlowIsPublishedMeanwhile`, `TestASandboxWhoseStartIsSlowHasItsKeyPublishedAndReachesItsFeed`, `TestWitnessesThatAllRestartOnTheirOwnDisksNeedNoOtherCell`.
+**Test.** `TestTwoDisksThatAreKnownToBeOldAreNotEnough`, `TestAPanelSaysHowFarEachSourcesLogHadGot`, `TestASandboxWhoseStartIsSlowIsPublishedMeanwhile`, `TestASandboxWhoseStartIsSlowHasItsKeyPublishedAndReachesItsFeed`.
 The simulation has `TestPromisesHoldWhenTwoWitnessesRestartOnOldDisks`, in which 7 seeds of 15 fail if the first two disks are taken. The model has no time and no publishes, so it still has one old disk.
 
 **Cost.** A cell takes keys 5 s later if only two witnesses restart of three that died. With two old disks and the third gone, it needs `accept-key-loss`.
-Three disks that were all copied after their last publish now forget the keys of sandboxes in a cell whose ledger is down, where they used to wait.
-That is kept because the wait was worse: one power cut could bring it about, and this takes three restores from copies of the last second.
 
 **What is left.** `disks_copied_just_now_forget_a_key`: two disks that were copied after their witnesses' last publish, which is usually their last second, with the third away for over 5 s.
 Those two disks, the ledger and the workers are then exactly as they would be had nothing more been decided, so no rule can tell the two cases apart.

@@ -111,19 +111,19 @@ func (c *catchUp) findBase(ctx context.Context, panel *nodev1.Panel) (*witness.M
 	}
 	merge := witness.NewMerge(panel)
 	if panel.Rebuild {
-		return merge, c.readPublished(ctx, panel, merge, false)
+		return merge, c.readPublished(ctx, panel, merge)
 	}
 	c.copySources(ctx, panel, merge)
 	switch {
 	case !c.mayGoOn(merge):
 	case merge.FromDisks():
-		// With all three disks, one cell's ledger that is down need not stop another's creates.
-		return merge, c.readPublished(ctx, panel, merge, merge.HasFullPanelsDisks() && c.waitedForDisks())
+		// Even all three disks may be copies, so it waits for every cell's ledger.
+		return merge, c.readPublished(ctx, panel, merge)
 	default:
 		return merge, nil
 	}
 	if c.keeper.env.Since(c.began) > publishedAfter && c.keeper.env.Since(c.publishedAt) > publishedRefresh {
-		if published := witness.NewMerge(panel); c.readPublished(ctx, panel, published, false) == nil {
+		if published := witness.NewMerge(panel); c.readPublished(ctx, panel, published) == nil {
 			c.keeper.witness.AnswerFrom(published)
 			c.publishedAt = c.keeper.env.Now()
 		}
@@ -150,7 +150,7 @@ func (c *catchUp) inherit(ctx context.Context, panel *nodev1.Panel) (*witness.Me
 	if len(unread) > 0 && (len(c.inheritedFrom) == 0 || c.keeper.env.Since(c.began) < everyEarlierMapWait) {
 		return nil, fmt.Errorf("cannot read the keys that %v hold from the cell's last life", unread)
 	}
-	return c.inherited, c.readPublished(ctx, panel, c.inherited, false)
+	return c.inherited, c.readPublished(ctx, panel, c.inherited)
 }
 
 func (c *catchUp) copyEarlierMap(ctx context.Context, panel *nodev1.Panel, holder *nodev1.Seat) bool {
@@ -223,16 +223,13 @@ func (c *catchUp) mayGoOn(merge *witness.Merge) bool {
 	if merge.Complete() && c.enoughSince.IsZero() {
 		c.enoughSince = c.keeper.env.Now()
 	}
-	return merge.Complete() && (!merge.WorthWaiting() || c.waitedForDisks())
+	return merge.Complete() && (!merge.WorthWaiting() || c.keeper.env.Since(c.enoughSince) >= disksWait)
 }
 
-func (c *catchUp) waitedForDisks() bool { return c.keeper.env.Since(c.enoughSince) >= disksWait }
-
-// readPublished passes over the other cells whose ledgers do not answer, if it may skip them.
-func (c *catchUp) readPublished(ctx context.Context, panel *nodev1.Panel, merge *witness.Merge, maySkip bool) error {
+func (c *catchUp) readPublished(ctx context.Context, panel *nodev1.Panel, merge *witness.Merge) error {
 	for cell := range uint32(len(c.keeper.claimant.ledgers)) {
 		err := c.readLedger(ctx, cell, &nodev1.BindingsRequest{Published: true, Home: panel.Cell}, merge.AddPublished)
-		if err != nil && (!maySkip || cell == panel.Cell || ctx.Err() != nil) {
+		if err != nil {
 			return err
 		}
 	}

@@ -5,10 +5,12 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/wal"
 	"github.com/swarmbox/swarmbox/internal/worker/spool"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -31,7 +33,8 @@ func TestOldWitnessDisksForgetNoPublishedKey(t *testing.T) {
 	require.Equal(t, ids, a.createAll(echo, "r", 0, len(ids)))
 }
 
-func TestWitnessesThatAllRestartOnTheirOwnDisksNeedNoOtherCell(t *testing.T) {
+// Their disks may all be copies, and only another cell's ledger may then know a key.
+func TestWitnessesThatAllRestartWaitForEveryCellsKeys(t *testing.T) {
 	type fleet struct {
 		Cells []struct {
 			Epoch     int
@@ -49,12 +52,19 @@ func TestWitnessesThatAllRestartOnTheirOwnDisksNeedNoOtherCell(t *testing.T) {
 	}
 	within(t, patience, "three witnesses", settledAfter(0))
 	witnesses := slices.DeleteFunc(slices.Clone(c.Role(cluster.Worker)), func(n *cluster.Node) bool { return n.Cell != 0 })
-	cluster.Each(slices.DeleteFunc(slices.Clone(c.Role(cluster.Ledger)), func(n *cluster.Node) bool { return n.Cell == 0 }), (*cluster.Node).Kill)
+	otherLedger := slices.DeleteFunc(slices.Clone(c.Role(cluster.Ledger)), func(n *cluster.Node) bool { return n.Cell == 0 })
+	cluster.Each(otherLedger, (*cluster.Node).Kill)
 	cluster.Each(witnesses, (*cluster.Node).Kill)
 	for _, witness := range witnesses {
 		require.NoError(t, witness.Start())
 	}
-	within(t, patience, "the witnesses to settle", settledAfter(seen.Cells[0].Epoch))
+	settled := settledAfter(seen.Cells[0].Epoch)
+	time.Sleep(2 * timing.StatusLag) // twice as long as they wait for a disk
+	require.False(t, settled(), "they went on without the other cell's keys")
+	for _, replica := range otherLedger {
+		require.NoError(t, replica.Start())
+	}
+	within(t, patience, "the witnesses to settle", settled)
 }
 
 func TestADrainFailsWhileItsDiskHasARefusedResult(t *testing.T) {

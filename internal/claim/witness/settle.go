@@ -136,9 +136,6 @@ func (m *Merge) WorthWaiting() bool {
 	return m.FromDisks() && (!m.allAnswered() || len(m.current) == 0)
 }
 
-// HasFullPanelsDisks reports whether three disks have been read, none of which is known to be old.
-func (m *Merge) HasFullPanelsDisks() bool { return len(m.current) >= nodev1.PanelSeats }
-
 // Has reports whether the witness needs no Merge in order to settle in this panel.
 func (w *Witness) Has(panel *nodev1.Panel) bool {
 	w.mu.Lock()

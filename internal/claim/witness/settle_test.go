@@ -89,7 +89,7 @@ func TestTwoDisksThatAreKnownToBeOldAreNotEnough(t *testing.T) {
 	c := open(t, disks[2].PowerLoss(), 12)
 	next := panelOf(3, panel, a, b, c)
 	require.True(t, merge(next, a, b).WorthWaiting(), "they may be old")
-	require.True(t, merge(next, a, b, c).HasFullPanelsDisks())
+	require.False(t, merge(next, a, b, c).WorthWaiting())
 
 	for i, w := range ws {
 		durable, _ := w.Written()
@@ -101,7 +101,7 @@ func TestTwoDisksThatAreKnownToBeOldAreNotEnough(t *testing.T) {
 	require.True(t, empty.Complete() && empty.WorthWaiting(), "only the workers can know the key")
 
 	m := merge(next, a, b, c)
-	require.True(t, m.Complete() && !m.WorthWaiting() && !m.HasFullPanelsDisks())
+	require.True(t, m.Complete() && !m.WorthWaiting())
 	a.Install(m)
 	require.EqualValues(t, 5, holder(a, next))
 }

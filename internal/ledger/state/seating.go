@@ -12,7 +12,7 @@ import (
 // This file chooses witnesses. No choice here can give a key two sandboxes; a poor one costs time.
 
 const (
-	panelSeats = nodev1.PanelSeats
+	panelSeats = 3
 	// settleWithin is how long a seat may hold up the fast path once another has settled, unless it is making progress.
 	settleWithin = 30 * time.Second
 	// catchUpWithin is how long it may do so at most, since the ledger has only its word for the progress.

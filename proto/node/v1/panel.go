@@ -24,8 +24,5 @@ func (p *Panel) EpochIn(life uint64) uint32 {
 // Inherits reports whether the witnesses have yet to settle for the first time in this life. Until then they need the maps of earlier lives.
 func (p *Panel) Inherits() bool { return p.GetRebuild() && p.GetBase() == 1 }
 
-// PanelSeats is how many witnesses a cell has, if it has as many workers.
-const PanelSeats = 3
-
 // SameProcess goes by the name too, which a certificate bears out. Any worker can join with another's boot.
 func (s *Seat) SameProcess(other *Seat) bool { return s.Boot == other.Boot && s.Name == other.Name }
