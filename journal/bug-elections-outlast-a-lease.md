@@ -16,6 +16,12 @@
 After an answer from all, the replica casts no vote in the latest term that any of them has. That now also waits until each has heard of the others' present processes, so none can still take a forgotten leader's entries.
 A watermark, the third way to start, now has the term, and is written before the vote is sent.
 
+**That was not enough, as a non-author showed.** A leader's disk could be the only one to hold its term. If the power then failed and that disk was not mounted, the others elected a leader in the same term.
+Once the disk was back, its entries passed for theirs, and the replicas applied different logs. Now a vote goes out unsynced only within 8 terms of the durable one, and a start with no leader skips
+8 terms beyond each starting replica's. So no term is used twice, as when votes were synced. A vote further ahead waits for its disk.
+`TestATermIsNotUsedAgainWhenItsVotesAreForgotten` fails without either half. `TestPowerCutsDuringElections` fails without the skip, or without the watermark's term, and every simulation now demands one leader in a term.
+`presumeSupport` forges only pre-votes, on which no safety rests.
+
 **Test.** `TestALeaderThatDiesOnSlowDisksIsReplacedWithinTwoWrites`, `TestAReplicaThatRestartsCastsNoSecondVoteInATerm`, `TestAStartWithNoLeaderWaitsUntilEachPeerKnowsTheOthersProcesses`, `TestALeaderThatCannotSendItsCheckpointGivesWay`,
 `TestTwoReplicasThatCannotCommitDoNotPassTheLeadBetweenThem`, and a tighter bound in `TestALeaderThatCannotServeIsReplacedInOneElection`.
 

@@ -19,8 +19,8 @@ import (
 // Raft reads what it stores back from memory at once. Only acknowledgements wait until that is durable. So a slow
 // disk holds up neither heartbeats, nor elections, nor entries that the other replicas have committed.
 //
-// A vote need not be durable, because no replica starts Raft on its disk's word alone. It learns the latest term in which
-// its vote can have counted from its peers (join.go) or from its watermark, and casts no vote in that term.
+// A vote need not be durable if its term is at most maxUnsyncedTerms beyond the one that is. A replica that starts with no leader
+// and no watermark takes each starting replica to have voted in all of those terms (join.go). So no term has two leaders.
 const (
 	logDir = "log"
 	// etcdDir is where versions up to 0.2 kept a log, which this one cannot read.
@@ -30,6 +30,8 @@ const (
 	syncRetryGap = 500 * time.Millisecond
 	// maxHeldResponses bounds those that wait for a disk that has stopped. Raft asks again for the rest.
 	maxHeldResponses = 4096
+	// maxUnsyncedTerms covers the elections that can fail within one slow write.
+	maxUnsyncedTerms = 8
 )
 
 type disk struct {
@@ -41,9 +43,11 @@ type disk struct {
 	written, durable uint64        // counts of records
 	syncBegan        time.Duration // zero unless a sync is under way, or is failing
 	failure          error
-	waiting          []afterSync
-	marks            []mark
-	ownerAt          wal.Pos // of the latest record that names the owner and the checkpoint
+	// The terms in the latest record, and in the latest that is durable.
+	writtenTerm, durableTerm uint64
+	waiting                  []afterSync
+	marks                    []mark
+	ownerAt                  wal.Pos // of the latest record that names the owner and the checkpoint
 }
 
 type afterSync struct {
@@ -182,10 +186,11 @@ func (r *Replica) store(m *raftpb.Message) {
 	if voted {
 		r.writeWatermark()
 	}
+	mayVoteAtOnce := len(r.peers) > 0 && r.term <= r.disk.durableTerm+maxUnsyncedTerms
 	for _, response := range m.Responses {
 		isVote := response.GetType() == raftpb.MsgVoteResp || response.GetType() == raftpb.MsgPreVoteResp
 		switch {
-		case response.GetType() == raftpb.MsgStorageAppendResp || isVote && len(r.peers) > 0:
+		case response.GetType() == raftpb.MsgStorageAppendResp || isVote && mayVoteAtOnce:
 			r.route(response)
 		case len(r.disk.waiting) < maxHeldResponses || response.GetTo() == raftID(r.cfg.Self):
 			r.whenDurable(func() { r.route(response) })
@@ -212,6 +217,7 @@ func (r *Replica) write(record *ledgerv1.Record) {
 	encoded, _ := record.MarshalVT() // it cannot fail
 	at := d.wal.Append(encoded)
 	d.written++
+	d.writtenTerm = record.Term
 	if record.FirstIndex > 0 {
 		d.marks = append(d.marks, mark{record.FirstIndex, at})
 	}
@@ -248,7 +254,7 @@ func (r *Replica) syncIfNeeded() {
 }
 
 func (r *Replica) sync() {
-	d, records := &r.disk, r.disk.written
+	d, records, term := &r.disk, r.disk.written, r.disk.writtenTerm
 	var err error
 	r.host.Disk(func() { err = d.wal.Sync() }, r.thenAdvance(func() {
 		d.failure = err
@@ -256,7 +262,7 @@ func (r *Replica) sync() {
 			r.after(syncRetryGap, r.sync)
 			return
 		}
-		d.durable, d.syncBegan = records, 0
+		d.durable, d.durableTerm, d.syncBegan = records, term, 0
 		_, r.watermark.end, _ = d.wal.Bounds()
 		r.watermark.boot = r.boot
 		r.writeWatermark()

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -415,4 +416,35 @@ func TestAStartWithNoLeaderWaitsUntilEachPeerKnowsTheOthersProcesses(t *testing.
 	b.process.peer(a.number).pulse.Tenures[leader.number] = &ledgerv1.Tenure{Number: 1, Boot: 1}
 	_, err = b.process.findSource()
 	require.ErrorContains(t, err, "all must hear each other")
+}
+
+// Only the new leader's disk holds its term when the power fails, and that disk is not mounted at the next start.
+// If the others used the term again, the entries on that disk would pass for theirs once it is back.
+func TestATermIsNotUsedAgainWhenItsVotesAreForgotten(t *testing.T) {
+	for _, elections := range []int{1, 2, 2 * maxUnsyncedTerms} {
+		w, first, a, b := startedGroup(1)
+		a.frozenUntil, b.frozenUntil = w.now+time.Hour, w.now+time.Hour
+		first.cutPower()
+		var unmounted *machine
+		for range elections {
+			if leader := w.leader(); leader != nil {
+				leader.process.stepDown()
+			}
+			w.run(1500 * time.Millisecond)
+			unmounted = cmp.Or(w.leader(), unmounted)
+		}
+		require.NoError(t, unmounted.process.Replica.disk.wal.Sync())
+		forgotten := unmounted.process.log.last().term
+		for _, m := range w.machines {
+			m.cutPower()
+			m.frozenUntil = 0
+			m.later(tick, m.start)
+		}
+		disk := unmounted.disk
+		unmounted.wipe()
+		w.run(time.Second)
+		unmounted.restartOn(disk)
+		require.True(t, w.commits(t, 3*time.Second))
+		require.Greater(t, w.leader().process.term, forgotten)
+	}
 }

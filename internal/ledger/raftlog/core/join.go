@@ -190,7 +190,7 @@ func chooseWithin(f founding, all []*ledgerv1.Pulse, self int) (source, error) {
 		if order := last.compare(best.atLeast); usable && (order > 0 || order == 0 && replica == self) {
 			best.replica, best.atLeast, best.founding = replica, last, p.Founding
 		}
-		openedS, best.term, damaged = max(openedS, p.OpenedS), max(best.term, p.Term), damaged || p.Damaged
+		openedS, best.term, damaged = max(openedS, p.OpenedS), max(best.term, mayHaveVotedIn(p)), damaged || p.Damaged
 	}
 	if len(foreign) > len(all)/2 {
 		return source{}, errForeign(f, foreign[0], all[foreign[0]])
@@ -215,6 +215,14 @@ func chooseWithin(f founding, all []*ledgerv1.Pulse, self int) (source, error) {
 		best.term = clock<<clockShift + losses<<lossesShift
 	}
 	return best, nil
+}
+
+// mayHaveVotedIn returns the latest term in which a replica can have voted. One that is starting may have lost its last votes.
+func mayHaveVotedIn(p *ledgerv1.Pulse) uint64 {
+	if p.Joining && p.Term > 0 {
+		return p.Term + maxUnsyncedTerms
+	}
+	return p.Term
 }
 
 // awaitsFounding reports whether a sound disk began with a founding, and has yet to get that entry. Its term shows it.

@@ -425,3 +425,42 @@ func TestTwoReplicasThatCannotCommitDoNotPassTheLeadBetweenThem(t *testing.T) {
 		require.LessOrEqual(t, gap, commitWithin, "seed %d", seed)
 	}
 }
+
+// Power fails on some or all of the machines just as a leader is elected, while disks are slow. One disk may be away for a while.
+func TestPowerCutsDuringElections(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds/8; seed++ {
+		s := &storm{world: newWorld(seed, []int{3, 5}[seed%2])}
+		s.run(3 * time.Second)
+		for range 4 {
+			for _, m := range s.machines {
+				m.diskLatency = ifOn(s.random.IntN(4) > 0, s.upTo(time.Second))
+			}
+			if leader := s.leader(); leader != nil {
+				leader.process.stepDown()
+				s.cut(s.upTo(2*time.Second), leader.inward())
+			}
+			for end := s.now + 2*time.Second; s.leader() == nil && s.now < end && s.failure == ""; {
+				s.run(time.Millisecond)
+			}
+			s.run(s.upTo(4 * tick))
+			for _, m := range s.machines {
+				switch s.random.IntN(6) {
+				case 0:
+				case 1:
+					faults["quick kill"](s, m, 0)
+				default:
+					faults["power cut"](s, m, s.upTo(4*tick))
+				}
+				m.diskLatency = 0
+			}
+			if s.random.IntN(2) == 0 {
+				unmounted := s.pick()
+				disk := unmounted.disk
+				unmounted.wipe()
+				s.later(time.Second, func() { unmounted.restartOn(disk) })
+			}
+			s.run(4 * time.Second)
+		}
+		require.True(t, s.commits(t, 3*time.Second), "seed %d", seed)
+	}
+}

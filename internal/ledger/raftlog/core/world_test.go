@@ -2,6 +2,7 @@ package core
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -40,6 +41,7 @@ type world struct {
 	acked       int // the length of the list that holds every acknowledged entry
 	lastID      uint64
 	restores    int
+	leaders     map[uint64]uint64 // the boot that has led in each term
 }
 
 // A machine outlives its processes.
@@ -81,7 +83,7 @@ type process struct {
 }
 
 func newWorld(seed uint64, replicas int) *world {
-	w := &world{random: rand.New(rand.NewPCG(seed, 23)), trace: sha256.New()}
+	w := &world{random: rand.New(rand.NewPCG(seed, 23)), trace: sha256.New(), leaders: map[uint64]uint64{}}
 	for i := range replicas {
 		w.machines = append(w.machines, &machine{world: w, number: i, disk: waltest.NewDisk(w.random.Uint64()), memory: waltest.NewDisk(0), links: make([]link, replicas)})
 	}
@@ -277,6 +279,10 @@ func (p *process) Send(to int, stream Connection, e *ledgerv1.Envelope) {
 	w, l := p.world, &p.links[to]
 	encoded, _ := e.MarshalVT()
 	w.trace.Write(encoded)
+	if e.Pulse.GetLeads() {
+		w.leaders[e.Pulse.Term] = cmp.Or(w.leaders[e.Pulse.Term], e.Pulse.Boot)
+		w.require(w.leaders[e.Pulse.Term] == e.Pulse.Boot, "term %d has had two leaders", e.Pulse.Term)
+	}
 	receiver := w.machines[to].process
 	if l.reachesReplaced() {
 		receiver = l.stale.process
