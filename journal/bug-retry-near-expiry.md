@@ -20,5 +20,8 @@ If the two ends' clocks drift 6 s apart while a connection is idle, its next off
 **A bug that it brought.** In the plan *expiry*, which replaces a witness every 2 s, 2 keys were freed late. Each newcomer held a copied key as unexpired, put its first audit off for 2 s, and then waited two terms.
 It now audits as soon as it has settled, and needs no terms for a key that it copied as expired (`TestANewcomerFreesAKeyThatItCopiedAsExpiredWithoutWaitingTwoTerms`).
 
+**Another, which a non-author found** by timing 20 keys at several retentions. A logged key was free after 35.8 s where 32 s are promised, and after 46.4 s where 46 s are.
+A witness that asked the ledger just before that had forgotten the key waited two more terms. It now asks again at its next sweep (`TestAnExpiredKeyIsFreedAsSoonAsTheLedgerHasForgottenIt`), and the same runs took at most 30.0 s and 37.6 s.
+
 **Options that lost.** Counting from a witness's last vote fails, because any one witness that has dropped the key can open the slow path, and it may have missed that vote.
 Marking the key only after the 21 s adds the two terms to them, which breaks the promise that a key is free after twice the retention plus 30 s.

@@ -79,7 +79,10 @@ func (w *Witness) Sweep(panel *nodev1.Panel, decide func(*nodev1.DecideRequest) 
 		if !w.drop(e, panel, decide(req).GetWinners()) {
 			break
 		}
-		e.safeIn = 0 // those that are left come round again, when the ledger may have forgotten them too
+		// The ledger will soon forget those that are left. While the fast path is closed it forgets nothing, so they can wait.
+		if !panel.Fast {
+			e.safeIn = 0
+		}
 	}
 	a.expiries = slices.DeleteFunc(a.expiries, func(e *expiry) bool { return len(e.keys) == 0 })
 }

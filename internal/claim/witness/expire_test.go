@@ -63,6 +63,16 @@ func TestAnExpiredKeyIsKeptWhileTheLedgerHasIt(t *testing.T) {
 	require.Empty(t, ws[0].held)
 }
 
+func TestAnExpiredKeyIsFreedAsSoonAsTheLedgerHasForgottenIt(t *testing.T) {
+	ws, _, panel := seatThree(t)
+	vote(t, panel, 1, ws[0])
+	expire(ws[0])
+	sweep(fast(panel), 1, 3, candidate(1), ws[0])
+	require.Len(t, ws[0].held, 1)
+	sweep(fast(panel), 3, 3, &nodev1.Binding{}, ws[0])
+	require.Empty(t, ws[0].held, "its two terms have passed already")
+}
+
 func TestAnExpiredLoserGivesWayToTheLoggedWinner(t *testing.T) {
 	ws, _, panel := seatThree(t)
 	vote(t, panel, 1, ws[0])
