@@ -19,9 +19,10 @@ const (
 	turnWait = time.Second
 	// A turn lapses if its results do not come.
 	turnLasts = 2 * time.Second
-	// maxUnusedTurns is how many turns one certificate may be in line for, or hold without having sent their results.
-	// A machine's certificate has names without end, so a limit for each name is none.
-	maxUnusedTurns = 2
+	// maxUnusedBytes bounds the turns that one certificate is in line for, or holds without having sent their results.
+	// A machine's certificate has names without end, so a limit for each name is none. It is in bytes, since a machine's
+	// hundreds of workers would need minutes to take small turns two at a time over a slow link.
+	maxUnusedBytes = 2 * maxTurnBytes
 )
 
 // turns is a queue of the workers that have a backlog to send. They wait here before they read it from their disks, so a
@@ -54,7 +55,7 @@ func (t *turns) await(ctx context.Context, peer, worker string, bytes int64) boo
 	ctx, cancel := context.WithTimeout(ctx, turnWait)
 	defer cancel()
 	cost := min(bytes, maxTurnBytes)
-	used, ok := t.awaitPlace(ctx, peer)
+	used, ok := t.awaitPlace(ctx, peer, cost)
 	if !ok {
 		return false
 	}
@@ -78,17 +79,17 @@ func (t *turns) await(ctx context.Context, peer, worker string, bytes int64) boo
 	return true
 }
 
-// awaitPlace takes one of a certificate's places in line. A caller that is trusted needs none.
-func (t *turns) awaitPlace(ctx context.Context, peer string) (leave func(), ok bool) {
+// awaitPlace takes some of a certificate's part of the line. A caller that is trusted needs none.
+func (t *turns) awaitPlace(ctx context.Context, peer string, cost int64) (leave func(), ok bool) {
 	if peer == "" {
 		return func() {}, true
 	}
-	found, _ := t.unused.LoadOrStore(peer, semaphore.NewWeighted(maxUnusedTurns))
+	found, _ := t.unused.LoadOrStore(peer, semaphore.NewWeighted(maxUnusedBytes))
 	places := found.(*semaphore.Weighted)
-	if places.Acquire(ctx, 1) != nil {
+	if places.Acquire(ctx, cost) != nil {
 		return nil, false
 	}
-	return sync.OnceFunc(func() { places.Release(1) }), true
+	return sync.OnceFunc(func() { places.Release(cost) }), true
 }
 
 // begin notes that a worker's results have come, and returns what ends its turn, if it has one.

@@ -2,6 +2,7 @@ package collector
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,5 +47,24 @@ func TestOneCertificateCannotTakeEveryTurn(t *testing.T) {
 		began := time.Now()
 		require.True(t, turns.await(t.Context(), "honest", "honest", shipment.SegmentBytes))
 		require.Zero(t, time.Since(began))
+	})
+}
+
+func TestAMachinesManySmallBacklogsNeedNotTakeTurnsInPairs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const workers, backlog, roundTrip = 400, 256 << 10, 1900 * time.Millisecond
+		turns, began := newTurns(), time.Now()
+		var group sync.WaitGroup
+		for i := range workers {
+			group.Go(func() {
+				for !turns.await(t.Context(), "machine", fmt.Sprint(i), backlog) {
+					time.Sleep(roundTrip)
+				}
+				time.Sleep(roundTrip)
+				turns.begin(fmt.Sprint(i))()
+			})
+		}
+		group.Wait()
+		require.Less(t, time.Since(began), time.Minute)
 	})
 }
