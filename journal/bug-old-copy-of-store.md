@@ -15,3 +15,5 @@ A collector still writes to an old copy. Those results get 503 from the right st
 
 **Left** (`balancer_takes_one_segment`). No request to S3 both writes an object and shows another, so a balancer can send a write and its read-back one way, and every check the other.
 A store that strictly alternates is caught at the first write, unless other calls fall between. More checks would only lower the odds, at a cost to every segment.
+
+A non-author read the ways to lose a mark with its segment. The feed goes on for 32 entries, the collector logs the remedy, and a run of the SDK raises after 30 minutes.

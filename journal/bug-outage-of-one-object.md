@@ -11,7 +11,17 @@ Several damaged objects no longer stop a feed either, up to 32 entries.
 **Test.** `feed/gap_test.go`, and `TestAServersErrorForOneObjectIsNotDamageUntilItHasOutlastedAReboot`.
 
 **Cost.** A cursor grows by a few bytes for each gap, and each page asks once more for it. A feed's order can differ between readers. A result that SeaweedFS has really damaged is reported after 10 minutes,
-unless an operator deletes the object. The results of its entry wait with it, and a reader that has nothing else to read gets 503 as in any outage of the store, so its patience may run out.
+unless an operator deletes the object. The results of its entry wait with it, and a reader that has nothing else to read gets 503 as in any outage of the store, so the Go client's patience may run out.
+
+**A non-author broke it three ways.** Each test failed before its mend.
+
+- One flipped bit failed a whole run, since the SDK gave up after 120 s. The 503 now has `object_failing`, and a run waits up to 30 minutes for a feed that says so (`test_a_run_outlasts_an_object_that_the_store_is_failing`).
+  A store that gives HTTP 500 for every read is waited for as long.
+- Where 100 runs shared an object that takes 13 s to fail, only 24 of their feeds were told to go on within 40 s. Extents that were known to fail took the room for reads in the background, which the others needed to fail once.
+  A server's failure now counts for the whole object, until a part of it is read (`TestEveryFeedGoesOnPastAnObjectThatManyRunsShare`).
+- An object in S3 whose reads hang stopped its feed. It is now passed over, if the store answers otherwise (the same test). A filesystem that hangs is an outage, since its reads cannot be ended.
+
+Random failures with partitions, full cursors and pages read twice gave each result once.
 
 **Left: no fix is possible** (`long_outage_of_one_object_reads_result_lost`). Damage must be reported in some finite time, or its reader waits for ever. An outage of just that object which lasts
 longer gives the same answers. A filesystem's I/O error keeps its 10 s, since it nearly always is a bad sector. The status follows if the object comes back, and a new reading of the feed has the result.

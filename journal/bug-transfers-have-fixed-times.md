@@ -23,3 +23,6 @@ A read of a missing range of over 256 KiB asks for one more object.
 
 **Limits.** A segment must be committed within 10 minutes, so a result of 16 MiB needs a store of 28 KB/s. Results behind a large one wait while it moves.
 The Go client and the Python SDK lengthen their own timeouts after a page has used them up (`test_a_page_that_is_slow_to_come_gets_more_time`). A plain HTTP reader must do the same.
+
+**A non-author broke the pieces.** If any piece but the last was lost, or deleted as docs/operations.md advises, the feed stopped there for ever: the loss was confirmed by asking for the extent's last byte, which was there.
+It now asks for the first byte that is missing (`TestALostPieceReadsAsLost`).

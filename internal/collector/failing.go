@@ -7,6 +7,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/swarmbox/swarmbox/internal/store"
 )
 
 // A store's error for one object may be damage or an outage, and only time tells them apart. Meanwhile a reader is told that the
@@ -22,7 +24,8 @@ const (
 	failingPatience = 250 * time.Millisecond
 )
 
-// failures has the extents whose last read failed in a way that may be their own.
+// failures has the extents whose last read failed in a way that may be their own. A server can take long to fail a read, and few
+// reads can wait for it at once. So its failure counts for the object's other extents too, until one of them has been read.
 type failures struct {
 	mu       sync.Mutex
 	byExtent map[extentKey]failure
@@ -36,6 +39,17 @@ type failure struct {
 
 func (f failure) isOld() bool { return time.Since(f.last) > forgetFailureAfter }
 
+// wholeObject stands for every extent of an object.
+func (key extentKey) wholeObject() extentKey { return extentKey{name: key.name} }
+
+// latest returns an extent's own failure, or else its object's. The caller holds mu.
+func (fs *failures) latest(key extentKey) failure {
+	if own := fs.byExtent[key]; !own.isOld() {
+		return own
+	}
+	return fs.byExtent[key.wholeObject()]
+}
+
 // note returns how long the extent has been failing.
 func (fs *failures) note(key extentKey, err error) time.Duration {
 	fs.mu.Lock()
@@ -48,12 +62,15 @@ func (fs *failures) note(key extentKey, err error) time.Duration {
 		fs.prunedAt = now
 		maps.DeleteFunc(fs.byExtent, func(_ extentKey, f failure) bool { return f.isOld() })
 	}
-	f := fs.byExtent[key]
+	f := fs.latest(key)
 	if f.isOld() {
 		f.first = now
 	}
 	f.last, f.err = now, err
 	fs.byExtent[key] = f
+	if !store.IsIOError(err) {
+		fs.byExtent[key.wholeObject()] = f
+	}
 	return now.Sub(f.first)
 }
 
@@ -61,13 +78,14 @@ func (fs *failures) forget(key extentKey) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	delete(fs.byExtent, key)
+	delete(fs.byExtent, key.wholeObject())
 }
 
 // errorFor returns what to tell the reader of an extent that is failing, and otherwise nil.
 func (fs *failures) errorFor(key extentKey) error {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	f := fs.byExtent[key]
+	f := fs.latest(key)
 	if f.isOld() {
 		return nil
 	}

@@ -181,12 +181,13 @@ func (c *collector) readStore(ctx context.Context, key extentKey, lengths []uint
 func (c *collector) readAndJudge(ctx context.Context, r *storeRead, lengths []uint32) ([]byte, error) {
 	data, err := c.getInTime(ctx, r.extentKey, make([]byte, r.length))
 	if err == nil && len(data) < int(r.length) {
-		data, err = c.confirmShort(ctx, r.extentKey)
+		err = c.confirmShort(ctx, r.extentKey, len(data))
 	}
 	if err == nil {
 		c.reads.failing.forget(r.extentKey)
 	}
-	if !store.MayBeDamage(err) && !errors.Is(err, errNeverHad) {
+	hangsAlone := errors.Is(err, progress.ErrStalled) && c.storeAnswers(ctx)
+	if !store.MayBeDamage(err) && !errors.Is(err, errNeverHad) && !hangsAlone {
 		return data, err
 	}
 	failedFor := c.reads.failing.note(r.extentKey, err)
@@ -203,7 +204,14 @@ func (c *collector) readAndJudge(ctx context.Context, r *storeRead, lengths []ui
 func (c *collector) getInTime(ctx context.Context, key extentKey, into []byte) ([]byte, error) {
 	ctx, cancel := progress.Watch(ctx, env.Env{}, readTimeout+time.Duration(key.length/bufferedBytesPerS)*time.Second)
 	defer cancel()
-	return c.get(ctx, key.name, int64(key.offset), into)
+	data, err := c.get(ctx, key.name, int64(key.offset), into)
+	return data, progress.Explain(ctx, err)
+}
+
+func (c *collector) storeAnswers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	return c.store.check(ctx) == nil
 }
 
 // salvage reads an extent that has just failed, record by record. It is slow to give a record up, since readers then pass

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -192,6 +193,35 @@ func TestAServersErrorForOneObjectIsNotDamageUntilItHasOutlastedAReboot(t *testi
 
 			time.Sleep(3 * time.Minute)
 			require.Equal(t, []byte{1, 1, 0, 0, 1, 1}, keepReading(c, ailing))
+		})
+	}
+}
+
+func TestEveryFeedGoesOnPastAnObjectThatManyRunsShare(t *testing.T) {
+	for name, s := range map[string]*ailingStore{
+		"it fails slowly": {takes: 13 * time.Second, err: minio.ErrorResponse{StatusCode: http.StatusInternalServerError}},
+		"it hangs":        {takes: time.Hour},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := readerOf(t, s)
+			const runs = 100
+			var toldToGoOn atomic.Int32
+			var group sync.WaitGroup
+			for i := range uint32(runs) {
+				group.Go(func() {
+					told := sync.OnceFunc(func() { toldToGoOn.Add(1) })
+					for end := time.Now().Add(40 * time.Second); time.Now().Before(end); time.Sleep(2 * time.Second) {
+						ctx, cancel := context.WithTimeout(c.ctx, readerPatience)
+						_, err := c.Read(ctx, &nodev1.Extent{Segment: ailing.Segment, Length: 13 + i})
+						if status.Code(err) == codes.DataLoss && ctx.Err() == nil {
+							told()
+						}
+						cancel()
+					}
+				})
+			}
+			group.Wait()
+			require.EqualValues(t, runs, toldToGoOn.Load(), name)
 		})
 	}
 }

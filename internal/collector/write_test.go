@@ -134,3 +134,17 @@ func breakOff(ctx context.Context) error {
 	wire.StillWorking(ctx)
 	return sandbox.Unavailable("the connection was lost")
 }
+
+func TestALostPieceReadsAsLost(t *testing.T) {
+	c := newCell(t)
+	c.start(t).await(true).kill()
+	for i, suffix := range []string{"segment", piecePrefix + "1", piecePrefix + "3"} {
+		reader, id := readerOf(t, c.objects), &nodev1.Segment{Nonce: uint64(i)}
+		reader.latest.CellId = c.id()
+		require.NoError(t, reader.putSegment(t.Context(), id, make([]byte, 4*pieceBytes), true))
+		require.NoError(t, c.objects.Delete(t.Context(), reader.folder(), stemOf(segment.Name(id))+suffix))
+		resp, err := reader.Read(t.Context(), &nodev1.Extent{Segment: id, Length: 4 * pieceBytes})
+		require.NoError(t, err, suffix)
+		require.Less(t, len(resp.Data), 4*pieceBytes)
+	}
+}

@@ -52,31 +52,28 @@ func (c *collector) putSegment(ctx context.Context, id *nodev1.Segment, data []b
 	return progress.Explain(ctx, err)
 }
 
-// confirmShort is for an extent that the store has just said it lacks, wholly or in part. It returns as much as there is, if the rest is lost.
-func (c *collector) confirmShort(ctx context.Context, key extentKey) ([]byte, error) {
+// confirmShort is for an extent of which the store has just given only so many bytes. It returns nil if the next byte is lost.
+// Later ones may be there, in another piece.
+func (c *collector) confirmShort(ctx context.Context, key extentKey, given int) error {
 	mark, err := c.getInTime(ctx, extentKey{name: markOf(key.name), length: 1}, make([]byte, 1))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if len(mark) == 0 && !c.store.isGivenUp(ctx) {
-		return nil, fmt.Errorf("%w. Bring the right store back, or to give up all that this one lacks, empty the object %s/%s",
+		return fmt.Errorf("%w. Bring the right store back, or to give up all that this one lacks, empty the object %s/%s",
 			errNeverHad, c.folder(), idPrefix+c.cellID())
 	}
 	// The mark may have come from another store than the answer before it. These reads skip the guard, whose own calls could
 	// keep them in step with a balancer.
 	asking, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	err = askOften(func() error {
-		data, err := c.getAcrossPieces(asking, c.store.Store, key.name, int64(key.offset+key.length-1), make([]byte, 1))
+	return askOften(func() error {
+		data, err := c.getAcrossPieces(asking, c.store.Store, key.name, int64(key.offset)+int64(given), make([]byte, 1))
 		if err == nil && len(data) > 0 {
 			return errors.New("the store has the object at one moment, and not at the next")
 		}
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	return c.getInTime(ctx, key, make([]byte, key.length))
 }
 
 // askOften returns nil if every answer is. The calls are made at once, so that they do not all share a connection.

@@ -215,7 +215,11 @@ func (r *Reader) fetch(ctx context.Context, cell uint32, extent *nodev1.Extent, 
 	if answered {
 		return false, nil
 	}
-	return failing, sandbox.Unavailable("cannot read %s of cell %d: %s", segment.Name(extent.Segment), cell, cmp.Or(apiv1.ErrorOf(err).GetMessage(), "it has no collector"))
+	e := sandbox.Unavailable("cannot read %s of cell %d: %s", segment.Name(extent.Segment), cell, cmp.Or(apiv1.ErrorOf(err).GetMessage(), "it has no collector"))
+	if failing {
+		e.ObjectFailing = &failing
+	}
+	return failing, e
 }
 
 // inOrder puts the writer first, since it may have the extent in memory, or last if it has gone.

@@ -25,6 +25,8 @@ func TestAFeedGoesOnPastAFailingEntryAndComesBackForIt(t *testing.T) {
 		got, code := drain(t, r, req)
 		require.Equal(t, []string{before, after}, got)
 		require.Equal(t, apiv1.Error_unavailable, code, "an empty page would say that there is no more")
+		_, err := r.Read(t.Context(), req)
+		require.True(t, apiv1.ErrorOf(err).GetObjectFailing(), "so that the reader waits for the verdict")
 		later := c.add(1)
 		got, _ = drain(t, r, req)
 		require.Equal(t, []string{later}, got)

@@ -275,7 +275,10 @@ type Error struct {
 	Cursor *string `protobuf:"bytes,10,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
 	// Set if a create was refused only because its image is on its way, from its registry or to a worker.
 	// That wait ends by itself, with the sandbox or with another error, so a client should not give up on it.
-	Image         *Image `protobuf:"bytes,30,opt,name=image,proto3,oneof" json:"image,omitempty"`
+	Image *Image `protobuf:"bytes,30,opt,name=image,proto3,oneof" json:"image,omitempty"`
+	// Set with unavailable if the store is failing the object that has what was asked for. The results then come, or read
+	// result_lost, which can take over 10 minutes. So a reader of a feed should not give up on it as soon as on an outage.
+	ObjectFailing *bool `protobuf:"varint,200,opt,name=object_failing,json=objectFailing,proto3,oneof" json:"object_failing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +353,13 @@ func (x *Error) GetImage() *Image {
 		return x.Image
 	}
 	return nil
+}
+
+func (x *Error) GetObjectFailing() bool {
+	if x != nil && x.ObjectFailing != nil {
+		return *x.ObjectFailing
+	}
+	return false
 }
 
 type File struct {
@@ -4216,7 +4226,7 @@ var File_api_v1_api_proto protoreflect.FileDescriptor
 const file_api_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/v1/api.proto\x12\vswarmbox.v1\"\a\n" +
-	"\x05Empty\"\xa8\x03\n" +
+	"\x05Empty\"\xe8\x03\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.swarmbox.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
@@ -4224,7 +4234,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\rretry_after_s\x18\x04 \x01(\x01R\vretryAfterS\x12\x1b\n" +
 	"\x06cursor\x18\n" +
 	" \x01(\tH\x00R\x06cursor\x88\x01\x01\x12-\n" +
-	"\x05image\x18\x1e \x01(\v2\x12.swarmbox.v1.ImageH\x01R\x05image\x88\x01\x01\"\xb4\x01\n" +
+	"\x05image\x18\x1e \x01(\v2\x12.swarmbox.v1.ImageH\x01R\x05image\x88\x01\x01\x12+\n" +
+	"\x0eobject_failing\x18\xc8\x01 \x01(\bH\x02R\robjectFailing\x88\x01\x01\"\xb4\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10code_unspecified\x10\x00\x12\x0f\n" +
 	"\vbad_request\x10\x01\x12\r\n" +
@@ -4239,7 +4250,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x04lost\x10\n" +
 	"B\t\n" +
 	"\a_cursorB\b\n" +
-	"\x06_image\"T\n" +
+	"\x06_imageB\x11\n" +
+	"\x0f_object_failing\"T\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x1e\n" +

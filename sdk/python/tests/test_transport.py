@@ -364,3 +364,34 @@ async def test_a_page_that_is_slow_to_come_gets_more_time(monkeypatch: pytest.Mo
         swarmbox.AsyncClient([address]) as client,
     ):
         assert (await client.read_feed("run", wait_s=0)).cursor == "next"
+
+
+@pytest.mark.parametrize("ends", [True, False])
+async def test_a_run_outlasts_an_object_that_the_store_is_failing(
+    monkeypatch: pytest.MonkeyPatch, ends: bool
+) -> None:
+    if not ends:
+        monkeypatch.setattr("swarmbox._driver._FAILING_OBJECT_S", 0.1)
+    reads = 0
+
+    async def feed(_: bytes, context: Any) -> AsyncIterator[bytes]:
+        nonlocal reads
+        reads += 1
+        sent = [request for request in REQUESTS if request.key == "failing"]
+        if reads < 4 or not sent or not ends:
+            detail = Packed()
+            detail.Pack(pb.Error(code=pb.Error.unavailable, retryable=True, object_failing=True))
+            status = field_head(3, detail.ByteSize()) + detail.SerializeToString()
+            code = grpc.StatusCode.UNAVAILABLE
+            await context.abort(code, "", (("grpc-status-details-bin", status),))
+        result = pb.Result(id="failing", key="failing", tag=sent[-1].tag, reason=pb.completed)
+        yield pb.ReadFeedResponse(results=[result], caught_up=True).SerializeToString()
+
+    async with (
+        scheduler(accept, ReadFeedStream=grpc.unary_stream_rpc_method_handler(feed)) as address,
+        swarmbox.AsyncClient(address, patience_s=0) as client,
+    ):
+        run = client.run()
+        await run.submit([Job(["true"], key="failing")])
+        with contextlib.nullcontext() if ends else pytest.raises(swarmbox.Unavailable):
+            assert [result.key async for result in run.results()] == ["failing"]

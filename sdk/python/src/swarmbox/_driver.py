@@ -6,7 +6,7 @@ import math
 import time
 from collections.abc import Callable, Coroutine
 
-from ._errors import Expired, SwarmboxError, Unavailable
+from ._errors import Expired, ObjectFailing, SwarmboxError, Unavailable
 from ._offers import Batch
 from ._proto import api_pb2 as pb
 from ._request import labelled_try
@@ -27,6 +27,10 @@ _GLANCE_S = 1.0
 # If the run has a past, its feed has this much longer, since it spares finished jobs their calls.
 _FEED_PATIENCE_S = 8.0
 _ERROR_STANDS_S = 1.0
+# A store must fail an object for 10 minutes before its results read as lost, and an object that
+# many runs share takes some more. A feed that lacks only those is waited for this long.
+_FAILING_OBJECT_S = 1800.0
+_FAILING_OBJECT_PAUSE_S = 0.25
 _LIST_LAG_S = 5.0  # the most, unless a list is stale
 # A list that may lack some is of no use unless it is good for this long.
 _LEAST_GOOD_S = 5.0
@@ -52,6 +56,7 @@ class Driver:
         self._bug: BaseException | None = None
         self._reading_from: Scheduler | None = None
         self._reading_until = 0.0
+        self._object_failing_since = math.inf
 
     def step(self) -> None:
         """Start whatever the state now asks for, and wake those who wait for it to change."""
@@ -215,7 +220,7 @@ class Driver:
         try:
             with scheduler.stream("ReadFeedStream", encoded, pb.ReadFeedResponse, how) as stream:
                 while page := await stream.read():
-                    self._reading_from = scheduler
+                    self._reading_from, self._object_failing_since = scheduler, math.inf
                     state.on_page(page, asked_at, time.monotonic())
                     self.step()
                     if page.caught_up or not await self.wait(lambda: state.wants_page, _STAY_S):
@@ -224,6 +229,11 @@ class Driver:
             gave_page, self._reading_from = self._reading_from, None
             if isinstance(error, Expired) and not request.cursor:
                 raise Unavailable(str(error)) from None  # the oldest expired as they were read
+            if isinstance(error, ObjectFailing):
+                self._object_failing_since = min(self._object_failing_since, asked_at)
+                if asked_at - self._object_failing_since < _FAILING_OBJECT_S:
+                    await asyncio.sleep(_FAILING_OBJECT_PAUSE_S)
+                    return
             if not (state.on_feed_error(error, time.monotonic()) or gave_page):
                 raise
 

@@ -67,6 +67,10 @@ class SchedulerDown(Unavailable):
     """The outcome is unknown, because the connection broke or the scheduler fell silent."""
 
 
+class ObjectFailing(Unavailable):
+    """The store is failing one object. Its results will come, or be called lost."""
+
+
 class Unauthenticated(SwarmboxError):
     """The token is missing or wrong."""
 
@@ -105,6 +109,8 @@ def from_answer(error: pb.Error) -> SwarmboxError:
     if error.HasField("image"):
         failure = ImageOnItsWay(error.message)
         failure.progress = describe_progress(error.image)
+    if error.object_failing:
+        failure = ObjectFailing(error.message)
     failure.retry_after_s = error.retry_after_s
     if isinstance(failure, SandboxLost):
         failure.cursor = error.cursor

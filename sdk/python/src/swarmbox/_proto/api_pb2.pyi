@@ -39,7 +39,7 @@ class Empty(_message.Message):
     def __init__(self) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ("code", "message", "retryable", "retry_after_s", "cursor", "image")
+    __slots__ = ("code", "message", "retryable", "retry_after_s", "cursor", "image", "object_failing")
     class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         code_unspecified: _ClassVar[Error.Code]
@@ -70,13 +70,15 @@ class Error(_message.Message):
     RETRY_AFTER_S_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     IMAGE_FIELD_NUMBER: _ClassVar[int]
+    OBJECT_FAILING_FIELD_NUMBER: _ClassVar[int]
     code: Error.Code
     message: str
     retryable: bool
     retry_after_s: float
     cursor: str
     image: Image
-    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., message: _Optional[str] = ..., retryable: bool = ..., retry_after_s: _Optional[float] = ..., cursor: _Optional[str] = ..., image: _Optional[_Union[Image, _Mapping]] = ...) -> None: ...
+    object_failing: bool
+    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., message: _Optional[str] = ..., retryable: bool = ..., retry_after_s: _Optional[float] = ..., cursor: _Optional[str] = ..., image: _Optional[_Union[Image, _Mapping]] = ..., object_failing: bool = ...) -> None: ...
 
 class File(_message.Message):
     __slots__ = ("path", "content", "executable")
