@@ -18,3 +18,5 @@ The rest needs an ID or a deadline from the SDK.
 **Test.** `test_a_write_that_was_held_up_does_not_undo_a_later_one` and `TestAWriteThatALaterOneHasOvertakenIsRefused`.
 
 **Cost.** A TCP handshake, and one of TLS, for each of E2B's calls. Of two writes to one path at once, one may get 409. A sandbox keeps the dates of up to 10,000 paths.
+
+**Attacked by a non-author** with the JavaScript SDK: 192 writes in order got no 409, also after calls that were parallel, dropped or timed out. A proxy that dials ahead of its requests could cause one.

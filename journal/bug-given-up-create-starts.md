@@ -10,3 +10,5 @@ A start with the caller's own key has a tag, which `Inspect` shows, and kills on
 **Test.** `test_what_is_cancelled_on_a_full_fleet_never_starts`, `test_a_cancelled_start_with_a_key_kills_only_what_it_made_and_nobody_took`, and the model, whose cancel now meets a full fleet.
 
 **Cost.** Two fields in the API. Each voided key leaves a killed result in its feed. Another process that finds a sandbox by its key loses it when the client that made it and was cancelled closes, as it would if that one left its block.
+
+**Attacked by a non-author,** on two cells, and nothing broke. A trainer that resumes runs a voided job under its next try, with no rerun counted. A `start` with a voided key gets a sandbox that reads `killed`, as after any cancel. A void leaves a live sandbox alone, gets 409 for another request, and needs no image. 20,000 voids took 1.1 s, and all their results were stored. A full spool refuses them (`TestAVoidCreateNeedsNoRoomButDoesNotOverfillTheSpool`).

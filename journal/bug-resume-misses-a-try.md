@@ -14,3 +14,5 @@ A fixed wait of 5 s was tried first. The trainers of `sdk_resume_runs_job_twice`
 **Test.** `test_a_resumed_job_finds_a_try_that_has_full_labels_and_is_not_stored_yet`, `test_a_list_that_may_lack_tries_is_made_again_before_keys_can_expire` and `test_a_result_that_the_feed_calls_lost_is_asked_for`.
 
 **Cost.** A run that is about as old as the retention waits about 2 s when it is opened again, and for as long as any worker is silent. A younger one reads its list and its feed once more, within 5 minutes. A sandbox's labels can be 64 bytes larger.
+
+**Attacked by a non-author,** by reading. A list is also stale for as long as one worker's disk hangs. An old run's resume then raises `Unavailable` after the client's patience, until that worker is stopped. The list needs no store.

@@ -11,3 +11,5 @@
 **Test.** `TestTunnelsLeaveHalfOfTheConnections` and `TestAFloodFromManyAddressesKeepsNoOtherWaiting`.
 
 **Cost.** Under a `ulimit -n` of 1,024 a scheduler has 320 connections into sandboxes. While a port is full and stalled, a host with many handshakes under way has some closed, and must dial again.
+
+**Attacked by a non-author,** who broke it: an honest crowd behind one address, whose handshakes took over a second, had three quarters of its connections closed. E2B's SDKs open one for each call, and retry nothing. An address that has ever been admitted now has the whole grace of 5 s before it counts as flooding (`TestACrowdFromAnAddressThatHasBeenAdmittedIsNoFlood`). The cost above remains for an address that has not been, since nothing tells it from a flooder.

@@ -26,3 +26,5 @@ The Go client and the Python SDK lengthen their own timeouts after a page has us
 
 **A non-author broke the pieces.** If any piece but the last was lost, or deleted as docs/operations.md advises, the feed stopped there for ever: the loss was confirmed by asking for the extent's last byte, which was there.
 It now asks for the first byte that is missing (`TestALostPieceReadsAsLost`).
+
+**The SDK's longer time never shrank,** as a non-author showed: after five minutes of a scheduler that hung, every later read had 320 s. It now lapses once no read has needed it for a minute (`test_reads_get_their_usual_time_again_once_none_is_slow`).

@@ -361,10 +361,11 @@ These rules replaced nothing. Someone who wrote neither them nor the mends read 
 
 | test | why it was replaced | what replaces it | a non-author's verdict |
 |---|---|---|---|
-| `TestASlowProgramThatPrintsMuchIsNoFaultOfThePlatform` | It expected two runs of one program. | It expects one. | |
-| E2B's `test_commands` | A timeout now needs the worker's word in time, which a busy machine may not give within 0.5 s. | The timeout is 3 s. | |
-| `TestAnInterruptKillsASandboxWhoseCreateIsUnanswered` | Its scheduler had room for a second create. | It refuses any but a void one. | |
-| The model's `leave_the_block` | It made room before a cancel. | The fleet stays full until the cancel is over. | |
+| `TestASlowProgramThatPrintsMuchIsNoFaultOfThePlatform` | It expected two runs of one program. | It expects one. | Stricter. |
+| E2B's `test_commands` | A timeout now needs the worker's word in time, which a busy machine may not give within 0.5 s. | The timeout is 3 s. | Weaker, by a cost that the journal records. `TestOnlyACommandThatIsSeenToOverrunTimesOut` has 1 s on a clock of its own, and 50 to 500 ms read as timeouts when tried by hand. |
+| `TestAnInterruptKillsASandboxWhoseCreateIsUnanswered` | Its scheduler had room for a second create. | It refuses any but a void one. | Stricter. |
+| The model's `leave_the_block` | It made room before a cancel. | The fleet stays full until the cancel is over. | Stricter. |
+| `test_a_scheduler_that_is_cut_off_from_the_workers_is_left`, and its scripted scheduler | It failed by chance: it closed its client with starts under way, and its scheduler knew no void creates. | It also waits for every start to succeed. The scheduler answers a void. | |
 | `TestANewLifeGivesUpAWorkerThatStaysAway`, and the end of `TestALifeAfterAnAcceptedLossSharesNothingWithTheLostEntries` | They wanted `lost` for a sandbox of a worker that is away, which was the bug. They want 503 and the feed's loss, and the true status once the worker is back. A list leaves that sandbox out. | |
 | `ledger/state`, `testCell.pass` | It stores the ledger's notes, as a collector would. `TestAPositionIsRefusedIfItIsAnotherCellsOrYetToComeOrExpired` turns that off, since it counts segments. | |
 | `TestARequestThatComesLateKillsNothing` | Its worker published for 30 s without hearing an overtaken cancellation, which now costs a lease. It hears first, and must still be told of nothing. | |

@@ -15,10 +15,15 @@ import (
 // full, its further connections are closed at once, which keeps that queue short, and its strangers make way for others.
 const floodSize = 4
 
+// maxAdmitted bounds the addresses that are remembered as having been admitted. Beyond it they are all forgotten.
+const maxAdmitted = 1 << 16
+
 // sources has the strangers of each address.
 type sources struct {
 	mu        sync.Mutex
 	byAddress map[string]*source
+	// admitted has the addresses of known callers. Their handshakes get the whole grace before they count as a flood.
+	admitted map[string]bool
 }
 
 type source struct {
@@ -65,6 +70,10 @@ func (s *sources) remove(c *Conn, admitted bool) {
 	delete(from.strangers, c)
 	if admitted {
 		from.stalledAt = time.Now()
+		if len(s.admitted) >= maxAdmitted {
+			clear(s.admitted)
+		}
+		s.admitted[c.source] = true
 	}
 	if len(from.strangers) == 0 {
 		delete(s.byAddress, c.source)
@@ -72,17 +81,21 @@ func (s *sources) remove(c *Conn, admitted bool) {
 }
 
 // toClose returns the newcomer if its address is flooding, or else a stranger of one that is, or nil.
-func (s *sources) toClose(newcomer net.Conn, floodAfter time.Duration) net.Conn {
-	flooding := func(from *source) bool {
+func (s *sources) toClose(newcomer net.Conn, limits Limits) net.Conn {
+	flooding := func(address string) bool {
+		from, floodAfter := s.byAddress[address], cmp.Or(limits.FloodAfter, limits.Grace)
+		if s.admitted[address] {
+			floodAfter = limits.Grace
+		}
 		return from != nil && len(from.strangers) >= floodSize && time.Since(from.stalledAt) >= floodAfter
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if flooding(s.byAddress[sourceOf(newcomer)]) {
+	if flooding(sourceOf(newcomer)) {
 		return newcomer
 	}
-	for _, from := range s.byAddress {
-		if flooding(from) {
+	for address, from := range s.byAddress {
+		if flooding(address) {
 			for c := range from.strangers {
 				return c
 			}
@@ -101,7 +114,7 @@ func (l *listener) place(plain net.Conn) *Conn {
 		}
 		var unwanted net.Conn
 		if !l.moving() {
-			unwanted = l.sources.toClose(plain, cmp.Or(l.limits.FloodAfter, l.limits.Grace))
+			unwanted = l.sources.toClose(plain, l.limits)
 		}
 		if unwanted == nil && !ctxtime.Sleep(l.open, acceptPause) {
 			unwanted = plain

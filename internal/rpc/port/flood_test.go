@@ -3,6 +3,7 @@ package port
 import (
 	"fmt"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -73,5 +74,35 @@ func TestAFloodFromManyAddressesKeepsNoOtherWaiting(t *testing.T) {
 			flooders = append(flooders, fmt.Sprint("10.1.0.", i))
 		}
 		require.Zero(t, waitBehindFlood(flooders...))
+	})
+}
+
+type closable struct {
+	connFrom
+	closed *atomic.Int64
+}
+
+func (c closable) Close() error { c.closed.Add(1); return nil }
+
+// E2B's SDKs open a connection for each call and retry nothing, and a busy trainer finishes its handshakes late.
+func TestACrowdFromAnAddressThatHasBeenAdmittedIsNoFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const places, handshake = 64, 3 * time.Second
+		plain := backlog{queue: make(chan net.Conn, 4*places)}
+		guard := Guard(plain, Limits{Strangers: places, Known: 1000, Grace: 5 * time.Second, FloodAfter: time.Second})
+		go func() {
+			for conn, err := guard.Accept(); err == nil; conn, err = guard.Accept() {
+				time.AfterFunc(handshake, func() { _ = conn.(*Conn).Admit() })
+			}
+		}()
+		var closed atomic.Int64
+		for _, crowd := range []int{1, 4 * places} {
+			for range crowd {
+				plain.queue <- closable{connFrom{source: "10.0.0.1"}, &closed}
+			}
+			time.Sleep(time.Minute)
+		}
+		close(plain.queue)
+		require.Zero(t, closed.Load())
 	})
 }

@@ -38,7 +38,7 @@ type Limits struct {
 	// Grace is how long a stranger is safe from being closed for another. It must be long enough for many honest
 	// handshakes at once. But an attacker can hold each connection for as long.
 	Grace time.Duration
-	// FloodAfter is how long an address may keep strangers open, with none admitted, before it counts as flooding. The default is Grace.
+	// FloodAfter is how long an address that has never been admitted may keep strangers open, before it counts as flooding. The default is Grace.
 	FloodAfter time.Duration
 }
 
@@ -56,7 +56,7 @@ type listener struct {
 // stranger it accepts nothing, and newcomers wait in the kernel's queue.
 func Guard(plain net.Listener, limits Limits) net.Listener {
 	l := &listener{Listener: plain, strangers: budget.New(limits.Strangers), known: budget.NewPerPeer(limits.Known, limits.PerPeer), limits: limits}
-	l.sources.byAddress = map[string]*source{}
+	l.sources.byAddress, l.sources.admitted = map[string]*source{}, map[string]bool{}
 	moving := limits.Strangers / movingPart
 	l.admissions = rate.NewLimiter(rate.Limit(moving), int(moving))
 	l.open, l.close = context.WithCancel(context.Background())

@@ -124,3 +124,15 @@ func TestACandidatesTimeCountsFromWhenItsOfferWasSent(t *testing.T) {
 	}
 	require.False(t, w.Decide(w.Conditions, tickets[0], &nodev1.Binding{Id: tickets[0].ID.Proto()}).Fresh)
 }
+
+func TestAVoidCreateNeedsNoRoomButDoesNotOverfillTheSpool(t *testing.T) {
+	w := newWorker(new(Starts))
+	req := &nodev1.PlaceRequest{Specs: []*sandbox.Spec{{MemoryMib: 2000, MaxResultBytes: 1 << 20}}, Void: true}
+	tickets, _ := w.Admit(w.Conditions, req, false)
+	require.NotNil(t, tickets[0])
+
+	w.SpoolBytes = w.cfg.SpoolBytes + 1
+	tickets, resp := w.Admit(w.Conditions, req, false)
+	require.Nil(t, tickets[0])
+	require.Contains(t, resp.Placements[0].Refusal, "spool is full")
+}

@@ -7,6 +7,7 @@ import socket
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
+from types import SimpleNamespace
 from typing import Any
 
 import grpc
@@ -17,6 +18,7 @@ import swarmbox
 from swarmbox import Job
 from swarmbox._proto import api_pb2 as pb
 from swarmbox._request import field_head
+from swarmbox._transport import reading
 
 Script = Callable[[str], Awaitable[pb.Error | None]]
 """Decides the fate of a key. None accepts it."""
@@ -57,6 +59,11 @@ async def scheduler(script: Script, *, frozen: bool = False, **methods: Any) -> 
             answer = pb.Answer(error=error) if error else pb.Answer(sandbox=sandbox)
             yield pb.SomeAnswers(indexes=[index], answers=[answer]).SerializeToString()
 
+    async def void(*_: object) -> bytes:
+        """A start that a test gives up on has nothing left to kill."""
+        ended = pb.Answer(error=pb.Error(code=pb.Error.expired))
+        return pb.Answers(answers=[ended]).SerializeToString()
+
     async def nothing(*_: object) -> bytes:
         await asyncio.sleep(math.inf if frozen else 0)
         return b""
@@ -64,6 +71,7 @@ async def scheduler(script: Script, *, frozen: bool = False, **methods: Any) -> 
     handlers: dict[str, Any] = {
         "Create": grpc.unary_unary_rpc_method_handler(create),
         "CreateStream": grpc.unary_stream_rpc_method_handler(create_stream),
+        "CreateBatch": grpc.unary_unary_rpc_method_handler(void),
         "GetBatch": grpc.unary_unary_rpc_method_handler(nothing),
         **methods,
     }
@@ -127,9 +135,9 @@ async def test_a_scheduler_that_is_cut_off_from_the_workers_is_left(
         swarmbox.AsyncClient([well, cut_off]) as client,
     ):
         run, job = client.run(), Job(["true"])
-        async with asyncio.timeout(60):
+        async with asyncio.timeout(60), asyncio.TaskGroup() as calls:
             while not held & accepted:
-                client._transport.spawn(run.submit([job]) if batched else client.start(job))
+                calls.create_task(run.submit([job]) if batched else client.start(job))
                 await asyncio.sleep(0.02)
 
 
@@ -395,3 +403,24 @@ async def test_a_run_outlasts_an_object_that_the_store_is_failing(
         await run.submit([Job(["true"], key="failing")])
         with contextlib.nullcontext() if ends else pytest.raises(swarmbox.Unavailable):
             assert [result.key async for result in run.results()] == ["failing"]
+
+
+async def test_reads_get_their_usual_time_again_once_none_is_slow(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    now = 0.0
+    monkeypatch.setattr("swarmbox._scheduler.time", SimpleNamespace(monotonic=lambda: now))
+    async with swarmbox.AsyncClient("127.0.0.1:1") as client:
+        only = client._transport.pool.pick()
+
+        def read(takes_s: float) -> float:
+            nonlocal now
+            with contextlib.suppress(swarmbox.Unavailable), only.timing(reading(0)) as timeout_s:
+                now += min(takes_s, timeout_s)
+                if takes_s > timeout_s:
+                    raise swarmbox.Unavailable("no answer")
+            return timeout_s
+
+        assert [read(math.inf) for _ in range(5)] == [10, 20, 40, 80, 160]
+        assert {read(takes_s) for takes_s in [1, 200] * 5} == {320}, "large pages keep their time"
+        assert [read(1) for _ in range(100)][-1] == 10

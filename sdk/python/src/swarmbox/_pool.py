@@ -38,6 +38,8 @@ class Pool:
         """The shortest seen. Every deadline for silence allows for it."""
         self.read_timeouts = 0
         """How often the time for a large reply has been doubled."""
+        self.slow_read_at = -math.inf
+        """When a read last ended that took longer than the usual time."""
         self._budget = budget
         self._all = [Scheduler(address, credentials, self) for address in addresses]
         random.shuffle(self._all)

@@ -23,6 +23,8 @@ _OVERDUE_AFTER_S = 0.03
 _SUSPECT_EVERY_S = 1.0
 # gRPC's deadline, and the scheduler's copy of it, can pass a little before ours.
 _NEARLY_ALL = 0.95
+# Reads keep their longer time until none has needed it for this long. An outage lengthens it too.
+_LONGER_READS_LAST_S = 60.0
 _CERTIFIED_NAME = "scheduler.swarmbox"  # whatever address is dialled
 _SERVICE = "/swarmbox.v1.Swarmbox/"
 _CHANNEL_OPTIONS = [
@@ -67,6 +69,7 @@ class Judge(Protocol):
 
     round_trip_s: float
     read_timeouts: int
+    slow_read_at: float
 
     def any_up(self) -> bool: ...
     def suspect(self, scheduler: "Scheduler") -> None: ...
@@ -123,14 +126,22 @@ class Scheduler:
     @contextlib.contextmanager
     def timing(self, how: Manner) -> Iterator[float]:
         """Give the time for one reply. Reads get twice as long each time that one uses it all."""
-        doublings = self._judge.read_timeouts if how.grows else 0
-        began, timeout_s = time.monotonic(), how.wait_s + CALL_TIMEOUT_S * 2**doublings
+        judge, began = self._judge, time.monotonic()
+        if began > judge.slow_read_at + _LONGER_READS_LAST_S:
+            judge.read_timeouts = 0
+        doublings = judge.read_timeouts if how.grows else 0
+        timeout_s = how.wait_s + CALL_TIMEOUT_S * 2**doublings
         try:
             yield timeout_s
         except Unavailable:
             if how.grows and time.monotonic() - began >= timeout_s * _NEARLY_ALL:
-                self._judge.read_timeouts = max(self._judge.read_timeouts, doublings + 1)
+                judge.read_timeouts = max(judge.read_timeouts, doublings + 1)
             raise
+        finally:
+            usual_s = how.wait_s + CALL_TIMEOUT_S
+            if how.grows and time.monotonic() - began >= usual_s * _NEARLY_ALL:
+                judge.slow_read_at = time.monotonic()
+                judge.read_timeouts = max(judge.read_timeouts, doublings)
 
     @contextlib.contextmanager
     def watching(self, call: grpc.aio.Call, how: Manner) -> Iterator[None]:
