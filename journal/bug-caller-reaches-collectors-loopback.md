@@ -9,3 +9,5 @@
 **Test.** `TestWithCredentialsACallerCannotReachACollectorsLoopback`, in test/images.
 
 **Cost.** With credentials, a registry on a collector's own machine needs the flag. Requests that go through `HTTPS_PROXY` are for the proxy to judge.
+
+**A non-author** tried nine spellings of a local address, and `[::%lo]` was dialled, because of its zone. The zone is now ignored (`TestNoSpellingOfALocalAddressIsDialled`).

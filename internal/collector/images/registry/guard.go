@@ -51,7 +51,7 @@ var errLocal = errors.New("a registry at a loopback or link-local address needs 
 // refuseLocal goes by the address that is dialled, since any name can stand for one.
 func refuseLocal(_, address string, _ syscall.RawConn) error {
 	to, err := netip.ParseAddrPort(address)
-	if ip := to.Addr().Unmap(); ip.IsLoopback() || ip.IsUnspecified() || ip.IsLinkLocalUnicast() {
+	if ip := to.Addr().Unmap().WithZone(""); ip.IsLoopback() || ip.IsUnspecified() || ip.IsLinkLocalUnicast() {
 		return errLocal
 	}
 	return err

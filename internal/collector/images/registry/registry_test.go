@@ -135,6 +135,13 @@ func TestARegistryElsewhereCannotReachTheCollectorsLoopback(t *testing.T) {
 	require.ErrorContains(t, err, "plain HTTP")
 }
 
+func TestNoSpellingOfALocalAddressIsDialled(t *testing.T) {
+	for _, host := range []string{"localhost", "127.1.2.3", "0.0.0.0", "::1", "::1%lo", "::", "::%lo", "::ffff:127.0.0.1", "fe80::1%lo"} {
+		_, err := newGuard(nil).outward.DialContext(t.Context(), "tcp", net.JoinHostPort(host, "1"))
+		require.ErrorIs(t, err, errLocal, host)
+	}
+}
+
 func TestAnErrorDoesNotQuoteWhatARegistryHadTheCollectorFetch(t *testing.T) {
 	source := hostile(t, func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/elsewhere" {
