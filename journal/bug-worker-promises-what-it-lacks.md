@@ -17,3 +17,6 @@ Their copies give the worker a large `--scratch-mib`, which makes the same case 
 
 **Left.** Workers that share a disk, memory or a `pids` limit each promise all of it (`workers_share_one_disk`). Reserving each quota with `fallocate` would mend that for the disk. It was not tried: each worker's 8 spare disks would take 32 GiB.
 A table of promises in the memory that a host's workers share would mend it too, and is the thing to try next. It would let a 50 GiB disk run 12 default sandboxes among all the clusters on a machine.
+
+**A non-author** found that a worker under a `pids` limit offered schedulers slots that it would refuse, and logged nothing. It now offers only those that it has the processes for (`TestAWorkerOffersNoSlotThatItHasNoProcessesFor`), and warns when it joins.
+The four adapted copies differ from their originals only by that flag, so they are as strict. `TestAFullDiskLosesTheSandboxesThatWriteAndNoLaterOne` still covers a full disk.

@@ -269,7 +269,9 @@ func (d *Desk) Report(c Conditions, req *nodev1.PublishRequest) {
 }
 
 func (d *Desk) free(c Conditions, withUndecided bool) sandbox.Resources {
-	switch free := d.cfg.Capacity.Minus(d.used); {
+	free := d.cfg.Capacity.Minus(d.used)
+	free.Slots = d.usableOf(c, free.Slots)
+	switch {
 	case d.ClosedBecause(c) != "":
 		return sandbox.Resources{}
 	case withUndecided:

@@ -26,6 +26,15 @@ func (d *Desk) needs(spec *sandbox.Spec) Supplies {
 	return d.cfg.Needs(spec)
 }
 
+// usableOf says how many of some free slots the host has the processes for. Every sandbox needs as many of those.
+func (d *Desk) usableOf(c Conditions, slots int64) int64 {
+	each := d.needs(new(sandbox.Spec)).Processes
+	if each == 0 {
+		return slots
+	}
+	return min(slots, max(c.Supplies.Processes-d.promised.Processes, 0)/each)
+}
+
 // shortage says what the host lacks for one more sandbox with these needs, if anything.
 func (d *Desk) shortage(c Conditions, needs Supplies) string {
 	all, bounded := d.promised.plus(needs), d.cfg.ScratchMiB != 0

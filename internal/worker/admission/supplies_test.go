@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 func TestAWorkerPromisesNoMoreThanItsHostHas(t *testing.T) {
@@ -30,5 +31,17 @@ func TestAWorkerPromisesNoMoreThanItsHostHas(t *testing.T) {
 			w.Release(ticket)
 		}
 		require.Len(t, w.take(0, 10, false), test.admitted, name)
+	}
+}
+
+func TestAWorkerOffersNoSlotThatItHasNoProcessesFor(t *testing.T) {
+	w := newWorker(new(Starts))
+	w.cfg.Needs = func(*sandbox.Spec) Supplies { return Supplies{Processes: 10} }
+	w.Supplies = Supplies{Processes: 39}
+	for _, free := range []int64{3, 2, 1, 0} {
+		var published nodev1.PublishRequest
+		w.Report(w.Conditions, &published)
+		require.Equal(t, free, published.Free.Slots)
+		w.take(0, 1, false)
 	}
 }

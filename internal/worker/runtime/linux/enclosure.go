@@ -56,6 +56,7 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 	}
 	e.measureProcesses()
 	e.measureDisk()
+	e.warnOfProcessLimit()
 	e.users.Go(func() { keepMeasuring(e.broken, e.measureProcesses) })
 	e.users.Go(func() { keepMeasuring(e.broken, e.noticeStalls) })
 	go keepMeasuring(e.broken, e.measureDisk)

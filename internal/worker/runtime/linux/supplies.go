@@ -58,6 +58,14 @@ func (e *enclosure) measureProcesses() {
 	e.processLimit.Store(e.forks.limit())
 }
 
+func (e *enclosure) warnOfProcessLimit() {
+	fit, slots := max(e.Supplies().Processes/processesPerSandbox, 0), int64(e.containers.scratch.slots)
+	if fit < slots {
+		e.logger.Warn("a limit on processes leaves some slots unused: raise TasksMax, the container's pids limit or kernel.threads-max",
+			"slots", slots, "usable", fit, "processes_needed", slots*processesPerSandbox+ownProcesses)
+	}
+}
+
 func (e *enclosure) measureDisk() { e.diskMiB.Store(e.containers.scratch.roomMiB()) }
 
 func (e *enclosure) noticeStalls() {
