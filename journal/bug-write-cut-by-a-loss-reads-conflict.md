@@ -9,3 +9,6 @@
 **Test.** `TestAWriteThatALossCutsShortSaysLost`, for a fence and for an init that the host kills.
 
 **Cost.** None.
+
+**Later.** That test failed once on a busy machine, with `unavailable`. A call waited 2 s to hear why its helper had gone, and a fence can kill programs 1.3 s before their inits.
+Once the fence has begun a call waits up to 10 s. `TestACallWaitsForAFenceThatIsSlowToKill` fails without that.

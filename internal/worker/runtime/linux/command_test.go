@@ -258,3 +258,25 @@ func TestAWriteThatALossCutsShortSaysLost(t *testing.T) {
 		runtimetest.RequireCode(t, apiv1.Error_lost, err)
 	}
 }
+
+// Frozen helpers stand for those of a busy host, which die long after the fence has begun.
+func TestACallWaitsForAFenceThatIsSlowToKill(t *testing.T) {
+	_, set := newFreezer(t)
+	h, mark := enclose(t, linux.Config{Slots: 1}), marker()
+	s := h.Begin(runtimetest.Command("sleep", mark))
+	init := parent(awaitSleepers(t, mark, 1)[0])
+	set("cgroup.procs", init)
+	set("cgroup.procs", parent(init))
+	set("freezer.state", "FROZEN")
+	t.Cleanup(func() { set("freezer.state", "THAWED") })
+	_ = h.Extend(time.Now()) // which is fenced either way
+
+	answer := make(chan error, 1)
+	go func() {
+		_, err := s.ReadFile(t.Context(), "any")
+		answer <- err
+	}()
+	time.Sleep(3 * time.Second)
+	set("freezer.state", "THAWED")
+	runtimetest.RequireCode(t, apiv1.Error_lost, <-answer)
+}

@@ -105,10 +105,14 @@ func (p *process) explain(err error) error {
 	if errors.Is(err, unix.EMFILE) && p.live.Err() == nil {
 		return sandbox.Refused("the worker has no descriptor to spare")
 	}
+	patience := hearingTime
+	if p.enclosure.fenced() { // the end is certain, but a fence kills programs well before their helpers
+		patience = dyingTime
+	}
 	select {
 	case <-p.live.Done():
 		return context.Cause(p.live)
-	case <-time.After(hearingTime):
+	case <-time.After(patience):
 		return sandbox.Unavailable("the call was cut short inside the sandbox: %v", err)
 	}
 }
