@@ -13,3 +13,6 @@ If over an eighth of its limit stays, another sandbox has pinned that, and it is
 
 **Still open.** The neighbour still loses its run. And while a sandbox lives, or has a connection that may hold its pages, the kernel does not say who has pinned them (`pinned_pages_starve_a_command`).
 Calling those `lost` would let any program escape its score. A neighbour that lets go at once is not seen either.
+
+**A non-author broke it.** A program sent its own cached pages into connections on its loopback, paced at a byte a second. They outlived it and kept the pages pinned, so it read `lost` and not `out_of_memory`.
+Now the init of a program that has failed says whether connections may be left, and if so nobody else is blamed. The test has that case, and failed without this. The cost is one or two reads of `/proc` for each program that fails.

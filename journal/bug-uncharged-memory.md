@@ -20,3 +20,6 @@ or it has over 65,536 locks, or over 2,048 on one shared file. The counts are th
 - The host's own total does not say whose the memory is, and on a busy host it moves by more than a sandbox's limit. Asking the init before each such call, by seccomp's notifications, would give `EINTR` to calls that never had it.
 
 **A bug of this mend.** Locks were counted once for each copy of their descriptor, so a program with 14,000 read `out_of_memory`, and `TestAVerdictDoesNotWaitForACostlyDeath` failed. Copies are now found with `kcmp`, and counted once.
+
+**Another, which a non-author found.** The socket with which the worker counts lingers for a moment, so a third of busy sandboxes left a network namespace that could not be used again.
+The worker now makes it only where there is a Unix socket to count. `TestCountingABusySandboxDoesNotSpoilItsNetwork` failed 3 times of 3 without that. A busy sandbox that has Unix sockets can still cost a new namespace.

@@ -26,8 +26,8 @@ const (
 // hasPagesPinnedByOthers is for a sandbox that has run out of memory. It spoils the cgroup's limits.
 func (p *process) hasPagesPinnedByOthers() bool {
 	c := p.berth.cgroups
-	// What it has sent to a connection stays pinned until the peer reads that.
-	if p.hasNetwork || p.dialled.Load() > 0 || checkVacant(c.memoryDir()) != nil {
+	// What it has sent to a connection stays pinned until the peer reads that, even on its own loopback.
+	if p.stillConnected || p.hasNetwork || p.dialled.Load() > 0 || checkVacant(c.memoryDir()) != nil {
 		return false
 	}
 	evict := setting{file: "memory.force_empty", value: 0}

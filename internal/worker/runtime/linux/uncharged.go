@@ -156,6 +156,10 @@ const anyOwner = -1
 // unreadUnixBytes asks sock_diag, which also knows the sockets that no process has open. See linux/unix_diag.h.
 func unreadUnixBytes(task string, owner int) (held int64) {
 	const showQueues, showOwner, established = 0x10, 0x40, 1
+	// Our socket lingers for a moment, and a namespace that has one at its sandbox's end is not used again.
+	if table, _ := readStart(task + "/net/unix"); strings.Count(table, "\n") == 1 { // only the heading
+		return 0
+	}
 	fd, err := diagSocketOf(task)
 	if err != nil {
 		return 0

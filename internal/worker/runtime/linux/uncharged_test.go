@@ -48,6 +48,20 @@ func TestALeanSandboxIsNotBlamedForItsNeighboursSockets(t *testing.T) {
 	runtimetest.RequireEnding(t, second.Wait(), apiv1.Reason_completed, 0)
 }
 
+func TestCountingABusySandboxDoesNotSpoilItsNetwork(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h, cookies := enclose(t, linux.Config{Slots: 1}), map[string]bool{}
+	const rounds = 8
+	const program = "import os, socket, time\nwhile time.process_time() < 0.2: pass\nprint(socket.socket().getsockopt(1, 71, 8), flush=True); os._exit(0)"
+	for range rounds {
+		s := h.Begin(runtimetest.Command("python3", "-c", program))
+		cookies[string(s.Wait().Stdout)] = true
+		<-s.Gone()
+	}
+	require.LessOrEqual(t, len(cookies), 2, "the pool may have made one more")
+}
+
 func TestPagesThatANeighbourPinsAreNotTheProgramsFault(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
@@ -75,6 +89,8 @@ func TestPagesThatANeighbourPinsAreNotTheProgramsFault(t *testing.T) {
 	runtimetest.RequireEnding(t, begin("read", "grow").Wait(), apiv1.Reason_completed, 0)
 	writeAnew()
 	require.Equal(t, apiv1.Reason_out_of_memory, begin("read", "pin", "grow").Wait().Reason, "it has pinned them itself")
+	writeAnew()
+	require.Equal(t, apiv1.Reason_out_of_memory, begin("read", "strand", "grow").Wait().Reason, "in connections that outlive it")
 
 	writeAnew()
 	victim := begin("read", "wait", "grow")

@@ -79,7 +79,8 @@ enum frame_kind {
     FRAME_REJECTED,
     FRAME_OVERLAY,
     FRAME_LAST_OUTPUT,
-    FRAME_DRAINED
+    FRAME_DRAINED,
+    FRAME_STILL_CONNECTED
 };
 // Sends a frame whose body is the parts joined, with fd unless that is -1.
 void send_parts(enum frame_kind, int64_t value, const struct iovec *parts, int count, int fd);
@@ -202,6 +203,7 @@ int enter_network(int pooled);
 // Sends the worker each listening socket that the request asks for, and returns how many.
 int send_listeners(struct request *);
 int connect_to_port(int port);
+bool network_may_have_connections(void);
 bool network_is_unused(void);
 
 // ---- output.c: reading a program's stdout and stderr ----

@@ -101,9 +101,11 @@ static bool counter_is_zero(const char *path, const char *label) {
     return *at == '0';
 }
 
+static bool has_sent_packets(void) { return !counter_is_zero("1/net/dev", " lo:"); }
+static bool has_sockets(void) { return !counter_is_zero("1/net/sockstat", "sockets: used"); }
+
+bool network_may_have_connections(void) { return has_sent_packets() && has_sockets(); }
+
 // A connection can outlive its process, but not without having sent a packet. A Unix socket can
 // too, by being sent through itself.
-bool network_is_unused(void) {
-    return counter_is_zero("1/net/dev", " lo:") &&
-           counter_is_zero("1/net/sockstat", "sockets: used");
-}
+bool network_is_unused(void) { return !has_sent_packets() && !has_sockets(); }
