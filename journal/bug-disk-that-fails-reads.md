@@ -9,3 +9,5 @@
 **Test.** `TestADiskThatTakesWritesAndFailsEveryReadCostsNothing`.
 
 **Cost.** On a full disk, a file of which no block can be read holds its spool up until there is room.
+
+**A non-author** tried direct reads and writes with every alignment, and loops of `fsync` and of zeroing until a timeout. None got its sandbox lost. A host's disk with sectors of 4 KiB was tried only as a loop device.

@@ -347,15 +347,16 @@ These rules replaced nothing. Someone who wrote neither them nor the mends read 
 
 | test | why it was replaced | what replaces it | a non-author's verdict |
 |---|---|---|---|
-| `TestSandboxesArePromisedNoMoreThanTheDiskHolds` | Its function is gone: the default goes by free room, and not by the disk's size. | `TestAWorkerPromisesNoMoreThanItsHostHas` and `TestTheDiskThatCanBePromisedIsWhatIsFreeOrAlreadyASandboxes` | |
-| The set-up of the bench and of the SDK's tests | The defaults of `--memory-mib` and `--scratch-mib` now depend on the machine. | The bench gives the old default memory, and the SDK's clusters a large `--scratch-mib`. | |
+| `TestSandboxesArePromisedNoMoreThanTheDiskHolds` | Its function is gone: the default goes by free room, and not by the disk's size. | `TestAWorkerPromisesNoMoreThanItsHostHas` and `TestTheDiskThatCanBePromisedIsWhatIsFreeOrAlreadyASandboxes` | Stricter: they go by free room, and through admission. |
+| The set-up of the bench and of the SDK's tests | The defaults of `--memory-mib` and `--scratch-mib` now depend on the machine. | The bench gives the old default memory, and the SDK's clusters a large `--scratch-mib`. | No assertion changed. Neither runs the defaults that users get, but the operator's tests and e2e do. |
+
 ## Session 2: images
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| `collector/images`, `site.pull` and `site.settle` | They no longer sleep for a second before a pull, and they say when the pull began, as a scheduler does. | |
-| `test/images`, `start`; `swarmbox bench --tls` | With credentials, collectors are given their registry in `--insecure-registry`. The bench starts its registry before its cluster. | |
-| `TestAnExitBeforeTheFenceKeepsItsResult` | It ended a `sleep` with SIGKILL from outside, which now loses the sandbox. | It sends SIGINT, and checks the same. | |
+| `collector/images`, `site.pull` and `site.settle` | They no longer sleep for a second before a pull, and they say when the pull began, as a scheduler does. | Stricter: a pull must see a push that came just before it. |
+| `test/images`, `start`; `swarmbox bench --tls` | With credentials, collectors are given their registry in `--insecure-registry`. The bench starts its registry before its cluster. | As strict: only the set-up changed. |
+| `TestAnExitBeforeTheFenceKeepsItsResult` | It ended a `sleep` with SIGKILL from outside, which now loses the sandbox. | It sends SIGINT, and checks the same. | As strict: the same timing and assertions. |
 
 ## Clients, the second time
 
