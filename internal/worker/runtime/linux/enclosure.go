@@ -35,6 +35,8 @@ type enclosure struct {
 	broken  context.Context // ends once the spawner has begun to die
 	empty   chan struct{}   // closed once it, and so every sandbox, is gone
 
+	namespace uint32 // the inode of its pid namespace
+
 	forks forkRefusals
 	awake awakeClock
 	guard guard
@@ -152,6 +154,7 @@ func (e *enclosure) setUp() error {
 		return runtime.ErrFenced
 	}
 	e.forks.spawner = pid
+	e.findNamespace(pid)
 	fd, err := unix.PidfdOpen(pid, unix.PIDFD_NONBLOCK)
 	if err != nil {
 		return os.NewSyscallError("pidfd_open", err)

@@ -205,6 +205,23 @@ func TestASandboxInWhichAProgramOfTheHostKillsIsLost(t *testing.T) {
 	h.Output(runtimetest.Command("true")) // in the same berth
 }
 
+// Workers that do not share /dev/shm, as in two pods, hand out the same uids.
+func TestAKillOfAStrangerWithTheSameUIDLosesNothing(t *testing.T) {
+	needTracing(t)
+	t.Parallel()
+	s := enclose(t, linux.Config{}).Begin(&sandbox.Spec{Idle: true})
+	var uid uint32
+	_, err := fmt.Sscan(s.Output("id -u"), &uid)
+	require.NoError(t, err)
+	stranger := exec.Command("sleep", "1000")
+	stranger.Dir = "/"
+	stranger.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uid, Gid: uid}, Cloneflags: syscall.CLONE_NEWPID}
+	require.NoError(t, stranger.Start())
+	require.NoError(t, stranger.Process.Kill())
+	require.Error(t, stranger.Wait())
+	s.Output("true")
+}
+
 func TestASandboxCannotImitateAKillFromTheHost(t *testing.T) {
 	needRoot(t)
 	t.Parallel()

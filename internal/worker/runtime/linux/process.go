@@ -158,7 +158,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root) (e
 	if err != nil {
 		return err
 	}
-	if err := p.standing.traces.begin(e.tracer, uid, p.container); err != nil {
+	if err := p.standing.traces.begin(e, uid, p.container); err != nil {
 		return err
 	}
 	network, err := egress.NewPlan(spec.AllowNetwork)

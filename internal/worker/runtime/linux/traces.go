@@ -2,6 +2,7 @@ package linux
 
 import (
 	"errors"
+	"fmt"
 
 	"golang.org/x/sys/unix"
 
@@ -26,19 +27,28 @@ func (r *linuxRuntime) openTracer(slots int) {
 	r.undo = append(r.undo, r.tracer.Close)
 }
 
+// findNamespace lets the tracer tell this enclosure's sandboxes from other workers'.
+func (e *enclosure) findNamespace(spawner int) {
+	var stat unix.Stat_t
+	if err := unix.Stat(fmt.Sprint("/proc/", spawner, "/ns/pid"), &stat); err != nil && e.tracer != nil {
+		e.logger.Warn("a kill by a program of this host may be blamed on a sandbox", "because", err)
+	}
+	e.namespace = uint32(stat.Ino)
+}
+
 // traces are what the tracer watches for one sandbox.
 type traces struct{ kills, diskReads, imageReads *tracing.Watch }
 
-func (t *traces) begin(tracer *tracing.Tracer, uid int64, c *container) (err error) {
-	t.kills, err = tracer.Watch(tracing.Key(uid))
+func (t *traces) begin(e *enclosure, uid int64, c *container) (err error) {
+	t.kills, err = e.tracer.Watch(tracing.Key{Number: uint32(uid), Namespace: e.namespace})
 	if err != nil || c == nil {
 		return err
 	}
-	t.diskReads, err = tracer.Watch(tracing.Key(unix.Minor(c.disk.number)))
+	t.diskReads, err = e.tracer.Watch(tracing.Key{Number: unix.Minor(c.disk.number)})
 	if err != nil {
 		return err
 	}
-	t.imageReads, err = tracer.Watch(tracing.Key(unix.Minor(c.image.number)))
+	t.imageReads, err = e.tracer.Watch(tracing.Key{Number: unix.Minor(c.image.number)})
 	return err
 }
 

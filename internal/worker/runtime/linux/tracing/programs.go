@@ -8,7 +8,7 @@ import (
 )
 
 // countKills runs in the sender of each signal, as signal_generate(signal, info, victim).
-// It counts SIGKILL and SIGTERM under the victim's uid, if a process that is neither a sandbox's nor a helper has sent them.
+// It counts SIGKILL and SIGTERM under the victim's Key, if a process that is neither a sandbox's nor a helper has sent them.
 func countKills(kernel layout, sandboxes Sandboxes, counts int) *program {
 	const (
 		signal, info, victim = 0, 1, 2
@@ -34,6 +34,15 @@ func countKills(kernel layout, sandboxes Sandboxes, counts int) *program {
 	p.endIf(unix.BPF_JNE, 1<<32+byTgkill)
 	p.land(hasNoInfo, isByKill)
 
+	// A sandbox's processes can make no namespace, so the one for their children is their own.
+	p.argument(victim)
+	p.readField("task_struct.nsproxy", 8)
+	p.readField("nsproxy.pid_ns_for_children", 8)
+	p.readField("pid_namespace.parent", 8)
+	p.emit(add, value, 0, 0, p.offsetOf("pid_namespace.ns"))
+	p.readField("ns_common.inum", 4)
+	p.keepAsNamespace()
+
 	p.argument(victim)
 	p.readField("task_struct.real_cred", 8)
 	p.readField("cred.uid", 4)
@@ -48,6 +57,8 @@ func countKills(kernel layout, sandboxes Sandboxes, counts int) *program {
 func countFailedReads(kernel layout, counts int) *program {
 	const request, operationMask, operationRead, loopMajor = 0, 0xff, 0, 7
 	p := newProgram(kernel)
+	p.emit(set, value, 0, 0, 0)
+	p.keepAsNamespace()
 	p.argument(request)
 	p.readField("request.cmd_flags", 4)
 	p.and(operationMask)
@@ -87,7 +98,9 @@ const (
 	value, first, second, third = 0, 1, 2, 3 // a helper's result and its arguments
 	arguments, stack            = 6, 10      // the tracepoint's, and the end of the stack
 
-	buffer, bufferBytes = -16, 16 // on the stack
+	// These are on the stack.
+	buffer, bufferBytes     = -16, 16
+	keyNumber, keyNamespace = -24, -20
 
 	helperLookup, helperCurrentUID, helperCurrentName, helperReadKernel = 1, 15, 16, 113
 
@@ -133,9 +146,9 @@ func (p *program) land(jumps ...jump) {
 	}
 }
 
-func (p *program) pointAtBuffer(register uint8) {
+func (p *program) pointAt(register uint8, place int64) {
 	p.emit(move, register, stack, 0, 0)
-	p.emit(add, register, 0, 0, buffer)
+	p.emit(add, register, 0, 0, place)
 }
 
 // read takes the value for an address, and replaces it with the 4 or 8 bytes at an offset from there. If it cannot, the program ends.
@@ -143,7 +156,7 @@ func (p *program) read(offset, bytes int64) {
 	p.emit(move, third, value, 0, 0)
 	p.emit(add, third, 0, 0, offset)
 	p.emit(set, second, 0, 0, bytes)
-	p.pointAtBuffer(first)
+	p.pointAt(first, buffer)
 	p.call(helperReadKernel)
 	p.endIf(unix.BPF_JNE, 0)
 	if bytes == 8 {
@@ -153,17 +166,19 @@ func (p *program) read(offset, bytes int64) {
 	}
 }
 
-func (p *program) readField(name string, bytes int64) {
+func (p *program) readField(name string, bytes int64) { p.read(p.offsetOf(name), bytes) }
+
+func (p *program) offsetOf(name string) int64 {
 	offset, found := p.kernel[name]
 	if !found {
 		p.err = fmt.Errorf("this kernel has no %s", name)
 	}
-	p.read(offset, bytes)
+	return offset
 }
 
 // endIfNamed ends the program if the current process has that name.
 func (p *program) endIfNamed(name string) {
-	p.pointAtBuffer(first)
+	p.pointAt(first, buffer)
 	p.emit(set, second, 0, 0, bufferBytes)
 	p.call(helperCurrentName)
 	var padded [bufferBytes]byte
@@ -177,12 +192,14 @@ func (p *program) endIfNamed(name string) {
 	p.land(differs...)
 }
 
-// countAndEnd adds 1 to the count whose key is the value, if the map has one.
+func (p *program) keepAsNamespace() { p.emit(store|unix.BPF_W, stack, value, keyNamespace, 0) }
+
+// countAndEnd takes the value for a key's number, and adds 1 to that key's count, if the map has one.
 func (p *program) countAndEnd(counts int) *program {
-	p.emit(store|unix.BPF_W, stack, value, buffer, 0)
+	p.emit(store|unix.BPF_W, stack, value, keyNumber, 0)
 	p.emit(unix.BPF_LD|unix.BPF_IMM|unix.BPF_DW, first, unix.BPF_PSEUDO_MAP_FD, 0, int64(counts))
 	p.emit(0, 0, 0, 0, 0) // the upper half of that number
-	p.pointAtBuffer(second)
+	p.pointAt(second, keyNumber)
 	p.call(helperLookup)
 	p.toEnd = append(p.toEnd, p.jumpIfNull())
 	p.emit(set, first, 0, 0, 1)

@@ -13,8 +13,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A Key names what is watched. It is a sandbox's uid, which is the first if it has a range, or a loop device's minor number.
-type Key uint32
+// A Key names what is watched.
+type Key struct {
+	// Number is a sandbox's uid, which is the first if it has a range, or a loop device's minor number.
+	Number uint32
+	// Namespace is the inode of the pid namespace above a sandbox's own, since workers in different containers
+	// hand out the same uids. It is 0 for a device.
+	Namespace uint32
+}
 
 // Sandboxes says how to tell them and their helpers from the rest of a host.
 type Sandboxes struct {
@@ -41,11 +47,11 @@ func Open(sandboxes Sandboxes, maxKeys int) (*Tracer, error) {
 	if err != nil {
 		return nil, err
 	}
-	kernel, err := readLayout(description, "task_struct", "cred", "request", "request_queue", "gendisk")
+	kernel, err := readLayout(description, "task_struct", "cred", "nsproxy", "pid_namespace", "ns_common", "request", "request_queue", "gendisk")
 	if err != nil {
 		return nil, err
 	}
-	counts, err := bpf(unix.BPF_MAP_CREATE, &struct{ kind, keyBytes, valueBytes, entries uint32 }{unix.BPF_MAP_TYPE_HASH, 4, 8, uint32(maxKeys)})
+	counts, err := bpf(unix.BPF_MAP_CREATE, &struct{ kind, keyBytes, valueBytes, entries uint32 }{unix.BPF_MAP_TYPE_HASH, 8, 8, uint32(maxKeys)})
 	if err != nil {
 		return nil, err
 	}
