@@ -12,4 +12,4 @@
 
 **Cost.** One more call for a command that nears its deadline. If a start and a round trip take most of a timeout, a real timeout reads as a fault. E2B's list fails while any worker's news is late, which is for up to about 7 s when one dies.
 
-**Attacked by a non-author,** on a machine with a load of over 100. Timeouts of 50 ms to 2 s all read as timeouts, also for commands that flood their output, close it, stop themselves or spin in 60 processes. By reading, the list also fails for as long as one worker's disk hangs.
+**Attacked by a non-author,** on a machine with a load of over 100. Timeouts of 50 ms to 2 s all read as timeouts, also for commands that flood their output, close it, stop themselves or spin in 60 processes. The list failed at any worker's briefest stall, so it now asks again for 2 s first. By reading, it still fails for as long as one worker's disk hangs.

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/memory/budget"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -22,6 +23,8 @@ const (
 	// E2B lists by time of start, which only each sandbox's worker knows. So a page asks about every match.
 	maxMatches, inspectsAtOnce = 2000, 32
 	matchBytes                 = 4 << 10
+	// awaitFresh outlasts a worker's brief stall, which any large fleet often has. E2B's SDKs retry nothing.
+	awaitFresh = 2 * time.Second
 )
 
 type listQuery struct {
@@ -124,10 +127,14 @@ func (s server) running(ctx context.Context, labels map[string]string) ([]info, 
 
 func (s server) matches(ctx context.Context, labels map[string]string) (matches []*apiv1.Sandbox, _ error) {
 	request := &apiv1.ListRequest{Run: run, State: apiv1.State_running}
+	giveUpAt := time.Now().Add(awaitFresh)
 	for {
 		page, err := s.api.List(ctx, request)
 		if err != nil {
 			return nil, err
+		}
+		if page.Stale && time.Now().Before(giveUpAt) && ctxtime.Sleep(ctx, retryPause) {
+			continue
 		}
 		if page.Stale { // E2B's list has no field for that
 			return nil, sandbox.Unavailable("a worker's news is late, so the list could lack its sandboxes; ask again in a few seconds")

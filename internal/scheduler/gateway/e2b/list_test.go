@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,14 +15,19 @@ import (
 
 type staleLedger struct {
 	apiv1.UnimplementedSwarmboxServer
+	until time.Time
 }
 
-func (staleLedger) List(context.Context, *apiv1.ListRequest) (*apiv1.ListResponse, error) {
-	return &apiv1.ListResponse{Stale: true}, nil
+func (l staleLedger) List(context.Context, *apiv1.ListRequest) (*apiv1.ListResponse, error) {
+	return &apiv1.ListResponse{Stale: time.Now().Before(l.until)}, nil
 }
 
 func TestAListThatMayLackSandboxesFails(t *testing.T) {
-	w := httptest.NewRecorder()
-	rest("", server{api: staleLedger{}}.list).Handler.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/v2/sandboxes", nil))
-	require.Equal(t, http.StatusServiceUnavailable, w.Code)
+	for staleFor, want := range map[time.Duration]int{time.Second: http.StatusOK, time.Hour: http.StatusServiceUnavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			w, api := httptest.NewRecorder(), staleLedger{until: time.Now().Add(staleFor)}
+			rest("", server{api: api}.list).Handler.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/v2/sandboxes", nil))
+			require.Equal(t, want, w.Code)
+		})
+	}
 }
