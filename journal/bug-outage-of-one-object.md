@@ -16,6 +16,7 @@ unless an operator deletes the object. The results of its entry wait with it, an
 **A non-author broke it three ways.** Each test failed before its mend.
 
 - One flipped bit failed a whole run, since the SDK gave up after 120 s. The 503 now has `object_failing`, and a run waits up to 30 minutes for a feed that says so (`test_a_run_outlasts_an_object_that_the_store_is_failing`).
+  With a bit flipped in SeaweedFS, a trainer that resumed then had its five other results after 13 s, and the damaged job's second run after 639 s.
   A store that gives HTTP 500 for every read is waited for as long.
 - Where 100 runs shared an object that takes 13 s to fail, only 24 of their feeds were told to go on within 40 s. Extents that were known to fail took the room for reads in the background, which the others needed to fail once.
   A server's failure now counts for the whole object, until a part of it is read (`TestEveryFeedGoesOnPastAnObjectThatManyRunsShare`).
