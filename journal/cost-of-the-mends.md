@@ -40,3 +40,20 @@ Because of turn 3, the batches were run again: `8b3fe9f` against `8666735`, in t
 - A sandbox is running 9 to 22 ms later at the 99th percentile, in each turn.
 - The machine's CPU time, over both workloads, rose by 3.9% in the median, which is within the spread.
 - The 99.57% of the first series did not come back, and is not explained.
+
+## With the second set of mends
+
+`8b3fe9f` against `39bd83d`, with the first two commands, in turn, three times each. That commit is from before the attacks on those mends.
+
+| turn | commit | batches, real: started/s | verdict | running p99, ms | cores | singles, simulated: accept p99, ms | verdict | cores | seconds withheld by the hypervisor |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | old | 3,893 | passed | 195 | 17.5 | 26.9 | passed | 11.7 | 50 |
+| 1 | new | 3,437 | **failed** | 1,542 | 18.4 | 37.3 | passed | 13.5 | 142 |
+| 2 | old | 3,896 | passed | 84 | 16.4 | 23.9 | passed | 12.4 | 10 |
+| 2 | new | 3,897 | passed | 213 | 17.3 | 26.6 | passed | 13.5 | 39 |
+| 3 | old | 3,896 | passed | 75 | 16.4 | 23.2 | passed | 11.8 | 5 |
+| 3 | new | 3,896 | passed | 89 | 17.4 | 22.7 | passed | 13.5 | 5 |
+
+- No run lost a sandbox. Every run of the singles started 20,000 a second.
+- Real sandboxes take 5 to 6% more of the machine's CPU, and their workers 12 to 16% more. Simulated singles take 8 to 15% more.
+- In turn 1 the new commit accepted 89% of the batches' creates, and missed its limits on latency. The machine was starved then, more than in any run of the old commit, but that is not shown to be the cause.
