@@ -18,3 +18,6 @@ and `TestARestartedLedgerLetsItsWorkersOrItsStoreSpeakBeforeItAnswers`.
 **Cost.** Four bytes for each cell in a cursor, and one more call to the ledger for each reader when an era begins. A ledger that restarts with no worker and no store gives 503 until one is back.
 
 **What no mend can do.** If every disk is restored together, the cell is bit for bit what it was. It serves that state, and only a client's cursor can tell.
+
+**A non-author tried** four readers of real processes, one of them 9 s behind, through twelve kills and pauses of a replica, of the leader and of the whole ledger. None got 400, and each read all 507 results once.
+With no collector, a whole ledger that restarted answered lists within a second.

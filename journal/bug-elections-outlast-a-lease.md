@@ -28,3 +28,4 @@ Once the disk was back, its entries passed for theirs, and the replicas applied 
 **Result.** In the simulation the longest gap is 4.5 s with fsyncs of 2 s, and 4.0 s with the slow links, where it was 4.45 s.
 
 **Cost.** Two more fields in a pulse. With no leader, a replica that has rebooted needs its peers to hear each other too, if only through it.
+A start with no leader uses up 8 of the 4 million terms that a founding has.

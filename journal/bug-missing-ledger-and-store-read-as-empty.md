@@ -20,6 +20,9 @@ The first attempt counted a cell's own workers as strangers if they came while a
 
 **Cost.** Lists and empty pages get 503 until every cell has had a worker. A first start waits while as many machines with old worker directories are running as new ones.
 
+**A non-author tried** three workers of another cell against a cell in use that had one. Its reads got 503 until 10 s after they were stopped. Its leases were renewed, and none of its 10 sandboxes was lost.
+A scheduler that already knew the cell still accepted a create. `swarmbox up` refuses more cells than workers, and with three cells its lists and feeds answered once it said ready.
+
 ## Still open
 
 `only_new_workers_on_missing_ledger_and_store`: the old workers are away, and a new one joins. Every node that runs then has an empty disk and the same flags as at the first start,

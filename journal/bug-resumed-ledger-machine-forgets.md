@@ -13,3 +13,5 @@ removes its watermark and exits, before it takes any message of that pulse. Peer
 
 **What no mend can do.** If every peer that has heard of the later writes is away, the others see exactly what a paused machine would show, and they must go on after a pause.
 Workers' receipts then stop the cell, as for any rollback.
+
+**A non-author tried** to stop a healthy replica with it. A process's count only grows, and each boot has its own. The simulation fails on any such exit, and 400 seeds of `TestPowerCutsDuringElections` had none.

@@ -380,6 +380,9 @@ These rules replaced nothing. Someone who wrote neither them nor the mends read 
 | `TestARestartedLedgerLetsItsWorkersSpeakBeforeItAnswers` | It demanded the bug: an answer after 2 s with nothing heard. | An answer once an earlier worker or the store has been heard, and none before. |
 | `TestAReceiptShowsARollbackToBeforeTheLastRepair` | It is widened. | The same for one, two and three repairs. |
 
+A non-author's verdict: all four are as strict. `requireServes("")` no longer tries a read, and the tests of a first join and of a restart do. Two more were changed, and are as strict too:
+the bound for slow links in `TestALeaderThatCannotServeIsReplacedInOneElection` is 1.8 s tighter, and `TestALedgerFromBeforeARebuildStopsUntilAnOperatorConsents` lists the store under its new mark, as a collector does.
+
 ## Session 2: the independent check's judge
 
 Its runner, who wrote none of the system, corrected [two errors](independent-check-5.md#the-breaks) and tightened the four allowances that were found too wide above. The self-test has 15 more planted violations.
