@@ -272,6 +272,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [worker-short-of-descriptors](bug-worker-short-of-descriptors.md) | A worker that was short of descriptors panicked, or broke its programs |
 | [worker-takes-earlier-incarnation](bug-worker-takes-earlier-incarnation.md) | After a repair, a hostile worker could take another's incarnation |
 | [worker-takes-every-turn](bug-worker-takes-every-turn.md) | One worker's certificate took every turn, and shipped past its share |
+| [worker-waits-for-anothers-sandboxes](bug-worker-waits-for-anothers-sandboxes.md) | A worker waited 10 s for another worker's sandboxes |
 | [workers-cut-from-witnesses](bug-workers-cut-from-witnesses.md) | Workers that were cut from the witnesses stalled creates |
 | [working-dir-in-dev](bug-working-dir-in-dev.md) | A working directory in `/dev`, or a user with a high number, read `failed_to_start` |
 | [write-cut-by-a-loss-reads-conflict](bug-write-cut-by-a-loss-reads-conflict.md) | A write to stdin that a loss cut short got 409 |

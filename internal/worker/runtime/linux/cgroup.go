@@ -200,9 +200,9 @@ func checkVacant(dir string) error {
 }
 
 // awaitVacant waits until no berth of a dock's cgroup has a process.
-func awaitVacant(dir string) error {
+func awaitVacant(dir string, patience time.Duration) error {
 	return eachBerth(dir, func(berth string) error {
-		return retryWhile(unix.EBUSY, func() error { return checkVacant(berth) })
+		return retryFor(patience, unix.EBUSY, func() error { return checkVacant(berth) })
 	})
 }
 

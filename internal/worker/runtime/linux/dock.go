@@ -24,6 +24,8 @@ const (
 
 	// sweepAfter lets workers that were killed together all come back for their docks.
 	sweepAfter = 15 * time.Second
+	// othersDyingTime is how long a worker waits for another's sandboxes to die. They can take minutes, and it can do without their dock.
+	othersDyingTime = time.Second
 )
 
 // A dock is a number that one worker of the host has, and with it the uids and cgroups of its berths.
@@ -67,7 +69,7 @@ func takeDock(hostDir, owner string) (*dock, error) {
 		return d, err
 	}
 	for number := range maxDocks {
-		d, err := tryDock(hostDir, number, owner)
+		d, err := tryDock(hostDir, number, owner, othersDyingTime)
 		if !errors.Is(err, unix.EWOULDBLOCK) && !errors.Is(err, unix.EBUSY) {
 			return d, err
 		}
@@ -82,7 +84,7 @@ func retakeDock(hostDir, owner string) (taken *dock, err error) {
 		err = retryWhile(unix.EWOULDBLOCK, func() error {
 			named, _, err := readDock(dockPath(hostDir, number))
 			if named == owner {
-				taken, err = tryDock(hostDir, number, owner)
+				taken, err = tryDock(hostDir, number, owner, dyingTime)
 			}
 			return err
 		})
@@ -97,14 +99,14 @@ func retakeDock(hostDir, owner string) (taken *dock, err error) {
 }
 
 // tryDock fails with EWOULDBLOCK if the dock is held, and with EBUSY if its sandboxes will not die.
-func tryDock(hostDir string, number int, owner string) (*dock, error) {
+func tryDock(hostDir string, number int, owner string, patience time.Duration) (*dock, error) {
 	file, err := tryLock(dockPath(hostDir, number))
 	if err != nil {
 		return nil, err
 	}
 	_, dirs, err := readDock(file.Name())
 	if err == nil && len(dirs) > 0 {
-		err = awaitVacant(dirs[0]) // which a sandbox enters first
+		err = awaitVacant(dirs[0], patience) // which a sandbox enters first
 	}
 	if err != nil {
 		file.Close()
@@ -134,7 +136,7 @@ func sweepDocks(hostDir string) {
 			continue
 		}
 		if file, err := tryLock(path); err == nil {
-			_ = (&dock{file: file}).leave() // the next sweep tries again
+			_ = errors.Join((&dock{file: file}).clear(othersDyingTime), file.Close()) // the next sweep tries again
 		}
 	}
 }
@@ -173,10 +175,10 @@ func (d *dock) removeStale() {
 	d.stale = nil
 }
 
-func (d *dock) clear() error {
+func (d *dock) clear(patience time.Duration) error {
 	owner, dirs, err := readDock(d.file.Name())
 	if err == nil && len(dirs) > 0 {
-		err = awaitVacant(dirs[0])
+		err = awaitVacant(dirs[0], patience)
 	}
 	if err != nil {
 		return err
@@ -196,4 +198,4 @@ func (d *dock) clear() error {
 	return d.file.Truncate(0)
 }
 
-func (d *dock) leave() error { return errors.Join(d.clear(), d.file.Close()) }
+func (d *dock) leave() error { return errors.Join(d.clear(dyingTime), d.file.Close()) }

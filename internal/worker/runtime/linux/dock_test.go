@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -186,4 +187,25 @@ func TestAWorkerThatHasMovedIsNotReadyUntilTheHostsLastHasFinished(t *testing.T)
 	last.catchUp()
 	require.True(t, last.Ready())
 	require.Eventually(t, first.Ready, time.Minute, 20*time.Millisecond)
+}
+
+func TestAWorkerDoesNotOutwaitAnotherWorkersSandboxes(t *testing.T) {
+	h := newTestHost(t)
+	killed, used := h.join("a")
+	survivor := exec.Command("sleep", "1000")
+	require.NoError(t, survivor.Start())
+	t.Cleanup(func() { _, _ = survivor.Process.Kill(), survivor.Wait() })
+	require.NoError(t, writeValue(used.cgroups.memoryDir()+"/cgroup.procs", survivor.Process.Pid))
+	h.abandon(killed)
+
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		other, err := takeDock(h.dir, "b")
+		require.NoError(t, err)
+		defer other.file.Close()
+		require.NotEqual(t, killed.number, other.number)
+		sweepDocks(h.dir)
+		require.Less(t, time.Since(began), dyingTime/2)
+	})
+	require.DirExists(t, used.cgroups.memoryDir())
 }

@@ -77,12 +77,14 @@ func tryLock(path string) (*os.File, error) {
 	return file, nil
 }
 
-// retryWhile tries again, for up to dyingTime, while f fails with busy. It slows down, since hundreds
-// of workers that poll would take the CPUs from the processes whose deaths they are waiting for.
-func retryWhile(busy unix.Errno, f func() error) error {
+// retryWhile tries again, for up to dyingTime, while f fails with busy.
+func retryWhile(busy unix.Errno, f func() error) error { return retryFor(dyingTime, busy, f) }
+
+// retryFor slows down, since hundreds of workers that poll would take the CPUs from the processes whose deaths they are waiting for.
+func retryFor(patience time.Duration, busy unix.Errno, f func() error) error {
 	const shortestPause, longestPause = 2 * time.Millisecond, 250 * time.Millisecond
 	for began := time.Now(); ; time.Sleep(min(shortestPause+time.Since(began)/2, longestPause)) {
-		if err := f(); !errors.Is(err, busy) || time.Since(began) > dyingTime {
+		if err := f(); !errors.Is(err, busy) || time.Since(began) > patience {
 			return err
 		}
 	}
