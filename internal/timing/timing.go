@@ -60,6 +60,17 @@ const (
 	VerlGrace = 10 * time.Second
 )
 
+// A worker that holds a run's cancellation up for too long loses its lease. An honest one must never come to that.
+const (
+	// BulkTimeout is how long a worker that can renew its lease goes on without an answer to a bulk publish.
+	BulkTimeout = 6 * FenceWithin
+	// KillAllAfter is how long a worker kills a run's sandboxes a few at a time. It then kills the rest at once.
+	KillAllAfter = time.Minute
+	// CancelWithin is how long the ledger gives a worker. To hear of a cancellation can take a bulk publish that was on its
+	// way and then another, and so can its report.
+	CancelWithin = 4*BulkTimeout + KillAllAfter + DeathWait + LostWithin
+)
+
 // The worker's side.
 const (
 	// PublishEvery is the longest that a worker with no news waits between publishes.

@@ -222,7 +222,7 @@ func (w *worker) publish(inc *incarnation, req *nodev1.PublishRequest, patience 
 // publishBulk uses connections of its own, so that no renewal waits behind it. A worker that can only renew its lease
 // must not keep it for ever, since nobody would hear of its sandboxes, nor could their runs be killed.
 func (w *worker) publishBulk(inc *incarnation, req *nodev1.PublishRequest, answers chan<- answer) {
-	ctx, cancel := context.WithTimeout(inc.ctx, lease.BulkTimeout)
+	ctx, cancel := context.WithTimeout(inc.ctx, timing.BulkTimeout)
 	defer cancel()
 	resp, err := ledgerclient.Insist(ctx, w.bulkLedger, ledgerclient.Patience, nodev1.LedgerClient.Publish, req)
 	select {

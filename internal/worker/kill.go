@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/results/feedindex"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
 // A cancelled run is killed a few sandboxes at a time. A machine takes seconds to reap all of its sandboxes, and until
-// then the dead ones would read running. The number at a time grows while kills are quick.
+// then the dead ones would read running. The number at a time grows while kills are quick. Sandboxes choose how slowly they
+// die, so those that are left after timing.KillAllAfter are killed at once.
 const (
 	maxKillsAtOnce = 32
 	quickKill      = 200 * time.Millisecond
@@ -43,12 +45,17 @@ func (w *worker) Kill(_ context.Context, req *apiv1.SandboxRequest) (*apiv1.Empt
 // kills are the sandboxes of cancelled runs that have yet to end. They are guarded by the worker's mu.
 type kills struct {
 	left    map[string]int     // by run
-	waiting []*box             // not yet killed
+	waiting []waitingKill      // not yet killed, oldest first
 	dying   map[*box]time.Time // killed, and when
 	extra   int                // how many more than one may be in progress
 	latest  time.Time          // the last kill
 	excused time.Time          // sandboxes killed before this time are stuck, and do not count towards the limit
 	retry   *time.Timer
+}
+
+type waitingKill struct {
+	box *box
+	due time.Time
 }
 
 func newKills() kills { return kills{left: map[string]int{}, dying: map[*box]time.Time{}} }
@@ -74,13 +81,17 @@ func (k *kills) dyingSince(t time.Time) (n int) {
 // stuck reports whether any sandbox was killed over stuckKill ago, and so may be dead though it reads running.
 func (k *kills) stuck() bool { return k.dyingSince(time.Now().Add(-stuckKill)) < len(k.dying) }
 
-// wait is the time until another may be killed.
+// wait is the time until the first of those that are waiting may be killed.
 func (k *kills) wait() time.Duration {
+	untilDue := time.Until(k.waiting[0].due)
+	if untilDue <= 0 {
+		return 0
+	}
 	over := k.dyingSince(k.excused) - k.extra - 1
 	if over < 0 {
 		return 0
 	}
-	return time.Until(k.latest.Add(slowKill << min(over, maxKillDoublings)))
+	return min(untilDue, time.Until(k.latest.Add(slowKill<<min(over, maxKillDoublings))))
 }
 
 // cancelRuns kills the runs' present sandboxes. Each publish lists the runs that still have some alive.
@@ -115,7 +126,7 @@ func (w *worker) cancelRuns(inc *incarnation, runs []string) {
 		b.cancelled = true
 		k.left[b.run]++
 		if b.process != nil {
-			k.waiting = append(k.waiting, b)
+			k.waiting = append(k.waiting, waitingKill{b, time.Now().Add(timing.KillAllAfter)})
 		}
 	}
 	w.killMore(k)
@@ -136,8 +147,8 @@ func (w *worker) killMore(k *kills) {
 			})
 			return
 		}
-		b := k.waiting[0]
-		k.waiting[0], k.waiting = nil, k.waiting[1:]
+		b := k.waiting[0].box
+		k.waiting[0], k.waiting = waitingKill{}, k.waiting[1:]
 		if !b.ended {
 			k.latest = time.Now()
 			k.dying[b] = k.latest

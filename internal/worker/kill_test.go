@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/results/feedindex"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 )
 
@@ -50,6 +51,23 @@ func TestAHostThatIsSlowToKillIsGivenFewMore(t *testing.T) {
 		require.Len(t, inc.kills.dying, 6)
 		require.True(t, inc.kills.stuck())
 	})
+}
+
+func TestARunWhoseSandboxesDieSlowlyIsKilledBeforeThatCostsTheLease(t *testing.T) {
+	for _, death := range []time.Duration{2 * quickKill, timing.ShortDeathWait, timing.DeathWait} {
+		synctest.Test(t, func(t *testing.T) {
+			w, inc := &worker{}, &incarnation{boxes: map[uint64]*box{}, kills: newKills()}
+			for seq := range uint64(1000) {
+				b := &box{run: "r"}
+				b.process, inc.boxes[seq] = killable{kill: func() { time.AfterFunc(death, func() { w.noteEnd(inc, b) }) }}, b
+			}
+			w.cancelRuns(inc, []string{"r"})
+			time.Sleep(timing.KillAllAfter + death + time.Millisecond)
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			require.Zero(t, inc.kills.left["r"], "each takes %v to die", death)
+		})
+	}
 }
 
 func TestTheKillOfARunWaitsForItsUndecidedCandidates(t *testing.T) {

@@ -273,7 +273,7 @@ func (w *worker) publish(inc *incarnation) {
 
 // publishBulk is often slow enough to be overtaken, though the simulated network takes no longer over a large message.
 func (w *worker) publishBulk(inc *incarnation, req *nodev1.PublishRequest) {
-	ctx, cancel := w.env.WithTimeout(inc.ctx, lease.BulkTimeout)
+	ctx, cancel := w.env.WithTimeout(inc.ctx, timing.BulkTimeout)
 	defer cancel()
 	if w.now < w.faultsFor && w.chance(0.1) {
 		w.note("slow bulk publish", "%s", w.name)

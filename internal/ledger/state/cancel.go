@@ -27,8 +27,7 @@ const (
 	// maxKillingRuns bounds what is kept of one worker's list.
 	maxKillingRuns = 1024
 	// A worker that can keep its lease hears of a cancellation within hearWithin, unless it needs a bulk publish for that.
-	// It is given killWithin for everything, which is twice what it gives a bulk publish.
-	hearWithin, killWithin = timing.LostAfter, 2 * time.Minute
+	hearWithin = timing.LostAfter
 )
 
 type cancelKey struct {
@@ -134,8 +133,8 @@ func (s *State) holdsKillsUp(inc *incarnation, req *nodev1.PublishRequest) bool 
 		next := s.cancelsAfter(count)
 		return len(next) > 0 && s.age(next[0].AtMs) > age
 	}
-	return !req.Bulk && !req.Bare && nextIsOlder(req.Cancels, hearWithin) || nextIsOlder(inc.Last.Cancels, killWithin) ||
-		slices.ContainsFunc(inc.Last.KillingRuns, func(run uint32) bool { return nextIsOlder(s.latestKills[run]-1, killWithin) })
+	return !req.Bulk && !req.Bare && nextIsOlder(req.Cancels, hearWithin) || nextIsOlder(inc.Last.Cancels, timing.CancelWithin) ||
+		slices.ContainsFunc(inc.Last.KillingRuns, func(run uint32) bool { return nextIsOlder(s.latestKills[run]-1, timing.CancelWithin) })
 }
 
 // countKilling adds a live worker's runs to those that are being killed, or takes them away.

@@ -104,6 +104,21 @@ func TestAListOfRunsThatIsTooLongIsNotKeptAndHoldsCancellationsUp(t *testing.T) 
 	require.Empty(t, c.killing)
 }
 
+func TestAWorkerKeepsItsLeaseThoughEveryStepOfACancellationIsAsSlowAsItMayBe(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	c.apply(&ledgerv1.Command{CancelRun: &nodev1.CancelRunRequest{Run: "run", Began: c.Now(c.now)}})
+	w.next.Bare = true
+	c.pass(2 * timing.BulkTimeout) // one that was on its way, and one to fetch the cancellation
+	w.next.Cancels = 1
+	c.pass(timing.KillAllAfter + timing.DeathWait)
+	c.pass(2 * timing.BulkTimeout) // one that was on its way, and one to report
+	w.next.Bare = false
+	c.pass(time.Second)
+	require.True(t, c.Published(&w.next).Renewed)
+	require.True(t, c.KillProgress().CarriedOut("run", 1))
+}
+
 func TestNoWorkerKeepsACancellationWaitingForEver(t *testing.T) {
 	run := feedindex.Fingerprint("run")
 	for name, test := range map[string]struct {
@@ -111,8 +126,8 @@ func TestNoWorkerKeepsACancellationWaitingForEver(t *testing.T) {
 		given time.Duration
 	}{
 		"it never hears":         {func(*nodev1.PublishRequest) {}, hearWithin},
-		"it only renews":         {func(req *nodev1.PublishRequest) { req.Bare = true }, killWithin},
-		"it is for ever killing": {func(req *nodev1.PublishRequest) { req.Cancels, req.KillingRuns = 1, []uint32{run} }, killWithin},
+		"it only renews":         {func(req *nodev1.PublishRequest) { req.Bare = true }, timing.CancelWithin},
+		"it is for ever killing": {func(req *nodev1.PublishRequest) { req.Cancels, req.KillingRuns = 1, []uint32{run} }, timing.CancelWithin},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCell()

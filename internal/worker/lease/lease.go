@@ -19,8 +19,6 @@ const (
 	// After an answer with so many bytes of cancelled runs, the next publish is bulk. A renewal's answer has room for twice
 	// as many, and to learn from one that it had too little would cost a round trip.
 	manyCancelBytes = 1 << 10
-	// BulkTimeout is how long a worker that can renew its lease goes on without an answer to a bulk publish.
-	BulkTimeout = 6 * timing.FenceWithin
 	// After this long with no answer, the publishes on their way echo too old a one to renew for long.
 	longSilence = timing.PublishEvery * 3 / 2
 	// maxBacklog is longer than any outage of the ledger that a lease survives, since creates go on through those.
