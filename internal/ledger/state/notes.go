@@ -212,6 +212,7 @@ func (s *State) readLoss(inc *incarnation, loss *nodev1.Change, guessed bool) {
 		s.takeBack(r)
 		s.move(r, apiv1.State_lost)
 	default:
+		inc.Exited.Remove(r.seq) // a life that had yet to read this note may have noted an exit, which it gave to nobody
 		s.loseForSure(inc, r)
 	}
 	if r.state() == loss.State {

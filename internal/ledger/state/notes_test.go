@@ -251,3 +251,26 @@ func TestAKeyWhoseSandboxExpiredJustBeforeARepairIsStillKeptForAWhile(t *testing
 		require.Equal(t, nodev1.AuditResponse_EXPIRED, c.Audit(audit).Fates[0])
 	})
 }
+
+func TestALossWhoseLateResultOutranItsNotesIsStillALossAfterASecondRepair(t *testing.T) {
+	forEachRepair(t, func(t *testing.T, w *testWorker, repair func() *testCell) {
+		w.silent = true
+		w.cell.pass(timing.LostWithin)
+
+		between := repair()
+		between.apply(&ledgerv1.Command{PartlyReindexed: &nodev1.ReindexRequest{Life: between.Life(), DoneInPart: true}})
+		late := w.commitOf(between, 1000, 1)
+		between.apply(&ledgerv1.Command{Commit: late})
+		between.pass(time.Second)
+		between.reindexAll(w.cell.notes...)
+		between.comeBack(w)
+		require.Equal(t, "lost", between.reads(w, 1))
+
+		for _, notes := range [][]*nodev1.CommitRequest{slices.Concat(w.cell.notes, between.notes), slices.Concat(between.notes, w.cell.notes)} {
+			c := between.rebuild(nextLife + 1<<50)
+			c.reindexAll(append(notes, late)...)
+			c.comeBack(w)
+			require.Equal(t, "lost", c.reads(w, 1))
+		}
+	})
+}
