@@ -25,4 +25,11 @@ No mend can close this and keep promise 6, which wants `lost` within 15 s whethe
 Its ledger may have taken that publish and said `exited`, or missed it and said `lost`. The worker, the witnesses and the store are the same in both cases, so a new life cannot tell them apart.
 It could answer 503 for ever for every exit that was not acknowledged, but those are common in a repair and nearly all true.
 An expiry that was not noted comes back for one more retention. Making every expiry wait for the store would close that, and keep all keys through the store's outages. That was not done.
-Notes are kept for `--result-retention`, so an ID that is older than that, of a worker that has been idle since, reads `lost` where it had expired.
+
+**Still open** (`idle_workers_old_id_reads_lost`). Notes are kept for `--result-retention`, so an ID that is older than that, of a worker that has been idle since, reads `lost` where it had expired.
+To note idle incarnations again is one line in `owesNote`. An idle cell's store would then never be empty, which the simulation demands (`unswept`), so that was taken out again.
+A worker could instead tell a new life its last settled mark, which was not tried.
+
+**A non-author** found that a loss turned into an exit at a second repair, if its late result had reached the first new life before its notes did. That life gave nobody the exit, but noted it.
+The note of a loss that was read now outranks the note of an exit (`TestALossWhoseLateResultOutranItsNotesIsStillALossAfterASecondRepair`).
+Reading found no way for notes to make replicas differ or to reach a worker. While a loss is only a guess, its run's lists say `stale`, so the SDK refuses to resume that run for up to `--retention`.

@@ -11,3 +11,8 @@
 
 **Cost.** One HMAC for each create, and 8 bytes in each claim and for each key of a witness. A worker can still invent sandboxes of its own.
 A new life takes reports unchecked for an incarnation whose notes it lacks or has yet to read, since refusing them would leave true IDs out of their feeds.
+
+**Still open** (`worker_invents_ids`). Those two. A ledger is not told of creates, so to refuse a worker's own inventions each create would need a scheduler's signature, which was not tried.
+A new life could put off reports until its notes are read, but that closes nothing while the worker can use its own IDs.
+
+**A non-author** read each place that builds a binding, and found none that drops a seal that is needed.

@@ -9,3 +9,5 @@
 **Test.** `TestOnlyTheWorkerThatACallIsMeantForGetsIt`.
 
 **Cost.** None. Workers that share a certificate can still answer for each other.
+
+**A non-author** read the scheduler's calls to workers, and ran the siege and the `worker_*` reproductions. Nothing broke.

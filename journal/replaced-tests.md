@@ -367,10 +367,11 @@ These rules replaced nothing. Someone who wrote neither them nor the mends read 
 | `TestAnInterruptKillsASandboxWhoseCreateIsUnanswered` | Its scheduler had room for a second create. | It refuses any but a void one. | Stricter. |
 | The model's `leave_the_block` | It made room before a cancel. | The fleet stays full until the cancel is over. | Stricter. |
 | `test_a_scheduler_that_is_cut_off_from_the_workers_is_left`, and its scripted scheduler | It failed by chance: it closed its client with starts under way, and its scheduler knew no void creates. | It also waits for every start to succeed. The scheduler answers a void. | |
-| `TestANewLifeGivesUpAWorkerThatStaysAway`, and the end of `TestALifeAfterAnAcceptedLossSharesNothingWithTheLostEntries` | They wanted `lost` for a sandbox of a worker that is away, which was the bug. They want 503 and the feed's loss, and the true status once the worker is back. A list leaves that sandbox out. | |
-| `ledger/state`, `testCell.pass` | It stores the ledger's notes, as a collector would. `TestAPositionIsRefusedIfItIsAnotherCellsOrYetToComeOrExpired` turns that off, since it counts segments. | |
-| `TestARequestThatComesLateKillsNothing` | Its worker published for 30 s without hearing an overtaken cancellation, which now costs a lease. It hears first, and must still be told of nothing. | |
-| The simulation's `undelivered`; the checker's `foundLate` and `execAnswer` | Stricter. A loss must return after a repair unless it is older than the result retention, as a result must. `lost` may never become `exited`. A command may be told `lost` only of a lost sandbox. | |
+| `TestANewLifeGivesUpAWorkerThatStaysAway`, and the end of `TestALifeAfterAnAcceptedLossSharesNothingWithTheLostEntries` | They wanted `lost` for a sandbox of a worker that is away, which was the bug. They want 503 and the feed's loss, and the true status once the worker is back. A list leaves that sandbox out. | As strict. The feed's loss is due at the same second as the status was. |
+| `ledger/state`, `testCell.pass` | It stores the ledger's notes, as a collector would. `TestAPositionIsRefusedIfItIsAnotherCellsOrYetToComeOrExpired` turns that off, since it counts segments. | As strict. `TestALossDoesNotExpireUntilItHasBeenNoted` covers a store that is down. |
+| `TestARequestThatComesLateKillsNothing` | Its worker published for 30 s without hearing an overtaken cancellation, which now costs a lease. It hears first, and must still be told of nothing. | As strict, with one more check. |
+| The simulation's `undelivered`; the checker's `foundLate` and `execAnswer` | Stricter. A loss must return after a repair unless it is older than the result retention, as a result must. `lost` may never become `exited`. A command may be told `lost` only of a lost sandbox. | Stricter. Runs with repairs keep results for an hour, so the excuse that is left never applies. |
+
 ## Session 2: ledgers
 
 | test | why it changed | what it demands now |
