@@ -4,14 +4,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
 	"github.com/swarmbox/swarmbox/internal/timing"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// slowdown bounds how much slower than the scheduler's clock a cell's is believed to run. A cell's clock stops while its
-// ledger is down, but a digest can also be behind only because its replica is.
-const slowdown = 0.1
+// A cell's clock stops while its ledger is down, but a digest can also be behind only because its replica is. So the
+// scheduler sets its reading back only after digests have kept pace with it for paceOver, to within paceSlack, and then by at
+// most maxSetBack.
+const paceOver, paceSlack, maxSetBack = 30 * time.Second, 2 * time.Second, 3 * time.Second
 
 // cellClocks follows the clocks by which the cells expire keys. A scheduler whose machine was suspended cannot tell from
 // its own clock that its creates are old. So each offer says what time the scheduler thinks it is in the worker's cell, and
@@ -24,8 +24,10 @@ type cellClocks struct {
 }
 
 type cellClock struct {
-	life          uint64
-	zero, heardAt time.Time // zero is when the cell's clock read 0
+	life uint64
+	zero time.Time // when the cell's clock read 0
+	// pacedZero is what the digest that was heard at pacedAt gave for zero.
+	pacedAt, pacedZero time.Time
 }
 
 func (c *cellClocks) hear(now time.Time, cell uint32, digest *nodev1.Digest, first bool) {
@@ -33,18 +35,22 @@ func (c *cellClocks) hear(now time.Time, cell uint32, digest *nodev1.Digest, fir
 	defer c.mu.Unlock()
 	zero, known := now.Add(-time.Duration(digest.SteadyMs)*time.Millisecond), c.cells[cell]
 	if known == nil || digest.Panel != nil && digest.Panel.Life != known.life {
-		c.cells[cell] = &cellClock{life: digest.Panel.GetLife(), zero: zero, heardAt: now}
+		c.cells[cell] = &cellClock{life: digest.Panel.GetLife(), zero: zero, pacedAt: now, pacedZero: zero}
 		return
 	}
 	// A long pause breaks the stream. Within one stream, a jump only shows that the replica has caught up.
 	if first && known.zero.Sub(zero) > timing.CreateWithin {
 		c.wokeAt = now
 	}
-	passed := min(now.Sub(known.heardAt), placement.SilentAfter) // after a gap, the digest may have waited in a socket
-	if latest := known.zero.Add(time.Duration(slowdown * float64(passed))); zero.After(latest) {
-		zero = latest
+	if now.Sub(known.pacedAt) >= paceOver {
+		if zero.Sub(known.pacedZero) <= paceSlack {
+			known.zero = known.zero.Add(maxSetBack)
+		}
+		known.pacedAt, known.pacedZero = now, zero
 	}
-	known.zero, known.heardAt = zero, now
+	if zero.Before(known.zero) {
+		known.zero = zero
+	}
 }
 
 // read returns a cell's time, or 0 if that is unknown.

@@ -51,3 +51,17 @@ func TestALedgersTroublesAreNoPause(t *testing.T) {
 	}
 	require.Equal(t, (2*time.Hour + 11*time.Minute).Milliseconds(), c.read(now.Add(12*time.Minute), 0))
 }
+
+// Workers would refuse all its offers, and it would then take the next replica's first digest for a pause of its own.
+func TestAReplicaThatFallsBehindDoesNotSetAClockBack(t *testing.T) {
+	for _, slowerBy := range []time.Duration{2, 1000} {
+		c, now := cellClocks{cells: map[uint32]*cellClock{}}, time.Now()
+		const lasts = 10 * time.Minute
+		for passed := time.Duration(0); passed <= lasts; passed += time.Second {
+			c.hear(now.Add(passed), 0, digestAt(time.Hour+passed/slowerBy, 1), passed == 0)
+		}
+		require.Equal(t, (time.Hour + lasts).Milliseconds(), c.read(now.Add(lasts), 0))
+		c.hear(now.Add(lasts), 0, digestAt(time.Hour+lasts, 1), true)
+		require.False(t, c.justWoke(now.Add(lasts)))
+	}
+}

@@ -72,11 +72,11 @@ func (l *lane) advance() {
 // stuck reports whether the lane has long decided nothing, while others have. In a stall of every cell, none is stuck.
 func (l *lane) stuck() bool { return l.out > 0 && l.undecidedFor(stuckAfter) }
 
-// undecidedFor reports whether other lanes have decided keys for so long since this one last did.
+// undecidedFor reports whether other lanes have decided new keys for so long since this one last did.
 // A cell whose workers' responses come late is on slow links, and gets the time that a create then needs.
 func (l *lane) undecidedFor(d time.Duration) bool {
 	needed := min(hopsToDecide*l.slowestHop, timing.CreateWithin)
-	return l.load.placedAt.Sub(l.decidedAt) > max(d, needed)
+	return l.load.newKeyAt.Sub(l.decidedAt) > max(d, needed)
 }
 
 // keepsHome reports whether the lane's creates must stay off other cells' workers. A candidate holds its room until it is

@@ -107,3 +107,16 @@ func TestACellOnSlowLinksIsNotStuck(t *testing.T) {
 	s.pass(2 * hop)
 	require.True(t, s.lanes[0].stuck())
 }
+
+// Every cell's witnesses are slow, but for keys that are published.
+func TestRetriesThatFindTheirSandboxesMakeNoCellStuck(t *testing.T) {
+	for retriedIn := range uint32(2) {
+		s := newTwoCells(1000)
+		_, waiting := s.createIn(0)
+		waiting.acknowledge()
+		s.now += 2 * stuckAfter
+		_, retried := s.createIn(retriedIn)
+		retried.answer(&nodev1.Placement{Winner: winner}, 0, plenty)
+		require.False(t, s.lanes[0].stuck(), "a retry in cell %d", retriedIn)
+	}
+}

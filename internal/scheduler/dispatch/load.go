@@ -28,6 +28,7 @@ type load struct {
 	proven          rate // the most that were lately placed in a second
 	callSize        int  // the number of creates in the latest call
 	placedAt        time.Time
+	newKeyAt        time.Time // when a key last got a new sandbox
 	out             int
 	// When the first and the last create of the current backlog arrived. A long break begins a new backlog.
 	heldFrom, heldUntil time.Time

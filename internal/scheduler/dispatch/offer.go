@@ -186,7 +186,7 @@ func (l *lane) notePlaced(sentAt, now time.Time, fresh bool) {
 	l.placed.add(now, target, math.Exp(-float64(took)/float64(2*target)))
 	l.load.place(now, took)
 	if fresh {
-		l.decidedAt, l.slowestHop = now, 0
+		l.decidedAt, l.load.newKeyAt, l.slowestHop = now, now, 0
 	} else {
 		l.noteFound(now)
 	}
