@@ -32,3 +32,6 @@ When ten clusters began together, 17 runs of 20 failed in another way. Their del
 
 **Cost.** One timer and one system call a second for each connection that is sending. If a cut follows retransmissions that have lasted for seconds, as on a lossy link, the connection is dropped up to 6 s later.
 Clients' gRPC connections keep the kernel's plain timeout: one that it ends costs a retry.
+
+**A non-author** ran the scenario 12 times side by side, with simulated sandboxes on a busy machine, and all passed. A leader that was cut off for 14 s under 5% loss, or while workers were 950 ms late, lost no sandbox in two runs of each.
+A write in the instant that a look finds nothing unacknowledged is not watched until the next write, and so has the kernel's plain timeout.

@@ -11,3 +11,5 @@ The first change alone took the refusals from 97 to 58. With both there were non
 **Test.** `TestShapesGoToTheWorkersThatTheyFillEvenly`.
 
 **Cost.** A batch of very different shapes needs more offers. Shapes that are in proportion to their workers are placed as before.
+
+**A non-author** saw the reproduction say ok. With the mend 152 of the test's 2,000 specs are misplaced, and without it 1,000.

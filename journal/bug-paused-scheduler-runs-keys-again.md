@@ -15,4 +15,8 @@ Each offer says what time its scheduler thinks it is, and a worker refuses one t
 by when all that it held has been given up. The tests are `TestAnOfferFromASchedulerWhoseClockStoppedIsRefused`, `TestASchedulerWhoseClockStoppedDropsWhatItHeld` and `TestALedgersTroublesAreNoPause`. No real machine was suspended.
 It costs a few bytes in three messages. A scheduler that has been cut from a ledger for so long that their clocks have drifted 6 s apart is refused by that cell's workers.
 
+**A non-author's attack** found a new bug, in a unit test. The scheduler's reading followed digests that fell behind, at a tenth of real time. A replica that hears its peers' pulses but gets their entries slowly still sends digests.
+After a minute of those, workers would refuse all that scheduler's offers, and another replica's first digest would pass for a pause. Now the reading is set back only by digests that keep pace for 30 s
+(`TestAReplicaThatFallsBehindDoesNotSetAClockBack`). A replica that keeps pace for minutes while over 6 s behind would still mislead it; we know of no fault that does that.
+
 **What is left.** A delay before a create reaches its scheduler, as in a proxy, cannot be seen.

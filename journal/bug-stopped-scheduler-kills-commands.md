@@ -10,3 +10,5 @@ It does not wait for its other long calls, which can be made again elsewhere. `f
 **Test.** `TestASchedulerThatIsStoppedFinishesACommandThatHasNoKey`.
 
 **Cost.** Its restart takes as long as those commands do, up to `--drain-timeout`, after which they are killed as before. It serves nobody else meanwhile.
+
+**A non-author** read who can hold a stop up. Both clients, terminals and E2B's commands have keys, so only a plain HTTP or gRPC caller's command does, or E2B's brief scripts for files. `up` and Ctrl-C do not wait, and systemd's and the chart's limits are longer than the drain.

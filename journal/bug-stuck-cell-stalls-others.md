@@ -26,3 +26,7 @@ If those are full, its creates wait until it decides a key, or get 503 once it i
 
 **What is left.** Creates that name an image go to the workers that have it, in any cell. The scheduler's bound is in creates, and not bytes.
 If only a cell's witnesses turn slow, nothing tells that from a stuck cell until its first answer (`slow_witnesses_of_one_cell_give_503`). Waiting the whole 6 s for it is what let a stuck cell take a scheduler's memory.
+
+**A non-author's attack** found a new bug. A retry that found its sandbox no longer counted as a decision of its own lane, but still counted as one of "another". So when every cell's witnesses were slow, even in a cluster of one cell,
+a retry made a lane stuck, and its creates got 503. Now only a new sandbox counts (`TestRetriesThatFindTheirSandboxesMakeNoCellStuck`).
+Four simulated cells at 85% of their slots refused nothing while one cell's witnesses were slow or paused, or a host was paused.

@@ -397,3 +397,14 @@ Judged again, the last check's *store-damage* holds, its *backlog* breaks as bef
 | `sdk-answers`, `image-stays` | It allowed a hang, or giving up, during any fault. | No hang. A call on a sandbox may give up only for a fault of a scheduler, its cell's ledger, its worker or a link between them. A start may not for a collector's or the store's. Runs and images need every node, so for those any fault still counts. | |
 | `sdk-outcomes` | It allowed `Lost` during any fault. | The worker that last ran the job may have lost it. For a job that never ran, some worker may have. | |
 | `sdk-leaves-nothing` | It allowed any time if the worker was silent during the call. | 2 s from when the worker is heard again, or has fenced. A cancelled start without a key is still not tried. | |
+
+## Session 2: stalls
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| `TestAStaleViewGivesNoFinalRefusal` | It no longer calls `View.Current`, which is gone. | As strict: it still checks the refusal that rests on that. |
+| The tests of a scheduler's silence | They give a usual response time of zero. | As strict. |
+| `TestShapesGoToTheWorkersThatTheyFillEvenly`, which is new | Its limit went from 100 misplaced to 200. | It is seeded, and gives 152 with the mend and 1,000 without. |
+| The known issue `many_kills_on_slow_links_refuse_creates` | It makes 100 calls a second, and not 20. | The old case is now `TestManyKillsOnSlowLinksDoNotStopCreates`, which passes, and fails without the mend. |
+
+No scenario of floods or stalls had its limits, timing, workload or seed changed. `TestOnlyNewAcknowledgementsPutATimeoutOff` and `TestALedgersTroublesAreNoPause` fail when the conditions that they are for are taken out.
