@@ -23,5 +23,9 @@ It now audits as soon as it has settled, and needs no terms for a key that it co
 **Another, which a non-author found** by timing 20 keys at several retentions. A logged key was free after 35.8 s where 32 s are promised, and after 46.4 s where 46 s are.
 A witness that asked the ledger just before that had forgotten the key waited two more terms. It now asks again at its next sweep (`TestAnExpiredKeyIsFreedAsSoonAsTheLedgerHasForgottenIt`), and the same runs took at most 30.0 s and 37.6 s.
 
+The published keys also left out one that had just expired, so witnesses that had lost their map freed it at once. They now have it for the 21 s, unless it is from before a repair.
+And a late result began the 21 s again, even days after the expiry (`TestALostSandboxExpiresAndItsLateResultIsStillDeliveredOnce`).
+The non-author read the link's clock for idle links, drift, pauses and slow greetings, and found nothing beyond the cost above.
+
 **Options that lost.** Counting from a witness's last vote fails, because any one witness that has dropped the key can open the slow path, and it may have missed that vote.
 Marking the key only after the 21 s adds the two terms to them, which breaks the promise that a key is free after twice the retention plus 30 s.

@@ -322,7 +322,8 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | The simulation's `disturbed` | Three seeds in 500 wanted a read answered by a rebuilt ledger whose collector was down, so that it had no cell ID. | A fault of the collector counts as the ledger's between a loss and the new life, and at no other time. *Non-author:* the test was wrong, since a rebuild needs the store by design. It also covers an accepted loss, whose disk may be from before the founding. Seeds 0 to 199 pass without that half, so it hides nothing in them. |
 | The simulation's `fedLoss` and `undelivered` | With the excuse for a repair gone, seeds failed on losses that had expired before the repair. | Such a loss need not return to the feed, and its key stays free if it does. *Non-author:* `fedLoss` was wrong: it bound again a key that had rightly been freed. **`undelivered` was right**, and the system falls short: only the ledger keeps such a loss, so a reader that is a retention behind never gets it. A mend must put losses in the store, and was not tried. It is a known issue, `repair_forgets_what_only_the_ledger_knew`. The excuse is narrower than that of 0.3.0, which forgot every key of a repaired cell. |
 | The checker's `forgotten`, for `roll_back` | It excused a rollback for fear of one that is found late. No scenario brings that about, and it is a known issue with its own test. | *Non-author:* the excuse is gone. *ledger-rolled-back* passed 8 runs of 8 without it, 2 with its own seed and 6 with others. |
-| `TestAKeyOutlastsItsCreatesOtherCandidatesHoweverShortTheRetention` | It required that a key is not audited for 21 s after it was bound. [That was too early a start](bug-retry-near-expiry.md). | It requires that the key is held, copied and kept on disk for 21 s after its expiry. Not yet checked by a non-author. |
+| `TestAKeyOutlastsItsCreatesOtherCandidatesHoweverShortTheRetention` | It required that a key is not audited for 21 s after it was bound. [That was too early a start](bug-retry-near-expiry.md). | It requires that the key is held, copied and kept on disk for 21 s after its expiry. *Non-author:* stricter, since the expiry is after the binding. |
+| `TestALostSandboxExpiresAndItsLateResultIsStillDeliveredOnce` | It required that an expired key is at once left out of the published ones. It must now stay bound for 21 s. | It requires the expiry as soon as before, and the rest after that time. `TestAKeyMustStayBoundForAWhileAfterItsSandboxHasExpired` has the time before. Not yet checked by a non-author. |
 | `TestPlantedBugsAreFound`, for `OneDisk` and `NoVoteSync` | After [the mend for old disks](bug-old-witness-disks-forget-unpublished-keys.md), the mix of all faults found neither in several minutes. | Both are looked for under the fault that restarts all three witnesses, and must break the same promise. `NoVoteSync` now puts an fsync off by a second, as `NoSpoolSync` does: a log that was never synced read as damaged, and was not used. Not yet checked by a non-author. |
 | The simulation's network | It served any call however late. | It drops a dated call (an offer, a relay or a vote) whose deadline has passed, as package wire now does. Not yet checked by a non-author. |
 | `TestASweepDeletesOnlyWhatHasGoneUnused`, and the registry's tests | A chunk is now stored only when it is whole, and `keep` and `Digest` return more. | *Non-author:* as strict. The unfinished image still has a chunk in the store, and every assertion stays. |

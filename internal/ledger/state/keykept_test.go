@@ -24,9 +24,13 @@ func TestAKeyMustStayBoundForAWhileAfterItsSandboxHasExpired(t *testing.T) {
 		require.Equal(t, nodev1.AuditResponse_JUST_EXPIRED, c.Audit(req).Fates[0])
 		require.GreaterOrEqual(t, c.Audit(req).KeptForMs[0], left.Milliseconds())
 		require.Equal(t, apiv1.Error_expired, w.status(1).Error.GetCode())
+		published := c.PublishedBindings(0, &Walk{})
+		require.Len(t, published, 1, "witnesses that have lost their map must hold it too")
+		require.True(t, published[0].MayHaveExpired)
 		c.pass(time.Second)
 	}
 	c.pass(maxClockStep)
+	require.Empty(t, c.PublishedBindings(0, &Walk{}))
 	require.Equal(t, nodev1.AuditResponse_EXPIRED, c.Audit(req).Fates[0])
 	require.Negative(t, c.Audit(req).KeptForMs[0])
 }

@@ -112,7 +112,10 @@ func (s *State) store(e *nodev1.CommitRequest_Entry, segment uint32) *record {
 		s.head.Backlog--
 	}
 	r.segment, r.offset, r.length, r.size = segment, e.Offset, e.Length, max(e.Size, e.Length)
-	r.closedS, r.resultLost = s.clockS(), false
+	r.resultLost = false
+	if !r.expired { // or it would seem to have just expired, and its key may have another sandbox by now
+		r.closedS = s.clockS()
+	}
 	s.head.Counts.Stored++
 	s.runsByNumber[r.run].Counts.Stored++
 	return r

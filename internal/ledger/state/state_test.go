@@ -438,6 +438,8 @@ func TestALostSandboxExpiresAndItsLateResultIsStillDeliveredOnce(t *testing.T) {
 	require.Equal(t, apiv1.State_lost, w.status(1).Sandbox.GetState())
 
 	c.pass(testConfig.Retention / 2)
+	require.Equal(t, apiv1.Error_expired, w.status(1).Error.GetCode())
+	c.pass(timing.KeyKept + maxClockStep)
 	var err error
 	c.State, err = Restore(testConfig, c.Checkpoint(), c.now)
 	require.NoError(t, err)

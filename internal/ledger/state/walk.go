@@ -51,7 +51,7 @@ func (s *State) walk(w *Walk, pick func(*incarnation, *record) bool) iter.Seq2[*
 					return
 				}
 				w.After.Seq = r.seq
-				if !r.expired && pick(inc, r) {
+				if pick(inc, r) {
 					picked++
 					if !yield(inc, r) {
 						return
@@ -71,7 +71,7 @@ func (s *State) List(req *nodev1.ListRequest, w *Walk, now time.Time) (found []*
 		return nil
 	}
 	wanted := func(inc *incarnation, r *record) bool {
-		if r.run != run.Number || req.Label != "" && !inc.hasLabel(r, req.Label) {
+		if r.expired || r.run != run.Number || req.Label != "" && !inc.hasLabel(r, req.Label) {
 			return false
 		}
 		if s.awaitsNews(nodev1.AuditResponse_KEPT, inc, r.seq, r) {
@@ -92,10 +92,15 @@ func (s *State) List(req *nodev1.ListRequest, w *Walk, now time.Time) (found []*
 
 // PublishedBindings returns the bindings of one home cell's keys that the walk's next step finds.
 func (s *State) PublishedBindings(home uint32, w *Walk) (bindings []*nodev1.Binding) {
-	for inc, r := range s.walk(w, func(_ *incarnation, r *record) bool { return r.key.Home(s.cfg.Cells) == home }) {
+	bound := func(inc *incarnation, r *record) bool {
+		// An earlier life's sandbox may have expired long before its record did, and its key have been used again.
+		justExpired := r.expired && !inc.Earlier && s.keyKeptFor(r) > 0
+		return (!r.expired || justExpired) && r.key.Home(s.cfg.Cells) == home
+	}
+	for inc, r := range s.walk(w, bound) {
 		binding := &nodev1.Binding{
 			Key: slices.Clone(r.key[:]), Id: s.id(inc, r).Proto(), SpecHash: r.specHash,
-			Run: s.runName(r.run), Worker: inc.Worker.Name, MayHaveExpired: inc.Earlier,
+			Run: s.runName(r.run), Worker: inc.Worker.Name, MayHaveExpired: inc.Earlier || r.expired,
 		}
 		bindings = append(bindings, binding.Sealed(inc.Secret)) // a witness may have to tell a later life of it
 	}

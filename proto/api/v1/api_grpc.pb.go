@@ -102,7 +102,7 @@ type SwarmboxClient interface {
 	AbandonCall(ctx context.Context, in *AbandonCallRequest, opts ...grpc.CallOption) (*Empty, error)
 	// ListRuns counts the sandboxes of each run, a page at a time, in order of name.
 	ListRuns(ctx context.Context, in *ListRunsRequest, opts ...grpc.CallOption) (*ListRunsResponse, error)
-	// List pages through the sandboxes of a run that have started and not expired.
+	// List pages through the sandboxes of a run that have started and not expired. It also gives those that are slow to start.
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 	// KillRun kills every sandbox of a run that was created before the call, and none that is created
 	// after it has returned. It waits for a silent worker to come back or be lost, which can take 15 s.
@@ -510,7 +510,7 @@ type SwarmboxServer interface {
 	AbandonCall(context.Context, *AbandonCallRequest) (*Empty, error)
 	// ListRuns counts the sandboxes of each run, a page at a time, in order of name.
 	ListRuns(context.Context, *ListRunsRequest) (*ListRunsResponse, error)
-	// List pages through the sandboxes of a run that have started and not expired.
+	// List pages through the sandboxes of a run that have started and not expired. It also gives those that are slow to start.
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	// KillRun kills every sandbox of a run that was created before the call, and none that is created
 	// after it has returned. It waits for a silent worker to come back or be lost, which can take 15 s.

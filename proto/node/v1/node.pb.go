@@ -625,7 +625,7 @@ type Binding struct {
 	Term uint32 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	// Its sandbox has expired. The witness still holds it, but it may not be proposed to the ledger.
 	Expired bool `protobuf:"varint,7,opt,name=expired,proto3" json:"expired,omitempty"`
-	// It was published in an earlier life of its cell, which may since have let it expire.
+	// It was published in an earlier life of its cell, which may since have let it expire, or it has just expired.
 	MayHaveExpired bool `protobuf:"varint,60,opt,name=may_have_expired,json=mayHaveExpired,proto3" json:"may_have_expired,omitempty"`
 	// Its sandbox may have expired since the witness last asked, so only its ledger can tell.
 	Doubtful bool `protobuf:"varint,80,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
