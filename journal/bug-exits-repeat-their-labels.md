@@ -13,3 +13,5 @@ The ledger ignores such a step if it has no record of the sandbox.
 
 **What is left.** `burst_of_starts_is_late_on_slow_link`: a sandbox's first step must carry its labels, so 400 *starts* are as late as those exits were. So are thousands of exits.
 Letting small news overtake a bulk publish would not help the sandboxes that are in it. States would have to go ahead of labels, and a status or a list would then lack labels that its sandbox has. That was not tried.
+
+**A non-author** read what a lost, deferred, overtaken or rolled-back publish does to such a step, and found no fault. A step is cut short only after an answer has said that an earlier one was taken.

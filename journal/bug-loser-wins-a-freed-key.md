@@ -14,3 +14,5 @@ A worker that loses to a doubtful winner abandons its candidate and does not voi
 **Cost.** A retry can get 503 while its sandbox waits behind a bulk or deferred publish. A loser that wins keeps its key at 410 until its witnesses have audited it, or reads `lost` and reaches the feed if it was abandoned.
 
 **What failed.** At first every doubtful winner that read `accepted` got 503. A witness that has just copied a map doubts all of it, so *rolling-restart* refused retries of keys that were 20 ms old.
+
+**A non-author** read the rule for 503, and ran *rolling-restart*, *long-labels-short-cuts* and the witnesses' scenarios on it, which passed.

@@ -16,3 +16,5 @@ The simulation has `TestPromisesHoldWhenTwoWitnessesRestartOnOldDisks`, in which
 **What is left.** `disks_copied_just_now_forget_a_key`: two disks that were copied after their witnesses' last publish, which is usually their last second, with the third away for over 5 s.
 Those two disks, the ledger and the workers are then exactly as they would be had nothing more been decided, so no rule can tell the two cases apart.
 Waiting for the third would stop a cell whenever one of three dead witnesses stays away, and telling the ledger of each vote would put it on the creation path.
+
+**A non-author** undid [a part of this mend](bug-restarted-witnesses-wait-for-other-cell.md), and ran the earlier reproductions of old disks, which pass. A list now gives a sandbox that is slow to start, as `accepted`.

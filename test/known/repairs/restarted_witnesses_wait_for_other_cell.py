@@ -1,9 +1,9 @@
 """All of cell 0's witnesses restart on their own disks while cell 1's ledger is down. Cell 0 then takes no key until that ledger is back.
 Any of those disks could be old, so the witnesses first read every cell's published keys. The control leaves cell 1's ledger up."""
-from _results import *
+from rig import *
 
 with Cluster(cells=2) as c:
-    store_results(c, 5, "before")
+    c.create(c.keys(0, 5, "before"), lambda key: ["echo", key])
     if not CONTROL:
         c.stop(*c.named("ledger-1-"))
     time.sleep(1)
