@@ -91,6 +91,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [independent-check-4.md](independent-check-4.md) | The check again, by somebody new, before and after the last fixes: cuts between every pair of roles, and new lives |
 | [attack-4.md](attack-4.md) | The attack again, by somebody who mended nothing: ten holes, of which two are the kernel's and remain |
 | [independent-check-5.md](independent-check-5.md) | The check that is kept in `test/independent`, before and after the mends of 0.4.0 |
+| [independent-check-6.md](independent-check-6.md) | The same with another seed, after the second round of mends |
 | [cost-of-the-mends.md](cost-of-the-mends.md) | Those mends, timed against 0.3.0 on one machine |
 | [baseline.md](baseline.md) | The commit that later versions are measured against |
 
@@ -227,6 +228,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [scheduler-runs-out-of-connections](bug-scheduler-runs-out-of-connections.md) | Sandboxes, or a flood of handshakes, used up a scheduler's connections (partly open) |
 | [sdk-takes-forged-result](bug-sdk-takes-forged-result.md) | The SDK took a forged result |
 | [sdk-takes-forged-tag](bug-sdk-takes-forged-tag.md) | A worker that knew a job's request could forge its result |
+| [same-uid-elsewhere-fails-forks](bug-same-uid-elsewhere-fails-forks.md) | Open: another cluster's processes, under the same uid, fail a program's forks |
 | [shared-quota-end-queues-starts](bug-shared-quota-end-queues-starts.md) | Starts waited while a shared CPU quota ended |
 | [slow-clock-reads-running](bug-slow-clock-reads-running.md) | A replica whose clock had fallen behind said `running` late |
 | [slow-disks-depose-a-working-leader](bug-slow-disks-depose-a-working-leader.md) | Slow disks deposed a leader that was committing |
