@@ -6,6 +6,6 @@
 
 **Mend.** That lock is held only to lift the shared quota. Each sandbox's own is then written under its berth's lock, if the sandbox is still there.
 
-**Test.** `TestBerthsAreTakenWhileASharedQuotaEnds`. The reproduction needs a quiet host, and has not been run again since the mend.
+**Test.** `TestBerthsAreTakenWhileASharedQuotaEnds`. A non-author ran the reproduction once after the mend: none of its 160 creates was refused, or waited 0.1 s to start.
 
 **Cost.** New sandboxes' quotas now share the kernel's lock with those writes, so the switch can take a little longer.

@@ -30,3 +30,4 @@ If only a cell's witnesses turn slow, nothing tells that from a stuck cell until
 **A non-author's attack** found a new bug. A retry that found its sandbox no longer counted as a decision of its own lane, but still counted as one of "another". So when every cell's witnesses were slow, even in a cluster of one cell,
 a retry made a lane stuck, and its creates got 503. Now only a new sandbox counts (`TestRetriesThatFindTheirSandboxesMakeNoCellStuck`).
 Four simulated cells at 85% of their slots refused nothing while one cell's witnesses were slow or paused, or a host was paused.
+The three reproductions said ok. `stuck_cell_takes_every_cells_room` did so only on cores of its own: it failed four times on a machine with several times more work than CPUs, as the code of bb887ba did once.
