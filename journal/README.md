@@ -123,6 +123,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [clone-of-a-running-machine](bug-clone-of-a-running-machine.md) | A clone of a running machine makes live sandboxes read `lost` (open) |
 | [closed-client](bug-closed-client.md) | A closed client, or a cancelled start, left sandboxes running |
 | [collector-uses-another-store](bug-collector-uses-another-store.md) | A collector used an empty or a different store |
+| [containers-share-uids](bug-containers-share-uids.md) | Workers in two containers gave their sandboxes the same uids |
 | [command-blamed-for-host](bug-command-blamed-for-host.md) | Commands and file calls were blamed for the host |
 | [copy-of-a-workers-disk](bug-copy-of-a-workers-disk.md) | A copy of a worker's directory made live sandboxes read lost |
 | [costly-death-test-fails-by-chance](bug-costly-death-test-fails-by-chance.md) | `TestAVerdictDoesNotWaitForACostlyDeath` failed by chance |

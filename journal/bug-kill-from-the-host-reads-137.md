@@ -13,6 +13,6 @@ Calling every unexplained SIGKILL `lost` would not do: a program could kill itse
 
 **Left.** Without root, or on a kernel with no BTF, nothing tells the worker (`kill_reads_137_where_nothing_traces`). A seccomp filter could report the sandbox's own kills there, but not the host's kill of a child. Other signals are not counted.
 
-**A bug of this mend**, which the independent check found. Workers that do not share `/dev/shm`, as in two pods, hand out the same uids. So a kill in one worker's sandbox lost a sandbox of another.
+**A bug of this mend**, which the independent check found. Workers that do not share `/dev/shm`, as in two containers, handed out the same uids. So a kill in one worker's sandbox lost a sandbox of another.
 The count's key now has the enclosure's pid namespace too. `TestAKillOfAStrangerWithTheSameUIDLosesNothing` fails without that.
-The kernel's log of kills for the host's memory names no namespace. So after such a kill in one pod, a sandbox of another with that uid can read `lost` in place of `out_of_memory`, once. That was found by reading.
+Their uids are now [kept apart](bug-containers-share-uids.md) as well.

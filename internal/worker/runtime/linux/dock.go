@@ -35,6 +35,7 @@ const (
 // ones takes locks of the whole host: see journal/restarting-a-full-host.md.
 type dock struct {
 	number int
+	shift  int // of its uids, in docks
 	file   *os.File
 	owner  string
 	stale  []string // cgroups of an earlier worker, who had inherited others
@@ -108,11 +109,23 @@ func tryDock(hostDir string, number int, owner string, patience time.Duration) (
 	if err == nil && len(dirs) > 0 {
 		err = awaitVacant(dirs[0], patience) // which a sandbox enters first
 	}
+	var stat unix.Stat_t
+	if err == nil {
+		err = unix.Fstat(int(file.Fd()), &stat)
+	}
 	if err != nil {
 		file.Close()
 		return nil, err
 	}
-	return &dock{number: number, file: file, owner: owner}, nil
+	return &dock{number: number, shift: shiftOf(stat.Dev), file: file, owner: owner}, nil
+}
+
+// shiftOf keeps apart the uids of workers that each have their own /dev/shm, as in containers, and so take the same docks.
+// The kernel limits processes by uid, and it gives each such filesystem its own device number.
+func shiftOf(device uint64) int {
+	// Older builds shift nothing. The margin keeps a host of up to so many workers clear of their uids.
+	const margin, docksPerDevice = 2048, 37
+	return margin + int(unix.Minor(device))*docksPerDevice%(maxDocks-2*margin)
 }
 
 // sweepUnlessSwept leaves the sweep to any worker of the host that has begun one since then. Each sweep
@@ -145,7 +158,7 @@ func (d *dock) uid(berth int) int {
 	if os.Geteuid() != 0 {
 		return rootlessUID
 	}
-	return firstUID + d.number*uidsPerDock + berth
+	return firstUID + (d.number+d.shift)%maxDocks*uidsPerDock + berth
 }
 
 // settle puts the owner's name on the dock, and makes its cgroups, if it may have any.

@@ -209,3 +209,20 @@ func TestAWorkerDoesNotOutwaitAnotherWorkersSandboxes(t *testing.T) {
 	})
 	require.DirExists(t, used.cgroups.memoryDir())
 }
+
+func TestWorkersThatDoNotShareTheirLocksHaveDifferentUIDs(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("this needs root")
+	}
+	t.Parallel()
+	uidInNewContainer := func() int {
+		dir := t.TempDir()
+		require.NoError(t, unix.Mount("shm", dir, "tmpfs", 0, ""))
+		t.Cleanup(func() { require.NoError(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+		d, err := takeDock(dir, "a")
+		require.NoError(t, err)
+		require.NoError(t, d.leave())
+		return d.uid(0)
+	}
+	require.NotEqual(t, uidInNewContainer(), uidInNewContainer())
+}

@@ -205,7 +205,7 @@ func TestASandboxInWhichAProgramOfTheHostKillsIsLost(t *testing.T) {
 	h.Output(runtimetest.Command("true")) // in the same berth
 }
 
-// Workers that do not share /dev/shm, as in two pods, hand out the same uids.
+// Workers that do not share /dev/shm, as in two containers, can hand out the same uids.
 func TestAKillOfAStrangerWithTheSameUIDLosesNothing(t *testing.T) {
 	needTracing(t)
 	t.Parallel()

@@ -18,7 +18,7 @@ type Key struct {
 	// Number is a sandbox's uid, which is the first if it has a range, or a loop device's minor number.
 	Number uint32
 	// Namespace is the inode of the pid namespace above a sandbox's own, since workers in different containers
-	// hand out the same uids. It is 0 for a device.
+	// can hand out the same uids. It is 0 for a device.
 	Namespace uint32
 }
 
