@@ -17,3 +17,5 @@ A collector still writes to an old copy. Those results get 503 from the right st
 A store that strictly alternates is caught at the first write, unless other calls fall between. More checks would only lower the odds, at a cost to every segment.
 
 A non-author read the ways to lose a mark with its segment. The feed goes on for 32 entries, the collector logs the remedy, and a run of the SDK raises after 30 minutes.
+
+**A bug that this brought.** A segment that is deleted with its mark looks like one that an old copy never had, so it waits for an operator (`segment_lost_with_its_mark_is_never_reported`). The old bug, a wrong `result_lost`, was worse.

@@ -26,3 +26,5 @@ Random failures with partitions, full cursors and pages read twice gave each res
 
 **Left: no fix is possible** (`long_outage_of_one_object_reads_result_lost`). Damage must be reported in some finite time, or its reader waits for ever. An outage of just that object which lasts
 longer gives the same answers. A filesystem's I/O error keeps its 10 s, since it nearly always is a bad sector. The status follows if the object comes back, and a new reading of the feed has the result.
+
+**Also left**, with no mend tried yet: a file that hangs (`hung_file_blocks_its_feed`), and a reader that comes after a collector has forgotten its verdict (`rare_reader_never_hears_of_damage`).

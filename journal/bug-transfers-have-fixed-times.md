@@ -29,3 +29,5 @@ It now asks for the first byte that is missing (`TestALostPieceReadsAsLost`).
 
 **The SDK's longer time never shrank,** as a non-author showed: after five minutes of a scheduler that hung, every later read had 320 s. It now lapses once no read has needed it for a minute (`test_reads_get_their_usual_time_again_once_none_is_slow`).
 The older tests of the collector, the feed, the spool and the store changed only in their signatures and stand-ins, and are as strict.
+
+**Still open.** A result is moved to the back of the spool by copying it, which a full disk refuses (`unstorable_result_holds_up_full_spool`). No mend has been tried yet.

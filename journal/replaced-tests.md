@@ -367,7 +367,7 @@ These rules replaced nothing. Someone who wrote neither them nor the mends read 
 | E2B's `test_commands` | A timeout now needs the worker's word in time, which a busy machine may not give within 0.5 s. | The timeout is 3 s. | Weaker, by a cost that the journal records. `TestOnlyACommandThatIsSeenToOverrunTimesOut` has 1 s on a clock of its own, and 50 to 500 ms read as timeouts when tried by hand. |
 | `TestAnInterruptKillsASandboxWhoseCreateIsUnanswered` | Its scheduler had room for a second create. | It refuses any but a void one. | Stricter. |
 | The model's `leave_the_block` | It made room before a cancel. | The fleet stays full until the cancel is over. | Stricter. |
-| `test_a_scheduler_that_is_cut_off_from_the_workers_is_left`, and its scripted scheduler | It failed by chance: it closed its client with starts under way, and its scheduler knew no void creates. | It also waits for every start to succeed. The scheduler answers a void. | |
+| `test_a_scheduler_that_is_cut_off_from_the_workers_is_left`, and its scripted scheduler | It failed by chance: it closed its client with starts under way, and its scheduler knew no void creates. | It also waits for every start to succeed. The scheduler answers a void. | Stricter: the same condition, and every start must now succeed. |
 | `TestANewLifeGivesUpAWorkerThatStaysAway`, and the end of `TestALifeAfterAnAcceptedLossSharesNothingWithTheLostEntries` | They wanted `lost` for a sandbox of a worker that is away, which was the bug. They want 503 and the feed's loss, and the true status once the worker is back. A list leaves that sandbox out. | As strict. The feed's loss is due at the same second as the status was. |
 | `ledger/state`, `testCell.pass` | It stores the ledger's notes, as a collector would. `TestAPositionIsRefusedIfItIsAnotherCellsOrYetToComeOrExpired` turns that off, since it counts segments. | As strict. `TestALossDoesNotExpireUntilItHasBeenNoted` covers a store that is down. |
 | `TestARequestThatComesLateKillsNothing` | Its worker published for 30 s without hearing an overtaken cancellation, which now costs a lease. It hears first, and must still be told of nothing. | As strict, with one more check. |
@@ -392,12 +392,12 @@ Judged again, the last check's *store-damage* holds, its *backlog* breaks as bef
 
 | rule | what was wrong | what it demands now | verdict |
 |---|---|---|---|
-| `result-in-60s` | It took a result to be stored when a client first saw that, which damage to its segment can put off. | The same, unless the result read `result_lost` before it was due, while a segment that may hold it was damaged, and its worker kept its lease. It then has 60 s from when the segment is put back. | |
-| every rule that asks for a sandbox's worker | For a sandbox that was not seen to run, it went by the worker's name, which two machines can have. | The machine of that name on which the ID's incarnation was seen. If that is none or both, the name, as before. It now also accuses the second machine. | |
-| `sdk-answers` | It allowed `Conflict` for some writes. | Never. | |
-| `sdk-answers`, `image-stays` | It allowed a hang, or giving up, during any fault. | No hang. A call on a sandbox may give up only for a fault of a scheduler, its cell's ledger, its worker or a link between them. A start may not for a collector's or the store's. Runs and images need every node, so for those any fault still counts. | |
-| `sdk-outcomes` | It allowed `Lost` during any fault. | The worker that last ran the job may have lost it. For a job that never ran, some worker may have. | |
-| `sdk-leaves-nothing` | It allowed any time if the worker was silent during the call. | 2 s from when the worker is heard again, or has fenced. A cancelled start without a key is still not tried. | |
+| `result-in-60s` | It took a result to be stored when a client first saw that, which damage to its segment can put off. | The same, unless the result read `result_lost` before it was due, while a segment that may hold it was damaged, and its worker kept its lease. It then has 60 s from when the segment is put back. | Sound. Only a committed segment can read `result_lost` there, so the result was stored in time, and it is still held to 60 s once it is back. |
+| every rule that asks for a sandbox's worker | For a sandbox that was not seen to run, it went by the worker's name, which two machines can have. | The machine of that name on which the ID's incarnation was seen. If that is none or both, the name, as before. It now also accuses the second machine. | As strict. It only tells two machines of one name apart. |
+| `sdk-answers` | It allowed `Conflict` for some writes. | Never. | Stricter: it allows a part of what it did. |
+| `sdk-answers`, `image-stays` | It allowed a hang, or giving up, during any fault. | No hang. A call on a sandbox may give up only for a fault of a scheduler, its cell's ledger, its worker or a link between them. A start may not for a collector's or the store's. Runs and images need every node, so for those any fault still counts. | Stricter: it allows a part of what it did. |
+| `sdk-outcomes` | It allowed `Lost` during any fault. | The worker that last ran the job may have lost it. For a job that never ran, some worker may have. | Stricter: it allows a part of what it did. |
+| `sdk-leaves-nothing` | It allowed any time if the worker was silent during the call. | 2 s from when the worker is heard again, or has fenced. A cancelled start without a key is still not tried. | Stricter: it allows a part of what it did. |
 
 ## Session 2: stalls
 
