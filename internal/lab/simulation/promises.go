@@ -166,8 +166,8 @@ func (w *world) abandoned(b *box) {
 	b.abandoned = true
 }
 
-// mayRun reports whether a sandbox can be alive, or yet start.
-func (b *box) mayRun() bool { return b.inc.enclosed() && !b.abandoned }
+// mayRun reports whether a sandbox can be alive, or yet start. A loser cannot, and its lease may have abandoned it since.
+func (b *box) mayRun() bool { return b.inc.enclosed() && !b.abandoned && !b.void }
 
 // told takes the answer to a create or a look-up. The zero ID says that the key is free.
 func (w *world) told(key sandbox.Key, id sandbox.ID, sentAt time.Duration) {
