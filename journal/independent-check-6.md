@@ -4,7 +4,7 @@ Someone who wrote none of the system ran all 29 plans of [test/independent](../t
 Other builds and tests ran on the machine's other 18 cores, with a load average of 75 to 270. Every run is listed. A plan was run again only on a mend.
 No author of a mend had changed the check. Two errors of its judge were corrected and four allowances tightened, as [replaced-tests.md](replaced-tests.md) says, and every run was judged by the new rules.
 
-No run lost a stored result, or ran a key twice. A figure is of distinct sandboxes, jobs or seconds.
+**In their last runs, 23 plans held and 6 broke a rule.** No run lost a stored result, or ran a key twice. A figure is of distinct sandboxes, jobs or seconds.
 
 | commit | plan | verdict | break |
 |---|---|---|---|
@@ -19,6 +19,8 @@ No run lost a stored result, or ran a key twice. A figure is of distinct sandbox
 | `a631dfa` | images | `status-true` 1, `result-true` 1 | 2 |
 | `a631dfa` | long-cuts | `status-true` 1, `result-true` 1, `kill` 1, `timeout` 1 | 2, 5 |
 | `a631dfa` | old-disks-rebooted | `no-needless-loss` 376, `status-answers` 54 | 3 |
+| `b7eda95` | overload, pauses, short-cuts | held | |
+| `b7eda95` | agents, agents-storm, again on the mend of 1 | held | |
 
 ## The breaks
 
