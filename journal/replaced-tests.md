@@ -323,9 +323,9 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | The simulation's `fedLoss` and `undelivered` | With the excuse for a repair gone, seeds failed on losses that had expired before the repair. | Such a loss need not return to the feed, and its key stays free if it does. *Non-author:* `fedLoss` was wrong: it bound again a key that had rightly been freed. **`undelivered` was right**, and the system falls short: only the ledger keeps such a loss, so a reader that is a retention behind never gets it. A mend must put losses in the store, and was not tried. It is a known issue, `repair_forgets_what_only_the_ledger_knew`. The excuse is narrower than that of 0.3.0, which forgot every key of a repaired cell. |
 | The checker's `forgotten`, for `roll_back` | It excused a rollback for fear of one that is found late. No scenario brings that about, and it is a known issue with its own test. | *Non-author:* the excuse is gone. *ledger-rolled-back* passed 8 runs of 8 without it, 2 with its own seed and 6 with others. |
 | `TestAKeyOutlastsItsCreatesOtherCandidatesHoweverShortTheRetention` | It required that a key is not audited for 21 s after it was bound. [That was too early a start](bug-retry-near-expiry.md). | It requires that the key is held, copied and kept on disk for 21 s after its expiry. *Non-author:* stricter, since the expiry is after the binding. |
-| `TestALostSandboxExpiresAndItsLateResultIsStillDeliveredOnce` | It required that an expired key is at once left out of the published ones. It must now stay bound for 21 s. | It requires the expiry as soon as before, and the rest after that time. `TestAKeyMustStayBoundForAWhileAfterItsSandboxHasExpired` has the time before. Not yet checked by a non-author. |
+| `TestALostSandboxExpiresAndItsLateResultIsStillDeliveredOnce` | It required that an expired key is at once left out of the published ones. It must now stay bound for 21 s. | It requires the expiry as soon as before, and the rest after that time. `TestAKeyMustStayBoundForAWhileAfterItsSandboxHasExpired` has the time before. Checked by a non-author: as strict, since both expiry and freeing are still required. |
 | `TestPlantedBugsAreFound`, for `OneDisk` and `NoVoteSync` | After [the mend for old disks](bug-old-witness-disks-forget-unpublished-keys.md), the mix of all faults found neither in several minutes. | Both are looked for under the fault that restarts all three witnesses, and must break the same promise. `NoVoteSync` now puts an fsync off by a second, as `NoSpoolSync` does: a log that was never synced read as damaged, and was not used. *Non-author:* as strict about the promise, and both are found within 6 seeds. The new `NoVoteSync` is the subtler bug. But the mix of all faults no longer shows that it can find either. |
-| The simulation's `mayRun` | Seed 347 of `TestPromisesHoldWhenCandidatesAreDecidedLate` took a loser for one that may yet run. Its lease had abandoned it, so it could be fed as lost. | A candidate that its worker has dropped as a loser cannot run. Not yet checked by a non-author. |
+| The simulation's `mayRun` | Seed 347 of `TestPromisesHoldWhenCandidatesAreDecidedLate` took a loser for one that may yet run. Its lease had abandoned it, so it could be fed as lost. | A candidate that its worker has dropped as a loser cannot run. Checked by a non-author: sound, since a loser that starts breaks another rule. |
 | The simulation's network | It served any call however late. | It drops a dated call (an offer, a relay or a vote) whose deadline has passed, as package wire now does. *Non-author:* sound, since the real network refuses the same calls. It has no drifting clocks, so only wire's own test has those. |
 | `TestASweepDeletesOnlyWhatHasGoneUnused`, and the registry's tests | A chunk is now stored only when it is whole, and `keep` and `Digest` return more. | *Non-author:* as strict. The unfinished image still has a chunk in the store, and every assertion stays. |
 

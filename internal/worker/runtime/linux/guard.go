@@ -24,6 +24,8 @@ const (
 	staysBusy = 2 * cpuPeriod
 	// A sandbox is counted once it has used countAfter more CPU, and countCostShare times what its last count took.
 	countAfter, countCostShare = 20 * time.Millisecond, 8
+	// longestPace keeps a count that was slow, by chance or by design, from putting the next off for long.
+	longestPace = 2 * time.Second
 )
 
 // A guard ends the sandboxes that hold too much of the kernel's memory outside their cgroups.
@@ -77,7 +79,7 @@ func (w *watched) hasEnded() bool { return w.live.Err() != nil }
 // look reports whether the sandbox may be using its CPU.
 func (w *watched) look(ctx context.Context) bool {
 	pids, used := w.berth.cgroups.processes()
-	if (used - w.counted).Abs() >= countAfter+countCostShare*w.cost {
+	if (used - w.counted).Abs() >= countAfter+min(countCostShare*w.cost, longestPace) {
 		began := time.Now()
 		if excess := w.excess(ctx, pids); excess != nil {
 			w.killForMemory(excess)
