@@ -7,7 +7,7 @@ The newcomer waited 10 s for them, and then took the next dock. A worker that st
 
 **Mend.** A worker waits 1 s for sandboxes that are not its own (`othersDyingTime`). It still takes no dock that has a live process, and still outwaits its own.
 
-**Test.** `TestAWorkerDoesNotOutwaitAnotherWorkersSandboxes`.
+**Test.** `TestAWorkerDoesNotOutwaitAnotherWorkersSandboxes`. *everything-at-once* then passed, and served 3.9 s after the power loss. Those processes may have gone by then.
 
 **Cost.** New workers that start just after others were killed may make new cgroups, where they would have waited and used the old ones. That has not been timed on a full host.
 
