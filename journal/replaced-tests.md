@@ -325,7 +325,7 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | `TestAKeyOutlastsItsCreatesOtherCandidatesHoweverShortTheRetention` | It required that a key is not audited for 21 s after it was bound. [That was too early a start](bug-retry-near-expiry.md). | It requires that the key is held, copied and kept on disk for 21 s after its expiry. *Non-author:* stricter, since the expiry is after the binding. |
 | `TestALostSandboxExpiresAndItsLateResultIsStillDeliveredOnce` | It required that an expired key is at once left out of the published ones. It must now stay bound for 21 s. | It requires the expiry as soon as before, and the rest after that time. `TestAKeyMustStayBoundForAWhileAfterItsSandboxHasExpired` has the time before. Checked by a non-author: as strict, since both expiry and freeing are still required. |
 | `TestPlantedBugsAreFound`, for `OneDisk` and `NoVoteSync` | After [the mend for old disks](bug-old-witness-disks-forget-unpublished-keys.md), the mix of all faults found neither in several minutes. | Both are looked for under the fault that restarts all three witnesses, and must break the same promise. `NoVoteSync` now puts an fsync off by a second, as `NoSpoolSync` does: a log that was never synced read as damaged, and was not used. *Non-author:* as strict about the promise, and both are found within 6 seeds. The new `NoVoteSync` is the subtler bug. But the mix of all faults no longer shows that it can find either. |
-| The simulation's `mayRun` | Seed 347 of `TestPromisesHoldWhenCandidatesAreDecidedLate` took a loser for one that may yet run. Its lease had abandoned it, so it could be fed as lost. | A candidate that its worker has dropped as a loser cannot run. Checked by a non-author: sound, since a loser that starts breaks another rule. |
+| The simulation's `mayRun` | Seed 347 of `TestPromisesHoldWhenCandidatesAreDecidedLate` took a loser for one that may yet run. Its lease had abandoned it, so it could be fed as lost. | A candidate that its worker has dropped as a loser cannot run. Checked by a non-author: sound only if a loser never starts, which no rule required. One does now. |
 | The simulation's network | It served any call however late. | It drops a dated call (an offer, a relay or a vote) whose deadline has passed, as package wire now does. *Non-author:* sound, since the real network refuses the same calls. It has no drifting clocks, so only wire's own test has those. |
 | `TestASweepDeletesOnlyWhatHasGoneUnused`, and the registry's tests | A chunk is now stored only when it is whole, and `keep` and `Digest` return more. | *Non-author:* as strict. The unfinished image still has a chunk in the store, and every assertion stays. |
 

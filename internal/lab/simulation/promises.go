@@ -119,6 +119,7 @@ func (w *world) won(b *box) {
 
 func (w *world) started(b *box) {
 	w.note("started", "%s", b.id)
+	w.require(!b.void && !b.abandoned, "once", "%s started after its worker had dropped it", b.id)
 	for _, earlier := range w.truth.winners[b.key] {
 		again := earlier != b && earlier.spec == b.spec && earlier.startedAt != 0 && !earlier.keyLost && w.keptKey(b.key)
 		w.require(!again, "once", "one call started both %s and %s", earlier.id, b.id)
