@@ -230,7 +230,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [scheduler-runs-out-of-connections](bug-scheduler-runs-out-of-connections.md) | Sandboxes, or a flood of handshakes, used up a scheduler's connections (partly open) |
 | [sdk-takes-forged-result](bug-sdk-takes-forged-result.md) | The SDK took a forged result |
 | [sdk-takes-forged-tag](bug-sdk-takes-forged-tag.md) | A worker that knew a job's request could forge its result |
-| [same-uid-elsewhere-fails-forks](bug-same-uid-elsewhere-fails-forks.md) | Open: another cluster's processes, under the same uid, fail a program's forks |
+| [same-uid-elsewhere-fails-forks](bug-same-uid-elsewhere-fails-forks.md) | Another container's processes can by chance have a sandbox's uid, and fail its forks (open) |
 | [shared-quota-end-queues-starts](bug-shared-quota-end-queues-starts.md) | Starts waited while a shared CPU quota ended |
 | [slow-clock-reads-running](bug-slow-clock-reads-running.md) | A replica whose clock had fallen behind said `running` late |
 | [slow-disks-depose-a-working-leader](bug-slow-disks-depose-a-working-leader.md) | Slow disks deposed a leader that was committing |
