@@ -12,3 +12,6 @@ Other tests ran on that kernel meanwhile, and some have sandboxes that fork up t
 **Mended in part.** Such workers' uids are now [shifted apart](bug-containers-share-uids.md). They can still overlap by chance, and a worker does not notice that.
 
 **Not tried yet.** A user namespace of the enclosure's own would have its own counts, and so would a `pids` cgroup for each sandbox.
+
+**Also seen.** Copies of that test once ran side by side, each with its own `/dev/shm` but all in one cgroup. Some programs then read `completed` with exit code 137, two of them at the same instant.
+Such workers take the same dock, and so the same cgroups, and one that stops probably kills the others' programs. The test now has cgroups of its own, as a container has.

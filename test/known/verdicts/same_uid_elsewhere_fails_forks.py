@@ -10,7 +10,7 @@ def uid_of_program(worker):
             if Path(f"/proc/{pid}/cmdline").read_bytes() == b"sleep\x004.125\x00":
                 return int(Path(f"/proc/{pid}/status").read_text().split("Uid:")[1].split()[0])
 
-with Rig() as rig:
+with Rig(cgroups=["cpu", "memory"]) as rig:  # with its own locks, it must not share cgroups either
     box = rig.begin(command=["sh", "-c", "sleep 4.125; /bin/true; echo done"])
     uid = until(lambda: uid_of_program(rig.p["worker-0"].pid), 2) or broken("the program was not seen")
     threads = f"import os, threading, time; threading.stack_size(1 << 16); os.setuid({uid}); [threading.Thread(target=time.sleep, args=[6]).start() for _ in range({0 if CONTROL else 1100})]"
