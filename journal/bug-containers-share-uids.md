@@ -9,3 +9,5 @@
 **Test.** `TestWorkersThatDoNotShareTheirLocksHaveDifferentUIDs`.
 
 **Cost.** None. Containers with over 37 workers each, or whose device numbers are far apart, can still overlap by chance. Mounting the host's `/dev/shm` in them rules that out.
+
+**Attacked by a non-author.** Only by reading, which found nothing.

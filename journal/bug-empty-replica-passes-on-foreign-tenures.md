@@ -9,3 +9,5 @@
 **Test.** `TestAnEmptyReplicaPassesOnNoForeignTenure`.
 
 **Cost.** One more round trip when a replica starts on an empty disk.
+
+**Attacked by a non-author.** Only by reading, which found nothing.

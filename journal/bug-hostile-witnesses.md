@@ -25,3 +25,5 @@ But an honest relay answers in the same way while its witnesses disagree about a
 Either schedulers sign each key that they offer and all three witnesses check that, or keys are hashed with a secret that only schedulers have.
 The first adds public-key work to every create at the busiest nodes. The second needs a secret that outlives every change of the authority, and keys that workers no longer compute for themselves.
 Neither helps against a worker that is a witness, which it can become by declaring itself preferred. Keys that cannot be guessed are safe from any other.
+
+**Attacked by a non-author.** Only by reading, which found nothing.

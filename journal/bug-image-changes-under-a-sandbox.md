@@ -13,3 +13,5 @@
 **Still open.** A disk that gives wrong bytes with no error changes nothing that `stat` shows (`disk_gives_wrong_bytes_of_image`).
 Only a checksum of each block as it is read would do. The kernel has two ways, dm-verity and fs-verity, and the kernel that the tests run on has neither, so no mend could be seen to work.
 Hashing the image again before each result would take seconds, and still miss bytes that were wrong only once. The same disk would spoil a scratch disk, the worker's own program and the host's `/usr`.
+
+**Attacked by a non-author**, by reading. A file that was changed and then deleted passed as whole. The cache now keeps it open, which takes one more descriptor for each image (`TestDeletingAnImageThatHasChangedHidesNothing`).

@@ -10,3 +10,5 @@ Each check's time is written to the name's record.
 **Test.** `TestInAnOutageACollectorWaitsForASlowStore`, `TestACollectorThatCanAskNobodyGivesNoImage` and `TestACollectorWhoseClockIsAheadDoesNotKeepItsOldImage`.
 
 **Cost.** One small write to the store for each check. While both the registry and the store are down, a scheduler that has never used a tag gives 429 for it.
+
+**Attacked by a non-author.** Only by reading, which found nothing.

@@ -28,3 +28,6 @@ Random failures with partitions, full cursors and pages read twice gave each res
 longer gives the same answers. A filesystem's I/O error keeps its 10 s, since it nearly always is a bad sector. The status follows if the object comes back, and a new reading of the feed has the result.
 
 **Also left**, with no mend tried yet: a file that hangs (`hung_file_blocks_its_feed`), and a reader that comes after a collector has forgotten its verdict (`rare_reader_never_hears_of_damage`).
+
+**A bug that the attack's mends brought.** Time for which an object had hung, or another part of it had failed, counted towards the 10 minutes, so an intact result could be given up at its first 500.
+Only an extent's own errors count now (`TestOnlyAnExtentsOwnServerErrorsCountTowardsDamage`).

@@ -10,3 +10,5 @@ Stopping its clock would not do: a program with a timeout of its own, such as `c
 **Test.** `TestAFailureWhileTheWorkerHeldUpTheNetworkIsNotThePrograms`, which has the converse too.
 
 **Cost.** Such a sandbox is lost even if it made no connection, or would have failed anyway. A success stands, so a script that hides its failure under exit code 0 is still believed.
+
+**Attacked by a non-author**, by reading. A server that was reached through a port was still blamed. A sandbox that has ever had such a connection now counts as having a network, and the same test has it.

@@ -11,3 +11,5 @@ A caller that does not say is kept waiting until the registry has been asked. Th
 **Test.** `TestAPullIsNotAnsweredFromTheCheckOfAnEarlierOne`, `TestAPullSeesAPushThatMendsABadImage` and `TestAPullThatDoesNotSayWhenItBeganWaitsForTheRegistry`.
 
 **Cost.** Two requests have a new field. Every pull costs the registry a `HEAD`, up to ten a second for a name, where it was one. Over plain HTTP, a pull can take 30 s whatever its `wait_s`.
+
+**Attacked by a non-author.** Only by reading, which found nothing.

@@ -9,3 +9,5 @@
 **Test.** `TestAnyRefusalOfAPasswordWithdrawsItsImage`.
 
 **Cost.** A registry that refuses good passwords with 401 during an outage gives their callers 400 until it takes them again.
+
+**Attacked by a non-author.** Only by reading, which found nothing.

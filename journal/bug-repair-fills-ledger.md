@@ -15,3 +15,5 @@ A ledger replica grew to 3.8 GB and was still growing, and the leader changed se
 Meanwhile creates go on, recent results and their statuses return first, and the losses that notes or workers report reach their feeds. But lost sandboxes and lists get 503, and a loss that only witnesses know of waits.
 A new life could close its earlier incarnations once it has read the segments of the last `--retention`, which would take a minute or two. That was not tried.
 Lists would still have to wait, or a trainer that resumes would take its feed for complete.
+
+**Attacked by a non-author.** Only by reading, which found nothing.

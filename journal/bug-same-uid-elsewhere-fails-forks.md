@@ -15,3 +15,4 @@ Other tests ran on that kernel meanwhile, and some have sandboxes that fork up t
 
 **Also seen.** Copies of that test once ran side by side, each with its own `/dev/shm` but all in one cgroup. Some programs then read `completed` with exit code 137, two of them at the same instant.
 Such workers take the same dock, and so the same cgroups, and one that stops probably kills the others' programs. The test now has cgroups of its own, as a container has.
+`workers_with_own_locks_share_cgroups` has since shown it. No mend has been tried; a lock on the dock's cgroup directory would not depend on `/dev/shm`.

@@ -10,3 +10,5 @@ A command that has exited by then keeps its own exit code.
 **Test.** `TestACommandsLastOutputIsNotDroppedByASlowHost`. For the converse, `TestHoldingACommandsOutputDoesNotPutOffItsSandboxsEnd`.
 
 **Cost.** On a stalled host a sandbox's background processes can outlive its end by 5 s, and not 0.5 s. Without root a sandbox can cause that, by stopping its visitor.
+
+**Attacked by a non-author**, by reading. On a host that slow, a sandbox's other processes can now run for 5 s after its timeout, where it was 0.5 s. No way was found for a sandbox to cause that.

@@ -11,3 +11,5 @@ The way in had the same bug, found by trying uploads of many sizes. A program th
 **Test.** `TestACallerWaitsForAProgramThatIsSlowToTakeTheLastBytes`, `TestAnEndedSandboxsConnectionsLastWhileTheirPeersTakeBytes` and `TestADrainWaitsForAPeerToTakeItsLastBytes`.
 
 **Cost.** A stalled peer keeps a network namespace and its descriptors for 5 minutes, which admission counts. A peer that has everything and does not close delays a drain by up to a minute.
+
+**Attacked by a non-author.** Only by reading, which found nothing.

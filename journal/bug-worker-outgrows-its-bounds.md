@@ -11,3 +11,5 @@
 
 **Cost.** A digest names each joining worker's certificate. Workers of one host that have separate certificates no longer share a scheduler's distrust.
 The ledger still seats witnesses by the hosts that they claim. A false one gains nothing there that `preferred_witness` does not give.
+
+**Attacked by a non-author.** Only by reading, which found nothing.

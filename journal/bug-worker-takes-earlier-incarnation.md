@@ -10,3 +10,5 @@
 
 **Cost.** After a repair, spooled results wait for the store to be listed and its notes read. An incarnation that no notes name is still the first namer's:
 one that joined in the last second or while the store was down, or that ended over `--result-retention` before.
+
+**Attacked by a non-author**, by reading. If the notes cannot be read for 30 s, the cell goes on without them, and the first worker to name an incarnation keeps it until they are.

@@ -9,3 +9,5 @@
 **Test.** `TestAWorkingDirectoryIsEnteredAsDockerDoes`, `TestAWorkingDirectoryIsNotMadeThroughWhatDevHasAlready` and `TestAUserThatNoSandboxHasIsRefusedAtTheCreate`.
 
 **Cost.** An image's record has the list, of up to 16 KiB. Beyond that, such a name reads as an unknown user, unless it is the image's own.
+
+**Attacked by a non-author.** Only by reading, which found nothing.

@@ -50,7 +50,7 @@ func (fs *failures) latest(key extentKey) failure {
 	return fs.byExtent[key.wholeObject()]
 }
 
-// note returns how long the extent has been failing.
+// note returns how long the extent itself has been failing in a way that may be damage.
 func (fs *failures) note(key extentKey, err error) time.Duration {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
@@ -62,8 +62,8 @@ func (fs *failures) note(key extentKey, err error) time.Duration {
 		fs.prunedAt = now
 		maps.DeleteFunc(fs.byExtent, func(_ extentKey, f failure) bool { return f.isOld() })
 	}
-	f := fs.latest(key)
-	if f.isOld() {
+	f := fs.byExtent[key]
+	if f.isOld() || !store.MayBeDamage(f.err) {
 		f.first = now
 	}
 	f.last, f.err = now, err

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/swarmbox/swarmbox/internal/async/progress"
 	"github.com/swarmbox/swarmbox/internal/results/segment"
 	"github.com/swarmbox/swarmbox/internal/store"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -222,6 +223,25 @@ func TestEveryFeedGoesOnPastAnObjectThatManyRunsShare(t *testing.T) {
 			}
 			group.Wait()
 			require.EqualValues(t, runs, toldToGoOn.Load(), name)
+		})
+	}
+}
+
+func TestOnlyAnExtentsOwnServerErrorsCountTowardsDamage(t *testing.T) {
+	serverError := minio.ErrorResponse{StatusCode: http.StatusInternalServerError}
+	own, other := extentKey{"object", 0, 1}, extentKey{"object", 1, 1}
+	for name, before := range map[string]func(*failures){
+		"it hung":               func(fs *failures) { fs.note(own, progress.ErrStalled) },
+		"another extent failed": func(fs *failures) { fs.note(other, serverError) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var fs failures
+			for began := time.Now(); time.Since(began) <= serverErrorsFor; time.Sleep(time.Minute) {
+				before(&fs)
+			}
+			require.Zero(t, fs.note(own, serverError), name)
+			time.Sleep(time.Minute)
+			require.Equal(t, time.Minute, fs.note(own, serverError), name)
 		})
 	}
 }

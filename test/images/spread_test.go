@@ -242,3 +242,16 @@ func TestASandboxWhoseImageChangesUnderItIsLost(t *testing.T) {
 	require.NoError(t, os.Remove(files(t, l.cluster.Dir, "*.erofs")[0]))
 	require.Equal(t, note, s.sh("cat /note"), "a file that is deleted is still whole")
 }
+
+func TestDeletingAnImageThatHasChangedHidesNothing(t *testing.T) {
+	l := start(t, workers(1, 1))
+	const note = "the note as it was pushed"
+	image := l.busybox(t, "changed:v1", note)
+	s := l.open(t, &apiv1.CreateRequest{Image: image})
+	s.sh("true")
+	l.changeCachedImage(t, note)
+	require.NoError(t, os.Remove(files(t, l.cluster.Dir, "*.erofs")[0]))
+	_, err := l.Exec(t.Context(), &apiv1.ExecRequest{Id: s.id, Command: []string{"cat", "/note"}}, io.Discard, io.Discard)
+	require.ErrorIs(t, err, client.ErrLost)
+	require.Equal(t, note, l.output(t, shell(image, "cat /note")))
+}

@@ -86,6 +86,7 @@ type entry struct {
 	bytes   int64 // on the disk, or set aside there
 	users   int   // sandboxes
 	unmount func()
+	file    *os.File    // open while it is mounted
 	checked os.FileInfo // the file, as it was when its checksum was right
 
 	askedAt  time.Time
@@ -156,7 +157,7 @@ func (c *Cache) Use(asked string, image *nodev1.Image) (release func(), err erro
 	status := &apiv1.Image{Name: asked, Digest: image.Digest, Step: "waiting for a worker that is fetching others"}
 	name := hex.EncodeToString(image.File.Sha256)
 	e := c.entries[name]
-	if e != nil && e.state == ready && c.hasChanged(e) {
+	if e != nil && e.state == ready && e.hasChanged() {
 		if e.users > 0 {
 			return nil, errors.New("its copy is damaged, and is fetched again once no sandbox uses it")
 		}
@@ -189,13 +190,14 @@ func (c *Cache) Use(asked string, image *nodev1.Image) (release func(), err erro
 	return nil, sandbox.ImageOnItsWay(status, time.Since(e.askedAt))
 }
 
-// hasChanged reports whether the mounted file has been written to. If it has been deleted or replaced, the mount still has the right one.
-func (c *Cache) hasChanged(e *entry) bool {
-	now, err := os.Stat(c.path(e))
-	if err != nil {
-		return !errors.Is(err, os.ErrNotExist)
+// hasChanged reports whether the mounted file has been written to. Deleting it moves its time of change, and does no harm.
+func (e *entry) hasChanged() bool {
+	now, err := e.file.Stat()
+	if err != nil || now.Size() != e.checked.Size() || !now.ModTime().Equal(e.checked.ModTime()) {
+		return true
 	}
-	return os.SameFile(now, e.checked) && (now.Size() != e.checked.Size() || changedAt(now) != changedAt(e.checked))
+	isDeleted := now.Sys().(*syscall.Stat_t).Nlink == 0
+	return !isDeleted && changedAt(now) != changedAt(e.checked)
 }
 
 func changedAt(info os.FileInfo) syscall.Timespec { return info.Sys().(*syscall.Stat_t).Ctim }
@@ -231,7 +233,7 @@ func (c *Cache) load(e *entry, image *nodev1.Image) {
 	}
 }
 
-func (c *Cache) fetchAndMount(e *entry, image *nodev1.Image) (unmount func(), err error) {
+func (c *Cache) fetchAndMount(e *entry, image *nodev1.Image) (func(), error) {
 	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -247,16 +249,28 @@ func (c *Cache) fetchAndMount(e *entry, image *nodev1.Image) (unmount func(), er
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	// A write that has failed is found here, and not when the kernel drops the page.
-	if err := file.Sync(); err != nil {
+	e.file = file
+	unmount, err := c.mount(e, image)
+	if err != nil {
+		file.Close()
 		return nil, err
 	}
-	e.checked, err = file.Stat()
+	return func() {
+		unmount()
+		file.Close()
+	}, nil
+}
+
+func (c *Cache) mount(e *entry, image *nodev1.Image) (unmount func(), err error) {
+	// A write that has failed is found here, and not when the kernel drops the page.
+	if err := e.file.Sync(); err != nil {
+		return nil, err
+	}
+	e.checked, err = e.file.Stat()
 	if err != nil {
 		return nil, err
 	}
-	return c.Mount(image.File, file, func() bool { return c.hasChanged(e) })
+	return c.Mount(image.File, e.file, e.hasChanged)
 }
 
 // makeRoom sets room aside for an entry, by evicting images that no sandbox is using.

@@ -55,6 +55,7 @@ func (p *process) Dial(ctx context.Context, port uint16) (tunnel.End, error) {
 		release()
 		return nil, err
 	}
+	p.wasDialled.Store(true)
 	flow := &outflow{}
 	connected, disconnect := p.connected(flow)
 	inside := p.endOf(connected, flow, conn)

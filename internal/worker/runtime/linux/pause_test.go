@@ -82,14 +82,25 @@ func TestAFailureWhileTheWorkerHeldUpTheNetworkIsNotThePrograms(t *testing.T) {
 	busy := h.Begin(&sandbox.Spec{Idle: true, AllowNetwork: network})
 	command, err := busy.Process.Exec(t.Context(), shell(wait+"exit 1"))
 	require.NoError(t, err)
+	server := h.Begin(runtimetest.Command("python3", "-c", `
+import os, socket
+listener = socket.create_server(("127.0.0.1", 8000))
+open("ready", "w")
+os.system("`+wait+`")
+exit(1)`))
+	awaitFile(t, server, "ready")
+	connection, err := server.Process.Dial(t.Context(), 8000)
+	require.NoError(t, err)
+	defer connection.Close()
 
 	require.NoError(t, exec.Command("sh", "-c", fmt.Sprintf("kill -STOP %d; sleep 1.5; kill -CONT %[1]d", os.Getpid())).Run())
 	require.NoError(t, timesOut.SetTimeout(time.Millisecond))
-	for _, s := range []*runtimetest.Sandbox{fails, succeeds, offline, busy} {
+	for _, s := range []*runtimetest.Sandbox{fails, succeeds, offline, busy, server} {
 		_ = s.WriteFile(t.Context(), &apiv1.File{Path: "go"}) // it may end before the answer
 	}
 	require.Nil(t, fails.Wait())
 	require.Nil(t, timesOut.Wait())
+	require.Nil(t, server.Wait(), "it was reached through a port")
 	runtimetest.RequireCode(t, apiv1.Error_lost, command.Follow(func(*apiv1.ExecEvent) error { return nil }))
 	runtimetest.RequireEnding(t, succeeds.Wait(), apiv1.Reason_completed, 0)
 	runtimetest.RequireEnding(t, offline.Wait(), apiv1.Reason_completed, 1)

@@ -51,6 +51,7 @@ type process struct {
 	startedUs        int64
 	visits           atomic.Int32
 	dialled          atomic.Int32
+	wasDialled       atomic.Bool
 	standing         standing
 	stillConnected   bool // only the goroutine that reads its result uses this
 

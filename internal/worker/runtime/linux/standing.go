@@ -109,9 +109,7 @@ type delays struct {
 }
 
 func (p *process) delays() (d delays) {
-	if p.hasNetwork {
-		d.pauses = p.enclosure.awake.longPauses()
-	}
+	d.pauses = p.enclosure.awake.longPauses()
 	if p.container != nil {
 		d.stalls = p.container.disk.stalls.Load() + p.container.image.stalls.Load()
 	}
@@ -127,7 +125,7 @@ func (p *process) doubtLocked(result *apiv1.Result, before delays) {
 	switch {
 	case p.standing.settled:
 		return
-	case failed && now.pauses > before.pauses:
+	case failed && now.pauses > before.pauses && (p.hasNetwork || p.wasDialled.Load()):
 		why = errors.New("a pause of its worker held up its network")
 	case timedOut && now.stalls > before.stalls:
 		why = errors.New("its host's disk stalled")
