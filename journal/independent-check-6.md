@@ -34,3 +34,15 @@ Breaks 1 and 2 needed another test at the right moment, so those later runs do n
 | 3 | A cell lost its sandboxes. | With one replica down, another rebooted, so the cell had no ledger for 10 s. | `one_ledger_down_and_one_reboots` |
 | 4 | Of the creates that a repair had held back, 45 started up to 1 s later than the 2 s allowed. | Probably the kernel, since the late starts of nine workers came together at two instants. No other plan had a burst then, so this is not shown. | As `flood_queues_accepted_creates` and `stalled_host_keeps_sandbox_accepted`. |
 | 5 | In one second 40 of 44 creates started in time. A kill took 1.5 s, and a timeout 1.3 s. | A stalled kernel. In that second another cluster's starts took 1 s too. At the two kills, programs that ended by themselves took as long to go in all four clusters. | The starts are, as `stalled_host_keeps_sandbox_accepted`. The kills are not the system's. |
+
+## After the last mends
+
+All 29 plans ran again at `0a4c639`, with seed 2, up to nine at a time on 32 cores. The harness and its judge were as their last keeper left them, but an author of some mends started this run.
+Four plans did not start at first, since the SDK was not installed, and were run once it was.
+
+**27 plans held and 2 broke a rule.** No run lost a stored result, or ran a key twice. *accept-loss* and *stuck-cell* held, with no mend for breaks 4 and 5, so those stand.
+
+| plan | verdict | |
+|---|---|---|
+| old-disks-rebooted | `no-needless-loss` 356, `status-answers` 214 | Break 3 again: `one_ledger_down_and_one_reboots`. |
+| slow-disks | `status-answers` 1 | New, and [open](bug-slow-ledger-disks-refuse-lists.md): `slow_ledger_disks_refuse_lists`. |
