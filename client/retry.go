@@ -82,12 +82,13 @@ func (c *Client) persist(ctx context.Context, how manner, try attempt) *Error {
 	for timeout, paid := c.config.AttemptTimeout, false; ; {
 		began := time.Now()
 		s, answering := c.pick(how.preferred, last)
-		silent, ended, refund := answering.Done(), make(chan error, 1), paid
+		silent, ended := answering.Done(), make(chan error, 1)
+		allowed, refund := timeout, paid // the attempt can outlast this turn, which changes both
 		if how.inTurn {
 			silent = nil
 		}
 		attempts.Go(func() {
-			didPart, err := try(ctx, s, timeout)
+			didPart, err := try(ctx, s, allowed)
 			if didPart || err == nil {
 				c.succeeded(refund)
 			}
