@@ -1,0 +1,9 @@
+# An attempt of the Go client raced with the next for its timeout
+
+**How it showed.** `make test` failed at `9dfc5f2`: the race detector stopped every test of `test/images`, after a scheduler had been slow enough to count as silent.
+
+**Cause.** An attempt on a silent scheduler goes on beside the next. It read the loop's `timeout`, which the loop then lengthened.
+
+**Mend.** Each attempt has its own copy. It costs nothing.
+
+**Test.** `TestAnAttemptThatIsLeftBehindKeepsItsOwnTimeout`, under the race detector.
