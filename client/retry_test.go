@@ -1,29 +1,56 @@
-package client
+package client_test
 
 import (
 	"context"
+	"io"
+	"strconv"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/client"
+	"github.com/swarmbox/swarmbox/internal/async/retry"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// It is the race detector that fails this, so nothing orders the first attempt before the second.
-func TestAnAttemptThatIsLeftBehindKeepsItsOwnTimeout(t *testing.T) {
-	c, err := New(Config{URLs: []string{"http://127.0.0.1:1", "http://127.0.0.1:2"}, AttemptTimeout: time.Second})
+func TestRefusedCreatesLeaveTokensForOtherRetries(t *testing.T) {
+	const creates = 500
+	var arrivals atomic.Int64
+	s := &scripted{fail: func(_ context.Context, key string, nth int) *apiv1.Error {
+		switch {
+		case key != "unanswered":
+			arrivals.Add(1)
+			return &apiv1.Error{Code: apiv1.Error_refused, Retryable: true, RetryAfterS: 0.02}
+		case nth == 1:
+			return sandbox.Unavailable("timed out")
+		}
+		return nil
+	}}
+	config := client.Config{URLs: []string{serve(t, s)}, RetryRefusedFor: time.Hour, AttemptTimeout: time.Hour, SilentAfter: time.Hour}
+	c, err := client.New(config)
 	require.NoError(t, err)
 	defer c.Close()
-	first, second := c.schedulers[0], make(chan time.Duration, 1)
-	time.AfterFunc(100*time.Millisecond, first.silence)
-	e := c.persist(t.Context(), manner{preferred: []*scheduler{first}}, func(_ context.Context, s *scheduler, timeout time.Duration) (bool, error) {
-		if s == first {
-			if later := <-second; later <= timeout {
-				t.Errorf("the first attempt had %s, and the second %s", timeout, later)
-			}
-		} else {
-			second <- timeout
-		}
-		return false, nil
-	})
-	require.Nil(t, e)
+
+	var refused sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	defer refused.Wait()
+	defer cancel()
+	began := time.Now()
+	for i := range creates {
+		refused.Go(func() { _, _ = c.Create(ctx, &apiv1.CreateRequest{Key: strconv.Itoa(i)}) })
+	}
+	// By then they have taken every token that they can.
+	require.Eventually(t, func() bool { return arrivals.Load() >= creates+retry.SharedReserve/2+1 }, time.Minute, 10*time.Millisecond)
+	tokens := retry.SharedReserve * (1 + time.Since(began).Seconds()/10)
+	assert.LessOrEqual(t, float64(arrivals.Load()), creates+tokens+1, "refused creates are still throttled")
+
+	_, err = c.Exec(t.Context(), &apiv1.ExecRequest{Id: "any"}, io.Discard, io.Discard)
+	require.NoError(t, err)
+	_, err = c.Create(t.Context(), &apiv1.CreateRequest{Key: "unanswered"})
+	require.NoError(t, err)
 }
