@@ -36,7 +36,7 @@ new_machine() {
 eventually() {
   local deadline=$((SECONDS + 120))
   until "$@"; do
-    [ $SECONDS -lt $deadline ]
+    [ $SECONDS -lt $deadline ] || { echo "it never happened: $*"; false; }
     sleep 0.1
   done
 }

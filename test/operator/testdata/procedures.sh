@@ -89,7 +89,8 @@ eventually grep -q "are ignored.* result_retention=48h" c1/lib/swarmbox/ledger/l
 on c3 "sed -i /REPLACE/d /etc/swarmbox/ledger.env"
 
 step "Rebuild the cells, and accept the loss"
-on "$control" "systemctl stop swarmbox@ledger; mkdir /var/lib/away; mv /var/lib/swarmbox/ledger/ledger-* /var/lib/away; systemctl start swarmbox@ledger"
+on "$control" "systemctl stop swarmbox@ledger" # all of them first, or an emptied replica copies the log of one that still runs
+on "$control" "mkdir /var/lib/away; mv /var/lib/swarmbox/ledger/ledger-* /var/lib/away; systemctl start swarmbox@ledger"
 for cell in 0 1; do
   dir=$(quoted /var/lib/swarmbox/ledger/ledger-CELL-REPLICA | sed "s/CELL/$cell/; s/REPLICA/0/")
   eventually ssh c1 test -e "$dir/loss-found"
