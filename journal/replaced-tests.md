@@ -410,3 +410,9 @@ Judged again, the last check's *store-damage* holds, its *backlog* breaks as bef
 | The known issue `many_kills_on_slow_links_refuse_creates` | It makes 100 calls a second, and not 20. | The old case is now `TestManyKillsOnSlowLinksDoNotStopCreates`, which passes, and fails without the mend. |
 
 No scenario of floods or stalls had its limits, timing, workload or seed changed. `TestOnlyNewAcknowledgementsPutATimeoutOff` and `TestALedgersTroublesAreNoPause` fail when the conditions that they are for are taken out.
+
+## Session 3: the procedures
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| `TestTheProceduresWorkAsTheyAreWritten` | It [stops all the ledgers before it empties any](bug-procedures-test-empties-too-soon.md). | |
