@@ -222,6 +222,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [replica-trims-its-checkpoint-record](bug-replica-trims-its-checkpoint-record.md) | A replica trimmed the record of its checkpoint |
 | [resume-misses-a-try](bug-resume-misses-a-try.md) | A trainer that resumed missed a job's later try, or believed a false `result_lost` |
 | [resume-runs-job-twice](bug-resume-runs-job-twice.md) | A resume ran a job twice |
+| [resume-with-new-token](bug-resume-with-new-token.md) | A trainer that resumed with another token ran finished jobs again |
 | [resumed-ledger-machine-forgets](bug-resumed-ledger-machine-forgets.md) | A ledger machine that was resumed from a snapshot forgot what it had confirmed |
 | [reused-key-gets-expired-id](bug-reused-key-gets-expired-id.md) | A reused key got its expired ID |
 | [rootless-worker-loses-last-output](bug-rootless-worker-loses-last-output.md) | Without root, a command's last output was dropped |

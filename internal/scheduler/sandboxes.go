@@ -98,6 +98,9 @@ func (s *Scheduler) GetBatch(ctx context.Context, req *apiv1.GetBatchRequest) (*
 		return nil, err
 	}
 	answers := &apiv1.Answers{Cells: uint32(len(s.ledgers)), WorkersSilent: len(req.Ids) == 0 && s.placer.silence.lasts(time.Now())}
+	if node := s.cfg.Network.Node; req.WithTagSecret && node != nil {
+		answers.TagSecret = node.TagSecret
+	}
 	for _, status := range s.statuses(ctx, req.Ids, readPatience) {
 		answers.Answers = append(answers.Answers, &apiv1.Answer{Sandbox: status.Sandbox, Error: status.Error})
 	}

@@ -69,7 +69,7 @@ func (s Set) Client() (*Client, error) {
 }
 
 // Issue makes whichever of the plan's directories do not exist. It changes one that does only to renew
-// it, which is asked for by removing its CertFile.
+// it, which is asked for by removing its CertFile, or to add the schedulers' tagSecretFile.
 func (s Set) Issue(plan Plan) error {
 	for _, name := range plan.Workers {
 		if !workerName.MatchString(name) {
@@ -82,7 +82,7 @@ func (s Set) Issue(plan Plan) error {
 	}
 	newToken := !exists(s.ClientDir())
 	err = createDir(s.ClientDir(), func() (files, error) {
-		return files{CAFile: a.certPEM, TokenFile: []byte(rand.Text() + rand.Text() + "\n")}, nil
+		return files{CAFile: a.certPEM, TokenFile: newSecret()}, nil
 	})
 	if err != nil {
 		return err
@@ -103,16 +103,23 @@ func (s Set) issueScheduler(a *authority, hosts []string, newToken bool) error {
 	if !exists(dir) {
 		if !newToken {
 			return fmt.Errorf("%s is missing, and with it the list of tokens that are accepted, which may no longer have the one in %s. "+
-				"Make that directory, copy a scheduler's %s into it, and run this again", dir, s.ClientDir(), tokenHashesFile)
+				"Make that directory, copy a scheduler's %s and %s into it, and run this again", dir, s.ClientDir(), tokenHashesFile, tagSecretFile)
 		}
 		client, err := s.Client()
 		if err != nil {
 			return err
 		}
 		contents[tokenHashesFile] = []byte(hashToken(client.Token) + "\n")
+		contents[tagSecretFile] = newSecret()
+	} else if path := filepath.Join(dir, tagSecretFile); !exists(path) {
+		if err := os.WriteFile(path, newSecret(), 0o600); err != nil {
+			return err
+		}
 	}
 	return a.issue(dir, Identity{Scheduler, string(Scheduler)}, append([]string{"localhost", "127.0.0.1", "::1"}, hosts...), contents)
 }
+
+func newSecret() []byte { return []byte(rand.Text() + rand.Text() + "\n") }
 
 type authority struct {
 	tls.Certificate

@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -21,6 +22,8 @@ const (
 	TokenFile = "token"
 	// tokenHashesFile lists the SHA-256 of each token that a scheduler accepts, one to a line.
 	tokenHashesFile = "token-hashes"
+	// tagSecretFile has what a scheduler gives clients to seal their tags with. It outlasts tokens and certificates.
+	tagSecretFile = "tag-secret"
 )
 
 // Node is one node's credentials.
@@ -28,6 +31,8 @@ type Node struct {
 	Identity
 	// Dir holds CAFile, CertFile and KeyFile, for libraries that want paths.
 	Dir string
+	// TagSecret is set for a scheduler.
+	TagSecret []byte
 
 	certificate tls.Certificate
 	authority   *x509.CertPool
@@ -65,9 +70,22 @@ func Load(dir string) (*Node, error) {
 		return nil, fmt.Errorf("credentials in %s: %w", dir, err)
 	}
 	if n.Role == Scheduler {
-		err = n.loadTokenHashes()
+		err = errors.Join(n.loadTokenHashes(), n.loadTagSecret())
 	}
 	return n, err
+}
+
+func (n *Node) loadTagSecret() error {
+	path := filepath.Join(n.Dir, tagSecretFile)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("reading credentials: %w; `swarmbox credentials` makes that file, and every scheduler needs the same one", err)
+	}
+	n.TagSecret = bytes.TrimSpace(data)
+	if len(n.TagSecret) == 0 {
+		return fmt.Errorf("%s is empty: copy another scheduler's", path)
+	}
+	return nil
 }
 
 func (n *Node) loadTokenHashes() error {

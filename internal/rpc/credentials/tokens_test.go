@@ -54,3 +54,22 @@ func TestTheListOfTokensIsReadByLines(t *testing.T) {
 		require.Equal(t, map[string]bool{current: true}, node.tokenHashes)
 	}
 }
+
+func TestTheTagSecretOutlastsARenewalAndIsAddedIfMissing(t *testing.T) {
+	set := Set(t.TempDir())
+	dir := set.RoleDir(Scheduler)
+	issue := func() []byte {
+		require.NoError(t, set.Issue(Plan{}))
+		node, err := LoadNode(dir, Scheduler)
+		require.NoError(t, err)
+		return node.TagSecret
+	}
+	first := issue()
+	require.NoError(t, os.Remove(filepath.Join(dir, CertFile)))
+	require.Equal(t, first, issue())
+
+	require.NoError(t, os.Remove(filepath.Join(dir, tagSecretFile)))
+	_, err := LoadNode(dir, Scheduler)
+	require.ErrorContains(t, err, "`swarmbox credentials` makes that file")
+	require.NotEqual(t, first, issue())
+}

@@ -1207,6 +1207,8 @@ type Answers struct {
 	// Set by a GetBatch of no IDs, if no worker is responding to this scheduler. If creates are being
 	// accepted through other schedulers, this one is cut off, and a client should leave it.
 	WorkersSilent bool `protobuf:"varint,3,opt,name=workers_silent,json=workersSilent,proto3" json:"workers_silent,omitempty"`
+	// If it was asked for, and the cluster has credentials.
+	TagSecret     []byte `protobuf:"bytes,4,opt,name=tag_secret,json=tagSecret,proto3,oneof" json:"tag_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1260,6 +1262,13 @@ func (x *Answers) GetWorkersSilent() bool {
 		return x.WorkersSilent
 	}
 	return false
+}
+
+func (x *Answers) GetTagSecret() []byte {
+	if x != nil {
+		return x.TagSecret
+	}
+	return nil
 }
 
 // SomeAnswers are for the requests at these indexes. Each request is answered once.
@@ -1360,8 +1369,11 @@ func (x *SandboxRequest) GetId() string {
 }
 
 type GetBatchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ids   []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	// Asks for tag_secret, which is the same for every token and scheduler, and which no worker knows. A client that seals its
+	// tags with it can tell an earlier client's results from forged ones.
+	WithTagSecret bool `protobuf:"varint,2,opt,name=with_tag_secret,json=withTagSecret,proto3" json:"with_tag_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1401,6 +1413,13 @@ func (x *GetBatchRequest) GetIds() []string {
 		return x.Ids
 	}
 	return nil
+}
+
+func (x *GetBatchRequest) GetWithTagSecret() bool {
+	if x != nil {
+		return x.WithTagSecret
+	}
+	return false
 }
 
 type WaitRequest struct {
@@ -4343,18 +4362,22 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x06Answer\x12.\n" +
 	"\asandbox\x18\x01 \x01(\v2\x14.swarmbox.v1.SandboxR\asandbox\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\x12\x1a\n" +
-	"\battempts\x18\x03 \x01(\rR\battempts\"u\n" +
+	"\battempts\x18\x03 \x01(\rR\battempts\"\xa8\x01\n" +
 	"\aAnswers\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.swarmbox.v1.AnswerR\aanswers\x12\x14\n" +
 	"\x05cells\x18\x02 \x01(\rR\x05cells\x12%\n" +
-	"\x0eworkers_silent\x18\x03 \x01(\bR\rworkersSilent\"V\n" +
+	"\x0eworkers_silent\x18\x03 \x01(\bR\rworkersSilent\x12\"\n" +
+	"\n" +
+	"tag_secret\x18\x04 \x01(\fH\x00R\ttagSecret\x88\x01\x01B\r\n" +
+	"\v_tag_secret\"V\n" +
 	"\vSomeAnswers\x12\x18\n" +
 	"\aindexes\x18\x01 \x03(\rR\aindexes\x12-\n" +
 	"\aanswers\x18\x02 \x03(\v2\x13.swarmbox.v1.AnswerR\aanswers\" \n" +
 	"\x0eSandboxRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"#\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"K\n" +
 	"\x0fGetBatchRequest\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\"4\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\x12&\n" +
+	"\x0fwith_tag_secret\x18\x02 \x01(\bR\rwithTagSecret\"4\n" +
 	"\vWaitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x15\n" +
 	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xbd\x04\n" +
@@ -4844,6 +4867,7 @@ func file_api_v1_api_proto_init() {
 	file_api_v1_api_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[5].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[8].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[11].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[24].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[33].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[37].OneofWrappers = []any{}

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -29,8 +30,10 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def up(*flags: str) -> Iterator[Cluster]:
+def up(*flags: str, credentials: Path | None = None) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory(prefix="swarmbox-python-") as directory:
+        if credentials:
+            shutil.copytree(credentials, Path(directory, "credentials"))
         # Their sandboxes write little, so the free disk must not decide how many may run.
         flags = ("--scratch-mib=1000000000", *flags)
         command = [str(REPOSITORY / "bin/swarmbox"), "up", "--dir", directory, *flags]

@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import hashlib
 import json
 import signal
+import subprocess
 import time
 import urllib.request
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -18,7 +21,7 @@ from swarmbox._proto import api_pb2 as pb
 from swarmbox._request import RequestMaker
 from swarmbox._transport import Transport
 
-from .cluster import Cluster, eventually, up
+from .cluster import REPOSITORY, Cluster, eventually, up
 from .test_run import counts, echoes, outputs
 
 
@@ -59,6 +62,32 @@ def test_results_outlive_their_keys() -> None:
             time.sleep(0.2)
         assert [o.stdout for o in changed if isinstance(o, Result)] == [b"another program"]
         resume(echoes(20))
+
+
+def test_a_trainer_with_another_token_takes_the_results_from_the_feed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """It sends no key, so it does not matter whether they have expired."""
+
+    async def refuse(*_: object) -> None:
+        raise AssertionError("a finished job was sent again")
+
+    def outcomes(token: str) -> dict[str, str]:
+        client = swarmbox.Client(cluster.urls, token=token, ca_file=credentials / "client/ca.pem")
+        with client, client.run("step") as run:
+            run.submit(echoes(3))
+            return {outcome.key: outcome.id for outcome in run.results()}
+
+    credentials = tmp_path / "credentials"
+    subprocess.run([REPOSITORY / "bin/swarmbox", "credentials", credentials], check=True)
+    hashes = (hashlib.sha256(token).hexdigest() for token in (b"old", b"new"))
+    with (credentials / "scheduler/token-hashes").open("a") as file:
+        print(*hashes, sep="\n", file=file)
+    with up("--workers=1", "--tls", credentials=credentials) as cluster:
+        first = outcomes("old")
+        monkeypatch.setattr(Driver, "_offer", refuse)
+        monkeypatch.setattr("swarmbox._driver._GLANCE_S", 3600)  # however slow the feed is
+        assert outcomes("new") == first
 
 
 def test_new_results_arrive_after_the_store_has_lost_an_old_index() -> None:

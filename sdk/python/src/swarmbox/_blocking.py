@@ -176,6 +176,8 @@ class Run(_Block[AsyncRun]):
     def submit(self, jobs: Iterable[Job]) -> list[str]:
         """See `AsyncRun.submit`. Jobs are drawn on this thread, so a slow source stalls no I/O."""
         keys: list[str] = []
+        if self._twin._needs_secret:
+            wait(self._twin._fetch_secret())
         for requests in self._twin._requests(jobs, keys):
             wait(self._twin._add(requests))
         return keys

@@ -13,7 +13,6 @@ from ._execs import Execs
 from ._inside import Inside
 from ._progress import ImageProgress
 from ._proto import api_pb2 as pb
-from ._request import Sealer
 from ._run import AsyncRun
 from ._sandbox import AsyncSandbox
 from ._scheduler import Credentials
@@ -59,7 +58,7 @@ class AsyncClient:
         self._inside = Inside(self._transport)
         self._execs = Execs(self._inside)
         self._starts = Starts(self._transport, self.attach)
-        self._sealer = Sealer((token or "").encode())  # which no worker ever sees
+        self._has_credentials = bool(token)
 
     def run(
         self,
@@ -79,7 +78,7 @@ class AsyncClient:
             key_retention_s: The cluster's `--retention`, if that is less than its default.
         """
         limits = Limits(max_reruns, self._transport.patience_s, key_retention_s)
-        return AsyncRun(self._transport, name, cursor, limits, self._sealer)
+        return AsyncRun(self._transport, name, cursor, limits, self._has_credentials)
 
     async def start(
         self, job: Job = IDLE, *, run: str = "default", progress: bool | None = None

@@ -131,6 +131,9 @@ class Sealer:
     """Seals tags with a secret that no worker has, so that none can forge a job's result."""
 
     def __init__(self, secret: bytes = b"") -> None:
+        self.set_secret(secret)
+
+    def set_secret(self, secret: bytes) -> None:
         self._has_secret = bool(secret)
         self._key = hashlib.sha256(b"the seal of a tag: " + secret).digest()
 

@@ -29,15 +29,18 @@ class AsyncRun(Block):
     """Made by `AsyncClient.run`. Leaving its `with` block cancels it."""
 
     def __init__(
-        self, transport: Transport, name: str | None, cursor: str, limits: Limits, sealer: Sealer
+        self, transport: Transport, name: str | None, cursor: str, limits: Limits, seals: bool
     ) -> None:
         self.name = name or f"run-{secrets.token_hex(8)}"
         self.cursor = cursor
         """Save this beside the outcomes that you have, to resume from after a crash."""
         self._named = bool(name)
         self._transport = transport
-        self._maker = RequestMaker(self.name, named=self._named, sealer=sealer)
-        self._state = RunState(cursor, limits, Shelf(), sealer)
+        # The next trainer may have another token, so a named run seals with the cluster's secret.
+        self._sealer = Sealer(secrets.token_bytes() if seals else b"")
+        self._needs_secret = seals and self._named
+        self._maker = RequestMaker(self.name, named=self._named, sealer=self._sealer)
+        self._state = RunState(cursor, limits, Shelf(), self._sealer)
         self._driver = Driver(transport, self._state, self.name)
         self._taken: deque[Ready] = deque()  # from the state, and not yet by the trainer
         self._cursor_after_taken = cursor
@@ -50,6 +53,8 @@ class AsyncRun(Block):
     async def submit(self, jobs: Iterable[Job]) -> list[str]:
         """Start the jobs in the background, as fast as there is room, and return their keys."""
         keys: list[str] = []
+        if self._needs_secret:
+            await self._fetch_secret()
         for requests in self._requests(jobs, keys):
             await self._add(requests)
         return keys
@@ -77,6 +82,12 @@ class AsyncRun(Block):
 
     async def _leave(self) -> None:
         await self._kill()
+
+    async def _fetch_secret(self) -> None:
+        request = pb.GetBatchRequest(with_tag_secret=True)
+        reply = await self._transport.call("GetBatch", request, pb.Answers)
+        self._sealer.set_secret(reply.tag_secret)
+        self._needs_secret = False
 
     def _requests(self, jobs: Iterable[Job], keys: list[str]) -> Iterator[list[Request]]:
         """Encode jobs a batch at a time, on the caller's thread, appending their keys to `keys`."""

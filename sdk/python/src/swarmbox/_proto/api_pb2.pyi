@@ -261,14 +261,16 @@ class Answer(_message.Message):
     def __init__(self, sandbox: _Optional[_Union[Sandbox, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., attempts: _Optional[int] = ...) -> None: ...
 
 class Answers(_message.Message):
-    __slots__ = ("answers", "cells", "workers_silent")
+    __slots__ = ("answers", "cells", "workers_silent", "tag_secret")
     ANSWERS_FIELD_NUMBER: _ClassVar[int]
     CELLS_FIELD_NUMBER: _ClassVar[int]
     WORKERS_SILENT_FIELD_NUMBER: _ClassVar[int]
+    TAG_SECRET_FIELD_NUMBER: _ClassVar[int]
     answers: _containers.RepeatedCompositeFieldContainer[Answer]
     cells: int
     workers_silent: bool
-    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., cells: _Optional[int] = ..., workers_silent: bool = ...) -> None: ...
+    tag_secret: bytes
+    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., cells: _Optional[int] = ..., workers_silent: bool = ..., tag_secret: _Optional[bytes] = ...) -> None: ...
 
 class SomeAnswers(_message.Message):
     __slots__ = ("indexes", "answers")
@@ -285,10 +287,12 @@ class SandboxRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ...) -> None: ...
 
 class GetBatchRequest(_message.Message):
-    __slots__ = ("ids",)
+    __slots__ = ("ids", "with_tag_secret")
     IDS_FIELD_NUMBER: _ClassVar[int]
+    WITH_TAG_SECRET_FIELD_NUMBER: _ClassVar[int]
     ids: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, ids: _Optional[_Iterable[str]] = ...) -> None: ...
+    with_tag_secret: bool
+    def __init__(self, ids: _Optional[_Iterable[str]] = ..., with_tag_secret: bool = ...) -> None: ...
 
 class WaitRequest(_message.Message):
     __slots__ = ("id", "wait_s")
