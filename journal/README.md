@@ -196,7 +196,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [old-copy-of-store](bug-old-copy-of-store.md) | An old copy of a store, or a balancer, made results read `result_lost` |
 | [old-witness-disks-forget-published-keys](bug-old-witness-disks-forget-published-keys.md) | Old witness disks forgot published keys |
 | [old-witness-disks-forget-unpublished-keys](bug-old-witness-disks-forget-unpublished-keys.md) | Old witness disks forgot keys that were never published |
-| [slow-ledger-disks-refuse-lists](bug-slow-ledger-disks-refuse-lists.md) | Slow ledger disks make `List` give 503 (open) |
+| [slow-ledger-disks-refuse-lists](bug-slow-ledger-disks-refuse-lists.md) | Slow ledger disks made `List` give 503 |
 | [client-attempt-races-on-its-timeout](bug-client-attempt-races-on-its-timeout.md) | An attempt of the Go client raced with the next for its timeout |
 | [status-refused-before-a-verdict](bug-status-refused-before-a-verdict.md) | A sound ledger refuses a status just before its verdict (open) |
 | [restarted-witnesses-wait-for-other-cell](bug-restarted-witnesses-wait-for-other-cell.md) | Restarted witnesses wait for another cell's ledger (open) |

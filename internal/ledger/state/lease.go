@@ -393,7 +393,7 @@ func (s *State) Lag(now time.Time) (lag time.Duration) {
 
 // JustBack reports whether the replica has restarted, or its log has paused, so lately that its workers may have yet to be heard.
 func (s *State) JustBack(now time.Time) bool {
-	return !s.warm(now) || now.Sub(s.resumedAt) <= warmAfter
+	return !s.warm(now) || now.Sub(s.backAt) <= warmAfter
 }
 
 func (s *State) heardSinceCatchUp(inc *incarnation) bool {

@@ -256,3 +256,30 @@ func TestAReplicaWhoseClockFellBehindWhileItWasCutOffDoesNotSayRunningLate(t *te
 	}
 	require.True(t, w.status(1).Error.GetRetryable())
 }
+
+// List refuses while AnyStale and JustBack both hold, and its caller gives up after 4 s.
+func TestALedgerWithSlowDisksGivesAList(t *testing.T) {
+	const tick = 100 * time.Millisecond
+	for seed := range uint64(50) {
+		random, c := rand.New(rand.NewPCG(seed, 0)), newCell()
+		w := c.join("a")
+		c.pass(10 * time.Second)
+		w.publish(change(1, apiv1.State_running))
+		w.deaf = true
+		for answeredAt, end := c.now, c.now.Add(time.Minute); c.now.Before(end); {
+			for range 8 + random.IntN(13) { // a commit takes up to 2 s
+				c.now = c.now.Add(tick)
+				if !c.AnyStale(c.now) || !c.JustBack(c.now) {
+					answeredAt = c.now
+				}
+				require.LessOrEqual(t, c.now.Sub(answeredAt), warmAfter+tick, "seed %d", seed)
+			}
+			w.next.Echo = max(w.next.Echo, w.next.Number-2) // and a publish waits for three
+			w.publish()
+			require.Equal(t, apiv1.State_running, w.status(1).Sandbox.GetState())
+		}
+		c.now = c.now.Add(timing.HarmlessCut)
+		w.publish()
+		require.True(t, c.JustBack(c.now), "a list still waits for the workers after an outage")
+	}
+}

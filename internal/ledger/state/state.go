@@ -56,6 +56,7 @@ type State struct {
 	caughtUpAt time.Time // entries applied before this are a replay, and say nothing of the present
 	appliedAt  time.Time
 	resumedAt  time.Time // the end of the last pause in the log
+	backAt     time.Time // the same, but a run of pauses counts from its first: on slow disks every commit ends one
 	expiredAt  time.Time
 	// When a join or a publish was last applied, whose receipt therefore showed no rollback.
 	heardWorkerAt      time.Time
@@ -105,6 +106,9 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 	// If all the workers are cut off, the log counts as paused, and none of them as quiet.
 	if !onlySilences(batch) {
 		if now.Sub(s.appliedAt) > timing.LogPause {
+			if s.appliedAt.Sub(s.resumedAt) > warmAfter || now.Sub(s.appliedAt) > timing.StaleAfter {
+				s.backAt = now
+			}
 			s.resumedAt = now
 			s.pausedAtMs, s.resumedAtMs = s.head.ClockMs, s.ClockMs(now)
 		}
