@@ -17,5 +17,6 @@ Such an answer now shows that there are no more, and if it names every cancellat
 **A steady stream, mended later.** On those links, over 2 KiB of names in each round trip made workers refuse creates again and again: after each bulk publish, a worker spent a round trip learning that it needed another.
 Now an answer with over 1 KiB of names makes the next publish bulk. `TestManyKillsOnSlowLinksDoNotStopCreates` shows it.
 
-**Left.** A storm that fills a renewal's answer before any such warning still costs two round trips, once. At 4 s each, that outlasts a lease by under a second (`many_kills_on_slow_links_refuse_creates`, now at 100 calls a second).
-To avoid that, every publish on slow links would have to be bulk, and statuses would read `stale` all the time.
+**A sudden storm, mended last.** One that fills a renewal's answer before any such warning costs two round trips, once. At 4 s each, that outlasted a lease by under a second (`many_kills_on_slow_links_refuse_creates`).
+But a lease was a tighter bound than `KillRun` needs, since one that fails has waited for 15 s after its request could last take effect. A worker now accepts sandboxes until it is 12 s behind, and `timing`'s test holds both sides of that.
+The same test has storms of 100 and 1,000 calls a second, which failed before. **Cost:** a failed `KillRun` is sure to leave nothing pending only if the cell's clock stood still for under 3 s meanwhile, where that was 6 s.

@@ -21,8 +21,8 @@ scheduler, and take effect after its twin has succeeded. A random nonce covered 
 
 - The scheduler first reads the cell's clock and its count of cancellations. If another cancellation of the run
   is logged after that, it has done this one's work, and workers never hear of this one.
-- A request that arrives more than 5 s after that reading is void. The scheduler waits 20 s, longer than this and a
-  lease together, so its 503 leaves nothing pending either, unless the cell's clock stood still meanwhile.
+- A request that arrives more than 5 s after that reading is void. The scheduler waits 20 s, longer than this and the
+  12 s for which a worker that has not heard goes on accepting, so its 503 leaves nothing pending either, unless the cell's clock stood still meanwhile.
 - Nothing can tell a client's delayed attempt from a new call but the client, so KillRun takes a key. Both
   clients send one, and a ledger remembers it for `--retention`.
 

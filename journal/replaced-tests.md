@@ -416,3 +416,9 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 | test | change | a non-author's verdict |
 |---|---|---|
 | `TestTheProceduresWorkAsTheyAreWritten` | It [stops all the ledgers before it empties any](bug-procedures-test-empties-too-soon.md). | |
+
+## Session 3: keys and leases
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| `TestAWorkerThatStaysBehindWithCancellationsStopsAccepting` | The bound that it pins is [12 s, and not a lease](bug-renewal-waits-behind-cancellations.md). `timing`'s test now holds that bound to how long `KillRun` waits. | |

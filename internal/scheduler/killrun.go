@@ -20,8 +20,6 @@ const (
 	datingTimeout = timing.HarmlessCut + callTimeout
 	// A cancellation waits for every worker's next publish.
 	cancelPatience = 2 * time.Second
-	// cancelTimeout outlasts the time in which a request can take effect, and then a worker's verdict.
-	cancelTimeout = timing.HarmlessCut + timing.LostWithin
 )
 
 // KillRun goes on in the other cells if one fails. ledger/state/cancel.go says why it is safe.
@@ -54,7 +52,7 @@ func cancelRun(ctx context.Context, cell *ledgerclient.Cell, run string, nonce u
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, cancelTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.CancelTimeout)
 	defer cancel()
 	_, err = ledgerclient.Hedge(ctx, cell, cancelPatience, nodev1.LedgerClient.CancelRun, &nodev1.CancelRunRequest{Run: run, Nonce: nonce, Began: began})
 	if late := apiv1.ErrorOf(err); late.GetCode() == apiv1.Error_conflict {

@@ -62,6 +62,13 @@ const (
 
 // A worker that holds a run's cancellation up for too long loses its lease. An honest one must never come to that.
 const (
+	// HearCancelWithin is how far behind a worker may be with the cancellations, and still accept sandboxes. On the slowest
+	// links, one publish takes two round trips to learn that there are many, and another as long to fetch them.
+	HearCancelWithin = LostAfter
+	// CancelWindow is how long after it began a request to cancel a run can still take effect.
+	CancelWindow = HarmlessCut
+	// CancelTimeout is how long its caller waits. By then every worker has heard of it, or accepts nothing that it could kill.
+	CancelTimeout = CancelWindow + LostWithin
 	// BulkTimeout is how long a worker that can renew its lease goes on without an answer to a bulk publish.
 	BulkTimeout = 6 * FenceWithin
 	// KillAllAfter is how long a worker kills a run's sandboxes a few at a time. It then kills the rest at once.

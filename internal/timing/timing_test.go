@@ -27,6 +27,8 @@ func TestEachDeadlineLeavesRoomForWhatMustComeBeforeIt(t *testing.T) {
 		{"the latest renewal does not put that off", EchoAge + HurriedLostAfter, HurryAge},
 		{"a read that waits for a verdict outlasts it", HurriedLostAfter + FollowerDelay + CommitTime, VerdictNearAfter + VerdictWait},
 		{"an idle worker's publishes renew its lease", PublishEvery + CommitTime, EchoAge},
+		{"a KillRun that fails kills nothing that is accepted afterwards", CancelWindow + HearCancelWithin + 2*clockError, CancelTimeout},
+		{"a storm of KillRun calls stops no create on the slowest links", PublishEvery + 5*SlowRoundTrip, HearCancelWithin},
 		{"an idle worker is not stale", 2*PublishEvery + CommitTime, StaleAfter},
 		{"nor quiet, though it misses a publish", 2*PublishEvery + CommitTime, QuietAfter},
 		{"one idle worker keeps the log from pausing", PublishEvery, LogPause},

@@ -16,9 +16,8 @@ import (
 // after that. See journal/killing-a-run.md.
 
 const (
-	// cancelWindow is how long after it began a request can still take effect. A caller that fails waits for longer than
-	// this plus a lease, so its request cannot take effect after it has given up.
-	cancelWindow = timing.HarmlessCut
+	// cancelWindow is far shorter than its caller waits, so a request cannot take effect after that has given up.
+	cancelWindow = timing.CancelWindow
 	// cancelMemory is the least that a cancellation is remembered, in case its call is retried.
 	cancelMemory = time.Minute
 	// The names in one answer. Those of a renewal fit its first packets, and the memory that every call has.

@@ -13,11 +13,17 @@ import (
 )
 
 func TestManyKillsOnSlowLinksDoNotStopCreates(t *testing.T) {
-	const seconds, killsPerS, answeredAfter = 60, 20, int(2 * timing.SlowRoundTrip / time.Second)
+	for _, killsPerS := range []int{20, 100, 1000} {
+		require.Zero(t, secondsRefused(t, killsPerS), "at %d calls a second", killsPerS)
+	}
+}
+
+// secondsRefused counts the seconds in which a worker on the slowest links refuses creates, in a storm that begins at once.
+func secondsRefused(t *testing.T, killsPerS int) (refusing int) {
+	const seconds, answeredAfter = 60, int(2 * timing.SlowRoundTrip / time.Second)
 	c := newCell()
 	l := c.join("a").leased()
 	var answers []*nodev1.PublishResponse
-	refusing := 0
 	for i := range seconds {
 		c.now = c.now.Add(time.Second)
 		for k := range killsPerS {
@@ -34,5 +40,5 @@ func TestManyKillsOnSlowLinksDoNotStopCreates(t *testing.T) {
 			}
 		}
 	}
-	require.Zero(t, refusing, "seconds in which the worker refused creates")
+	return refusing
 }

@@ -112,9 +112,9 @@ func New(name string, joined *nodev1.JoinResponse) *Lease {
 func (l *Lease) Deadline() time.Time { return l.deadline }
 
 // Accepting reports whether a new sandbox may be accepted. A KillRun that fails counts on every worker having heard of it
-// within a lease, or else accepting nothing that it could kill.
+// by then, or else accepting nothing that it could kill.
 func (l *Lease) Accepting(now time.Time) bool {
-	return l.deadline.Sub(now) > timing.AcceptMargin && now.Sub(l.heardAllAt) < timing.Lease
+	return l.deadline.Sub(now) > timing.AcceptMargin && now.Sub(l.heardAllAt) < timing.HearCancelWithin
 }
 
 // Mint returns the next sequence number. It must later be noted, voided or abandoned.

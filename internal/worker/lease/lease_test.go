@@ -214,7 +214,7 @@ func TestAWorkerThatStaysBehindWithCancellationsStopsAccepting(t *testing.T) {
 		if !req.Bulk { // which is never answered
 			l.Acknowledged(&nodev1.PublishResponse{Number: req.Number, Renewed: true, MoreCancels: now.After(start)}, now)
 		}
-		require.Equal(t, now.Sub(start) < timing.Lease, l.Accepting(now))
+		require.Equal(t, now.Sub(start) < timing.HearCancelWithin, l.Accepting(now))
 	}
 }
 
