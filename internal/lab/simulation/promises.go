@@ -215,7 +215,8 @@ type expectation struct {
 }
 
 func (w *world) expect(b *box) expectation {
-	e := expectation{atLeast: b.read, expired: b.readExpired, silence: w.now - b.inc.heardAt}
+	inTouchAt := max(b.inc.heardAt, w.cells[b.id.Cell].inTouchAt[b.id.Incarnation])
+	e := expectation{atLeast: b.read, expired: b.readExpired, silence: w.now - inTouchAt}
 	e.overdue = e.silence > lostWithin
 	if b.recordedAt != 0 && w.now-b.recordedAt > statusLag {
 		e.unlessStale = apiv1.State_exited

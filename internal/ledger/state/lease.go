@@ -199,6 +199,7 @@ func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
 	// These fields describe the sandboxes, so they are taken only with the changes.
 	inc.Last.Settled, inc.Last.Voided, inc.Last.Cancels, inc.Last.KillingRuns = taken.Settled, taken.Voided, taken.Cancels, taken.KillingRuns
 	inc.Last.Stalled = req.Stalled || p.ChangesDeferred
+	inc.Last.HeardLoggedMs = min(req.HeardLoggedMs, p.ArrivedMs)
 
 	s.hearWitness(inc)
 	if req.Leaving {
@@ -356,11 +357,21 @@ func (s *State) quiet(inc *incarnation) bool {
 // is down, and a publish can be held up for any time. So a replica knows no bound until the worker has echoed a publish
 // that this replica applied after it had caught up.
 func (s *State) publishedAge(inc *incarnation, now time.Time) time.Duration {
+	return s.sinceContact(inc, inc.Arrivals[0].AtMs, now)
+}
+
+// outOfTouchFor bounds the time since a worker both heard of the log's progress and got a publish into it. That can be less than
+// publishedAge, since a worker whose answers are lost can keep its lease by hearing the clock, and so put off its verdict.
+func (s *State) outOfTouchFor(inc *incarnation, now time.Time) time.Duration {
+	return s.sinceContact(inc, max(inc.Arrivals[0].AtMs, inc.Last.HeardLoggedMs), now)
+}
+
+// sinceContact bounds the time since the cell's clock read atMs, which is no earlier than the publish that the worker echoes.
+func (s *State) sinceContact(inc *incarnation, atMs int64, now time.Time) time.Duration {
 	if s.caughtUpAt.IsZero() || inc.appliedAt[0].Before(s.caughtUpAt) {
 		return math.MaxInt64
 	}
-	arrivedMs := inc.Arrivals[0].AtMs
-	return time.Duration(s.ClockMs(now)-arrivedMs)*time.Millisecond + s.driftUntil(arrivedMs)
+	return time.Duration(s.ClockMs(now)-atMs)*time.Millisecond + s.driftUntil(atMs)
 }
 
 // driftUntil bounds how far this replica's clock was behind the one that dated an arrival. Entries keep the replicas'

@@ -283,3 +283,32 @@ func TestALedgerWithSlowDisksGivesAList(t *testing.T) {
 		require.True(t, c.JustBack(c.now), "a list still waits for the workers after an outage")
 	}
 }
+
+// Its last publish echoes an old answer and a later reading of the clock, so it renews in full and puts the verdict off.
+func TestAWorkerThatGetsOnePublishThroughHasAStatusUntilItsVerdict(t *testing.T) {
+	for _, logMoves := range []bool{true, false} {
+		c := newCell()
+		w := c.join("a")
+		l := w.leased()
+		c.renewFor(t, l, 10*time.Second)
+		w.silent = true
+		overdueAt := c.now.Add(timing.LostWithin)
+		if logMoves {
+			c.pass(3 * time.Second)
+		} else {
+			c.now = c.now.Add(3 * time.Second)
+		}
+		l.HearClock(c.Now(c.now))
+		c.now = c.now.Add(3 * time.Second)
+		c.apply(c.Publish(l.Next(c.now), c.now))
+		for ; w.status(1).Sandbox.GetState() != apiv1.State_lost; c.now = c.now.Add(100 * time.Millisecond) {
+			if logMoves {
+				require.Nil(t, w.status(1).Error)
+			} else if !c.now.Before(overdueAt) {
+				require.NotNil(t, w.status(1).Error, "it has been unable to publish since its last answer")
+			}
+			c.apply(c.Chores(c.now, true, 0)...)
+		}
+		require.True(t, c.now.After(overdueAt))
+	}
+}
