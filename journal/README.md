@@ -177,6 +177,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [leaders-retention-rules-the-cell](bug-leaders-retention-rules-the-cell.md) | One replica's retention flag ruled the cell once it led |
 | [lean-worker-takes-networks](bug-lean-worker-takes-networks.md) | Lean workers accepted creates that need a network |
 | [ledger-rolls-back-silently](bug-ledger-rolls-back-silently.md) | A ledger that was rolled back went on in the same life |
+| [hung-disk-keeps-lists-stale](bug-hung-disk-keeps-lists-stale.md) | One hung disk kept every list stale |
 | [list-hides-that-it-is-behind](bug-list-hides-that-it-is-behind.md) | `List` did not say that it might be missing sandboxes |
 | [list-of-runs-stops-ledger](bug-list-of-runs-stops-ledger.md) | A long list of runs stopped the ledger |
 | [list-says-running-after-fence](bug-list-says-running-after-fence.md) | `List` said `running` long after the fence |

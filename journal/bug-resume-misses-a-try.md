@@ -15,4 +15,4 @@ A fixed wait of 5 s was tried first. The trainers of `sdk_resume_runs_job_twice`
 
 **Cost.** A run that is about as old as the retention waits about 2 s when it is opened again, and for as long as any worker is silent. A younger one reads its list and its feed once more, within 5 minutes. A sandbox's labels can be 64 bytes larger.
 
-**Attacked by a non-author,** by reading. A list is also stale for as long as one worker's disk hangs. An old run's resume then raises `Unavailable` after the client's patience, until that worker is stopped. The list needs no store.
+**Attacked by a non-author,** by reading. A list was also stale for as long as one worker's disk hung, which [has been mended](bug-hung-disk-keeps-lists-stale.md). The list needs no store.

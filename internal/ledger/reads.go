@@ -112,7 +112,7 @@ func (l *ledger) List(ctx context.Context, req *nodev1.ListRequest) (*nodev1.Lis
 	var stale, overdue bool
 	var lag time.Duration
 	waits, err := inTurn(ctx, l, func(s *state.State) bool {
-		stale, lag = s.AnyStale(l.env.Now()), s.Lag(l.env.Now())
+		stale, lag = s.ListIsStale(req, l.env.Now()), s.Lag(l.env.Now())
 		return stale && s.JustBack(l.env.Now())
 	})
 	if err != nil {

@@ -190,7 +190,8 @@ func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.Publ
 	w.mu.Unlock()
 
 	spoolBytesMetric.Set(float64(w.spool.Bytes()))
-	req.Stalled = w.pauses.JustWoke() || stalled
+	req.StartsLate = w.pauses.JustWoke()
+	req.Stalled = req.StartsLate || stalled
 	w.keeper.Report(req)
 	req.DiskFailing = req.DiskFailing || !w.spool.Healthy() // an idle witness would not notice
 	req.Receipt = w.disk.receipt()

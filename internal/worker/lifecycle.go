@@ -154,7 +154,7 @@ func (w *worker) start(inc *incarnation, b *box) {
 	b.spec, b.occupying, b.stopStart = nil, true, stop
 	w.mu.Unlock()
 
-	defer time.AfterFunc(timing.PublishEvery, func() { w.noteSlowStart(inc, b) }).Stop()
+	defer time.AfterFunc(timing.PublishEvery, func() { w.noteAccepted(inc, b) }).Stop()
 	var process runtime.Process
 	var err error
 	if !killed {
@@ -196,11 +196,12 @@ func (w *worker) start(inc *incarnation, b *box) {
 	}
 }
 
-// noteSlowStart publishes a sandbox that has yet to run. Until then only its witnesses' disks have its key.
-func (w *worker) noteSlowStart(inc *incarnation, b *box) {
+// noteAccepted publishes a sandbox that has not run, and may wait long for its start or for the disk to record its end. Until
+// then no list has it, and only its witnesses' disks have its key.
+func (w *worker) noteAccepted(inc *incarnation, b *box) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if b.stopStart != nil && !b.released {
+	if b.process == nil && !b.released {
 		inc.lease.Note(b.change(apiv1.State_accepted))
 		w.tellLater()
 	}
@@ -225,6 +226,7 @@ func (w *worker) finish(inc *incarnation, b *box, result *apiv1.Result) {
 	exitsMetric.WithLabelValues(result.Reason.String()).Inc()
 	exit := b.change(apiv1.State_exited)
 	exit.ExitCode, exit.Reason = result.ExitCode, result.Reason
+	w.noteAccepted(inc, b)
 	w.spool.Record(&nodev1.Shipment{Incarnation: inc.number, Exit: exit, Result: encoded}, func() { w.release(inc, b, exit) })
 }
 

@@ -4,12 +4,18 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
+	"github.com/swarmbox/swarmbox/internal/wal/waltest"
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
+	"github.com/swarmbox/swarmbox/internal/worker/lease"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/spool"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -234,4 +240,20 @@ func TestASandboxWhoseStartIsSlowIsPublishedMeanwhile(t *testing.T) {
 	case <-time.After(time.Minute):
 		t.Fatal("nothing was published")
 	}
+}
+
+func TestASandboxThatNeverRanIsPublishedWhileItsResultWaitsForTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := waltest.NewDisk(1)
+		results, err := spool.Open(disk, "/spool")
+		require.NoError(t, err)
+		defer results.Close()
+		disk.SetFreeBytes(0)
+		w, inc := &worker{spool: results}, &incarnation{lease: lease.New("a", &nodev1.JoinResponse{})}
+		w.finish(inc, &box{id: sandbox.ID{Seq: inc.lease.Mint()}, run: "run", ticket: &admission.Ticket{}}, killedBeforeStart())
+		time.Sleep(timing.StatusLag)
+		changes := inc.lease.Next(time.Now()).Changes
+		require.Len(t, changes, 1)
+		require.Equal(t, apiv1.State_accepted, changes[0].State)
+	})
 }

@@ -198,7 +198,7 @@ func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
 	req.Changes = changes
 	// These fields describe the sandboxes, so they are taken only with the changes.
 	inc.Last.Settled, inc.Last.Voided, inc.Last.Cancels, inc.Last.KillingRuns = taken.Settled, taken.Voided, taken.Cancels, taken.KillingRuns
-	inc.Last.Stalled = req.Stalled || p.ChangesDeferred
+	inc.Last.Stalled, inc.Last.StartsLate = req.Stalled || p.ChangesDeferred, req.StartsLate || p.ChangesDeferred
 	inc.Last.HeardLoggedMs = min(req.HeardLoggedMs, p.ArrivedMs)
 
 	s.hearWitness(inc)
@@ -385,16 +385,29 @@ func (s *State) driftUntil(arrivedMs int64) time.Duration {
 
 // stale reports whether what a live incarnation has published may be further behind than is promised.
 func (s *State) stale(inc *incarnation, now time.Time) bool {
-	backlog := time.Duration(inc.Last.BacklogMs) * time.Millisecond
-	return inc.Last.Stalled || inc.Last.Bare || s.publishedAge(inc, now) > timing.StaleAfter-backlog
+	return inc.Last.Stalled || s.startsLate(inc, now)
 }
 
-// AnyStale reports whether lists and counts may be further behind than is promised. Any worker may have sandboxes of any run.
+// startsLate reports whether the ledger may also lack some of its sandboxes. A disk that hangs holds up only their exits.
+func (s *State) startsLate(inc *incarnation, now time.Time) bool {
+	backlog := time.Duration(inc.Last.BacklogMs) * time.Millisecond
+	return inc.Last.StartsLate || inc.Last.Bare || s.publishedAge(inc, now) > timing.StaleAfter-backlog
+}
+
+// AnyStale reports whether counts may be further behind than is promised. Any worker may have sandboxes of any run.
 func (s *State) AnyStale(now time.Time) bool {
 	return slices.ContainsFunc(s.live, func(inc *incarnation) bool { return s.stale(inc, now) })
 }
 
-// Lag bounds how far lists are behind, unless AnyStale.
+// ListIsStale reports whether a list may lack sandboxes that it should have. Each that it has says whether it is stale.
+func (s *State) ListIsStale(req *nodev1.ListRequest, now time.Time) bool {
+	if req.State == apiv1.State_exited {
+		return s.AnyStale(now)
+	}
+	return slices.ContainsFunc(s.live, func(inc *incarnation) bool { return s.startsLate(inc, now) })
+}
+
+// Lag bounds how far lists are behind, unless they are stale.
 func (s *State) Lag(now time.Time) (lag time.Duration) {
 	for _, inc := range s.live {
 		lag = max(lag, min(s.publishedAge(inc, now), timing.StatusLag)+time.Duration(inc.Last.BacklogMs)*time.Millisecond)

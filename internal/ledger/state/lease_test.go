@@ -75,6 +75,7 @@ func TestDeferredChangesStayWithTheirWorkerWhoseLeaseIsRenewed(t *testing.T) {
 		publish(true)
 		require.Equal(t, apiv1.State_accepted, w.status(1).Sandbox.GetState(), "and not expired, though its worker has settled it")
 		require.True(t, w.status(1).Sandbox.Stale)
+		require.True(t, c.ListIsStale(&nodev1.ListRequest{}, c.now))
 	}
 	publish(false)
 	require.Equal(t, apiv1.State_running, w.status(1).Sandbox.State)
@@ -148,7 +149,24 @@ func TestAStatusIsStaleIfItsWorkersNewsIsWaiting(t *testing.T) {
 	w.next.BacklogMs = uint32(timing.StatusLag.Milliseconds())
 	c.pass(time.Second)
 	require.True(t, w.status(1).Sandbox.Stale)
-	require.True(t, c.AnyStale(c.now), "and so is a list, which cannot flag a sandbox that it lacks")
+	require.True(t, c.AnyStale(c.now))
+	require.True(t, c.ListIsStale(&nodev1.ListRequest{}, c.now), "and so is a list, which cannot flag a sandbox that it lacks")
+}
+
+func TestAHungDiskMakesOnlyAListOfExitsStale(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	w.publish(change(1, apiv1.State_running))
+	w.next.Stalled = true
+	c.pass(time.Minute)
+	require.True(t, w.status(1).Sandbox.Stale)
+	require.True(t, c.AnyStale(c.now))
+	for _, state := range []apiv1.State{apiv1.State_unknown, apiv1.State_running, apiv1.State_exited} {
+		require.Equal(t, state == apiv1.State_exited, c.ListIsStale(&nodev1.ListRequest{State: state}, c.now), state)
+	}
+	w.next.StartsLate = true
+	c.pass(time.Second)
+	require.True(t, c.ListIsStale(&nodev1.ListRequest{}, c.now), "its worker has woken from a pause")
 }
 
 func TestAListsLagCoversNewsThatIsWaiting(t *testing.T) {
@@ -257,7 +275,7 @@ func TestAReplicaWhoseClockFellBehindWhileItWasCutOffDoesNotSayRunningLate(t *te
 	require.True(t, w.status(1).Error.GetRetryable())
 }
 
-// List refuses while AnyStale and JustBack both hold, and its caller gives up after 4 s.
+// List refuses while ListIsStale and JustBack both hold, and its caller gives up after 4 s.
 func TestALedgerWithSlowDisksGivesAList(t *testing.T) {
 	const tick = 100 * time.Millisecond
 	for seed := range uint64(50) {
@@ -269,7 +287,7 @@ func TestALedgerWithSlowDisksGivesAList(t *testing.T) {
 		for answeredAt, end := c.now, c.now.Add(time.Minute); c.now.Before(end); {
 			for range 8 + random.IntN(13) { // a commit takes up to 2 s
 				c.now = c.now.Add(tick)
-				if !c.AnyStale(c.now) || !c.JustBack(c.now) {
+				if !c.ListIsStale(&nodev1.ListRequest{}, c.now) || !c.JustBack(c.now) {
 					answeredAt = c.now
 				}
 				require.LessOrEqual(t, c.now.Sub(answeredAt), warmAfter+tick, "seed %d", seed)

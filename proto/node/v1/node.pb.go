@@ -1922,6 +1922,8 @@ type PublishRequest struct {
 	Free *v1.Resources `protobuf:"bytes,7,opt,name=free,proto3" json:"free,omitempty"`
 	// Its disk has stalled or it has just woken from a pause, so its exits are late.
 	Stalled bool `protobuf:"varint,8,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// It is stalled, and its news of new sandboxes may be late too.
+	StartsLate bool `protobuf:"varint,231,opt,name=starts_late,json=startsLate,proto3" json:"starts_late,omitempty"`
 	// Its disk is full, failing or hung, so it could not vote.
 	DiskFailing bool `protobuf:"varint,80,opt,name=disk_failing,json=diskFailing,proto3" json:"disk_failing,omitempty"`
 	// It is a witness that has yet to settle, and is making progress.
@@ -2077,6 +2079,13 @@ func (x *PublishRequest) GetFree() *v1.Resources {
 func (x *PublishRequest) GetStalled() bool {
 	if x != nil {
 		return x.Stalled
+	}
+	return false
+}
+
+func (x *PublishRequest) GetStartsLate() bool {
+	if x != nil {
+		return x.StartsLate
 	}
 	return false
 }
@@ -6098,7 +6107,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\tabandoned\x18P \x01(\bR\tabandoned\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe5\x06\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\a\n" +
 	"\x0ePublishRequest\x12\x18\n" +
 	"\areceipt\x182 \x01(\fR\areceipt\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x12\n" +
@@ -6115,7 +6124,9 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04bulk\x18H \x01(\bR\x04bulk\x12\x12\n" +
 	"\x04bare\x18I \x01(\bR\x04bare\x12*\n" +
 	"\x04free\x18\a \x01(\v2\x16.swarmbox.v1.ResourcesR\x04free\x12\x18\n" +
-	"\astalled\x18\b \x01(\bR\astalled\x12!\n" +
+	"\astalled\x18\b \x01(\bR\astalled\x12 \n" +
+	"\vstarts_late\x18\xe7\x01 \x01(\bR\n" +
+	"startsLate\x12!\n" +
 	"\fdisk_failing\x18P \x01(\bR\vdiskFailing\x12\x1f\n" +
 	"\vcatching_up\x18Q \x01(\bR\n" +
 	"catchingUp\x12(\n" +

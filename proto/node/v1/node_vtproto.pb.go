@@ -594,6 +594,7 @@ func (m *PublishRequest) CloneVT() *PublishRequest {
 	r.Bulk = m.Bulk
 	r.Bare = m.Bare
 	r.Stalled = m.Stalled
+	r.StartsLate = m.StartsLate
 	r.DiskFailing = m.DiskFailing
 	r.CatchingUp = m.CatchingUp
 	r.WitnessWritten = m.WitnessWritten
@@ -3710,6 +3711,18 @@ func (m *PublishRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartsLate {
+		i--
+		if m.StartsLate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.HeardLoggedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardLoggedMs))
@@ -8527,6 +8540,9 @@ func (m *PublishRequest) SizeVT() (n int) {
 	}
 	if m.HeardLoggedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeardLoggedMs))
+	}
+	if m.StartsLate {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14558,6 +14574,26 @@ func (m *PublishRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartsLate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartsLate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28312,6 +28348,26 @@ func (m *PublishRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartsLate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartsLate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
