@@ -8,8 +8,12 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// maxRequestClaims is the most that a relay takes in one call.
-const maxRequestClaims = nodev1.MaxBindings / 2
+const (
+	// maxRequestClaims is the most that a relay takes in one call.
+	maxRequestClaims = nodev1.MaxBindings / 2
+	// A relay that has been taken over can answer, and decide nothing. So after this long a request asks each seat in turn.
+	rotateAfter = retry.MaxPatience / 4
+)
 
 // A request tries until each of some claims is decided. It asks the cell's relay, and the next seat if
 // that fails. If it is only slow, asking the next is a hedge, and takes a token.
@@ -22,6 +26,7 @@ type request struct {
 	// unheard says that the call to the last seat timed out. The earlier calls have then ended too, so a hedge adds no
 	// load.
 	unheard bool
+	rotated bool   // it has left a relay that answered
 	stop    func() // the timer for the next try
 }
 
@@ -70,15 +75,15 @@ func (r *request) after(d time.Duration, then func()) {
 	r.stop = r.world.After(d, then)
 }
 
-// backOff begins again after a quarter of the time that the request has taken.
-func (r *request) backOff() {
-	r.after(min(time.Millisecond+r.world.Now().Sub(r.beganAt)/4, retry.MaxPatience/4), r.begin)
+// backOff waits for a quarter of the time that the request has taken.
+func (r *request) backOff(then func()) {
+	r.after(min(time.Millisecond+r.world.Now().Sub(r.beganAt)/4, retry.MaxPatience/4), then)
 }
 
 func (r *request) begin() {
 	if r.panel == nil {
 		r.refresh()
-		r.backOff()
+		r.backOff(r.begin)
 	} else {
 		r.try(r.panel, r.relay, len(r.panel.Seats)-1)
 	}
@@ -103,12 +108,15 @@ func (r *request) try(panel *nodev1.Panel, seat, more int) {
 			r.after(0, r.begin)
 		case !voted && more > 0:
 			r.try(panel, (seat+1)%len(panel.Seats), more-1)
+		case voted && len(panel.Seats) > 1 && r.tries > 1 && r.world.Now().Sub(r.beganAt) > rotateAfter:
+			r.unheard, r.rotated = false, true
+			r.backOff(func() { r.try(panel, (seat+1)%len(panel.Seats), len(panel.Seats)-1) })
 		default:
 			r.unheard = !voted && r.world.Now().Sub(sentAt) > retry.MaxPatience
 			if !voted && r.throttle.Allow(r.world.Now()) {
 				r.refresh() // perhaps the seats have all been replaced
 			}
-			r.backOff()
+			r.backOff(r.begin)
 		}
 	}
 	if len(panel.Seats) == 0 {
@@ -127,8 +135,9 @@ func (r *request) try(panel *nodev1.Panel, seat, more int) {
 			r.relays.Answered(sentAt, r.world.Now())
 			r.throttle.Earn(r.world.Now(), 1)
 			// Every claimant prefers the first seat that works, so that all claims for one key meet at the same relay.
-			outran := r.left > 0 && more < len(panel.Seats)-1
-			if r.sameSeats(panel) && (outran || seat < r.relay) {
+			outran := r.left > 0 && (r.rotated || more < len(panel.Seats)-1)
+			works := !r.rotated || len(resp.Outcomes) > 0
+			if works && r.sameSeats(panel) && (outran || seat < r.relay) {
 				r.relay = seat
 			}
 		}

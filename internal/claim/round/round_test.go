@@ -313,3 +313,49 @@ func TestOneRequestFindsTheRelayForAllThatWait(t *testing.T) {
 		require.NotContains(t, slices.Concat(all...), uint64(0), silent)
 	}
 }
+
+// In an idleRelays world some seats have been taken over. They say that the witnesses have voted, and decide few claims or none.
+type idleRelays struct {
+	*script
+	seats   uint64
+	decides int
+}
+
+func (s idleRelays) Relay(seat *nodev1.Seat, req *nodev1.RelayRequest, then func(*nodev1.RelayResponse)) {
+	s.script.Relay(seat, req, func(resp *nodev1.RelayResponse) {
+		if seat.Boot < s.seats {
+			resp.Outcomes = resp.Outcomes[:s.decides]
+		}
+		then(resp)
+	})
+}
+
+func TestARelayThatDecidesNothingIsPassedOver(t *testing.T) {
+	var keys []string
+	for i := range 100 {
+		keys = append(keys, fmt.Sprint(i))
+	}
+	for _, world := range []idleRelays{{newScript(), 1, 0}, {newScript(), 2, 0}, {newScript(), 1, 1}} {
+		c := NewClaimant(world, 1)
+		c.Learn(world.panel)
+		winners := world.claim(c, keys...)
+		world.run(2 * rotateAfter)
+		require.NotContains(t, winners, uint64(0))
+
+		winners = world.claim(c, "next")
+		world.run(batchEvery + 4*hop)
+		require.NotZero(t, winners[0], "later claims go straight to the seat that worked")
+	}
+}
+
+func TestAKeyThatNoSeatCanDecideMovesNoOtherClaim(t *testing.T) {
+	world := idleRelays{newScript(), 3, 0}
+	c := NewClaimant(world, 1)
+	c.Learn(world.panel)
+	world.claim(c, "key")
+	for range timing.DecideWithin / rotateAfter {
+		world.run(rotateAfter)
+		require.Zero(t, c.cells[0].relay)
+	}
+	require.Less(t, world.calls["relay"], 60)
+}
