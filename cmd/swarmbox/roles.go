@@ -157,6 +157,8 @@ func schedulerCommand() *cobra.Command {
 	return cmd
 }
 
+const minSpoolMiB = sandbox.MaxResultBytes >> 20
+
 func workerCommand() *cobra.Command {
 	var n node
 	var cfg worker.Config
@@ -173,6 +175,9 @@ func workerCommand() *cobra.Command {
 		c.CPUMillis, c.MemoryMiB = cmp.Or(c.CPUMillis, c.Slots*sandbox.DefaultCPUMillis), cmp.Or(c.MemoryMiB, memoryMiB)
 		if min(c.Slots, c.CPUMillis, c.MemoryMiB) <= 0 || min(spoolMiB, imageCacheMiB, cfg.ScratchMiB) < 0 {
 			return errors.New("--slots, --cpu-millis, --memory-mib and the sizes on disk must be positive")
+		}
+		if spoolMiB > 0 && spoolMiB < minSpoolMiB {
+			return fmt.Errorf("--spool-mib must be at least %d, which is the largest result and what each call of /run_code reserves", minSpoolMiB)
 		}
 		cfg.Name, cfg.Listener, cfg.Ledgers, cfg.Cell, cfg.Network, cfg.Logger = n.name, n.listener, n.ledgers, n.cell, n.network, n.logger
 		cfg.Advertise, cfg.SpoolBytes, cfg.ImageCacheBytes = n.advertised(cfg.Advertise), spoolMiB<<20, imageCacheMiB<<20
@@ -194,7 +199,7 @@ results are stored. Another SIGTERM changes nothing. SIGINT stops it at once, an
 	flags.Int64Var(&cfg.Capacity.Slots, "slots", 70, "how many sandboxes it holds")
 	flags.Int64Var(&cfg.Capacity.CPUMillis, "cpu-millis", 0, "CPU that it declares (default: enough for --slots of the default shape)")
 	flags.Int64Var(&cfg.Capacity.MemoryMiB, "memory-mib", 0, "memory that it declares (default: likewise, but no more than its host and its cgroup have)")
-	flags.Int64Var(&spoolMiB, "spool-mib", 0, "disk for results, reserved at admission (default: 1 for each slot, and 4096 more)")
+	flags.Int64Var(&spoolMiB, "spool-mib", 0, "disk for results, reserved at admission; at least 16 (default: 1 for each slot, and 4096 more)")
 	flags.Int64Var(&imageCacheMiB, "image-cache-mib", 0, "disk for images (default: 65536, or what is free)")
 	flags.Int64Var(&cfg.ScratchMiB, "scratch-mib", 0, "disk that the quotas of sandboxes with images may add up to (default: the free room on --dir's disk)")
 	flags.DurationVar(&cfg.DrainTimeout, "drain-timeout", worker.DefaultDrainTimeout, "how long it drains after SIGTERM, before it stops and loses the sandboxes that are left")

@@ -39,3 +39,15 @@ func TestARoleGoesOnWhileItsLogIsBlocked(t *testing.T) {
 	go io.Copy(io.Discard, reader)
 	require.NoError(t, <-done)
 }
+
+func TestAWorkerNeedsASpoolThatHoldsTheLargestResult(t *testing.T) {
+	start := func(spoolMiB string) error {
+		cmd := workerCommand()
+		cmd.SetErr(io.Discard)
+		cmd.SetOut(io.Discard)
+		cmd.SetArgs([]string{"--listen=127.0.0.1:0", "--ledgers=127.0.0.1:1", "--dir", t.TempDir(), "--runtime=unknown", "--spool-mib", spoolMiB})
+		return cmd.ExecuteContext(t.Context())
+	}
+	require.ErrorContains(t, start("15"), "--spool-mib must be at least 16")
+	require.ErrorContains(t, start("16"), "runtime", "it gets as far as that")
+}
