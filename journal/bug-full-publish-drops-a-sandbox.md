@@ -14,6 +14,6 @@ so a full publish now left the last ones out. The settled mark had passed them a
 
 **What failed.** The scenario's first two forms, with a steady load, passed on the old code. It needs a burst, so that a publish fills while its sandboxes still run.
 
-`full_publish_loses_results` passed as it was written. Since cells have IDs it needs `Founding` to set its cell up, and passes with that one line changed.
+`full_publish_loses_results` passes as it was written. For a while it could not set its cell up, since a state no longer offered its own founding as a chore.
 
 **Attacked** by a non-author, with `TestInAnyOrderOfPublishesEachResultCountsOnceAndTheMarkGoesOn`. It drops, repeats, defers and reorders small, bulk and bare publishes, among abandoned candidates, adoptions, expiry and restarts. 6,000 seeds broke nothing. Without the pin the mark stops, and the test fails.

@@ -11,6 +11,6 @@ A clock that says whether the other replicas restarted too was weighed and not b
 
 **Cost.** After a restart of the whole ledger, reads wait for one more publish. On the slowest links, a replica that restarted alone can give 503 for up to 2 s.
 
-`held_publish_reads_running` passed as it was written. Since cells have IDs it needs `Founding` to set its cell up, and passes with that one line changed.
+`held_publish_reads_running` passes as it was written. For a while it could not set its cell up, since a state no longer offered its own founding as a chore.
 
 A non-author read the mend for other orders and restarts, and found no fault.

@@ -11,7 +11,7 @@ Until then a missing sandbox reads `accepted`, and its result makes its record. 
 
 **Cost.** One number in each publish. Listing the voided numbers would have made a publish grow with a storm of retries.
 
-`uncounted_result_is_acknowledged` passed as it was written. Since cells have IDs it needs `Founding` to set its cell up, and passes with that one line changed.
+`uncounted_result_is_acknowledged` passes as it was written. For a while it could not set its cell up, since a state no longer offered its own founding as a chore.
 
 **Attacked** by a non-author, with [the same test](bug-full-publish-drops-a-sandbox.md). Nothing broke. With both mends taken out it finds a result that is acknowledged and not counted.
 One case is only suspected: an incarnation that is being forgotten, a week after it ended, loses its records over several entries if they are over 65,536. A result that came between those would be acknowledged, and not set aside.

@@ -6,6 +6,6 @@
 
 **Mend.** Connections to sources outlast a try. A stream has 2.4 s to begin and 12 s for each later chunk, and the time for a ledger to begin doubles when none has. A witness keeps its seat while its try gets further than any before it.
 
-**Test.** `TestACopyOutlastsTheSlowestLinkButNotASilentSource`, `TestACatchUpThatOnlyRepeatsItselfMakesNoProgress`, `TestAWitnessKeepsItsSeatWhileItsCopyMakesProgress`. `full_map_is_never_copied` has no collector, so its cell now gets no ID; a copy with one added was run instead.
+**Test.** `TestACopyOutlastsTheSlowestLinkButNotASilentSource`, `TestACatchUpThatOnlyRepeatsItselfMakesNoProgress`, `TestAWitnessKeepsItsSeatWhileItsCopyMakesProgress`. `full_map_is_never_copied` has no collector, so its cell now gets no ID; a copy with one added was run instead. A ledger that served without a collector would again [found an empty cell](bug-empty-ledger-founds-a-cell.md) on missing disks.
 
 **Cost.** A source that falls silent in mid-copy costs 12 s, and not 2. A copy is no quicker than it was.

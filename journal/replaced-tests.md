@@ -423,3 +423,8 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 |---|---|---|
 | `TestAWorkerThatStaysBehindWithCancellationsStopsAccepting` | The bound that it pins is [12 s, and not a lease](bug-renewal-waits-behind-cancellations.md). `timing`'s test now holds that bound to how long `KillRun` waits. | |
 | The simulation's rule that nothing reads live after 15 s of silence | Silence counted from a worker's last acknowledgement. It now [also ends](bug-status-refused-before-a-verdict.md) when an entry was committed, if the worker heard of that entry and then got a publish into the log. Before, such a worker broke this rule or the one that a sound ledger answers, whatever the ledger did. | |
+## Session 3: results
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| `TestOnlyTheFirstCellIDCountsAndNothingBeforeIt` | It no longer applies the chores of a state that is not founded. Those are now its founding, which the ledger holds back. `TestAnEmptyLedgerServesOnceTheStoreShowsAFirstStart` and `TestAnEmptyLedgerWhoseStoreHasACellNeedsConsent` check that. | |

@@ -101,25 +101,33 @@ func (i *identity) candidates(founding uint64) (ids []string, earlier bool) {
 	return ids, len(older) > 0
 }
 
-// identityChores founds the cell when it may, and asks for an operator's consent when that is needed.
-func (l *ledger) identityChores() []*ledgerv1.Command {
+// withIdentityChores adds to the state's chores. If they are the cell's founding, it holds that back until it is complete.
+func (l *ledger) withIdentityChores(commands []*ledgerv1.Command) []*ledgerv1.Command {
 	l.identity.forgetStrangers(l.env.Now())
 	l.remind()
-	if peek(l, (*state.State).Life) != 0 {
-		return l.rollbackChores()
+	if len(commands) == 0 || commands[0].Founding == nil {
+		return append(commands, l.rollbackChores()...)
 	}
+	if !l.completeFounding(commands[0].Founding) {
+		return nil
+	}
+	return commands
+}
+
+// completeFounding reports whether the cell may be founded, and asks for an operator's consent when that is needed.
+func (l *ledger) completeFounding(f *ledgerv1.Founding) bool {
 	founding, generation := l.log.Founding(), l.log.Generation()
 	ids, earlier := l.identity.candidates(founding)
 	if founding == 0 || generation == 0 || len(ids) == 0 {
-		return nil
+		return false
 	}
 	if earlier && (len(ids) > 1 || !l.log.AskConsent(lossOfLedger(ids[0], founding))) {
-		return nil
+		return false
 	}
-	rebuilt := earlier || generation > 1 // an accepted loss may have taken the entry that founded the cell
-	command := peek(l, func(s *state.State) *ledgerv1.Command { return s.Founding(ids[0], rebuilt, generation, l.env.Uint64()) })
-	command.Founding.Secret = fmt.Appendf(nil, "%016x%016x", l.env.Uint64(), l.env.Uint64())
-	return []*ledgerv1.Command{command}
+	f.CellId, f.Generation = ids[0], generation
+	f.Rebuilt = earlier || generation > 1 // an accepted loss may have taken the entry that founded the cell
+	f.Secret = fmt.Appendf(nil, "%016x%016x", l.env.Uint64(), l.env.Uint64())
+	return true
 }
 
 func lossOfLedger(cellID string, founding uint64) raftlog.Loss {

@@ -257,7 +257,7 @@ func (l *ledger) doChores(ctx context.Context) {
 		}
 		leads := l.leads()
 		commands := peek(l, func(s *state.State) []*ledgerv1.Command { return s.Chores(l.env.Now(), leads, l.env.Uint64()) })
-		commands = append(commands, l.identityChores()...)
+		commands = l.withIdentityChores(commands)
 		if len(commands) == 0 {
 			continue
 		}

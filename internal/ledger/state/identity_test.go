@@ -19,7 +19,7 @@ func unfoundedCell() *testCell {
 
 func TestOnlyTheFirstCellIDCountsAndNothingBeforeIt(t *testing.T) {
 	c := unfoundedCell()
-	c.pass(3 * time.Second)
+	c.now = c.now.Add(3 * time.Second)
 	c.apply(&ledgerv1.Command{Found: 1, Generation: 1})
 	require.Zero(t, c.Life())
 	c.apply(c.Founding("first", false, 1, 5), c.Founding("second", true, 1, 7))

@@ -193,8 +193,13 @@ func (s *State) HasCaughtUp() bool { return !s.caughtUpAt.IsZero() }
 
 // Chores returns what this replica should propose. It is called several times a second. Any replica
 // gives verdicts, so that one which has just restarted and become leader does not delay them.
+//
+// Until the cell is founded, its founding is the only chore. The caller fills in what the store has shown, or waits.
 func (s *State) Chores(now time.Time, leader bool, random uint64) []*ledgerv1.Command {
-	if s.Life() == 0 || s.RolledBack() {
+	if s.Life() == 0 {
+		return []*ledgerv1.Command{s.Founding("", false, 0, random)}
+	}
+	if s.RolledBack() {
 		return nil
 	}
 	commands := append(s.verdicts(now, leader), s.silences(now, leader)...)
