@@ -18,8 +18,10 @@ const (
 	// serverErrorsFor is how long an extent must keep getting a server's error before it is looked at as damage. It outlasts the
 	// reboot of one of a store's machines. A filesystem's I/O error says more, and needs no such wait.
 	serverErrorsFor = 10 * time.Minute
-	// A failure is forgotten if nobody has met it again for this long.
-	forgetFailureAfter = 5 * time.Minute
+	// A spell of failures ends once nobody has met one for spellEndsAfter. Each earlier spell counts as earlierSpellCountsFor,
+	// so that a reader that seldom comes gets a verdict too, and two short outages do not add up to one.
+	spellEndsAfter, earlierSpellCountsFor = 5 * time.Minute, time.Minute
+	forgetFailureAfter                    = 24 * time.Hour
 	// failingPatience is how long a reader waits for a new try at an extent that is failing.
 	failingPatience = 250 * time.Millisecond
 )
@@ -33,11 +35,14 @@ type failures struct {
 }
 
 type failure struct {
-	first, last time.Time
-	err         error
+	first, last   time.Time // of the latest spell
+	earlierSpells int
+	err           error
+	// verdict has the records that were given up, until a reader has been told.
+	verdict []extentKey
 }
 
-func (f failure) isOld() bool { return time.Since(f.last) > forgetFailureAfter }
+func (f failure) isOld() bool { return time.Since(f.last) > spellEndsAfter }
 
 // wholeObject stands for every extent of an object.
 func (key extentKey) wholeObject() extentKey { return extentKey{name: key.name} }
@@ -58,20 +63,51 @@ func (fs *failures) note(key extentKey, err error) time.Duration {
 	if fs.byExtent == nil {
 		fs.byExtent = map[extentKey]failure{}
 	}
-	if now.Sub(fs.prunedAt) > forgetFailureAfter {
+	if now.Sub(fs.prunedAt) > spellEndsAfter {
 		fs.prunedAt = now
-		maps.DeleteFunc(fs.byExtent, func(_ extentKey, f failure) bool { return f.isOld() })
+		maps.DeleteFunc(fs.byExtent, func(_ extentKey, f failure) bool { return now.Sub(f.last) > forgetFailureAfter })
 	}
 	f := fs.byExtent[key]
-	if f.isOld() || !store.MayBeDamage(f.err) {
-		f.first = now
+	switch {
+	case !store.MayBeDamage(f.err):
+		f = failure{first: now}
+	case f.isOld():
+		f.first, f.earlierSpells = now, f.earlierSpells+1
 	}
 	f.last, f.err = now, err
 	fs.byExtent[key] = f
 	if !store.IsIOError(err) {
 		fs.byExtent[key.wholeObject()] = f
 	}
-	return now.Sub(f.first)
+	return now.Sub(f.first) + time.Duration(f.earlierSpells)*earlierSpellCountsFor
+}
+
+func (fs *failures) keepVerdict(key extentKey, damaged []extentKey) { fs.swapVerdict(key, damaged) }
+
+func (fs *failures) takeVerdict(key extentKey) []extentKey { return fs.swapVerdict(key, nil) }
+
+func (fs *failures) swapVerdict(key extentKey, verdict []extentKey) (old []extentKey) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	f, failing := fs.byExtent[key]
+	if failing {
+		old, f.verdict = f.verdict, verdict
+		fs.byExtent[key] = f
+	}
+	return old
+}
+
+// patienceFor returns how long a reader waits for an extent that is failing, or zero if it is not.
+func (fs *failures) patienceFor(key extentKey) time.Duration {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	switch {
+	case fs.latest(key).isOld():
+		return 0
+	case fs.byExtent[key].verdict != nil:
+		return recheckTimeout
+	}
+	return failingPatience
 }
 
 func (fs *failures) forget(key extentKey) {

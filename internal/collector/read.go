@@ -30,15 +30,16 @@ func (c *collector) Read(ctx context.Context, extent *nodev1.Extent) (*nodev1.Re
 		return nil, err
 	}
 	key := extentKey{segment.Name(extent.Segment), extent.Offset, extent.Length}
-	if c.reads.failing.errorFor(key) != nil {
+	if patience := c.reads.failing.patienceFor(key); patience > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, failingPatience)
+		ctx, cancel = context.WithTimeout(ctx, patience)
 		defer cancel()
 	}
 	data, err := c.readStore(ctx, key, extent.Lengths)
 	if err != nil {
 		return nil, cmp.Or(c.reads.failing.errorFor(key), c.unavailable(fmt.Errorf("reading %s: %w", key.name, err)))
 	}
+	c.reads.failing.takeVerdict(key) // a later reader waits for a new one
 	return &nodev1.ReadResponse{Data: data}, nil
 }
 

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
-	"github.com/swarmbox/swarmbox/internal/async/env"
 	"github.com/swarmbox/swarmbox/internal/async/progress"
 	"github.com/swarmbox/swarmbox/internal/store"
 )
@@ -33,12 +32,16 @@ const (
 	keptFor                                = 20 * time.Second
 	// A record is given up once it has kept failing for this long, while the store took writes. It is tried every retryDamagedAfter.
 	damagedAfter, retryDamagedAfter = 10 * time.Second, 2 * time.Second
+	// A verdict is repeated only if the store lets it be checked within recheckTimeout, which is less than a reader waits.
+	// The record that was given up may stand still for recheckPatience, since a bad sector can be slow to fail.
+	recheckTimeout, recheckPatience = 5 * time.Second, 2 * time.Second
 )
 
 // reads bounds a collector's reads of the store.
 type reads struct {
 	places, backgroundBytes *semaphore.Weighted
 	failing                 failures
+	hung                    hungReads
 	seldom                  rate.Sometimes
 
 	mu         sync.Mutex
@@ -179,6 +182,12 @@ func (c *collector) readStore(ctx context.Context, key extentKey, lengths []uint
 
 // readAndJudge reads an extent, and looks into any part that the store lacks or fails.
 func (c *collector) readAndJudge(ctx context.Context, r *storeRead, lengths []uint32) ([]byte, error) {
+	if damaged := c.reads.failing.takeVerdict(r.extentKey); damaged != nil {
+		if data, holds := c.recheck(ctx, r.extentKey, lengths, damaged); holds {
+			c.reads.failing.keepVerdict(r.extentKey, damaged)
+			return data, nil
+		}
+	}
 	data, err := c.getInTime(ctx, r.extentKey, make([]byte, r.length))
 	if err == nil && len(data) < int(r.length) {
 		err = c.confirmShort(ctx, r.extentKey, len(data))
@@ -199,13 +208,6 @@ func (c *collector) readAndJudge(ctx context.Context, r *storeRead, lengths []ui
 		return c.salvage(c.ctx, r.extentKey, lengths)
 	}
 	return nil, err
-}
-
-func (c *collector) getInTime(ctx context.Context, key extentKey, into []byte) ([]byte, error) {
-	ctx, cancel := progress.Watch(ctx, env.Env{}, readTimeout+time.Duration(key.length/bufferedBytesPerS)*time.Second)
-	defer cancel()
-	data, err := c.get(ctx, key.name, int64(key.offset), into)
-	return data, progress.Explain(ctx, err)
 }
 
 func (c *collector) storeAnswers(ctx context.Context) bool {
@@ -247,9 +249,28 @@ func (c *collector) salvage(ctx context.Context, whole extentKey, lengths []uint
 				return nil, err
 			}
 			c.Logger.Error("the store is up, and keeps failing to read part of an object", "object", whole.name, "records", len(failing))
+			c.reads.failing.keepVerdict(whole, failing)
 			return data, nil
 		}
 	}
+}
+
+// recheck is for a reader that was away when some of an extent's records were given up. It returns the other records,
+// if nothing has changed: those can be read, the first damaged one cannot, and the store is up.
+func (c *collector) recheck(ctx context.Context, whole extentKey, lengths []uint32, damaged []extentKey) (data []byte, holds bool) {
+	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
+	defer cancel()
+	_, err := c.getWithin(ctx, damaged[0], make([]byte, damaged[0].length), recheckPatience)
+	if !store.MayBeDamage(err) && !errors.Is(err, progress.ErrStalled) {
+		return nil, false
+	}
+	data = make([]byte, whole.length)
+	sound := slices.DeleteFunc(recordsOf(whole, lengths), func(record extentKey) bool { return slices.Contains(damaged, record) })
+	failing, err := c.readRecords(ctx, sound, data, whole.offset)
+	if err != nil || len(failing) > 0 || c.ruleOutOutage(ctx, whole.name) != nil || c.probeWithin(recheckTimeout) != nil {
+		return nil, false
+	}
+	return data, ctx.Err() == nil
 }
 
 // recordsOf divides an extent. One with no valid lengths, as an index's is, stays whole.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -242,6 +243,100 @@ func TestOnlyAnExtentsOwnServerErrorsCountTowardsDamage(t *testing.T) {
 			require.Zero(t, fs.note(own, serverError), name)
 			time.Sleep(time.Minute)
 			require.Equal(t, time.Minute, fs.note(own, serverError), name)
+		})
+	}
+}
+
+// A deafStore is like a filesystem, in that no context ends its reads.
+type deafStore struct{ *ailingStore }
+
+func (s deafStore) Get(ctx context.Context, folder, name string, offset int64, into []byte) error {
+	return s.ailingStore.Get(context.WithoutCancel(ctx), folder, name, offset, into)
+}
+
+func readOnce(c *collector, extent *nodev1.Extent) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, readerPatience)
+	defer cancel()
+	resp, err := c.Read(ctx, extent)
+	return resp.GetData(), err
+}
+
+func TestAFileThatHangsIsPassedOverAndTakesFewThreads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hangsFor = 20 * time.Minute
+		s := &ailingStore{takes: hangsFor}
+		c, began := readerOf(t, deafStore{s}), time.Now()
+		var group sync.WaitGroup
+		for i := range uint32(2 * maxReads) {
+			group.Go(func() {
+				for time.Since(began) < hangsFor-time.Minute {
+					askedAfter := time.Since(began)
+					_, err := readOnce(c, &nodev1.Extent{Segment: ailing.Segment, Length: 13 + i})
+					if askedAfter > readTimeout {
+						assert.Equal(t, codes.DataLoss, status.Code(err), "so that the feed goes on")
+					}
+					time.Sleep(10 * time.Second)
+				}
+			})
+		}
+		group.Wait()
+		require.LessOrEqual(t, int(s.touched.Load()), maxReadsOfObject+maxBackgroundBytes/minBackgroundBytes)
+		s.mended.Store(true)
+		time.Sleep(hangsFor)
+		require.Equal(t, []byte{1, 1, 1, 1, 1, 1}, keepReading(c, ailing))
+	})
+}
+
+func TestAFileThatIsSlowerThanTheTimeoutIsStillRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &ailingStore{takes: readTimeout + 15*time.Second}
+		require.Len(t, keepReading(readerOf(t, deafStore{s}), ailing), int(ailing.Length))
+		require.EqualValues(t, 1, s.touched.Load())
+	})
+}
+
+func TestAReaderThatComesSeldomHearsOfDamage(t *testing.T) {
+	serverError := minio.ErrorResponse{StatusCode: http.StatusInternalServerError}
+	for _, tc := range []struct {
+		err          error
+		takes, every time.Duration
+		visits       int
+	}{
+		{syscall.EIO, 0, time.Minute, 2},
+		{syscall.EIO, 13 * time.Second, time.Hour, 2},
+		{serverError, 0, time.Minute, 12},
+		{serverError, 13 * time.Second, time.Hour, 12},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := readerOf(t, &ailingStore{err: tc.err, takes: tc.takes})
+			for range tc.visits - 1 {
+				_, err := readOnce(c, ailing)
+				require.Error(t, err)
+				time.Sleep(tc.every)
+			}
+			data, _ := readOnce(c, ailing)
+			require.Equal(t, []byte{1, 1, 0, 0, 1, 1}, data, "%+v", tc)
+		})
+	}
+}
+
+func TestAnOldVerdictIsNotRepeatedOnceSomethingHasChanged(t *testing.T) {
+	for name, change := range map[string]func(*ailingStore){
+		"the object is mended":      func(s *ailingStore) { s.mended.Store(true) },
+		"the store takes no writes": func(s *ailingStore) { s.putErr = syscall.EIO },
+		"it fails other objects":    func(s *ailingStore) { s.others = otherSegments(20, 2) },
+		"it fails in another way":   func(s *ailingStore) { s.err = errors.New("slow down") },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &ailingStore{err: syscall.EIO}
+			c := readerOf(t, s)
+			_, err := readOnce(c, ailing)
+			require.Error(t, err)
+			time.Sleep(time.Minute)
+			synctest.Wait()
+			change(s)
+			data, _ := readOnce(c, ailing)
+			require.NotContains(t, data, byte(0), name)
 		})
 	}
 }
