@@ -206,6 +206,9 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [one-repair-begins-two-lives](bug-one-repair-begins-two-lives.md) | One founding or repair began two lives |
 | [outage-gives-new-scheduler-old-image](bug-outage-gives-new-scheduler-old-image.md) | In a registry's outage, a scheduler that had just started got an older image |
 | [outage-of-one-object](bug-outage-of-one-object.md) | An outage of one object read as `result_lost` |
+| [hung-file-blocks-its-feed](bug-hung-file-blocks-its-feed.md) | A file whose reads hung blocked its feeds |
+| [rare-reader-never-hears-of-damage](bug-rare-reader-never-hears-of-damage.md) | A reader that came seldom never heard of damage |
+| [unstorable-result-holds-up-full-spool](bug-unstorable-result-holds-up-full-spool.md) | A result that could not be stored held up a full spool |
 | [paused-scheduler-runs-keys-again](bug-paused-scheduler-runs-keys-again.md) | A scheduler woke from a pause, and ran keys again |
 | [paused-worker-holds-up-network](bug-paused-worker-holds-up-network.md) | A paused worker made a program fail for want of its network |
 | [platform-delay-reads-timeout](bug-platform-delay-reads-timeout.md) | The platform's delays read as timeouts |

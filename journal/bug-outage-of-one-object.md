@@ -20,14 +20,14 @@ unless an operator deletes the object. The results of its entry wait with it, an
   A store that gives HTTP 500 for every read is waited for as long.
 - Where 100 runs shared an object that takes 13 s to fail, only 24 of their feeds were told to go on within 40 s. Extents that were known to fail took the room for reads in the background, which the others needed to fail once.
   A server's failure now counts for the whole object, until a part of it is read (`TestEveryFeedGoesOnPastAnObjectThatManyRunsShare`).
-- An object in S3 whose reads hang stopped its feed. It is now passed over, if the store answers otherwise (the same test). A filesystem that hangs is an outage, since its reads cannot be ended.
+- An object in S3 whose reads hang stopped its feed. It is now passed over, if the store answers otherwise (the same test).
 
 Random failures with partitions, full cursors and pages read twice gave each result once.
 
 **Left: no fix is possible** (`long_outage_of_one_object_reads_result_lost`). Damage must be reported in some finite time, or its reader waits for ever. An outage of just that object which lasts
 longer gives the same answers. A filesystem's I/O error keeps its 10 s, since it nearly always is a bad sector. The status follows if the object comes back, and a new reading of the feed has the result.
 
-**Also left**, with no mend tried yet: a file that hangs (`hung_file_blocks_its_feed`), and a reader that comes after a collector has forgotten its verdict (`rare_reader_never_hears_of_damage`).
+**Mended later:** [a file that hangs](bug-hung-file-blocks-its-feed.md), and [a reader that comes after a collector has forgotten its verdict](bug-rare-reader-never-hears-of-damage.md).
 
 **A bug that the attack's mends brought.** Time for which an object had hung, or another part of it had failed, counted towards the 10 minutes, so an intact result could be given up at its first 500.
 Only an extent's own errors count now (`TestOnlyAnExtentsOwnServerErrorsCountTowardsDamage`).

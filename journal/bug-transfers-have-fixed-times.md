@@ -11,7 +11,7 @@
   its workers while its writes move. A commit that moves is not hedged. The time for a turn grows as a shipment's does.
 - *What fails gets smaller.* A batch is at most 5 MiB or one result, and halves after a failure. A collector halves a segment if the store fails it and takes a probe, or if its commit breaks off.
   A single result or an index file then goes in pieces of 256 KiB, which also serves a store that hides its progress. Each success raises the size again.
-- *Nothing waits behind what still fails.* A collector confirms what it has committed, and postpones the rest, which the worker copies to the end of its spool.
+- *Nothing waits behind what still fails.* A collector confirms what it has committed, and postpones the rest, which the worker sends again after its others.
 
 **Tried first.** Progress alone passed the narrow link to the ledger in one run of two. The commit was hedged, the copies shared the link, and each kept moving and starting again. So a large commit
 that breaks off is now divided. Doubling a lone result's time was replaced by pieces, which need no such state.
@@ -30,4 +30,4 @@ It now asks for the first byte that is missing (`TestALostPieceReadsAsLost`).
 **The SDK's longer time never shrank,** as a non-author showed: after five minutes of a scheduler that hung, every later read had 320 s. It now lapses once no read has needed it for a minute (`test_reads_get_their_usual_time_again_once_none_is_slow`).
 The older tests of the collector, the feed, the spool and the store changed only in their signatures and stand-ins, and are as strict.
 
-**Still open.** A result is moved to the back of the spool by copying it, which a full disk refuses (`unstorable_result_holds_up_full_spool`). No mend has been tried yet.
+**Mended later.** A postponed result was copied to the end of the spool, [which a full disk refused](bug-unstorable-result-holds-up-full-spool.md).

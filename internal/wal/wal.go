@@ -217,10 +217,12 @@ func (l *Log) closeCurrent() error {
 
 // Trim deletes the files that end at or before a position. Some earlier records may remain, unless
 // the position came from Rotate. After an error the next call goes on where this one stopped.
-func (l *Log) Trim(before Pos) error {
+//
+// A queue's files that hold a position in keep stay, and can still be read. The next Open takes the hole after one for damage.
+func (l *Log) Trim(before Pos, keep ...Pos) error {
 	_ = env.Send(context.Background(), l.fs.Env(), l.trimming, struct{}{})
 	defer func() { <-l.trimming }()
-	l.trimmed = append(l.trimmed, l.detach(before)...)
+	l.trimmed = append(l.trimmed, l.detach(before, keep)...)
 	for len(l.trimmed) > 0 {
 		if err := l.fs.Remove(l.path(l.trimmed[0])); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -235,9 +237,12 @@ func (l *Log) Trim(before Pos) error {
 }
 
 // detach takes out of the log the files that Trim may delete.
-func (l *Log) detach(before Pos) []file {
+func (l *Log) detach(before Pos, keep []Pos) (detached []file) {
+	isSpent := func(f file) bool {
+		return f.end <= min(before, l.fileStart) && !slices.ContainsFunc(keep, func(at Pos) bool { return f.start <= at && at < f.end })
+	}
 	l.mu.Lock()
-	none := len(l.files) == 0 || l.files[0].end > min(before, l.fileStart)
+	none := !slices.ContainsFunc(l.files, isSpent)
 	l.mu.Unlock()
 	if none {
 		return nil
@@ -245,14 +250,15 @@ func (l *Log) detach(before Pos) []file {
 	l.lockWriting()
 	defer l.unlockWriting()
 	l.mu.Lock()
-	n := 0
-	for n < len(l.files) && l.files[n].end <= min(before, l.fileStart) {
-		n++
+	for _, f := range l.files {
+		if isSpent(f) && !(l.queue && l.unreadable[f.start]) {
+			detached = append(detached, f)
+		}
 	}
-	detached := slices.DeleteFunc(slices.Clone(l.files[:n]), func(f file) bool { return l.queue && l.unreadable[f.start] })
-	l.files = l.files[n:]
+	lastIsSpent := isSpent(l.files[len(l.files)-1])
+	l.files = slices.DeleteFunc(l.files, isSpent)
 	l.mu.Unlock()
-	if len(l.files) == 0 {
+	if lastIsSpent {
 		_ = l.closeCurrent() // it is about to be deleted
 	}
 	return detached

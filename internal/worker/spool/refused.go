@@ -29,7 +29,8 @@ func (s *Spool) Joined(incarnation uint32) {
 func (s *Spool) HasEarlier() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.offerRefused || s.offering || s.shipped.Load() < int64(s.earlierEnd)
+	isEarlier := func(p postponed) bool { return p.incarnation != s.incarnation }
+	return s.offerRefused || s.offering || slices.ContainsFunc(s.postponed, isEarlier) || s.shipped.Load() < int64(s.earlierEnd)
 }
 
 // HasRefused reports whether any result is set aside. It knows that once HasEarlier is false.

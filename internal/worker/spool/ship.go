@@ -61,6 +61,8 @@ type batch struct {
 	shipments []*nodev1.Shipment
 	positions []wal.Pos
 	end       wal.Pos
+	// retried has the postponed records that the stretch was read for. If there are any, the batch has no others.
+	retried []postponed
 }
 
 // Ship sends recorded results to collectors, oldest first, until ctx ends. It deletes them only
@@ -93,7 +95,7 @@ func (s *Spool) Ship(ctx context.Context, to Shipping) {
 func (sh *shipper) awaitWork(ctx context.Context) bool {
 	for ctx.Err() == nil {
 		sh.spool.offerRefusedAgain()
-		if _, durable, _ := sh.spool.log.Bounds(); int64(durable) > sh.spool.shipped.Load() {
+		if _, durable, _ := sh.spool.log.Bounds(); int64(durable) > sh.spool.shipped.Load() || len(sh.spool.dueAgain()) > 0 {
 			return true
 		}
 		if _, err := env.ReceiveBy(ctx, sh.env, sh.spool.recorded, sh.tidyAt); err == env.ErrDeadline {
@@ -129,7 +131,7 @@ func (sh *shipper) shipBatch(ctx context.Context) error {
 		return err
 	}
 	if len(b.shipments) == 0 {
-		sh.acknowledged(b)
+		sh.acknowledged(b, nil)
 		return nil
 	}
 	start := sh.env.Now()
@@ -146,14 +148,17 @@ func (sh *shipper) shipBatch(ctx context.Context) error {
 	if resp.Crowded {
 		sh.crowdedAt = sh.env.Now()
 	}
+	left := resp.Postponed
 	if err := sh.spool.setAside(b.shipments, resp.RefusedIncarnations); err != nil {
-		return err
+		slog.Error("refused results stay in the spool", "error", err)
+		for i, shipped := range b.shipments {
+			if slices.Contains(resp.RefusedIncarnations, shipped.Incarnation) {
+				left = append(left, uint32(i))
+			}
+		}
 	}
-	if err := sh.spool.postpone(b, resp.Postponed); err != nil {
-		return err
-	}
-	sh.acknowledged(b)
-	if len(resp.Postponed) > 0 {
+	sh.acknowledged(b, left)
+	if len(left) > 0 {
 		sh.route.failed(sh.env.Now()) // another collector may do better
 		sh.env.Sleep(ctx, postponedPause)
 	}
@@ -169,14 +174,33 @@ func (sh *shipper) send(ctx context.Context, to nodev1.CollectorClient, req *nod
 	return resp, progress.Explain(ctx, err)
 }
 
-func (sh *shipper) acknowledged(b batch) {
-	for _, e := range sh.spool.takeExits(b.end) {
-		if _, found := slices.BinarySearch(b.positions, e.at); !found {
+// acknowledged is done with a batch, but for the shipments at the indexes that are left.
+func (sh *shipper) acknowledged(b batch, left []uint32) {
+	var exits []exit
+	for _, p := range b.retried {
+		exits = append(exits, p.exit)
+	}
+	if b.retried == nil {
+		exits = sh.spool.takeExits(b.end)
+	}
+	changes := make([]*nodev1.Change, len(b.positions))
+	for _, e := range exits {
+		if i, found := slices.BinarySearch(b.positions, e.at); found {
+			changes[i] = e.change
+		} else if e.change != nil {
 			slog.Error("a recorded result cannot be read back", "incarnation", e.incarnation, "seq", e.change.GetSeq())
 			sh.Unreadable(e.incarnation, e.change)
 		}
 	}
-	sh.spool.shipped.Store(int64(b.end))
+	for i, shipped := range b.shipments {
+		if slices.Contains(left, uint32(i)) {
+			sh.spool.postpone(exit{b.positions[i], shipped.Incarnation, changes[i]}, shipped.SizeVT())
+		}
+	}
+	sh.spool.forgetPostponed(len(b.retried))
+	if b.retried == nil {
+		sh.spool.shipped.Store(int64(b.end))
+	}
 	if sh.spool.nearlyFull.Load() || sh.spool.writeFailing.Load() {
 		sh.tidyUp()
 		return
@@ -195,17 +219,24 @@ func (sh *shipper) tidyUp() {
 }
 
 func (sh *shipper) trim() {
-	if err := sh.spool.log.Trim(wal.Pos(sh.spool.shipped.Load())); err != nil {
+	if err := sh.spool.log.Trim(wal.Pos(sh.spool.shipped.Load()), sh.spool.postponedPositions()...); err != nil {
 		slog.Warn("cannot delete shipped results", "error", err)
 	}
 }
 
-// readBatch reads the oldest unshipped records, which share buffer's memory. One that is over maxBytes comes alone.
+// readBatch reads the postponed records that are due, or else the oldest that have not been sent. They share buffer's memory.
+// One that is over maxBytes comes alone.
 func (s *Spool) readBatch(buffer []byte, maxBytes int) (batch, error) {
-	b := batch{end: wal.Pos(s.shipped.Load())}
-	_, durable, _ := s.log.Bounds()
-	for until := min(durable, b.end+fullBatchBytes); b.end < until && len(buffer) > 0; {
+	b, due := batch{end: wal.Pos(s.shipped.Load())}, s.dueAgain()
+	_, end, _ := s.log.Bounds()
+	if len(due) > 0 {
+		b.end, end = due[0].at, due[len(due)-1].at+1
+	}
+	for until := min(end, b.end+fullBatchBytes); b.end < until && len(buffer) > 0; {
 		next, err := s.log.Read(b.end, buffer, func(at wal.Pos, record []byte) {
+			if _, isDue := search(due, at); len(due) > 0 && !isDue {
+				return
+			}
 			if sh := (&nodev1.Shipment{}); sh.UnmarshalVTUnsafe(record) == nil && sh.Exit != nil {
 				b.shipments, b.positions = append(b.shipments, sh), append(b.positions, at)
 			}
@@ -216,43 +247,11 @@ func (s *Spool) readBatch(buffer []byte, maxBytes int) (batch, error) {
 		buffer, b.end = buffer[min(int(next-b.end), len(buffer)):], next
 	}
 	if n := min(shipment.Fit(b.shipments), shipment.FitBytes(b.shipments, maxBytes)); len(b.shipments) > n {
-		return batch{b.shipments[:n], b.positions[:n], b.positions[n]}, nil
+		b = batch{shipments: b.shipments[:n], positions: b.positions[:n], end: b.positions[n]}
 	}
+	n, _ := search(due, b.end)
+	b.retried = due[:n] // nil if none is due
 	return b, nil
-}
-
-// postpone copies some of a batch's records to the end of the spool, so that they do not hold up those behind them.
-func (s *Spool) postpone(b batch, indexes []uint32) error {
-	if len(indexes) == 0 {
-		return nil
-	}
-	if err := s.log.Sync(); err != nil { // or each try would add the copies again
-		return err
-	}
-	s.mu.Lock()
-	for i, sh := range b.shipments {
-		if !slices.Contains(indexes, uint32(i)) {
-			continue
-		}
-		record, _ := sh.MarshalVT() // it cannot fail
-		at := s.log.Append(record)
-		if sh.Incarnation == s.incarnation {
-			s.unshipped = append(s.unshipped, exit{at, sh.Incarnation, cloneOf(sh.Exit)})
-		} else {
-			_, _, s.earlierEnd = s.log.Bounds()
-		}
-	}
-	s.mu.Unlock()
-	env.Wake(s.appended) // the writer goes on trying if this sync fails
-	return s.log.Sync()
-}
-
-// cloneOf is CloneVT for a change whose strings share a buffer's memory.
-func cloneOf(change *nodev1.Change) *nodev1.Change {
-	data, _ := change.MarshalVT()
-	clone := &nodev1.Change{}
-	_ = clone.UnmarshalVT(data) // neither can fail
-	return clone
 }
 
 // takeExits forgets the exits before a position, and returns them.

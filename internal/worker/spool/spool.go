@@ -39,10 +39,12 @@ type Spool struct {
 	stopWriter  context.CancelFunc
 	awaitWriter func()
 
-	shipped      atomic.Int64 // the position before which everything is acknowledged
+	shipped      atomic.Int64 // the position before which everything is acknowledged, or postponed
 	writeFailing atomic.Bool
 	nearlyFull   atomic.Bool
 	hasRefused   atomic.Bool
+	// postponedBytes grows before shipped does.
+	postponedBytes atomic.Int64
 
 	mu sync.Mutex
 	// waiting has the results that are not yet durable. Each still holds a slot of the worker, which bounds them.
@@ -50,6 +52,7 @@ type Spool struct {
 	// unshipped lists the exits that this process has recorded and not yet shipped, without their results, so that it can
 	// report any that it cannot read back. An earlier process's need no report: their incarnations have ended.
 	unshipped     []exit
+	postponed     []postponed // in the order of their turns
 	freeCheckedAt time.Time
 	checkingFree  bool
 	// The worker's present incarnation, and the position before which the results of its earlier ones are.
@@ -67,7 +70,7 @@ type waiter struct {
 type exit struct {
 	at          wal.Pos
 	incarnation uint32
-	change      *nodev1.Change
+	change      *nodev1.Change // nil for a postponed result that this process did not record
 }
 
 // Open returns the spool in dir, with whatever earlier runs left unshipped.
@@ -77,7 +80,7 @@ func Open(fs wal.FS, dir string) (*Spool, error) {
 		return nil, err
 	}
 	if log.Damaged() {
-		slog.Error("the spool is damaged, and only its intact results will be shipped", "dir", dir)
+		slog.Error("the spool is damaged, or has holes after results that were postponed; its intact results will be shipped", "dir", dir)
 	}
 	s := &Spool{
 		fs: fs, env: fs.Env(), dir: dir, log: log,
@@ -111,7 +114,7 @@ func (s *Spool) Record(sh *nodev1.Shipment, recorded func()) {
 // Bytes returns the size of what has not been shipped.
 func (s *Spool) Bytes() int64 {
 	_, _, end := s.log.Bounds()
-	return int64(end) - s.shipped.Load()
+	return int64(end) - s.shipped.Load() + s.postponedBytes.Load()
 }
 
 // Healthy is false while writes fail or the filesystem is nearly full. It never waits for the disk.

@@ -427,6 +427,69 @@ func TestAPostponedResultBlocksNoOtherAndIsKept(t *testing.T) {
 	require.Contains(t, c.got(), uint64(1))
 }
 
+func TestAPostponedResultNeedsNoRoomAndKeepsOnlyItsOwnFile(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		disk, c := waltest.NewDisk(1), newCollector(t)
+		c.postpones.Store(1 << 20)
+		s := open(t, disk)
+		<-record(s, 1, 6<<20)
+		want := []uint64{1}
+		for seq := uint64(2); seq < 12; seq++ {
+			<-record(s, seq, 1<<20-100)
+			want = append(want, seq)
+		}
+		disk.SetFreeBytes(0)
+		s.checkFree()
+		s.Joined(8)
+		stop := ship(t, s, c.address)
+		require.Eventually(t, func() bool {
+			names, _ := disk.List(dir)
+			return len(c.got()) == len(want)-1 && len(names) == 1
+		}, patience, poll)
+		require.True(t, s.HasEarlier())
+		require.GreaterOrEqual(t, s.Bytes(), int64(6<<20))
+
+		if restart {
+			require.Empty(t, stop())
+			s = open(t, disk.PowerLoss())
+			stop = ship(t, s, c.address)
+		}
+		c.postpones.Store(0)
+		awaitShipped(t, s)
+		require.ElementsMatch(t, want, c.got())
+		require.Empty(t, stop())
+	}
+}
+
+func TestPostponedResultsAreSentAgainAloneAndReportedIfDamaged(t *testing.T) {
+	disk, c := waltest.NewDisk(1), newCollector(t)
+	c.postpones.Store(100)
+	s := open(t, disk)
+	for seq, bytes := range []int{200, 10, 200, 10, 200} {
+		<-record(s, uint64(seq), bytes)
+	}
+	stop := ship(t, s, c.address)
+	require.Eventually(t, func() bool { return len(c.got()) == 2 }, patience, poll)
+	corrupt(disk, 2)
+	require.Eventually(t, func() bool { return len(s.postponedPositions()) == 2 }, patience, poll)
+	c.postpones.Store(0)
+	awaitShipped(t, s)
+	require.Equal(t, []uint64{1, 3, 0, 4}, c.got())
+	require.Equal(t, []uint64{2}, stop())
+}
+
+func TestARefusedResultThatCannotBeSetAsideBlocksNoOther(t *testing.T) {
+	disk, c := waltest.NewDisk(1), newCollector(t)
+	c.disowns.Store(7)
+	s := open(t, disk)
+	<-record(s, 1, 6<<20)
+	<-record(s, 2, 10)
+	disk.SetFreeBytes(0)
+	ship(t, s, c.address)
+	require.Eventually(t, func() bool { return slices.Contains(c.got(), 2) }, patience, poll)
+	require.Greater(t, s.Bytes(), int64(6<<20))
+}
+
 func TestATurnIsWaitedForOnASlowLink(t *testing.T) {
 	c, s := newCollector(t), open(t, waltest.NewDisk(1))
 	c.refuses.Store(true)

@@ -1,0 +1,13 @@
+# A reader that came seldom never heard of damage
+
+**How it showed.** `rare_reader_never_hears_of_damage`. A reader that asked once a minute got 503 for a bad sector each time. By reading, one that asked less often than every 5 minutes never got a verdict on HTTP 500.
+
+**Cause.** A verdict takes longer than a reader waits, and was kept for 20 s. A failure was forgotten after 5 minutes.
+
+**Mend.** A collector keeps which records it gave up, for a day or until a reader has been told (`collector/failing.go`). The object may have been put back meanwhile, so it checks the verdict while the reader waits (`recheck`):
+a damaged record must still fail or stand still, the others must be read, and the store must give other objects and take a write. Otherwise it judges afresh.
+Each earlier spell of HTTP 500 counts as one of the 10 minutes, so two short outages make no verdict.
+
+**Test.** `TestAReaderThatComesSeldomHearsOfDamage`, also with errors that take 13 s, and `TestAnOldVerdictIsNotRepeatedOnceSomethingHasChanged`.
+
+**Cost.** A few hundred bytes for a day, for each extent that fails. The read that checks a verdict can wait for 5 s. A store that is too slow for that still gives such a reader 503.
