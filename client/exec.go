@@ -128,7 +128,10 @@ func (c *Command) open(ctx context.Context, start *apiv1.ExecRequest) (*attachme
 	if err != nil {
 		return nil, err
 	}
-	c.start, c.Pid = nil, a.first.GetAttached().GetPid()
+	c.start = nil
+	if pid := a.first.GetAttached().GetPid(); pid != c.Pid { // once it is known, the caller may be reading it
+		c.Pid = pid
+	}
 	return a, nil
 }
 

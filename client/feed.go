@@ -18,6 +18,9 @@ const (
 	lightFeedBytes          = 8 << 20
 	// A page that is on its way is worth waiting for, in case its scheduler was only busy.
 	silentGrace = time.Second
+	// A store must fail an object for 10 minutes before its results read as lost, and an object that many runs share
+	// takes some more. A feed that lacks only those is waited for this long.
+	failingObjectPatience = 30 * time.Minute
 )
 
 // A Feed names a run's feed, or one partition of it, and a place in it.
@@ -32,7 +35,8 @@ type Feed struct {
 }
 
 // Read yields the feed's pages until there is nothing new, or an error. Save each page's cursor
-// together with its effects, and every result takes effect once.
+// together with its effects, and every result takes effect once. If the store is failing one object, Read waits
+// for up to 30 minutes until its results come or are called lost, unless RetryFor is negative.
 func (c *Client) Read(ctx context.Context, feed Feed) iter.Seq2[*apiv1.ReadFeedResponse, error] {
 	return c.pages(ctx, feed, 0)
 }
@@ -47,13 +51,14 @@ func (c *Client) pages(ctx context.Context, feed Feed, wait time.Duration) iter.
 		req := &apiv1.ReadFeedRequest{
 			Run: feed.Run, Cursor: feed.Cursor, Partition: feed.Partition, Partitions: feed.Partitions, WaitS: wait.Seconds(),
 		}
-		var p patience
+		var outage, failingObject patience
 		timeout, more := c.config.AttemptTimeout, true
 		s, answering := c.pick(nil, nil)
 		for since, bytes := time.Now(), 0; ; {
 			began := time.Now()
 			err := s.readFeed(ctx, answering, req, wait, timeout, func(page *apiv1.ReadFeedResponse) bool {
-				p, timeout, req.Cursor = patience{}, c.config.AttemptTimeout, page.Cursor
+				outage, failingObject = patience{}, patience{}
+				timeout, req.Cursor = c.config.AttemptTimeout, page.Cursor
 				bytes += page.SizeVT()
 				more = yield(page, nil) && (wait > 0 || len(page.Results)+len(page.Lost)+len(page.ResultLost) > 0)
 				return more
@@ -63,7 +68,12 @@ func (c *Client) pages(ctx context.Context, feed Feed, wait time.Duration) iter.
 			}
 			if err != nil {
 				timeout = c.longer(timeout, time.Since(began))
-				if e := errorOf(err); !c.pause(ctx, &p, e) {
+				retrying, p := c, &outage
+				if apiv1.ErrorOf(err).GetObjectFailing() && c.config.RetryFor >= 0 {
+					outage = patience{} // all else works
+					retrying, p = c.WithPatience(max(c.config.RetryFor, failingObjectPatience), 0), &failingObject
+				}
+				if e := errorOf(err); !retrying.pause(ctx, p, e) {
 					yield(nil, e)
 					return
 				}

@@ -54,3 +54,14 @@ func TestRefusedCreatesLeaveTokensForOtherRetries(t *testing.T) {
 	_, err = c.Create(t.Context(), &apiv1.CreateRequest{Key: "unanswered"})
 	require.NoError(t, err)
 }
+
+// It is the race detector that fails this. The scripted command is attached again for each byte.
+func TestACommandsPidCanBeReadWhileItIsFollowed(t *testing.T) {
+	command, err := connect(t, &scripted{}, client.Config{}).StartExec(t.Context(), &apiv1.ExecRequest{Id: "any"})
+	require.NoError(t, err)
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	reading.Go(func() { assert.Zero(t, command.Pid) })
+	_, err = command.Follow(t.Context(), io.Discard, io.Discard)
+	require.NoError(t, err)
+}

@@ -137,6 +137,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [e2b-late-write](bug-e2b-late-write.md) | A write of E2B's SDK that was held up undid a later one (partly open) |
 | [e2b-silent-cut](bug-e2b-silent-cut.md) | Through E2B's SDK, a silent cut read as a timeout, and a stale list as whole (partly open) |
 | [e2b-timeouts](bug-e2b-timeouts.md) | E2B's SDK took the platform's faults for timeouts |
+| [go-client-gives-up-on-failing-object](bug-go-client-gives-up-on-failing-object.md) | The Go client gave a feed up while the store failed one object |
 | [elections-outlast-a-lease](bug-elections-outlast-a-lease.md) | An election on slow disks or links outlasted a lease |
 | [empty-ledger-founds-a-cell](bug-empty-ledger-founds-a-cell.md) | Empty ledger directories founded an empty cell |
 | [empty-replica-passes-on-foreign-tenures](bug-empty-replica-passes-on-foreign-tenures.md) | A replica on an empty disk passed on another founding's tenures |

@@ -7,3 +7,6 @@
 **Mend.** Each attempt has its own copy. It costs nothing.
 
 **Test.** `TestAnAttemptThatIsLeftBehindKeepsItsOwnTimeout`, under the race detector.
+
+**Attacked by a non-author,** who read all that attempts share, and ran every call under the race detector while schedulers were paused in turn. There was one more race:
+`Follow` wrote `Command.Pid` each time that it attached again, while its caller could be reading it. It now writes only a new value (`TestACommandsPidCanBeReadWhileItIsFollowed`).

@@ -11,7 +11,7 @@ Several damaged objects no longer stop a feed either, up to 32 entries.
 **Test.** `feed/gap_test.go`, and `TestAServersErrorForOneObjectIsNotDamageUntilItHasOutlastedAReboot`.
 
 **Cost.** A cursor grows by a few bytes for each gap, and each page asks once more for it. A feed's order can differ between readers. A result that SeaweedFS has really damaged is reported after 10 minutes,
-unless an operator deletes the object. The results of its entry wait with it, and a reader that has nothing else to read gets 503 as in any outage of the store, so the Go client's patience may run out.
+unless an operator deletes the object. The results of its entry wait with it, and a reader that has nothing else to read gets 503 as in any outage of the store. Both clients wait that out ([the Go client](bug-go-client-gives-up-on-failing-object.md)).
 
 **A non-author broke it three ways.** Each test failed before its mend.
 
