@@ -365,7 +365,8 @@ These rules replaced nothing. Someone who wrote neither them nor the mends read 
 | test | why it was replaced | what replaces it | a non-author's verdict |
 |---|---|---|---|
 | `TestASlowProgramThatPrintsMuchIsNoFaultOfThePlatform` | It expected two runs of one program. | It expects one. | Stricter. |
-| E2B's `test_commands` | A timeout now needs the worker's word in time, which a busy machine may not give within 0.5 s. | The timeout is 3 s. | Weaker, by a cost that the journal records. `TestOnlyACommandThatIsSeenToOverrunTimesOut` has 1 s on a clock of its own, and 50 to 500 ms read as timeouts when tried by hand. |
+| E2B's `test_commands` | A timeout now needs the worker's word in time, which a busy machine may not give within 0.5 s. | The timeout was made 3 s, and is 0.5 s again. | Restored in session 3. A late start now counts as the worker's word. Of over 2,000 such commands, at a load of about 60 on 32 cores, all read as timeouts. |
+| `TestOnlyACommandThatIsSeenToOverrunTimesOut` (session 3) | The gateway asks twice. | Its six cases are now rows of a table, with four more. | Stricter. |
 | `TestAnInterruptKillsASandboxWhoseCreateIsUnanswered` | Its scheduler had room for a second create. | It refuses any but a void one. | Stricter. |
 | The model's `leave_the_block` | It made room before a cancel. | The fleet stays full until the cancel is over. | Stricter. |
 | `test_a_scheduler_that_is_cut_off_from_the_workers_is_left`, and its scripted scheduler | It failed by chance: it closed its client with starts under way, and its scheduler knew no void creates. | It also waits for every start to succeed. The scheduler answers a void. | Stricter: the same condition, and every start must now succeed. |

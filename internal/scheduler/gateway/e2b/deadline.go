@@ -19,6 +19,10 @@ const (
 	askShare, failShare   = 0.75, 0.15
 )
 
+// A cut that begins after the last yes goes unnoticed, so the worker is asked once more, as late as its link allows.
+// That question has twice the first one's round trip, and answerSlack.
+const answerSlack = 500 * time.Millisecond
+
 var errUnconfirmed = sandbox.Unavailable("the command's time is nearly up, and its worker has not confirmed that it is still running")
 
 // overrunning returns errUnconfirmed just before ctx's deadline, unless the command has been seen to run shortly before that.
@@ -38,14 +42,28 @@ func (s server) overrunning(ctx context.Context, id, key string, attached <-chan
 	case <-attached:
 	case <-asking.Done():
 	}
-	for wait := time.Until(askAt); ctxtime.Sleep(asking, wait); wait = retryPause {
-		details, _ := s.api.Inspect(asking, &apiv1.SandboxRequest{Id: id})
-		if slices.ContainsFunc(details.GetCommands(), func(c *apiv1.Details_Command) bool { return c.Key == key }) {
-			return nil
-		}
+	if asking.Err() == nil && time.Now().After(askAt) && time.Until(failAt) < answerSlack {
+		return nil // so late a start is the worker's yes, and there may be no time for another
 	}
-	if ctx.Err() != nil {
+	roundTrip, seen := s.awaitRunning(asking, id, key, askAt)
+	askAgainAt := failAt.Add(-2*roundTrip - answerSlack)
+	if seen && time.Now().Before(askAgainAt) {
+		_, seen = s.awaitRunning(asking, id, key, askAgainAt)
+	}
+	if seen || ctx.Err() != nil {
 		return nil
 	}
 	return errUnconfirmed
+}
+
+// awaitRunning asks the worker, from askAt on, until it says that the command is running or ctx ends.
+func (s server) awaitRunning(ctx context.Context, id, key string, askAt time.Time) (roundTrip time.Duration, seen bool) {
+	for wait := time.Until(askAt); ctxtime.Sleep(ctx, wait); wait = retryPause {
+		asked := time.Now()
+		details, _ := s.api.Inspect(ctx, &apiv1.SandboxRequest{Id: id})
+		if slices.ContainsFunc(details.GetCommands(), func(c *apiv1.Details_Command) bool { return c.Key == key }) {
+			return time.Since(asked), true
+		}
+	}
+	return 0, false
 }

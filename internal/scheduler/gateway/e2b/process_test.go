@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -97,38 +99,52 @@ func TestAFaultOfThePlatformIsNeverATimeout(t *testing.T) {
 // A muteWorker's command never prints or ends. The worker answers nothing from cutAt on.
 type muteWorker struct {
 	apiv1.UnimplementedSwarmboxServer
-	cutAt time.Time
-	key   chan string
+	cutAt     time.Time
+	roundTrip time.Duration
+	key       string
 }
 
-func (w muteWorker) Exec(req *apiv1.ExecRequest, out apiv1.Swarmbox_ExecServer) error {
-	if time.Now().Before(w.cutAt) {
-		w.key <- req.Key
+func (w *muteWorker) Exec(req *apiv1.ExecRequest, out apiv1.Swarmbox_ExecServer) error {
+	if ctxtime.Sleep(out.Context(), w.roundTrip) && time.Now().Before(w.cutAt) {
+		w.key = req.Key
 		_ = out.Send(&apiv1.ExecEvent{Attached: &apiv1.ExecEvent_Attached{}})
 	}
 	<-out.Context().Done()
 	return out.Context().Err()
 }
 
-func (w muteWorker) Inspect(ctx context.Context, _ *apiv1.SandboxRequest) (*apiv1.Details, error) {
-	if time.Now().Before(w.cutAt) {
-		return &apiv1.Details{Commands: []*apiv1.Details_Command{{Key: <-w.key}}}, nil
+func (w *muteWorker) Inspect(ctx context.Context, _ *apiv1.SandboxRequest) (*apiv1.Details, error) {
+	if ctxtime.Sleep(ctx, w.roundTrip) && time.Now().Before(w.cutAt) {
+		return &apiv1.Details{Commands: []*apiv1.Details_Command{{Key: w.key}}}, nil
 	}
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
 
 func TestOnlyACommandThatIsSeenToOverrunTimesOut(t *testing.T) {
-	for _, timeout := range []time.Duration{time.Second, time.Minute} {
-		for cutAfter, blamed := range map[time.Duration]bool{0: false, timeout / 5: false, time.Hour: true} {
-			synctest.Test(t, func(t *testing.T) {
-				ctx, cancel := context.WithTimeout(t.Context(), timeout)
-				defer cancel()
-				api := muteWorker{cutAt: time.Now().Add(cutAfter), key: make(chan string, 1)}
-				err := connectError(ctx, server{api: api}.start(ctx, target{}, &startRequest{}, func(*processResponse) error { return nil }))
-				require.Equal(t, blamed, ctx.Err() != nil)
-				require.Equal(t, !blamed, connect.CodeOf(err) == connect.CodeAborted)
-			})
-		}
+	const ms, never = time.Millisecond, time.Hour
+	for _, test := range []struct {
+		timeout, roundTrip, cutAfter time.Duration
+		blamed                       bool
+	}{
+		{time.Second, 0, 0, false},
+		{time.Second, 0, 200 * ms, false},
+		{time.Second, 0, never, true},
+		{time.Minute, 0, 0, false},
+		{time.Minute, 0, 12 * time.Second, false},
+		{time.Minute, 0, 58900 * ms, false},
+		{time.Minute, 0, never, true},
+		{time.Minute, 600 * ms, never, true},
+		{time.Minute, 1900 * ms, never, true},
+		{500 * ms, 400 * ms, never, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), test.timeout)
+			defer cancel()
+			api := &muteWorker{cutAt: time.Now().Add(test.cutAfter), roundTrip: test.roundTrip}
+			err := connectError(ctx, server{api: api}.start(ctx, target{}, &startRequest{}, func(*processResponse) error { return nil }))
+			assert.Equal(t, test.blamed, ctx.Err() != nil, test)
+			assert.Equal(t, !test.blamed, connect.CodeOf(err) == connect.CodeAborted, test)
+		})
 	}
 }

@@ -94,7 +94,7 @@ def test_commands(box: e2b.Sandbox) -> None:
     with pytest.raises(e2b.InvalidArgumentException, match="could not start"):
         box.commands.run("true", cwd="/nowhere")
     with pytest.raises(e2b.TimeoutException):
-        box.commands.run("sleep 600", timeout=3)
+        box.commands.run("sleep 600", timeout=0.5)
     eventually(lambda: not box.commands.list())
 
 
