@@ -123,6 +123,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [clone-of-a-running-machine](bug-clone-of-a-running-machine.md) | A clone of a running machine makes live sandboxes read `lost` (open) |
 | [closed-client](bug-closed-client.md) | A closed client, or a cancelled start, left sandboxes running |
 | [collector-uses-another-store](bug-collector-uses-another-store.md) | A collector used an empty or a different store |
+| [dead-workers-sandbox-dies-slowly](bug-dead-workers-sandbox-dies-slowly.md) | A dead worker's sandbox took over 20 minutes to die |
 | [containers-share-uids](bug-containers-share-uids.md) | Workers in two containers gave their sandboxes the same uids |
 | [command-blamed-for-host](bug-command-blamed-for-host.md) | Commands and file calls were blamed for the host |
 | [copy-of-a-workers-disk](bug-copy-of-a-workers-disk.md) | A copy of a worker's directory made live sandboxes read lost |
@@ -238,7 +239,8 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [scheduler-runs-out-of-connections](bug-scheduler-runs-out-of-connections.md) | Sandboxes, or a flood of handshakes, used up a scheduler's connections (partly open) |
 | [sdk-takes-forged-result](bug-sdk-takes-forged-result.md) | The SDK took a forged result |
 | [sdk-takes-forged-tag](bug-sdk-takes-forged-tag.md) | A worker that knew a job's request could forge its result |
-| [same-uid-elsewhere-fails-forks](bug-same-uid-elsewhere-fails-forks.md) | Another container's processes can by chance have a sandbox's uid, and fail its forks (open) |
+| [same-uid-elsewhere-fails-forks](bug-same-uid-elsewhere-fails-forks.md) | Other processes with a sandbox's uid fail its forks (mended between workers) |
+| [workers-share-cgroups](bug-workers-share-cgroups.md) | Two workers took the same cgroups, and one killed the other's programs |
 | [shared-quota-end-queues-starts](bug-shared-quota-end-queues-starts.md) | Starts waited while a shared CPU quota ended |
 | [slow-clock-reads-running](bug-slow-clock-reads-running.md) | A replica whose clock had fallen behind said `running` late |
 | [slow-disks-depose-a-working-leader](bug-slow-disks-depose-a-working-leader.md) | Slow disks deposed a leader that was committing |

@@ -10,4 +10,6 @@
 
 **Cost.** None. Containers with over 37 workers each, or whose device numbers are far apart, can still overlap by chance. Mounting the host's `/dev/shm` in them rules that out.
 
+The shift has since been [replaced by claims](bug-same-uid-elsewhere-fails-forks.md).
+
 **Attacked by a non-author.** Only by reading, which found nothing.

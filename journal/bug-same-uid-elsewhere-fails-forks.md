@@ -1,6 +1,6 @@
 # Processes elsewhere with a sandbox's uid fail its forks
 
-**Open, but now rare.**
+**Mended between workers. Open for other programs.**
 
 **How it showed.** In [the independent check](independent-check-6.md), six programs of three clusters read `completed` with exit code 2 within 3 s. Each had 30 bytes of stderr, the length of the shell's `Cannot fork`.
 
@@ -9,10 +9,15 @@ Other tests ran on that kernel meanwhile, and some have sandboxes that fork up t
 
 **Test.** `same_uid_elsewhere_fails_forks` in test/known gives the same exit code and `Cannot fork`.
 
-**Mended in part.** Such workers' uids are now [shifted apart](bug-containers-share-uids.md). They can still overlap by chance, and a worker does not notice that.
+**Mend, for workers.** A worker takes each range of uids at random, and claims it with a read lock on one byte of `/proc/self/ns/user`. That is the same file in every container that has the same uids.
+It then looks for another's claim, and passes over the range if there is one (`ids.go`). This replaced [a shift by device number](bug-containers-share-uids.md), and covers the ranges of images too.
+Anybody can lock that file, so after 64 claims a worker takes a range all the same. A hostile sandbox can then bring back a chance of 1 in 14,000 for each pair of workers, and cannot stop one.
 
-**Not tried yet.** A user namespace of the enclosure's own would have its own counts, and so would a `pids` cgroup for each sandbox.
+**Its tests.** `TestWorkersThatDoNotShareTheirLocksHaveDifferentUIDs` now has 16 workers take 16 ranges, where it had two take any, and `TestClaimingEveryUIDStopsNoWorker`.
 
-**Also seen.** Copies of that test once ran side by side, each with its own `/dev/shm` but all in one cgroup. Some programs then read `completed` with exit code 137, two of them at the same instant.
-Such workers take the same dock, and so the same cgroups, and one that stops probably kills the others' programs. The test now has cgroups of its own, as a container has.
-`workers_with_own_locks_share_cgroups` has since shown it. No mend has been tried; a lock on the dock's cgroup directory would not depend on `/dev/shm`.
+**Cost.** Three system calls for each range. A worker's uids change when it restarts.
+
+**Left.** Processes that are no worker's, which the operator is told [to keep off these uids](../docs/security.md#what-a-worker-does-to-its-host). Two mends were worked through on paper, and not built:
+
+- A user namespace for the enclosure has its own counts of processes. But the kernel charges all its inotify watches to its one owner, so one sandbox could use up its neighbours'.
+- A user namespace or a `pids` cgroup for each sandbox would do. Either changes every start, and the second must be told apart from the host's refusals in `forks.go`.

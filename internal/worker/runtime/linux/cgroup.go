@@ -107,9 +107,9 @@ func cgroupDir(own, controller string) (string, error) {
 }
 
 // name turns the inherited directories into those of one dock.
-func (c *cgroups) name(dock int) {
+func (c *cgroups) name(dock string) {
 	for i, dir := range c.dirs {
-		c.dirs[i] = filepath.Join(dir, sandboxesCgroup, strconv.Itoa(dock))
+		c.dirs[i] = filepath.Join(dir, sandboxesCgroup, dock)
 	}
 }
 
@@ -199,11 +199,35 @@ func checkVacant(dir string) error {
 	return err
 }
 
-// awaitVacant waits until no berth of a dock's cgroup has a process.
-func awaitVacant(dir string, patience time.Duration) error {
-	return eachBerth(dir, func(berth string) error {
-		return retryFor(patience, unix.EBUSY, func() error { return checkVacant(berth) })
-	})
+// awaitVacant waits until no berth of a dock has a process. Those that are left have been killed, but their worker
+// may not have lived to lift their CPU quotas, under which they can take hours to die.
+func awaitVacant(dirs []string, patience time.Duration) error {
+	awaitAll := func(patience time.Duration) error {
+		return eachBerth(dirs[0], func(berth string) error { // which a sandbox enters first
+			return retryFor(patience, unix.EBUSY, func() error { return checkVacant(berth) })
+		})
+	}
+	if err := awaitAll(slowDeath); !errors.Is(err, unix.EBUSY) {
+		return err
+	}
+	for _, dir := range dirs {
+		liftQuota(dir)
+		_ = eachBerth(dir, func(berth string) error { // they die in the end either way
+			if checkVacant(berth) != nil {
+				liftQuota(berth)
+			}
+			return nil
+		})
+	}
+	return awaitAll(patience - slowDeath)
+}
+
+// liftQuota does nothing to a cgroup that has never been throttled, since a change walks every cgroup of the host.
+func liftQuota(dir string) {
+	c := &cgroups{dirs: []string{dir}, v2: unix.Access(dir+"/cpu.max", unix.F_OK) == nil}
+	if times, _ := c.timesThrottled(); times > 0 {
+		_ = c.setQuota(noQuota)
+	}
 }
 
 func eachBerth(dir string, do func(berth string) error) error {

@@ -4,11 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"math/rand/v2"
 	"os"
 	"path"
-	"path/filepath"
 	"strings"
 	"sync"
 
@@ -21,9 +18,6 @@ import (
 
 // A container is a sandbox that has an image. This is the worker's side of helper/src/container.c.
 
-// Each has a range of the host's user and group IDs to itself, in the upper half, which nothing else uses.
-const firstContainerID, idsPerContainer, idRanges = 1 << 31, 1 << 16, 1<<15 - 1
-
 // containerEnv is what Docker sets too. HOME is that of the user, which only the sandbox can tell.
 var containerEnv = map[string]string{"PATH": defaultEnv["PATH"], "HOSTNAME": "sandbox"}
 
@@ -32,25 +26,14 @@ type containers struct {
 	unable  error    // why it cannot have any
 	images  sync.Map // of *mountedImage, by SHA-256
 	scratch scratchPool
-
-	mu      sync.Mutex
-	idLocks *os.File // each byte stands for a range, and is locked by the worker that has it
-	ids     map[int64]bool
 }
 
-func (r *linuxRuntime) openContainers(config Config) (err error) {
+func (r *linuxRuntime) openContainers(config Config) {
 	c := &r.containers
-	c.scratch.dir, c.scratch.slots, c.ids = config.Dir, config.Slots, map[int64]bool{}
+	c.scratch.dir, c.scratch.slots = config.Dir, config.Slots
 	c.scratch.maxFree, c.scratch.inUse = min(config.Slots+spareDisks, int(r.spareFiles.unusedDisks())), map[*container]bool{}
 	c.unable = r.checkForContainers()
-	if c.unable != nil {
-		return nil
-	}
-	c.idLocks, err = os.OpenFile(filepath.Join(r.hostDir, "id-ranges"), os.O_RDWR|os.O_CREATE, 0o600)
-	if err == nil {
-		r.undo = append(r.undo, c.idLocks.Close, c.scratch.close)
-	}
-	return err
+	r.undo = append(r.undo, c.scratch.close)
 }
 
 func (r *linuxRuntime) checkForContainers() error {
@@ -99,22 +82,6 @@ func (r *linuxRuntime) MountImage(image *nodev1.ImageFile, file *os.File, change
 		c.images.CompareAndDelete(string(image.Sha256), mounted)
 		mounted.root.Close()
 	}, nil
-}
-
-// takeIDs returns the first of a range, which is this worker's until it ends.
-func (c *containers) takeIDs() (int64, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	start := rand.Int64N(idRanges)
-	for i := range int64(idRanges) {
-		number := (start + i) % idRanges
-		lock := unix.Flock_t{Type: unix.F_WRLCK, Whence: io.SeekStart, Start: number, Len: 1}
-		if !c.ids[number] && unix.FcntlFlock(c.idLocks.Fd(), unix.F_OFD_SETLK, &lock) == nil {
-			c.ids[number] = true
-			return firstContainerID + number*idsPerContainer, nil
-		}
-	}
-	return 0, fmt.Errorf("this host has had %d sandboxes with images at once, which is all that it has user IDs for", idRanges)
 }
 
 type container struct {
@@ -186,7 +153,7 @@ func (p *process) uidOf(b *berth) (uid int64, err error) {
 		return int64(b.uid), nil
 	}
 	if b.firstID == 0 {
-		b.firstID, err = p.enclosure.containers.takeIDs()
+		b.firstID, err = p.enclosure.ids.take(containerIDs)
 	}
 	return b.firstID, err
 }

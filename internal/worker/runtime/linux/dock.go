@@ -16,8 +16,7 @@ import (
 )
 
 const (
-	firstUID    = 1 << 30
-	uidsPerDock = 1 << 16
+	uidsPerDock = idsPerRange
 	maxDocks    = 1 << 14
 	// rootlessUID is what sandboxes see when they all have one uid on the host.
 	rootlessUID = 1000
@@ -28,20 +27,21 @@ const (
 	othersDyingTime = time.Second
 )
 
-// A dock is a number that one worker of the host has, and with it the uids and cgroups of its berths.
+// A dock is a number that one worker of the host has, and with it the cgroups of its berths.
 // Its file names that worker and then lists the cgroups, until none of the worker's sandboxes is alive.
 //
 // A killed worker's cgroups go to whoever takes its dock next, since removing them and making new
 // ones takes locks of the whole host: see journal/restarting-a-full-host.md.
 type dock struct {
-	number int
-	shift  int // of its uids, in docks
-	file   *os.File
-	owner  string
-	stale  []string // cgroups of an earlier worker, who had inherited others
+	number     int
+	cgroupName string
+	firstUID   int64
+	file       *os.File
+	owner      string
+	stale      []string // cgroups of an earlier worker, who had inherited others
 }
 
-// dockPath has the name that older builds use, since they must not hand out the same uids.
+// dockPath has the name that older builds use, since they must not take the same dock.
 func dockPath(hostDir string, number int) string {
 	return filepath.Join(hostDir, "seat-"+strconv.Itoa(number))
 }
@@ -107,7 +107,7 @@ func tryDock(hostDir string, number int, owner string, patience time.Duration) (
 	}
 	_, dirs, err := readDock(file.Name())
 	if err == nil && len(dirs) > 0 {
-		err = awaitVacant(dirs[0], patience) // which a sandbox enters first
+		err = awaitVacant(dirs, patience)
 	}
 	var stat unix.Stat_t
 	if err == nil {
@@ -117,15 +117,9 @@ func tryDock(hostDir string, number int, owner string, patience time.Duration) (
 		file.Close()
 		return nil, err
 	}
-	return &dock{number: number, shift: shiftOf(stat.Dev), file: file, owner: owner}, nil
-}
-
-// shiftOf keeps apart the uids of workers that each have their own /dev/shm, as in containers, and so take the same docks.
-// The kernel limits processes by uid, and it gives each such filesystem its own device number.
-func shiftOf(device uint64) int {
-	// Older builds shift nothing. The margin keeps a host of up to so many workers clear of their uids.
-	const margin, docksPerDevice = 2048, 37
-	return margin + int(unix.Minor(device))*docksPerDevice%(maxDocks-2*margin)
+	// Workers that each have their own /dev/shm take the same numbers, so the cgroups are named after the very file that guards them.
+	name := fmt.Sprintf("%d-%x-%x", number, stat.Dev, stat.Ino)
+	return &dock{number: number, cgroupName: name, file: file, owner: owner}, nil
 }
 
 // sweepUnlessSwept leaves the sweep to any worker of the host that has begun one since then. Each sweep
@@ -158,14 +152,14 @@ func (d *dock) uid(berth int) int {
 	if os.Geteuid() != 0 {
 		return rootlessUID
 	}
-	return firstUID + (d.number+d.shift)%maxDocks*uidsPerDock + berth
+	return int(d.firstUID) + berth
 }
 
 // settle puts the owner's name on the dock, and makes its cgroups, if it may have any.
 func (d *dock) settle(c *cgroups) error {
 	var dirs []string
 	if c != nil {
-		c.name(d.number)
+		c.name(d.cgroupName)
 		dirs = c.dirs
 	}
 	_, earlier, _ := readDock(d.file.Name())
@@ -191,7 +185,7 @@ func (d *dock) removeStale() {
 func (d *dock) clear(patience time.Duration) error {
 	owner, dirs, err := readDock(d.file.Name())
 	if err == nil && len(dirs) > 0 {
-		err = awaitVacant(dirs[0], patience)
+		err = awaitVacant(dirs, patience)
 	}
 	if err != nil {
 		return err

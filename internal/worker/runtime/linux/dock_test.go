@@ -71,15 +71,17 @@ func (h *testHost) stat(s *berth) os.FileInfo {
 	return info
 }
 
+func quotaOf(b *berth) string {
+	v1, _ := readStart(b.cgroups.cpuDir() + "/cpu.cfs_quota_us")
+	v2, _ := readStart(b.cgroups.cpuDir() + "/cpu.max")
+	return v1 + v2
+}
+
 func TestAKilledWorkersCgroupsAreUsedAgainWithTheirLimits(t *testing.T) {
 	h := newTestHost(t)
 	one, _ := h.join("a")
 	other, used := h.join("b")
-	before, quota := h.stat(used), func() string {
-		v1, _ := readStart(used.cgroups.cpuDir() + "/cpu.cfs_quota_us")
-		v2, _ := readStart(used.cgroups.cpuDir() + "/cpu.max")
-		return v1 + v2
-	}
+	before, quota := h.stat(used), func() string { return quotaOf(used) }
 	limited := quota()
 	require.NoError(t, used.cgroups.setQuota(noQuota))
 	require.NotEqual(t, limited, quota())
@@ -210,19 +212,73 @@ func TestAWorkerDoesNotOutwaitAnotherWorkersSandboxes(t *testing.T) {
 	require.DirExists(t, used.cgroups.memoryDir())
 }
 
+func TestWorkersThatDoNotShareTheirLocksHaveDifferentCgroups(t *testing.T) {
+	h := newTestHost(t)
+	elsewhere := *h
+	elsewhere.dir = t.TempDir()
+	_, kept := h.join("a")
+	other, _ := elsewhere.join("b")
+	require.NoError(t, other.leave())
+	for _, dir := range kept.cgroups.dirs {
+		require.DirExists(t, dir)
+	}
+}
+
+// The spinner stands for a killed sandbox whose death needs more CPU than its quota gives.
+func TestTheQuotaOfADeadWorkersSandboxIsLifted(t *testing.T) {
+	h := newTestHost(t)
+	killed, used := h.join("a")
+	require.NoError(t, used.cgroups.setQuota(10))
+	spinner := exec.Command("sh", "-c", "while :; do :; done")
+	require.NoError(t, spinner.Start())
+	t.Cleanup(func() { _, _ = spinner.Process.Kill(), spinner.Wait() })
+	for _, dir := range used.cgroups.dirs {
+		require.NoError(t, writeValue(dir+"/cgroup.procs", spinner.Process.Pid))
+	}
+	require.Eventually(t, func() bool {
+		times, _ := used.cgroups.timesThrottled()
+		return times > 0
+	}, time.Minute, 20*time.Millisecond)
+	h.abandon(killed)
+
+	synctest.Test(t, func(*testing.T) { sweepDocks(h.dir) })
+	require.Regexp(t, "^(-1|max)", quotaOf(used))
+}
+
 func TestWorkersThatDoNotShareTheirLocksHaveDifferentUIDs(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("this needs root")
-	}
-	t.Parallel()
-	uidInNewContainer := func() int {
-		dir := t.TempDir()
-		require.NoError(t, unix.Mount("shm", dir, "tmpfs", 0, ""))
-		t.Cleanup(func() { require.NoError(t, unix.Unmount(dir, unix.MNT_DETACH)) })
-		d, err := takeDock(dir, "a")
+	// No worker uses this span. Another run of this test, as another user, has its own.
+	const workers, spans = 16, 1000
+	span := idSpan{first: int64(1+os.Getpid()%spans) * workers * idsPerRange, ranges: workers}
+	taken := map[int64]bool{}
+	for range workers {
+		ids, err := openIDRanges(t.TempDir())
 		require.NoError(t, err)
-		require.NoError(t, d.leave())
-		return d.uid(0)
+		defer ids.close()
+		first, err := ids.take(span)
+		require.NoError(t, err)
+		taken[first] = true
 	}
-	require.NotEqual(t, uidInNewContainer(), uidInNewContainer())
+	require.Len(t, taken, workers)
+}
+
+func TestClaimingEveryUIDStopsNoWorker(t *testing.T) {
+	hostDir := t.TempDir()
+	taken := map[int64]bool{}
+	for range 2 {
+		ids, err := openIDRanges(hostDir)
+		require.NoError(t, err)
+		defer ids.close()
+		// A file of the test's own stands for the user namespace, which real workers are using.
+		ids.claims.Close()
+		ids.claims, err = os.Create(hostDir + "/namespace")
+		require.NoError(t, err)
+		hostile, err := os.Open(ids.claims.Name())
+		require.NoError(t, err)
+		defer hostile.Close()
+		require.NoError(t, unix.FcntlFlock(hostile.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}))
+		first, err := ids.take(berthIDs)
+		require.NoError(t, err)
+		taken[first] = true
+	}
+	require.Len(t, taken, 2)
 }

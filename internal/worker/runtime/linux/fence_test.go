@@ -263,7 +263,8 @@ func TestClearsUpAfterItsOwnKill(t *testing.T) {
 	mark, pids := w.startSleepers()
 	cgroup := memoryCgroup(pids[0])
 	before, statErr := os.Stat(cgroup)
-	dock := "/dev/shm/swarmbox-0/seat-" + filepath.Base(filepath.Dir(cgroup))
+	number, _, _ := strings.Cut(filepath.Base(filepath.Dir(cgroup)), "-")
+	dock := "/dev/shm/swarmbox-0/seat-" + number
 	owner := dockOwner(dock)
 	signalAll(family(w.Process.Pid)[1:], syscall.SIGSTOP) // no helper has to act
 	require.NoError(t, w.Process.Kill())

@@ -69,6 +69,7 @@ type linuxRuntime struct {
 	hostDir  string
 	dirLock  *os.File
 	dock     *dock
+	ids      *idRanges
 	gate     *gate
 	calls    *semaphore.Weighted // those in progress in all its sandboxes
 	host     admission.Host
@@ -130,9 +131,7 @@ func (r *linuxRuntime) open(config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := r.openContainers(config); err != nil {
-		return err
-	}
+	r.openContainers(config)
 	r.openTracer(config.Slots)
 	r.oomLog = openOOMLog()
 	r.undo = append(r.undo, r.oomLog.close)
@@ -193,6 +192,15 @@ func (r *linuxRuntime) joinHost(hostDir, dir string) (err error) {
 		return err
 	}
 	r.undo = append(r.undo, r.dock.leave)
+	r.ids, err = openIDRanges(hostDir)
+	if err != nil {
+		return err
+	}
+	r.undo = append(r.undo, r.ids.close)
+	r.dock.firstUID, err = r.ids.take(berthIDs)
+	if err != nil {
+		return err
+	}
 	r.program, err = loadHelper(hostDir)
 	if err != nil {
 		return err

@@ -58,7 +58,7 @@ func (l *oomLog) takeKill(uid int64) bool {
 		if match := hostKill.FindSubmatch(record[:size]); match != nil {
 			victim, _ := strconv.ParseInt(string(match[1]), 10, 64)
 			if victim >= firstContainerID {
-				victim -= victim % idsPerContainer
+				victim -= victim % idsPerRange
 			}
 			l.victims[victim] = victim >= firstUID
 		}

@@ -18,7 +18,7 @@ func (r *linuxRuntime) openTracer(slots int) {
 		return
 	}
 	const keysPerSandbox = 3
-	sandboxes := tracing.Sandboxes{FirstUID: firstUID, FirstRangeUID: firstContainerID, UIDsPerRange: idsPerContainer, HelperName: helperName}
+	sandboxes := tracing.Sandboxes{FirstUID: firstUID, FirstRangeUID: firstContainerID, UIDsPerRange: idsPerRange, HelperName: helperName}
 	var err error
 	r.tracer, err = tracing.Open(sandboxes, keysPerSandbox*berthsFor(slots))
 	if err != nil {

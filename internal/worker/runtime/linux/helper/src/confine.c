@@ -6,7 +6,7 @@
 #include <linux/securebits.h>
 #include <sys/resource.h>
 
-// Just below the sandboxes' own: see firstUID in ../../dock.go.
+// Just below the sandboxes' own: see firstUID in ../../ids.go.
 enum { CLERK_UID = (1 << 30) - 1 };
 
 struct cgroups {
