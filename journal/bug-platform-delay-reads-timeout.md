@@ -12,6 +12,6 @@ A first attempt let the worker end the command outright, which blamed it when on
 
 **Cost.** A holder wakes five times a second, and a worker four times more. A sandbox can outlive its `deadline_us` by its start and the pauses.
 
-**Left.** Up to 0.3 s of a pause still counts. So does a slow disk once the program runs, and a command's own start. [A pause of the worker while a program waits on its network](bug-paused-worker-holds-up-network.md) was mended later.
+**Left.** Up to 0.3 s of a pause still counts. So does a command's own start. [A slow disk](bug-slow-disk-reads-timeout.md) was mended later. [A pause of the worker while a program waits on its network](bug-paused-worker-holds-up-network.md) was mended later.
 
 **A non-author's attack.** Commands with an open stdin, a terminal, a flood of output, 300 spinning children, a fork bomb or signals for their helpers all met their timeouts, as root. All but the bomb were also tried with `--lean`.

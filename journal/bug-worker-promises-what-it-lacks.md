@@ -15,8 +15,7 @@ The default `--memory-mib` is bounded by the host and the cgroup. A flag that is
 **Reproductions that were adapted.** Four put quotas of 4 GiB on a disk of 1.4 GiB, which is now refused: `full_disk_loses_output`, `full_disk_spoils_later_sandboxes`, `full_disk_spoils_live_sandbox` and `platform_fault_reads_failed_to_start`.
 Their copies give the worker a large `--scratch-mib`, which makes the same case as before. Under a `pids` limit of 200 a worker takes no sandbox, so that copy has a limit of 700 and a neighbour with 450 processes.
 
-**Left.** Workers that share a disk, memory or a `pids` limit each promise all of it (`workers_share_one_disk`). Reserving each quota with `fallocate` would mend that for the disk. It was not tried: each worker's 8 spare disks would take 32 GiB.
-A table of promises in the memory that a host's workers share would mend it too, and is the thing to try next. It would let a 50 GiB disk run 12 default sandboxes among all the clusters on a machine.
+**Later.** [Workers that share a disk](bug-workers-share-one-disk.md) now count each other, and [a tiny disk takes ordinary creates again](bug-tiny-disk-refuses-creates.md), so those four run unchanged.
 
 **A non-author** found that a worker under a `pids` limit offered schedulers slots that it would refuse, and logged nothing. It now offers only those that it has the processes for (`TestAWorkerOffersNoSlotThatItHasNoProcessesFor`), and warns when it joins.
 The four adapted copies differ from their originals only by that flag, so they are as strict. `TestAFullDiskLosesTheSandboxesThatWriteAndNoLaterOne` still covers a full disk.

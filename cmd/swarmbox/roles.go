@@ -169,8 +169,9 @@ func workerCommand() *cobra.Command {
 	cmd := n.command("worker", "Run sandboxes", func(ctx context.Context) error {
 		c := &cfg.Capacity
 		memoryMiB := c.Slots * sandbox.DefaultMemoryMiB
-		if runtimeName == "linux" {
-			memoryMiB = min(memoryMiB, max(linux.MemoryMiB(), 1))
+		if runtimeName == "linux" && c.MemoryMiB == 0 {
+			sandboxes.MemoryMiB = max(linux.MemoryMiB(), 1)
+			memoryMiB = min(memoryMiB, sandboxes.MemoryMiB)
 		}
 		c.CPUMillis, c.MemoryMiB = cmp.Or(c.CPUMillis, c.Slots*sandbox.DefaultCPUMillis), cmp.Or(c.MemoryMiB, memoryMiB)
 		if min(c.Slots, c.CPUMillis, c.MemoryMiB) <= 0 || min(spoolMiB, imageCacheMiB, cfg.ScratchMiB) < 0 {
@@ -183,6 +184,7 @@ func workerCommand() *cobra.Command {
 		cfg.Advertise, cfg.SpoolBytes, cfg.ImageCacheBytes = n.advertised(cfg.Advertise), spoolMiB<<20, imageCacheMiB<<20
 		cfg.OpenRuntime = func(dir string) (runtime.Runtime, error) {
 			sandboxes.Dir, sandboxes.Slots, sandboxes.Logger = dir, int(c.Slots), n.logger
+			sandboxes.Cluster = fmt.Sprint(n.ledgers)
 			return openRuntime(runtimeName, sandboxes, killTime)
 		}
 		cfg.Lean, cfg.Terminated = sandboxes.Lean, ctx.Done()

@@ -17,6 +17,9 @@ import (
 // The scratch disk of a sandbox that has an image.
 const MinDiskMiB, DefaultDiskMiB, MaxDiskMiB = 16, 4 << 10, 64 << 10
 
+// DiskMiB is the quota of a spec that has an image. Normalize does not fill in this default, since a worker may have another.
+func DiskMiB(spec *Spec) uint32 { return cmp.Or(spec.DiskMib, DefaultDiskMiB) }
+
 // MaxID is the last user or group that a sandbox with an image has.
 const MaxID = 65535
 
@@ -81,8 +84,7 @@ func normalizeImage(spec *Spec) error {
 		}
 		return nil
 	}
-	spec.DiskMib = cmp.Or(spec.DiskMib, DefaultDiskMiB)
-	if spec.DiskMib < MinDiskMiB || spec.DiskMib > MaxDiskMiB {
+	if DiskMiB(spec) < MinDiskMiB || DiskMiB(spec) > MaxDiskMiB {
 		return BadRequest("disk_mib must be from %d to %d", MinDiskMiB, MaxDiskMiB)
 	}
 	return cmp.Or(CheckImage(spec.Image, spec.RegistryAuth), CheckUser(spec.User))

@@ -35,6 +35,9 @@ func SpecHash(spec *Spec) uint64 {
 		spec = spec.CloneVT()
 		spec.Tag, spec.RegistryAuth, spec.PinnedImage = nil, nil, nil
 	}
+	if spec.Image != "" {
+		spec.DiskMib = DiskMiB(spec)
+	}
 	// Normalize has checked that the strings are UTF-8, which is all that could fail.
 	b, _ := proto.MarshalOptions{Deterministic: true}.Marshal(spec)
 	sum := sha256.Sum256(b)

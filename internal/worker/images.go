@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/images"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -26,6 +27,25 @@ func (w *worker) openImages(peers *rpc.Peers) (*images.Cache, error) {
 		Collector: func(p *nodev1.Peer) nodev1.CollectorClient { return nodev1.NewCollectorClient(dial(p)) },
 		Worker:    func(p *nodev1.Peer) nodev1.WorkerClient { return nodev1.NewWorkerClient(dial(p)) },
 	})
+}
+
+// A disk that could never hold the default quota is divided among the worker's slots, but into no fewer or more parts than these.
+const minDiskShares, maxDiskShares = 2, 8
+
+// sizeDisks goes by the size of the worker's disk and not by its free room, so that a full disk never lowers a quota.
+func (w *worker) sizeDisks() {
+	largest := cmp.Or(w.cfg.ScratchMiB, w.runtime.DiskMiB())
+	if largest < sandbox.MaxDiskMiB {
+		w.info.LargestDiskMib = uint32(largest)
+	}
+	w.defaultDiskMiB = sandbox.DefaultDiskMiB
+	if largest == 0 || largest >= sandbox.DefaultDiskMiB || !w.info.Images {
+		return
+	}
+	shares := min(max(w.cfg.Capacity.Slots, minDiskShares), maxDiskShares)
+	w.defaultDiskMiB = uint32(max(largest/shares, sandbox.MinDiskMiB))
+	w.cfg.Logger.Warn("this worker's disk is too small for the default disk_mib. If every worker's is, a create that names none gets less",
+		"default_disk_mib", w.defaultDiskMiB, "largest_disk_mib", largest)
 }
 
 // useImage keeps a box's image mounted until the box is released, or says why it cannot.

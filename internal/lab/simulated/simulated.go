@@ -44,6 +44,8 @@ func (simulator) Ready() bool { return true }
 
 func (simulator) Supplies() admission.Supplies { return admission.Supplies{} }
 
+func (simulator) DiskMiB() int64 { return 0 }
+
 func (simulator) Needs(*sandbox.Spec) admission.Supplies { return admission.Supplies{} }
 
 func (s simulator) Roots() []string { return slices.Sorted(maps.Keys(s.roots)) }

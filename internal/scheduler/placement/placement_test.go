@@ -211,6 +211,31 @@ func TestALeanWorkerIsOfferedNothingThatNeedsANetwork(t *testing.T) {
 	}
 }
 
+func TestAQuotaGoesOnlyToADiskThatCouldHoldIt(t *testing.T) {
+	quota := func(diskMiB uint32) *sandbox.Spec {
+		return &sandbox.Spec{CpuMillis: 1000, MemoryMib: 512, Image: "task", DiskMib: diskMiB}
+	}
+	fleet := func(disks ...uint32) *View {
+		digest := digestOf(slices.Repeat([]uint32{70}, len(disks))...)
+		for i, disk := range disks {
+			digest.Joined[i].Images, digest.Joined[i].LargestDiskMib = true, disk
+		}
+		return viewOf(t, digest)
+	}
+	small := fleet(1000, 1000)
+	require.NotNil(t, small.Search(0).next(now, []*sandbox.Spec{quota(0)}))
+	require.Nil(t, small.CannotRefuse(now, quota(1000)))
+	for _, diskMiB := range []uint32{1001, sandbox.DefaultDiskMiB} {
+		require.Nil(t, small.Search(0).next(now, []*sandbox.Spec{quota(diskMiB)}))
+		require.Equal(t, apiv1.Error_bad_request, small.CannotRefuse(now, quota(diskMiB)).Code)
+	}
+
+	mixed := fleet(1000, 5000, 2000)
+	for range 20 {
+		require.EqualValues(t, 5000, mixed.Search(0).next(now, []*sandbox.Spec{quota(0)}).worker.largestDiskMiB)
+	}
+}
+
 func TestAStaleViewGivesNoFinalRefusal(t *testing.T) {
 	v, huge, later := viewOf(t, digestOf(70), digestOf(70)), &sandbox.Spec{CpuMillis: 1 << 30, MemoryMib: 1}, now.Add(SilentAfter)
 	v.Update(later, 0, columnsOf([]uint32{70}), false)

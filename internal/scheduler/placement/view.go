@@ -7,6 +7,7 @@
 package placement
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -35,6 +36,8 @@ type View struct {
 	heard  int                // cells that have a digest
 	kinds  map[string][]*kind // by certificate: those that it has seen, or that a ledger remembered
 	hosts  map[hostName]*host
+	// hasLargeDisks says that it has known a worker that could give the default disk_mib.
+	hasLargeDisks bool
 	// shortfall is a moving mean of how many fewer sandboxes workers have room for than the view says.
 	shortfall float64
 	// guesses throttles the offers to workers that look full, and the dials that may not find room.
@@ -168,8 +171,9 @@ func (v *View) CannotRefuse(now time.Time, spec *sandbox.Spec) *apiv1.Error {
 	also := ""
 	if spec.Root != "" {
 		also = " and the root " + spec.Root
-	} else if spec.Image != "" {
-		also = " and can run images"
+	}
+	if spec.Image != "" {
+		also += fmt.Sprintf(" and can run images with a disk_mib of %d", sandbox.DiskMiB(spec))
 	}
 	if len(spec.AllowNetwork) > 0 {
 		also += " and a network for its sandboxes, which lean workers lack"

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,12 +48,15 @@ type worker struct {
 
 // A kind is what like workers have in common.
 type kind struct {
-	capacity sandbox.Resources
-	roots    []string
-	runtime  string
-	images   bool
-	lean     bool
-	workers  int // how many are of this kind now
+	capacity       sandbox.Resources
+	roots          []string
+	runtime        string
+	images         bool
+	lean           bool
+	largestDiskMiB uint32
+	// lowersDefault says that it may have specs that name no disk_mib although its disk is too small for the default, since every kind's is.
+	lowersDefault bool
+	workers       int // how many are of this kind now
 }
 
 func (v *View) newWorker(info *nodev1.WorkerInfo) *worker {
@@ -114,15 +118,30 @@ func (w *worker) trust(now time.Time) float64 {
 }
 
 func (v *View) kindOf(info *nodev1.WorkerInfo) *kind {
-	capacity := sandbox.ResourcesOf(info.Capacity)
+	capacity, largestDiskMiB := sandbox.ResourcesOf(info.Capacity), cmp.Or(info.LargestDiskMib, sandbox.MaxDiskMiB)
 	for _, k := range v.kinds[info.Certificate] {
-		if k.capacity == capacity && slices.Equal(k.roots, info.Roots) && k.runtime == info.Runtime && k.images == info.Images && k.lean == info.Lean {
+		if k.capacity == capacity && slices.Equal(k.roots, info.Roots) && k.runtime == info.Runtime && k.images == info.Images && k.lean == info.Lean &&
+			k.largestDiskMiB == largestDiskMiB {
 			return k
 		}
 	}
-	k := &kind{capacity: capacity, roots: info.Roots, runtime: info.Runtime, images: info.Images, lean: info.Lean}
+	k := &kind{capacity: capacity, roots: info.Roots, runtime: info.Runtime, images: info.Images, lean: info.Lean, largestDiskMiB: largestDiskMiB}
 	v.kinds[info.Certificate] = append(v.kinds[info.Certificate], k)
+	v.noteDisk(k)
 	return k
+}
+
+// noteDisk keeps a program's quota from depending on its luck in a fleet that has both small disks and large.
+func (v *View) noteDisk(k *kind) {
+	if v.hasLargeDisks || !k.images {
+		return
+	}
+	v.hasLargeDisks = k.largestDiskMiB >= sandbox.DefaultDiskMiB
+	for _, kinds := range v.kinds {
+		for _, k := range kinds {
+			k.lowersDefault = !v.hasLargeDisks
+		}
+	}
 }
 
 // A need is all that a spec asks of its worker.
@@ -130,13 +149,21 @@ type need struct {
 	shape       sandbox.Resources
 	root, image string
 	network     bool
+	diskMiB     uint32
 }
 
 func needOf(spec *sandbox.Spec) need {
-	return need{sandbox.Shape(spec), spec.Root, spec.Image, len(spec.AllowNetwork) > 0}
+	return need{sandbox.Shape(spec), spec.Root, spec.Image, len(spec.AllowNetwork) > 0, spec.DiskMib}
 }
 
 func (k *kind) suits(spec *sandbox.Spec) bool {
 	n := needOf(spec)
-	return k.capacity.Fits(n.shape) && (n.root == "" || slices.Contains(k.roots, n.root)) && (n.image == "" || k.images) && !(n.network && k.lean)
+	return k.capacity.Fits(n.shape) && (n.root == "" || slices.Contains(k.roots, n.root)) && (n.image == "" || k.images && k.hasDiskFor(spec)) && !(n.network && k.lean)
+}
+
+func (k *kind) hasDiskFor(spec *sandbox.Spec) bool {
+	if spec.DiskMib == 0 && k.lowersDefault {
+		return k.largestDiskMiB >= sandbox.MinDiskMiB
+	}
+	return k.largestDiskMiB >= sandbox.DiskMiB(spec)
 }

@@ -104,7 +104,10 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 	}
 
 	for i, spec := range req.Specs {
-		shape, shortage := sandbox.Shape(spec), d.shortage(c, d.needs(spec))
+		shape, shortage := sandbox.Shape(spec), ""
+		if closed == "" && !req.Void {
+			shortage = d.shortage(c, d.needs(spec))
+		}
 		if !req.Void {
 			d.wanted.note(shape, d.cfg.Capacity, c.Now)
 		}
@@ -139,6 +142,7 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 		}
 		resp.Placements[i] = &nodev1.Placement{Refusal: refusal, FetchingImage: fetching}
 	}
+	d.cfg.Host.promise(d.promised)
 	return tickets, resp
 }
 
@@ -241,6 +245,7 @@ func (d *Desk) Started(now time.Time, t *Ticket) {
 func (d *Desk) Release(t *Ticket) {
 	d.used, d.resultBytes = d.used.Minus(t.shape), d.resultBytes-t.resultBytes
 	d.promised = d.promised.minus(t.needs)
+	d.cfg.Host.promise(d.promised)
 	if t.WonAt.IsZero() {
 		d.undecided = d.undecided.Minus(t.shape)
 	}
@@ -258,6 +263,8 @@ func (d *Desk) Reply(c Conditions, resp *nodev1.PlaceResponse) {
 // longer than a decision takes.
 func (d *Desk) Report(c Conditions, req *nodev1.PublishRequest) {
 	req.Free, req.Wanted = d.free(c, true).Proto(), d.wanted.recent(c.Now)
+	d.cfg.Host.promise(d.promised) // in place of what the row's last worker left
+	d.cfg.Host.renewPromises(c.Now)
 	// A host forgets old starts in case their worker has died. This one has not, so count its stuck starts again.
 	for _, t := range d.starting {
 		if since := c.Now.Add(-stuckAfter); !t.waitsSince.IsZero() && t.waitsSince.Before(since) {

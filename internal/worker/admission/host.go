@@ -24,12 +24,15 @@ type Starts struct {
 	done    [ticks]counter // by when they ended
 }
 
-// A Host is one worker's handle on its host's starts.
+// A Host is one worker's handle on its host's starts and promises.
 type Host struct {
 	Starts *Starts
 	Cores  int
 	// Boot is a past moment that the host's workers agree on, by this worker's clock.
 	Boot time.Time
+	// Promises is nil if the worker shares no supplies. Row is its own there.
+	Promises *Promises
+	Row      int
 }
 
 func (h Host) tickAt(t time.Time) int64 { return ticks + int64(t.Sub(h.Boot)/tick) }

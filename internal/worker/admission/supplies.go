@@ -2,21 +2,22 @@ package admission
 
 import "github.com/swarmbox/swarmbox/internal/sandbox"
 
-// Supplies are what sandboxes draw from their host, besides CPU and memory. If a host runs short of one, the
+// Supplies are what sandboxes draw from their host, besides CPU. If a host runs short of one, the
 // sandboxes that notice are lost. So a worker admits no more than could all go to their limits at once.
 // Otherwise a program could escape its verdict, and take its neighbours' with it.
 type Supplies struct {
 	DiskMiB     int64
+	MemoryMiB   int64
 	Descriptors int64 // the worker's
 	Processes   int64
 }
 
 func (s Supplies) plus(other Supplies) Supplies {
-	return Supplies{s.DiskMiB + other.DiskMiB, s.Descriptors + other.Descriptors, s.Processes + other.Processes}
+	return Supplies{s.DiskMiB + other.DiskMiB, s.MemoryMiB + other.MemoryMiB, s.Descriptors + other.Descriptors, s.Processes + other.Processes}
 }
 
 func (s Supplies) minus(other Supplies) Supplies {
-	return Supplies{s.DiskMiB - other.DiskMiB, s.Descriptors - other.Descriptors, s.Processes - other.Processes}
+	return Supplies{s.DiskMiB - other.DiskMiB, s.MemoryMiB - other.MemoryMiB, s.Descriptors - other.Descriptors, s.Processes - other.Processes}
 }
 
 func (d *Desk) needs(spec *sandbox.Spec) Supplies {
@@ -32,17 +33,24 @@ func (d *Desk) usableOf(c Conditions, slots int64) int64 {
 	if each == 0 {
 		return slots
 	}
-	return min(slots, max(c.Supplies.Processes-d.promised.Processes, 0)/each)
+	promised := d.promised.plus(d.cfg.Host.promisedByOthers(c.Now))
+	return min(slots, max(c.Supplies.Processes-promised.Processes, 0)/each)
 }
 
-// shortage says what the host lacks for one more sandbox with these needs, if anything.
+// shortage says what the host lacks for one more sandbox with these needs, if anything. It leaves them promised,
+// so Admit puts that right when it has decided.
 func (d *Desk) shortage(c Conditions, needs Supplies) string {
-	all, bounded := d.promised.plus(needs), d.cfg.ScratchMiB != 0
+	own, bounded := d.promised.plus(needs), d.cfg.ScratchMiB != 0
+	// The promise comes before the look, so of two workers that want the same room at least one sees the other.
+	d.cfg.Host.promise(own)
+	all := own.plus(d.cfg.Host.promisedByOthers(c.Now))
 	switch {
-	case bounded && all.DiskMiB > d.cfg.ScratchMiB:
+	case bounded && own.DiskMiB > d.cfg.ScratchMiB:
 		return "its scratch space is full"
 	case !bounded && needs.DiskMiB > 0 && all.DiskMiB+d.resultBytes>>20 > c.Supplies.DiskMiB:
 		return "its disk has too little free room for that disk_mib"
+	case all.MemoryMiB > c.Supplies.MemoryMiB:
+		return "its host's memory has been promised to other sandboxes"
 	case needs.Descriptors > 0 && all.Descriptors > c.Supplies.Descriptors:
 		return "its ulimit -n is too low for another sandbox with an image or a network"
 	case all.Processes > c.Supplies.Processes:

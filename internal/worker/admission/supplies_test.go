@@ -2,6 +2,7 @@ package admission
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,5 +44,30 @@ func TestAWorkerOffersNoSlotThatItHasNoProcessesFor(t *testing.T) {
 		w.Report(w.Conditions, &published)
 		require.Equal(t, free, published.Free.Slots)
 		w.take(0, 1, false)
+	}
+}
+
+func TestWorkersDoNotPromiseTheSameSupplyTwice(t *testing.T) {
+	for name, needs := range map[string]Supplies{"disk": {DiskMiB: 10}, "memory": {MemoryMiB: 10}, "processes": {Processes: 10}} {
+		promises := new(Promises)
+		join := func(row int, source uint64) *worker {
+			w := newWorker(new(Starts))
+			w.cfg.Needs = func(*sandbox.Spec) Supplies { return needs }
+			w.cfg.Host.Promises, w.cfg.Host.Row = promises, row
+			w.Supplies = Supplies{DiskMiB: 30, MemoryMiB: 30, Processes: 30}
+			w.cfg.Host.DrawFrom(Sources{source, source, source})
+			w.Report(w.Conditions, new(nodev1.PublishRequest))
+			return w
+		}
+		one, other, apart := join(2, 1), join(0, 1), join(1, 2)
+		tickets := one.take(0, 2, false)
+		require.Len(t, other.take(0, 10, false), 1, name)
+		require.Len(t, apart.take(0, 10, false), 3, name)
+		require.Empty(t, one.take(0, 1, false), name)
+
+		one.Release(tickets[0])
+		require.Len(t, other.take(0, 10, false), 1, "%s: neither a refusal nor an ended sandbox holds any", name)
+		require.Equal(t, needs, other.cfg.Host.promisedByOthers(boot.Add(promisesLast)), name)
+		require.Zero(t, other.cfg.Host.promisedByOthers(boot.Add(promisesLast+time.Second)), "%s: a dead worker holds none", name)
 	}
 }

@@ -46,6 +46,8 @@ type Runtime interface {
 	// Needs is the most that one of them can draw.
 	Supplies() admission.Supplies
 	Needs(*sandbox.Spec) admission.Supplies
+	// DiskMiB is the most that its disk could ever hold for sandboxes, or 0 if that has no bound.
+	DiskMiB() int64
 	// Ready is false while a worker that has come back could start nothing on time. It needs an
 	// enclosure to become true, and then stays so.
 	Ready() bool

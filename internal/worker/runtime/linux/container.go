@@ -103,7 +103,7 @@ func (c *containers) newContainer(spec *sandbox.Spec) (*container, error) {
 	if !ok {
 		return nil, errors.New("its image is not mounted")
 	}
-	disk, err := c.scratch.take(spec.DiskMib)
+	disk, err := c.scratch.take(sandbox.DiskMiB(spec))
 	if err != nil {
 		return nil, err
 	}

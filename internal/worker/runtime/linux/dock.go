@@ -12,12 +12,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/swarmbox/swarmbox/internal/worker/admission"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 )
 
 const (
 	uidsPerDock = idsPerRange
-	maxDocks    = 1 << 14
+	maxDocks    = admission.MaxWorkers
 	// rootlessUID is what sandboxes see when they all have one uid on the host.
 	rootlessUID = 1000
 

@@ -282,3 +282,18 @@ func TestClaimingEveryUIDStopsNoWorker(t *testing.T) {
 	}
 	require.Len(t, taken, 2)
 }
+
+func TestTheWorkersOfAClusterKnowThatTheyShareADisk(t *testing.T) {
+	t.Parallel()
+	open := func() *linuxRuntime {
+		r, err := Open(Config{Dir: t.TempDir(), Slots: 1, Cluster: t.Name(), AllowNoLimits: true})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, r.Close()) })
+		return r.(*linuxRuntime)
+	}
+	one, other := open(), open()
+	require.NotZero(t, one.sources.Disk)
+	require.Equal(t, one.sources, other.sources)
+	require.NotNil(t, one.host.Promises)
+	require.NotEqual(t, one.host.Row, other.host.Row)
+}

@@ -60,7 +60,7 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 	e.measureDisk()
 	e.warnOfProcessLimit()
 	e.users.Go(func() { keepMeasuring(e.broken, e.measureProcesses) })
-	e.users.Go(func() { keepMeasuring(e.broken, e.noticeStalls) })
+	e.users.Go(func() { keepMeasuring(e.broken, e.measureVolumes) })
 	go keepMeasuring(e.broken, e.measureDisk)
 	e.users.Go(func() { e.awake.run(e.broken) })
 	e.users.Go(func() { e.guard.run(e.broken) })

@@ -103,15 +103,16 @@ func pidsEventFiles(dir string) (paths []string) {
 	return paths
 }
 
-// limit is the most processes that the enclosure's cgroups allow. The kernel's own limit is too low to be promised on
-// a host with tens of thousands of sandboxes. So that only closes the worker, once the host has come near it.
-func (f *forkRefusals) limit() int64 {
+// limit is the most processes that the enclosure's cgroups allow, and which of them says so. The kernel's own limit is too low to be
+// promised on a host with tens of thousands of sandboxes. So that only closes the worker, once the host has come near it.
+func (f *forkRefusals) limit() (processes int64, cgroup string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	processes, cgroup = lowestLimit(f.dir, "pids.max")
 	if f.roomOnHostLocked() < 2*processesPerSandbox {
-		return 0
+		return 0, cgroup
 	}
-	return lowestLimit(f.dir, "pids.max")
+	return processes, cgroup
 }
 
 func (f *forkRefusals) roomOnHostLocked() int64 {

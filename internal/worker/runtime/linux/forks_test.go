@@ -45,10 +45,15 @@ func newFakeHost(t *testing.T) (fakeHost, *forkRefusals) {
 	return h, f
 }
 
+func limitOf(f *forkRefusals) int64 {
+	processes, _ := f.limit()
+	return processes
+}
+
 func TestAPidsLimitAboveTheWorkersCgroupIsKnown(t *testing.T) {
 	h, f := newFakeHost(t)
 	h.write("pod/pids.max", 4096)
-	require.EqualValues(t, 4096, f.limit())
+	require.EqualValues(t, 4096, limitOf(f))
 	h.write("pod/pids.events", "max 1")
 	h.write("pod/pids.events.local", "max 1")
 	require.EqualValues(t, 1, f.refused())
@@ -60,12 +65,12 @@ func TestAHostAtTheKernelsLimitOnThreadsIsNotTheProgramsFault(t *testing.T) {
 
 	h.haveThreads(10_000 - processesPerSandbox - 1)
 	require.Zero(t, f.refused(), "a sandbox still has all its room")
-	require.Zero(t, f.limit(), "but another could get both lost")
+	require.Zero(t, limitOf(f), "but another could get both lost")
 
 	h.haveThreads(10_000 - MaxProcesses) // the program that met the limit has ended
 	require.Positive(t, f.refused())
 
 	h.haveThreads(100)
 	require.Equal(t, f.refused(), f.refused())
-	require.Positive(t, f.limit())
+	require.Positive(t, limitOf(f))
 }

@@ -47,6 +47,10 @@ type Config struct {
 	// until they need more between them. It is for hosts with tens of thousands that are mostly asleep.
 	// Until it ends, a busy sandbox starves its neighbours, so it is not for work that is timed or rewarded.
 	SharedCPUMillis int64
+	// MemoryMiB, if not 0, is what the host has for the sandboxes of all its workers.
+	MemoryMiB int64
+	// Cluster names the worker's cluster. The workers of one count each other's promises of disk, memory and processes.
+	Cluster string
 	// Logger is told why sandboxes were lost. The default is slog's.
 	Logger *slog.Logger
 	// AllowNoLimits lets a user who is not root, and cannot make cgroups, run sandboxes with no limit on memory or CPU.
@@ -87,6 +91,10 @@ type linuxRuntime struct {
 	lingeringFiles atomic.Int64 // of the connections of sandboxes that have ended
 	diskMiB        atomic.Int64
 	processLimit   atomic.Int64
+	memoryMiB      int64
+	diskSizeMiB    int64
+	cluster        string
+	sources        admission.Sources // but for processes
 
 	returning                  bool // it has run before, and has yet to catch up on its chores
 	moving                     atomic.Bool
@@ -125,6 +133,9 @@ func (r *linuxRuntime) open(config Config) (err error) {
 	}
 	r.hostDir, r.returning = hostDir, unix.Access(filepath.Join(config.Dir, stageName), unix.F_OK) == nil
 	if err := r.joinHost(hostDir, config.Dir); err != nil {
+		return err
+	}
+	if err := r.findSupplies(config); err != nil {
 		return err
 	}
 	r.roots, err = describeRoots(config, r.dock)

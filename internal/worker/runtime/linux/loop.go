@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,28 +23,49 @@ type volume struct {
 	root         *os.File // keeps the filesystem open between sandboxes
 	number       uint64   // the device's
 
-	stalls    atomic.Int64
-	waiting   bool  // requests were in flight when it was last measured
-	completed int64 // by then
+	stalls   atomic.Int64
+	overdue  atomic.Int64 // how much longer its requests have taken than the slowest sound disk's would
+	measured deviceWork
 }
 
-// noticeStall counts a stall if the device has had requests in flight since the last call, and has completed none.
-// A sandbox can keep its disk busy, but not that.
-func (v *volume) noticeStall() {
+// The slowest sound disk takes so long for each request, and for each of its sectors: 8 MiB a second.
+const slowestRequest, slowestSector = 10 * time.Millisecond, time.Second / (8 << 20 / 512)
+
+// deviceWork is what a device has done since it was made.
+type deviceWork struct {
+	requests, sectors int64 // completed
+	busy              time.Duration
+	waiting           bool // requests are in flight
+}
+
+func (v *volume) measure() {
 	// Documentation/block/stat.rst of Linux has the fields.
-	const reads, writes, inFlight = 0, 4, 8
+	const reads, readSectors, writes, writtenSectors, inFlight, busyMs = 0, 2, 4, 6, 8, 9
 	text, _ := readStart("/sys/block/" + filepath.Base(v.device) + "/stat")
-	var numbers [inFlight + 1]int64 // which stay 0 if it cannot be read
-	for i, field := range strings.Fields(text) {
-		if i < len(numbers) {
-			numbers[i], _ = strconv.ParseInt(field, 10, 64)
-		}
+	fields := strings.Fields(text)
+	if len(fields) <= busyMs {
+		return
 	}
-	waiting, completed := numbers[inFlight] > 0, numbers[reads]+numbers[writes]
-	if waiting && v.waiting && completed == v.completed {
+	field := func(i int) int64 {
+		number, _ := strconv.ParseInt(fields[i], 10, 64)
+		return number
+	}
+	v.noticeDelays(deviceWork{
+		requests: field(reads) + field(writes), sectors: field(readSectors) + field(writtenSectors),
+		busy: time.Duration(field(busyMs)) * time.Millisecond, waiting: field(inFlight) > 0,
+	})
+}
+
+// noticeDelays counts a stall if the device has had requests in flight since the last call, and has completed none.
+// A sandbox can keep its disk busy, but cannot make it stall, or do little while it is busy.
+func (v *volume) noticeDelays(now deviceWork) {
+	last := v.measured
+	v.measured = now
+	if now.waiting && last.waiting && now.requests == last.requests {
 		v.stalls.Add(1)
 	}
-	v.waiting, v.completed = waiting, completed
+	allowed := time.Duration(now.requests-last.requests)*slowestRequest + time.Duration(now.sectors-last.sectors)*slowestSector
+	v.overdue.Add(int64(max(now.busy-last.busy-allowed, 0)))
 }
 
 // openVolume mounts a file, which is read-only if the options have "ro".
@@ -59,6 +81,7 @@ func openVolume(file *os.File, kind string, options ...string) (*volume, error) 
 	}
 	v := &volume{kind: kind, device: device.Name(), number: stat.Rdev, options: options}
 	v.root, err = v.mount()
+	v.measure() // the device's counts include those of its earlier files
 	return v, err
 }
 

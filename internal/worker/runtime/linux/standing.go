@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
@@ -104,14 +105,24 @@ func (p *process) examineLocked() {
 
 // delays count the times that the host has kept a sandbox waiting for long.
 type delays struct {
-	pauses int64 // of the worker, through which all its traffic passes
-	stalls int64 // of its disks
+	pauses  int64         // of the worker, through which all its traffic passes
+	stalls  int64         // of its disks
+	overdue time.Duration // of their requests
+	at      time.Duration // on the awake clock
+}
+
+// A slow disk may be why a program timed out if it has taken so much of its time, and at least this fraction.
+const slowDiskTime, slowDiskFraction = time.Second, 10
+
+func (d delays) diskWasSlowSince(before delays) bool {
+	return d.overdue-before.overdue >= max(slowDiskTime, (d.at-before.at)/slowDiskFraction)
 }
 
 func (p *process) delays() (d delays) {
-	d.pauses = p.enclosure.awake.longPauses()
+	d.pauses, d.at = p.enclosure.awake.longPauses(), p.enclosure.awake.now()
 	if p.container != nil {
 		d.stalls = p.container.disk.stalls.Load() + p.container.image.stalls.Load()
+		d.overdue = time.Duration(p.container.disk.overdue.Load() + p.container.image.overdue.Load())
 	}
 	return d
 }
@@ -129,6 +140,8 @@ func (p *process) doubtLocked(result *apiv1.Result, before delays) {
 		why = errors.New("a pause of its worker held up its network")
 	case timedOut && now.stalls > before.stalls:
 		why = errors.New("its host's disk stalled")
+	case timedOut && now.diskWasSlowSince(before):
+		why = errors.New("its host's disk was too slow")
 	default:
 		return
 	}

@@ -1,7 +1,12 @@
 package linux
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
 	"math"
 	"path/filepath"
 	"time"
@@ -28,6 +33,8 @@ const (
 
 	// A worker leaves this fraction of its host's memory for itself and the kernel, and at least ownMemoryMiB.
 	ownMemoryFraction, ownMemoryMiB = 16, 256
+	// ownDiskMiB is the least that a worker's own files and its images are taken to need.
+	ownDiskMiB = 128
 )
 
 // spareFiles are the descriptors that the slots leave. What is not shared out below is for starts, results and the lease.
@@ -38,8 +45,9 @@ func (f spareFiles) sandboxes() int64   { return int64(f)/2 - reservedFiles/4 }
 func (f spareFiles) unusedDisks() int64 { return int64(f) / 12 / filesPerDisk }
 
 func (r *linuxRuntime) Needs(spec *sandbox.Spec) admission.Supplies {
-	needs := admission.Supplies{DiskMiB: int64(spec.DiskMib), Descriptors: egress.MostDescriptors(len(spec.AllowNetwork)), Processes: processesPerSandbox}
+	needs := admission.Supplies{MemoryMiB: int64(spec.MemoryMib), Descriptors: egress.MostDescriptors(len(spec.AllowNetwork)), Processes: processesPerSandbox}
 	if spec.Image != "" {
+		needs.DiskMiB = int64(sandbox.DiskMiB(spec))
 		needs.Descriptors += filesPerContainer
 	}
 	return needs
@@ -48,14 +56,58 @@ func (r *linuxRuntime) Needs(spec *sandbox.Spec) admission.Supplies {
 func (r *linuxRuntime) Supplies() admission.Supplies {
 	return admission.Supplies{
 		DiskMiB:     r.diskMiB.Load(),
+		MemoryMiB:   r.memoryMiB,
 		Descriptors: r.spareFiles.sandboxes() - r.lingeringFiles.Load(),
 		Processes:   r.processLimit.Load() - ownProcesses,
 	}
 }
 
+func (r *linuxRuntime) DiskMiB() int64 { return r.diskSizeMiB }
+
+// findSupplies finds what does not change while the worker runs.
+func (r *linuxRuntime) findSupplies(config Config) (err error) {
+	var disk unix.Statfs_t
+	var dir unix.Stat_t
+	if err := errors.Join(unix.Statfs(config.Dir, &disk), unix.Stat(config.Dir, &dir)); err != nil {
+		return fmt.Errorf("measure the disk of %s: %w", config.Dir, err)
+	}
+	rootsOwn := disk.Bfree - disk.Bavail
+	r.diskSizeMiB = max(int64(disk.Blocks-rootsOwn)*int64(disk.Bsize)>>20-ownDiskMiB, 1)
+	r.memoryMiB = cmp.Or(config.MemoryMiB, math.MaxInt64)
+
+	// The same addresses are another cluster's in another network namespace.
+	r.cluster = config.Cluster + identify("/proc/self/ns/net")
+	_, memoryCgroup := memoryLimit()
+	r.sources = admission.Sources{Disk: r.source(fmt.Sprint(dir.Dev)), Memory: r.source(identify(memoryCgroup))}
+	r.host.Row = r.dock.number
+	r.host.Promises, err = mapShared[admission.Promises](filepath.Join(r.hostDir, "promises"))
+	return err
+}
+
+// source gives a supply the number that it has for the cluster's other workers on this host.
+func (r *linuxRuntime) source(name string) uint64 {
+	sum := sha256.Sum256([]byte(r.cluster + " " + name))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// identify names a file whatever its path. It returns nothing if there is no such file.
+func identify(path string) string {
+	var stat unix.Stat_t
+	if unix.Stat(path, &stat) != nil {
+		return ""
+	}
+	return fmt.Sprint(stat.Dev, ":", stat.Ino)
+}
+
 func (e *enclosure) measureProcesses() {
 	e.forks.locate()
-	e.processLimit.Store(e.forks.limit())
+	limit, cgroup := e.forks.limit()
+	sources := e.sources
+	if cgroup != "" {
+		sources.Processes = e.source(identify(cgroup))
+	}
+	e.host.DrawFrom(sources)
+	e.processLimit.Store(limit)
 }
 
 func (e *enclosure) warnOfProcessLimit() {
@@ -68,13 +120,13 @@ func (e *enclosure) warnOfProcessLimit() {
 
 func (e *enclosure) measureDisk() { e.diskMiB.Store(e.containers.scratch.roomMiB()) }
 
-func (e *enclosure) noticeStalls() {
+func (e *enclosure) measureVolumes() {
 	volumes := map[*volume]bool{}
 	for _, c := range e.containers.scratch.users() {
 		volumes[c.disk.volume], volumes[c.image.volume] = true, true
 	}
 	for v := range volumes {
-		v.noticeStall()
+		v.measure()
 	}
 }
 
@@ -87,25 +139,40 @@ func keepMeasuring(ctx context.Context, measure func()) {
 
 // MemoryMiB is how much this process's host, and the cgroups that it is in, have for sandboxes.
 func MemoryMiB() int64 {
-	var host unix.Sysinfo_t
-	_ = unix.Sysinfo(&host) // it cannot fail
-	bytes := int64(host.Totalram) * int64(host.Unit)
-	if c, err := findCgroups(); err == nil {
-		bytes = min(bytes, lowestLimit(c.memoryDir(), "memory.max"), lowestLimit(c.memoryDir(), "memory.limit_in_bytes"))
-	}
+	bytes, _ := memoryLimit()
 	return bytes>>20 - max(bytes>>20/ownMemoryFraction, ownMemoryMiB)
 }
 
-// lowestLimit returns the lowest number in the files of that name, in a cgroup and those above it.
-func lowestLimit(dir, file string) int64 {
-	lowest := int64(math.MaxInt64)
+// memoryLimit returns no cgroup if the limit is the host's size.
+func memoryLimit() (bytes int64, cgroup string) {
+	var host unix.Sysinfo_t
+	_ = unix.Sysinfo(&host) // it cannot fail
+	hostBytes := int64(host.Totalram) * int64(host.Unit)
+	c, err := findCgroups()
+	if err != nil {
+		return hostBytes, ""
+	}
+	file := "memory.limit_in_bytes"
+	if c.v2 {
+		file = "memory.max"
+	}
+	bytes, cgroup = lowestLimit(c.memoryDir(), file)
+	if bytes >= hostBytes {
+		return hostBytes, ""
+	}
+	return bytes, cgroup
+}
+
+// lowestLimit returns the lowest number in the files of that name, in a cgroup and those above it, and the highest cgroup that has it.
+func lowestLimit(dir, file string) (lowest int64, cgroup string) {
+	lowest = math.MaxInt64
 	for _, dir := range withAncestors(dir) {
 		limit, err := readNumber(dir+"/"+file, "")
-		if err == nil { // or else it is absent, or says "max"
-			lowest = min(lowest, limit)
+		if err == nil && limit <= lowest { // it may be absent, or say "max"
+			lowest, cgroup = limit, dir
 		}
 	}
-	return lowest
+	return lowest, cgroup
 }
 
 // withAncestors returns a cgroup, and then those above it that this process can see.

@@ -26,6 +26,7 @@ func TestTheDiskThatCanBePromisedIsWhatIsFreeOrAlreadyASandboxes(t *testing.T) {
 	}
 	pinned, h := mountBusybox(t, r), runtimetest.Enclose(t, r, runtimetest.Patience*10)
 	require.InDelta(t, 170, r.Supplies().DiskMiB, 20)
+	require.InDelta(t, 170-128, r.DiskMiB(), 20)
 
 	spec := &sandbox.Spec{Idle: true, Image: "busybox", MemoryMib: 16, DiskMib: 100}
 	require.NoError(t, sandbox.Normalize(spec))

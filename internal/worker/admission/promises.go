@@ -1,0 +1,89 @@
+package admission
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/timing"
+)
+
+// MaxWorkers is the most that one host can have.
+const MaxWorkers = 1 << 14
+
+// promisesLast outlasts the sandboxes of a worker that has died or been paused, and so no longer writes its row.
+const promisesLast = timing.LostAfter
+
+// Promises is what each of a host's workers has promised its sandboxes, so that two do not promise the same room.
+// It has no pointers or locks, so that processes can share it. Each worker writes only its own row.
+type Promises struct {
+	rowsUsed atomic.Int64
+	rows     [MaxWorkers]row
+}
+
+type row struct {
+	untilTick               atomic.Int64
+	disk, memory, processes promise
+}
+
+// A promise is an amount of some source.
+type promise struct {
+	source atomic.Uint64
+	amount atomic.Int64
+}
+
+// Sources name where a worker's supplies come from. Workers that give the same number share that supply, unless it is 0.
+type Sources struct{ Disk, Memory, Processes uint64 }
+
+// DrawFrom is called before the worker admits anything, and again if its sources change.
+func (h Host) DrawFrom(s Sources) {
+	own := &h.Promises.rows[h.Row]
+	own.disk.source.Store(s.Disk)
+	own.memory.source.Store(s.Memory)
+	own.processes.source.Store(s.Processes)
+	for used := h.Promises.rowsUsed.Load(); used <= int64(h.Row); used = h.Promises.rowsUsed.Load() {
+		h.Promises.rowsUsed.CompareAndSwap(used, int64(h.Row)+1)
+	}
+}
+
+// promise says how much the worker has promised in all.
+func (h Host) promise(s Supplies) {
+	if h.Promises == nil {
+		return
+	}
+	own := &h.Promises.rows[h.Row]
+	own.disk.amount.Store(s.DiskMiB)
+	own.memory.amount.Store(s.MemoryMiB)
+	own.processes.amount.Store(s.Processes)
+}
+
+// renewPromises is called at least once for each renewal of the worker's lease.
+func (h Host) renewPromises(now time.Time) {
+	if h.Promises != nil {
+		h.Promises.rows[h.Row].untilTick.Store(h.tickAt(now.Add(promisesLast)))
+	}
+}
+
+// promisedByOthers sums what the host's other workers have promised from this one's sources.
+func (h Host) promisedByOthers(now time.Time) (sum Supplies) {
+	if h.Promises == nil {
+		return sum
+	}
+	own, thisTick := &h.Promises.rows[h.Row], h.tickAt(now)
+	for i := range h.Promises.rowsUsed.Load() {
+		other := &h.Promises.rows[i]
+		if other != own && other.untilTick.Load() >= thisTick {
+			sum.DiskMiB += other.disk.sharedWith(&own.disk)
+			sum.MemoryMiB += other.memory.sharedWith(&own.memory)
+			sum.Processes += other.processes.sharedWith(&own.processes)
+		}
+	}
+	return sum
+}
+
+func (p *promise) sharedWith(own *promise) int64 {
+	source := own.source.Load()
+	if source == 0 || source != p.source.Load() {
+		return 0
+	}
+	return p.amount.Load()
+}
