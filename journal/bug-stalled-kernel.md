@@ -1,4 +1,4 @@
-# On a stalled kernel a restarted worker exited, and an accepted sandbox waits
+# On a stalled kernel a restarted worker exited, and an accepted sandbox waited
 
 **How it showed.** With 15 clusters on one kernel, [the independent check](independent-check-5.md) saw two restarted workers exit, saying that their directories were in use, and two sandboxes wait over 20 s to start.
 
@@ -8,5 +8,13 @@
 
 **Test.** `TestAWorkerOutwaitsTheProcessesOfItsLastRun` and `TestSaysThatTheLastRunIsStillDying`.
 
-**Left.** The wait to start (`stalled_host_keeps_sandbox_accepted`). The worker could call the sandbox `lost` after some time, and that was not built: until the init answers, the worker cannot know that the program has not begun,
-so a sandbox might read `lost` while it runs. That would trade a delay for a wrong answer. The worker refuses further creates after 1 s.
+## The wait to start
+
+`stalled_host_keeps_sandbox_accepted` showed it. The difficulty was to call a sandbox `lost` and be sure that it does not run, when its init cannot answer.
+
+**Mend.** A start has 18 s. Then the worker hangs up on the init, and itself kills whatever is in the sandbox's cgroup (`stalled.go`). A program looks for a hang-up between entering that cgroup and `exec`, so it either sees that or is killed.
+The sandbox reads `lost` at once, and keeps its room until the start returns. This also covers a start that waits inside the worker, for a cgroup or a scratch disk.
+
+**Test.** `TestASandboxWhoseStartStallsIsLostMeanwhileAndNeverRuns`.
+
+**Cost.** Two timers for each start. A sandbox that would have started after 18 s is lost. With `--allow-no-limits` there is no cgroup to be sure by, so the loss is reported only when the host goes on.

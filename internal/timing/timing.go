@@ -86,6 +86,8 @@ const (
 	Lease = FenceWithin - Spare - KillTime
 	// AcceptMargin is the least lease that is worth starting a sandbox under.
 	AcceptMargin = PublishEvery
+	// StartWithin is how long a start may take before its sandbox is lost. It is far more than a host that is only busy needs.
+	StartWithin = 18 * time.Second
 	// DecideWithin is how long after its offer was sent a candidate is abandoned, unless it is known to have won or lost its key.
 	// It outlasts a harmless cut and a create.
 	DecideWithin = LostWithin

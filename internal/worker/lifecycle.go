@@ -147,7 +147,7 @@ func (w *worker) start(inc *incarnation, b *box) {
 	// The offer's reply goes first. A worker often has one thread, and a start can keep it in the kernel.
 	goscheduler.Gosched()
 
-	ctx, stop := context.WithCancel(context.Background())
+	ctx, stop := context.WithTimeout(context.Background(), timing.StartWithin)
 	defer stop()
 	w.mu.Lock()
 	spec, killed := b.spec, b.killedUs != 0
@@ -177,6 +177,7 @@ func (w *worker) start(inc *incarnation, b *box) {
 	w.mu.Unlock()
 
 	switch {
+	case errors.Is(err, runtime.ErrStalled): // the runtime has reported the loss
 	case errors.Is(err, runtime.ErrFenced):
 		w.noteEnd(inc, b)
 		w.noteLoss(inc, b)

@@ -25,6 +25,9 @@ var ErrEnded = sandbox.Conflict("the sandbox has ended")
 // directory or command.
 var ErrProgramsFault = errors.New("the program cannot be started")
 
+// ErrStalled is the error of a start that was not over by its deadline.
+var ErrStalled = errors.New("its host did not start it in time")
+
 // ErrStillDying matches the error of opening a runtime while processes of its worker's earlier run are alive.
 var ErrStillDying = errors.New("processes of this worker's last run have yet to die")
 
@@ -66,6 +69,9 @@ type Enclosure interface {
 	// platform's. It is called from many goroutines at once, and limits starts in flight by itself. If ctx
 	// ends before its turn comes, it starts nothing and returns ctx's error. If ctx ends later, but before
 	// the program has begun, it never does: Start returns that error, or the sandbox ends as killed.
+	//
+	// If ctx's deadline passes first, even after a cancellation, the sandbox is lost. done is called with nil as soon as
+	// none of its code can run, which may be long before Start returns ErrStalled. gone is not called.
 	//
 	// If Start succeeds, done and then gone are each called exactly once, from another goroutine, and
 	// must not block. done is called when no more of the sandbox's code can run: when its processes have

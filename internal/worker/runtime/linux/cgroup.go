@@ -190,6 +190,17 @@ func (c *cgroups) reusable() bool {
 	return err == nil && kills == 0 && !slices.ContainsFunc(c.dirs, func(dir string) bool { return checkVacant(dir) != nil })
 }
 
+// members returns the processes of a berth.
+func (c *cgroups) members() (pids []int, err error) {
+	list, err := os.ReadFile(c.memoryDir() + "/cgroup.procs")
+	for text := range strings.FieldsSeq(string(list)) {
+		if pid, _ := strconv.Atoi(text); pid > 0 {
+			pids = append(pids, pid)
+		}
+	}
+	return pids, err
+}
+
 // checkVacant fails with EBUSY if a cgroup has a process.
 func checkVacant(dir string) error {
 	pids, err := readStart(dir + "/cgroup.procs")

@@ -2,10 +2,7 @@ package linux
 
 import (
 	"context"
-	"os"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -95,11 +92,10 @@ func (w *watched) look(ctx context.Context) bool {
 // processes returns those of a berth, and the CPU that they have used.
 func (c *cgroups) processes() (pids []int, used time.Duration) {
 	const processClock = 2 // CPUCLOCK_SCHED
-	list, _ := os.ReadFile(c.memoryDir() + "/cgroup.procs")
-	for text := range strings.FieldsSeq(string(list)) {
-		pid, _ := strconv.Atoi(text)
+	members, _ := c.members()
+	for _, pid := range members {
 		var cpu unix.Timespec
-		if pid > 0 && unix.ClockGettime(^int32(pid)<<3|processClock, &cpu) == nil {
+		if unix.ClockGettime(^int32(pid)<<3|processClock, &cpu) == nil {
 			pids, used = append(pids, pid), used+time.Duration(cpu.Nano())
 		}
 	}

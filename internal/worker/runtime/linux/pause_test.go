@@ -2,9 +2,11 @@ package linux_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -157,4 +159,40 @@ func TestASandboxThatIsKilledWhileItsHostStallsNeverRuns(t *testing.T) {
 		runtimetest.RequireEnding(t, result, apiv1.Reason_killed, runtime.KilledExitCode)
 		require.Empty(t, result.Stdout)
 	}
+}
+
+func TestASandboxWhoseStartStallsIsLostMeanwhileAndNeverRuns(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h, mark := enclose(t, linux.Config{}), marker()
+	h.Begin(runtimetest.Command("sleep", mark))
+	helpers := family(holderOf(t, mark))
+	for _, isKilled := range []bool{false, true} {
+		never := marker()
+		spec := runtimetest.Command("sleep", never)
+		require.NoError(t, sandbox.Normalize(spec))
+		signalAll(helpers, syscall.SIGSTOP)
+		require.Eventually(t, func() bool {
+			return !slices.ContainsFunc(helpers, func(pid int) bool { return strings.Contains(procFile(pid, "status"), "State:\tS") })
+		}, runtimetest.Patience, pollInterval)
+		ctx, kill := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer kill()
+		if isKilled {
+			time.AfterFunc(250*time.Millisecond, kill)
+		}
+		var reports []*apiv1.Result
+		// The host goes on only once the loss has been reported.
+		_, err := h.Start(ctx, sandbox.ID{}, spec, func(result *apiv1.Result) {
+			reports = append(reports, result)
+			signalAll(helpers, syscall.SIGCONT)
+		}, func() { t.Error("gone was called") })
+		if isKilled && errors.Is(err, context.Canceled) { // it had yet to reach the helpers
+			signalAll(helpers, syscall.SIGCONT)
+			continue
+		}
+		require.ErrorIs(t, err, runtime.ErrStalled)
+		require.Equal(t, []*apiv1.Result{nil}, reports)
+		require.Empty(t, sleepers(never))
+	}
+	h.Output(runtimetest.Command("true"))
 }

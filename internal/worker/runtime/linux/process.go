@@ -67,10 +67,21 @@ func (e *enclosure) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec
 	if err := e.use(); err != nil {
 		return nil, err
 	}
-	p, err := e.startProcess(ctx, id, spec)
+	watch := watchStart(ctx, func() {
+		e.logger.Warn("a sandbox is lost", "id", id, "because", runtime.ErrStalled)
+		done(nil)
+	})
+	p, err := e.startProcess(ctx, id, spec, watch)
 	if errors.Is(err, errDiskRefused) {
 		e.containers.scratch.discardFree() // what spoiled one has probably spoiled them all
-		p, err = e.startProcess(ctx, id, spec)
+		p, err = e.startProcess(ctx, id, spec, watch)
+	}
+	if !watch.stop() {
+		if err == nil {
+			p.finish(func(*apiv1.Result) {})
+		}
+		watch.report()
+		err = runtime.ErrStalled
 	}
 	if err != nil {
 		e.users.Done()
@@ -86,11 +97,11 @@ func (e *enclosure) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec
 	return p, nil
 }
 
-func (e *enclosure) startProcess(ctx context.Context, id sandbox.ID, spec *sandbox.Spec) (*process, error) {
+func (e *enclosure) startProcess(ctx context.Context, id sandbox.ID, spec *sandbox.Spec, watch *startWatch) (*process, error) {
 	p := &process{enclosure: e, id: id, env: spec.Env, outputFiles: spec.OutputFiles, memoryBytes: int64(spec.MemoryMib) << 20, idle: spec.Idle, hasNetwork: len(spec.AllowNetwork) > 0}
 	p.live, p.end = context.WithCancelCause(context.Background())
 	p.standing.refusedForks = e.forks.refused()
-	err := p.start(ctx, spec)
+	err := p.start(ctx, spec, watch)
 	if err == nil {
 		return p, nil
 	}
@@ -98,7 +109,7 @@ func (e *enclosure) startProcess(ctx context.Context, id sandbox.ID, spec *sandb
 	return nil, err
 }
 
-func (p *process) start(ctx context.Context, spec *sandbox.Spec) (err error) {
+func (p *process) start(ctx context.Context, spec *sandbox.Spec, watch *startWatch) (err error) {
 	e := p.enclosure
 	root, ok := e.roots[spec.Root]
 	if !ok {
@@ -118,7 +129,7 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec) (err error) {
 		err = ctx.Err()
 	}
 	if err == nil {
-		err = p.launch(ctx, spec, root)
+		err = p.launch(ctx, spec, root, watch)
 	}
 	e.gate.leave(pass)
 	e.forks.excuse(err)
@@ -152,7 +163,7 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec) (err error) {
 }
 
 // launch writes what run_init reads, in helper/src/init.c.
-func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root) (err error) {
+func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, watch *startWatch) (err error) {
 	e, q := p.enclosure, newRequest()
 	defer q.close()
 	uid, err := p.uidOf(p.berth)
@@ -208,6 +219,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root) (e
 	if err != nil {
 		return err
 	}
+	watch.noteInit(p)
 	defer context.AfterFunc(ctx, p.Kill)() // the request may yet wait long for its init
 	started, sockets, err := p.awaitStart(q, len(network.Sockets))
 	if len(sockets) > 0 {
