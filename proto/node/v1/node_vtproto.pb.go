@@ -457,6 +457,7 @@ func (m *WorkerInfo) CloneVT() *WorkerInfo {
 	r.Incarnation = m.Incarnation
 	r.Pid = m.Pid
 	r.Images = m.Images
+	r.LargestDiskMib = m.LargestDiskMib
 	r.Lean = m.Lean
 	r.Certificate = m.Certificate
 	if rhs := m.Capacity; rhs != nil {
@@ -3262,6 +3263,13 @@ func (m *WorkerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.LargestDiskMib != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LargestDiskMib))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Lean {
 		i--
@@ -8308,6 +8316,9 @@ func (m *WorkerInfo) SizeVT() (n int) {
 	if m.Lean {
 		n += 3
 	}
+	if m.LargestDiskMib != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LargestDiskMib))
+	}
 	l = len(m.Certificate)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -12993,6 +13004,25 @@ func (m *WorkerInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Lean = bool(v != 0)
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LargestDiskMib", wireType)
+			}
+			m.LargestDiskMib = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LargestDiskMib |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Certificate", wireType)
@@ -26754,6 +26784,25 @@ func (m *WorkerInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Lean = bool(v != 0)
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LargestDiskMib", wireType)
+			}
+			m.LargestDiskMib = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LargestDiskMib |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Certificate", wireType)
