@@ -1,8 +1,16 @@
-# A clone of a running machine makes live sandboxes read `lost` (open)
+# A clone of a running machine makes live sandboxes read `lost` (partly open)
 
 **How it showed.** By reading, and then `clone_of_running_machine_reads_lost_while_alive`. A clone of the disk alone is safe, since it boots with another boot ID. That is the test's control.
 
 **Cause.** A worker that restarts proves that its last incarnation is dead by its lock, [in the same boot, device and inode](bug-copy-of-a-workers-disk.md). A clone of the machine's memory has all of those.
 
-**Why it is not mended.** Nothing that a worker can read differs between the two machines. The only safe rule is never to believe a restart, so that every restarted worker's sandboxes read `lost` 12 s late.
-That would not make such a clone safe: until its worker restarts, it runs every one of the original's sandboxes a second time, under the same lease.
+**Mend.** The ledger takes that proof only from the address that the last incarnation had. The test passes as it was written, and now gives the clone the original's address, as a cloned host name does.
+
+**Test.** `TestACloneAtAnotherAddressDoesNotEndItsOriginal`.
+
+**Cost.** If a worker that was killed restarts at another address, `lost` takes the usual 12 s.
+
+**What failed.** A build that believes no restart passed test/e2e, *worker-restarted* and *witnesses-three*. It was not kept, since it closes only the case in which the clone's worker is killed.
+A clone has its original's incarnation and secret, so the ledger cannot tell their publishes apart. Its goodbye, when it is stopped or restarted in the usual way, ends the original's incarnation too,
+and so does its next join once it is fenced. Until then it runs each sandbox a second time, and can publish its own exits and losses for them.
+Meanwhile every real crash would have kept lists stale, and `KillRun` waiting, until the verdict.

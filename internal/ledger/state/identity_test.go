@@ -66,6 +66,16 @@ func TestACopyOfAWorkersDirectoryDoesNotEndItsIncarnation(t *testing.T) {
 	}
 }
 
+func TestACloneAtAnotherAddressDoesNotEndItsOriginal(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	w.publish(change(1, apiv1.State_running))
+	clone := w.info.CloneVT()
+	clone.Address = "elsewhere:10000"
+	c.apply(&ledgerv1.Command{Join: &nodev1.JoinRequest{Worker: clone, Nonce: 99, Previous: w.next.Incarnation}})
+	require.Equal(t, apiv1.State_running, w.status(1).Sandbox.GetState())
+}
+
 func TestANewCellLetsNoWitnessForgetAnEarlierCellsKeyEarly(t *testing.T) {
 	c := newCell()
 	audit := &nodev1.AuditRequest{Ids: []*nodev1.ID{{Incarnation: c.join("a").next.Incarnation + 1000}}}

@@ -96,7 +96,7 @@ func (s *State) join(req *nodev1.JoinRequest, certificate string, now time.Time)
 	if req.Worker == nil || s.IsStranger(req) || s.Joined(req) != nil {
 		return
 	}
-	if old := s.liveIncarnation(req.Previous); old != nil && old.Worker.Name == req.Worker.Name && !req.PreviousMayLive {
+	if old := s.liveIncarnation(req.Previous); old != nil && provesDead(req, old) {
 		s.end(old)
 	}
 	if s.HasTooManyWorkers(certificate) {
@@ -125,6 +125,12 @@ func (s *State) join(req *nodev1.JoinRequest, certificate string, now time.Time)
 	s.live = append(s.live, inc)
 	s.readdress(worker)
 	s.hearOfLastLife(inc, req)
+}
+
+// provesDead reports whether a join shows that its worker's last incarnation has no sandbox alive. A clone of a running machine
+// holds what looks like the original's lock, and only its address can tell them apart.
+func provesDead(req *nodev1.JoinRequest, old *incarnation) bool {
+	return !req.PreviousMayLive && old.Worker.Name == req.Worker.Name && old.Worker.Address == req.Worker.Address
 }
 
 func (s *State) addIncarnation(inc *incarnation) {

@@ -1,7 +1,7 @@
 """A real program runs for seconds after its sandbox has read `lost`.
 
 A machine is cloned with its memory, so the clone has its boot ID, and the same device and inode for each file. The original is cut
-from the ledger, and the clone's worker restarts. It takes its lock as proof that its last incarnation is dead.
+from the ledger, and the clone's worker restarts under the same address. It takes its lock as proof that its last incarnation is dead.
 A copy whose record of its place is rewritten stands for the clone. --control leaves that record, as a clone of the disk alone does.
 """
 import glob
@@ -37,7 +37,7 @@ with Rig(workers=1, slots=4, runtime="linux") as rig:
     if not CONTROL:
         pass_for_original(f"{rig.dir}/worker-0", f"{rig.dir}/copy")
     rig.cut("worker-0", LEDGERS)
-    rig.add("replacement", 10001, "worker", "--name", "worker-0", "--dir", f"{rig.dir}/copy", "--runtime", "simulated")
+    rig.add("replacement", 10001, "worker", "--name", "worker-0", "--dir", f"{rig.dir}/copy", "--runtime", "simulated", "--advertise", "127.0.0.1:10000")
     began = now()
     until(lambda: rig.state(id) == "lost", 20, "it reads lost")
     lost, overlap = now(), alive()
