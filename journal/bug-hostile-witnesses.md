@@ -29,9 +29,12 @@ Say that all three hold a winner that is not yet published, and two then die. If
 Signed votes would stop a relay from speaking for the others, which is the lie that this test tells, but not that one.
 Surviving one liar needs the others' word on every key, and so gives up that promise.
 
-**`worker_claims_others_key` can be mended, and no mend has been tried.** A witness cannot tell a key that a scheduler has offered from one that a worker has guessed, since any worker can compute a key's hash.
-Either schedulers sign each key that they offer and all three witnesses check that, or keys are hashed with a secret that only schedulers have.
-The first adds public-key work to every create at the busiest nodes. The second needs a secret that outlives every change of the authority, and keys that workers no longer compute for themselves.
-Neither helps against a worker that is a witness, which it can become by declaring itself preferred. Keys that cannot be guessed are safe from any other.
+**`worker_claims_others_key`: a mend was built, and not kept.** A witness cannot tell a key that a scheduler has offered from one that a worker has guessed, since any worker can compute a key's hash.
+So schedulers hashed half of each key with their `tag-secret`, and sent it with the offer. The test then passed. Two more runs of that build showed why it is no mend:
+
+- **The same attacker did the same harm.** A worker that declared itself preferred had a seat 0.4 s after it started. A lying witness then gave the owner's first create the same 409. Signed offers would not stop that either: they can turn the 409 into a 503, but the key stays taken.
+- **It made a worse bug, with no attacker.** A scheduler that had another `tag-secret` gave a live sandbox's key a second sandbox. So would turning credentials on, which keeps keys today.
+
+So this is closed only by keeping untrusted workers from being witnesses, which is a new feature. Keys that cannot be guessed are safe from any worker that has no seat.
 
 **Attacked by a non-author.** Only by reading, which found nothing.
