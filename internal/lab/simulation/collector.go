@@ -125,7 +125,7 @@ func (c *collector) disown(entries []*nodev1.CommitRequest_Entry) {
 	c.cell.disowns = false
 	for _, e := range entries {
 		b := c.truth.boxes[sandbox.ID{Cell: c.cell.number, Incarnation: e.Incarnation, Seq: e.Exit.Seq}]
-		if b.forgotten {
+		if b == nil || b.forgotten { // the planted AnyAddress brings other cells' results
 			continue // a new life would believe the name
 		}
 		e.Worker = disowned + e.Worker
