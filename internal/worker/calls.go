@@ -80,10 +80,16 @@ func (w *worker) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) (*a
 	return &apiv1.Empty{}, err
 }
 
+// dateWrite refuses a write that a later one has overtaken. If a command has, only the runtime can see whether that
+// changed the file, so AgeS is left set.
 func (w *worker) dateWrite(ctx context.Context, req *apiv1.WriteFileRequest, sent time.Time) error {
 	table, err := w.table(ctx, req.Id)
 	if err != nil {
 		return err
+	}
+	req.AgeS = nil
+	if table.CommandStartedSince(sent) {
+		req.AgeS = new(time.Since(sent).Seconds())
 	}
 	return table.DateWrite(req.File.Path, sent)
 }

@@ -94,7 +94,7 @@ func newHandler(config Config, door door) (http.Handler, error) {
 		door.servePorts(routes, config.DialPort)
 	}
 	for _, route := range e2b.Routes(config.API, config.E2BBaseImage) {
-		routes.Handle(route.Pattern, e2b.OnePerConnection(door.bounded(e2bLimits[route.Body], route.Handler)))
+		routes.Handle(route.Pattern, e2b.OnePerConnection(door.bounded(e2bLimits[route.Body], unlessHungUp(route.Handler))))
 	}
 	for _, l := range limits {
 		if l.route != "" {

@@ -16,6 +16,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler/gateway/e2b"
 	"github.com/swarmbox/swarmbox/internal/scheduler/gateway/runcode"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
 const (
@@ -50,6 +51,20 @@ func (d door) bounded(l limit, next http.Handler) http.Handler {
 		conn.SetBusy(true)
 		defer conn.SetBusy(false)
 		serveBounded(w, r, l, hold, next)
+	})
+}
+
+var errHungUp = apiv1.Errorf(apiv1.Error_unavailable, "the caller closed its connection before the call began")
+
+// unlessHungUp drops a call whose caller has given up on it, since that caller's later calls may have been done by now.
+// The request's context would end too, but only after the call has begun. A late kill undoes nothing, so it goes on.
+func unlessHungUp(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodDelete && port.OfRequest(r).HungUp() {
+			refuse(w, r, errHungUp)
+			return
+		}
+		next.ServeHTTP(w, r)
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -126,6 +127,7 @@ func (t *Table) claim(key, request digest, req *apiv1.ExecRequest) (e *exec, fre
 		started: make(chan struct{}), listed: listed(req),
 		stdinTurn: make(chan struct{}, 1), stdinOpen: req.OpenStdin || req.Terminal != nil,
 	}}
+	t.writes.commanded = time.Now()
 	return e, true, t.add(key, e)
 }
 

@@ -18,6 +18,14 @@ var errOvertaken = sandbox.Conflict("the write was held up on its way, and one t
 type writeDates struct {
 	byPath    map[digest]time.Time
 	forgotten time.Time // the latest date that has been dropped
+	commanded time.Time // when a command with a key was last started
+}
+
+// CommandStartedSince reports whether a command with a key has been started after a time.
+func (t *Table) CommandStartedSince(since time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.writes.commanded.After(since)
 }
 
 // DateWrite notes that a write to a path is about to be done. It fails if one that was sent later has been.

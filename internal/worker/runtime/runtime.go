@@ -101,7 +101,7 @@ type Process interface {
 	// was started. Otherwise the caller must call Follow. The request's key and offset are not looked at.
 	Exec(ctx context.Context, req *apiv1.ExecRequest) (Command, error)
 	// ReadFile and WriteFile see what the sandbox sees, with its permissions and limits. Neither holds
-	// a copy of the file.
+	// a copy of the file. A write that has AgeS gives conflict if the file was changed less than that long ago.
 	ReadFile(ctx context.Context, req *apiv1.ReadFileRequest, emit func(*nodev1.FilePiece) error) error
 	WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) error
 	// Dial connects to a port on the sandbox's loopback. The connection outlives ctx. It outlives the sandbox's own end

@@ -237,3 +237,24 @@ async def test_a_write_that_was_held_up_does_not_undo_a_later_one(
             await box.files.write("a", "final")
             await proxy.release()
             assert await box.files.read("a") == "final"
+
+
+@pytest.mark.anyio
+@pytest.mark.parametrize("changed", ["a", "b"])
+async def test_a_write_that_was_held_up_lands_unless_a_later_command_has_changed_its_file(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, changed: str
+) -> None:
+    async with proxy_to(cluster.urls[0]) as proxy:
+        monkeypatch.setenv("E2B_SANDBOX_URL", proxy.url)
+        async with await e2b.AsyncSandbox.create() as box:
+            await box.commands.run("printf first >a")
+            proxy.marker = b"old draft"
+            await asyncio.gather(box.files.write("a", "old draft"), return_exceptions=True)
+            assert proxy.holding.is_set()
+            await asyncio.sleep(2)  # the worker dates the write late by as long as it takes to come
+            await box.commands.run(f"printf final >{changed}")
+            await proxy.release()
+            content = ""
+            while content not in ("final", "old draft"):
+                content = await box.files.read("a")
+            assert content == ("final" if changed == "a" else "old draft")

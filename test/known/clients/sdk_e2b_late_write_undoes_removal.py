@@ -1,0 +1,19 @@
+"""A write of E2B's SDK is held up before it reaches a scheduler, and fails. A command then removes the file.
+Then the write arrives, through a proxy that hides that its caller has gone. --control never lets it arrive."""
+from rig import *
+import e2b
+
+c = Cluster()
+proxy = Proxy(c.url)
+os.environ.update(E2B_API_URL=proxy.url, E2B_SANDBOX_URL=proxy.url, E2B_API_KEY="anything")
+box = e2b.Sandbox.create()
+box.files.write("a", "first")
+proxy.trap(b"old draft")
+background(proxy.cut)
+attempt(box.files.write, "a", "old draft")
+box.commands.run("rm a")
+if not CONTROL:
+    proxy.release()
+time.sleep(2)
+back = box.files.exists("a")
+verdict(back, "the file is back" if back else "the file stays removed")
