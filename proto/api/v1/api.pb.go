@@ -2759,7 +2759,8 @@ type WriteFileRequest struct {
 	File  *File                  `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	Call  *CallID                `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
 	// For a relay whose own callers cannot number their calls: how long ago this write was sent to it. It gives conflict
-	// if such a write to the same path, which was sent later, has been done.
+	// if such a write to the same path, which was sent later, has been done. So it does if, since it was sent, a command with a
+	// key has been started and the file has been changed.
 	AgeS *float64 `protobuf:"fixed64,120,opt,name=age_s,json=ageS,proto3,oneof" json:"age_s,omitempty"`
 	// As in ExecRequest.
 	User          string `protobuf:"bytes,30,opt,name=user,proto3" json:"user,omitempty"`
