@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,12 @@ type guardedStore struct {
 	foreign func(error)
 	// trusted is false until the store has passed many checks at once, and again after it has failed one.
 	trusted atomic.Bool
+	// strayedAt is when a write and its read-back last went to different stores.
+	strayedAt atomic.Pointer[time.Time]
 }
+
+// waryFor is how long each write is then read back many times.
+const waryFor = time.Hour
 
 // listIDsAfter is how long the read of the cell ID has to itself. Some stores take nearly all of putTimeout to fail one.
 const listIDsAfter = time.Second
@@ -111,6 +117,24 @@ func (g *guardedStore) Put(ctx context.Context, folder, name string, data []byte
 		return err
 	}
 	return g.check(ctx)
+}
+
+// readBack returns nil if an object that has just been written is there. The write may have gone to another store,
+// just before the cell's came back to pass the check. Behind a balancer, one read could follow it there.
+func (g *guardedStore) readBack(ctx context.Context, name string) error {
+	read := func() error {
+		err := g.Store.Get(ctx, g.folder, name, 0, make([]byte, 1))
+		if isShort(err) {
+			g.strayedAt.Store(new(time.Now()))
+			g.trusted.Store(false)
+			return cmp.Or(g.check(ctx), err)
+		}
+		return err
+	}
+	if at := g.strayedAt.Load(); at != nil && time.Since(*at) < waryFor {
+		return askOften(read)
+	}
+	return read()
 }
 
 // Get says that an object is short only if it was so between two checks. Bytes that are there need no check, since names are random.

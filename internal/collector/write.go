@@ -161,8 +161,7 @@ func (c *collector) put(ctx context.Context, name string, data []byte) error {
 	began := time.Now()
 	err := c.store.Put(ctx, c.folder(), name, data)
 	if err == nil && name != probeName && name != receiptName { // which another collector may be writing too
-		// The write may have gone to another store, just before the cell's came back to pass the check.
-		if readErr := c.store.Get(ctx, c.folder(), name, 0, make([]byte, 1)); readErr != nil {
+		if readErr := c.store.readBack(ctx, name); readErr != nil {
 			err = fmt.Errorf("reading %s back: %w", name, readErr)
 		}
 	}

@@ -2,10 +2,14 @@ package collector
 
 import (
 	"context"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -106,4 +110,53 @@ func TestABalancerThatAlternatesWithAnEmptyStoreGetsNoSegment(t *testing.T) {
 		writer.latest.CellId = c.id()
 		require.Error(t, writer.putSegment(t.Context(), &nodev1.Segment{Nonce: uint64(i)}, []byte("x"), false))
 	}
+}
+
+// A strayingStore sends some of the calls for segments to a second store, at random. It keeps only which store has each.
+type strayingStore struct {
+	store.Store
+	mu     sync.Mutex
+	random *rand.Rand
+	strays bool
+	isIn   map[string]int
+}
+
+// next returns 1 for the second store. The caller holds mu.
+func (s *strayingStore) next() int {
+	if s.strays && s.random.IntN(5) == 0 {
+		return 1
+	}
+	return 0
+}
+
+func (s *strayingStore) Put(_ context.Context, _, name string, _ []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.isIn[name] = s.next()
+	return nil
+}
+
+func (s *strayingStore) Get(_ context.Context, _, name string, _ int64, _ []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !strings.HasPrefix(name, idPrefix) && s.next() != s.isIn[name] {
+		return store.Short(0)
+	}
+	return nil
+}
+
+func TestABalancerThatHasShownItselfGetsNoSegmentConfirmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &strayingStore{random: rand.New(rand.NewPCG(1, 1)), strays: true, isIn: map[string]int{}}
+		writer, shown := readerOf(t, s), false
+		for nonce := range uint64(500) {
+			id := &nodev1.Segment{Nonce: nonce}
+			err := writer.putSegment(t.Context(), id, []byte("x"), false)
+			require.False(t, shown && err == nil && s.isIn[segment.Name(id)] == 1, "segment %d is in the second store", nonce)
+			shown = shown || err != nil
+		}
+		require.True(t, shown)
+		s.strays = false
+		require.NoError(t, writer.putSegment(t.Context(), &nodev1.Segment{}, []byte("x"), false))
+	})
 }
