@@ -25,7 +25,7 @@ unless an operator deletes the object. The results of its entry wait with it, an
 Random failures with partitions, full cursors and pages read twice gave each result once.
 
 **Left: no fix is possible** (`long_outage_of_one_object_reads_result_lost`). Damage must be reported in some finite time, or its reader waits for ever. An outage of just that object which lasts
-longer gives the same answers. A filesystem's I/O error keeps its 10 s, since it nearly always is a bad sector. The status follows if the object comes back, and a new reading of the feed has the result.
+longer gives the same answers. A filesystem's I/O error keeps its 10 s, since it nearly always is a bad sector, and `store_bad_sector_blocks_feed` wants its verdict within 30 s. The status follows if the object comes back, and a new reading of the feed has the result.
 
 **Mended later:** [a file that hangs](bug-hung-file-blocks-its-feed.md), and [a reader that comes after a collector has forgotten its verdict](bug-rare-reader-never-hears-of-damage.md).
 
