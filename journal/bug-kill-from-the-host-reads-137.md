@@ -11,7 +11,12 @@ Calling every unexplained SIGKILL `lost` would not do: a program could kill itse
 
 **Cost.** Three system calls for each sandbox, and each signal on the host runs a few instructions for each worker. With this session's other changes to a start, a sandbox took 1.72 ms of CPU where it had taken 1.64, and one with an image 3.9 ms where it had taken 4.0 (`startbench rate`, medians of 3, on a busy machine whose spread is larger). A worker reads 5 MB of the kernel's types as it starts. The kernel wants the two programs under a licence that is compatible with the GPL.
 
-**Left.** Without root, or on a kernel with no BTF, nothing tells the worker (`kill_reads_137_where_nothing_traces`). A seccomp filter could report the sandbox's own kills there, but not the host's kill of a child. Other signals are not counted.
+**Without BTF** a program cannot find the victim's uid. So one notes the victim's address, and another counts it when it exits, where its uid is the current one.
+`TestAKillByTheHostIsSeenOnAKernelThatDoesNotDescribeItsTypes` shows that. Each exit on such a host then costs a look-up for each worker. Failed reads are still not seen there.
+
+**Left.** Without BPF, as without root, nothing tells the worker (`kill_reads_137_where_nothing_traces`). Other signals are not counted.
+No mend is possible there. When a script's child dies, the script reaps it, and neither the wait status nor anything else that the worker can read says who sent the signal.
+A seccomp filter could list the sandbox's own kills, but that death would still go unseen. Only ptrace of every process would see it, and even ptrace is not told who sent a SIGKILL.
 
 **A bug of this mend**, which the independent check found. Workers that do not share `/dev/shm`, as in two containers, handed out the same uids. So a kill in one worker's sandbox lost a sandbox of another.
 The count's key now has the enclosure's pid namespace too. `TestAKillOfAStrangerWithTheSameUIDLosesNothing` fails without that.

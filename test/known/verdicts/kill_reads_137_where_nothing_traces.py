@@ -1,8 +1,12 @@
-"""A program of the host, as earlyoom would, kills a sandbox's program. The kernel does not describe its types, so the worker cannot trace.
+"""A program of the host, as earlyoom would, kills a sandbox's program. The worker may not call bpf, as one that is not root may not.
 Promise: a failure of the platform never looks like a program's. The sandbox must read lost. --control kills nothing."""
 from rig import *
+import ctypes, struct
 
-sh("! [ -d /sys/kernel/btf ] || mount -t tmpfs none /sys/kernel/btf")
+BPF, SET_SECCOMP, FILTER = 321, 22, 2
+rules = [(0x20, 0, 0, 0), (0x15, 0, 1, BPF), (6, 0, 0, 0x50001), (6, 0, 0, 0x7fff0000)]  # that call gets EPERM, and the rest are allowed
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *rule) for rule in rules))
+if ctypes.CDLL(None).prctl(SET_SECCOMP, FILTER, struct.pack("HP", len(rules), ctypes.addressof(code))): broken("it needs seccomp")
 with Rig() as rig:
     box = rig.begin(command=["sleep", "2.125"])
     for pid in [] if CONTROL else list(descendants(rig.p["worker-0"].pid)):

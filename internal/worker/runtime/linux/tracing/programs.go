@@ -7,13 +7,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// countKills runs in the sender of each signal, as signal_generate(signal, info, victim).
-// It counts SIGKILL and SIGTERM under the victim's Key, if a process that is neither a sandbox's nor a helper has sent them.
-func countKills(kernel layout, sandboxes Sandboxes, counts int) *program {
+// The arguments of signal_generate, which runs in the sender of each signal.
+const signal, info, victim = 0, 1, 2
+
+// onKillByHost begins a program that goes on only for a SIGKILL or SIGTERM from a process that is neither a sandbox's nor a helper.
+func onKillByHost(kernel layout, sandboxes Sandboxes) *program {
 	const (
-		signal, info, victim = 0, 1, 2
-		codeOffset           = 8     // of si_code
-		byKill, byTgkill     = 0, -6 // SI_USER and SI_TKILL
+		codeOffset       = 8     // of si_code
+		byKill, byTgkill = 0, -6 // SI_USER and SI_TKILL
 	)
 	p := newProgram(kernel)
 	p.argument(signal)
@@ -33,7 +34,12 @@ func countKills(kernel layout, sandboxes Sandboxes, counts int) *program {
 	isByKill := p.jumpIf(unix.BPF_JEQ, byKill)
 	p.endIf(unix.BPF_JNE, 1<<32+byTgkill)
 	p.land(hasNoInfo, isByKill)
+	return p
+}
 
+// countKills counts the host's kills under the victim's Key.
+func countKills(kernel layout, sandboxes Sandboxes, counts int) *program {
+	p := onKillByHost(kernel, sandboxes)
 	// A sandbox's processes can make no namespace, so the one for their children is their own.
 	p.argument(victim)
 	p.readField("task_struct.nsproxy", 8)
@@ -46,6 +52,36 @@ func countKills(kernel layout, sandboxes Sandboxes, counts int) *program {
 	p.argument(victim)
 	p.readField("task_struct.real_cred", 8)
 	p.readField("cred.uid", 4)
+	return p.countForUID(sandboxes, counts)
+}
+
+// markVictims and countMarkedExits stand in for countKills on a kernel that does not describe its types. A program can then
+// read no uid but the current process's. So the first puts the victim's address in a map, and the second, which runs as
+// sched_process_exit(task), counts it when it exits.
+func markVictims(sandboxes Sandboxes, victims int) *program {
+	p := onKillByHost(nil, sandboxes)
+	p.argument(victim)
+	p.emit(store|unix.BPF_DW, stack, value, keyNumber, 0)
+	p.pointAt(third, keyNumber) // any value will do
+	p.emit(set, fourth, 0, 0, unix.BPF_ANY)
+	p.callOnKey(helperUpdate, victims)
+	return p.end()
+}
+
+func countMarkedExits(sandboxes Sandboxes, victims, counts int) *program {
+	const task = 0
+	p := newProgram(nil)
+	p.argument(task)
+	p.emit(store|unix.BPF_DW, stack, value, keyNumber, 0)
+	p.callOnKey(helperDelete, victims)
+	p.endIf(unix.BPF_JNE, 0)
+	p.keepAsNamespace()
+	p.call(helperCurrentUID)
+	return p.countForUID(sandboxes, counts)
+}
+
+// countForUID takes the value for a uid, and counts under its sandbox's first.
+func (p *program) countForUID(sandboxes Sandboxes, counts int) *program {
 	p.endIf(unix.BPF_JLT, sandboxes.FirstUID)
 	hasOneUID := p.jumpIf(unix.BPF_JLT, sandboxes.FirstRangeUID)
 	p.and(-sandboxes.UIDsPerRange)
@@ -95,14 +131,15 @@ type instruction struct {
 type jump int
 
 const (
-	value, first, second, third = 0, 1, 2, 3 // a helper's result and its arguments
-	arguments, stack            = 6, 10      // the tracepoint's, and the end of the stack
+	value, first, second, third, fourth = 0, 1, 2, 3, 4 // a helper's result and its arguments
+	arguments, stack                    = 6, 10         // the tracepoint's, and the end of the stack
 
 	// These are on the stack.
 	buffer, bufferBytes     = -16, 16
 	keyNumber, keyNamespace = -24, -20
 
-	helperLookup, helperCurrentUID, helperCurrentName, helperReadKernel = 1, 15, 16, 113
+	helperLookup, helperUpdate, helperDelete              = 1, 2, 3
+	helperCurrentUID, helperCurrentName, helperReadKernel = 15, 16, 113
 
 	move      = unix.BPF_ALU64 | unix.BPF_MOV | unix.BPF_X
 	set       = unix.BPF_ALU64 | unix.BPF_MOV | unix.BPF_K
@@ -197,14 +234,22 @@ func (p *program) keepAsNamespace() { p.emit(store|unix.BPF_W, stack, value, key
 // countAndEnd takes the value for a key's number, and adds 1 to that key's count, if the map has one.
 func (p *program) countAndEnd(counts int) *program {
 	p.emit(store|unix.BPF_W, stack, value, keyNumber, 0)
-	p.emit(unix.BPF_LD|unix.BPF_IMM|unix.BPF_DW, first, unix.BPF_PSEUDO_MAP_FD, 0, int64(counts))
-	p.emit(0, 0, 0, 0, 0) // the upper half of that number
-	p.pointAt(second, keyNumber)
-	p.call(helperLookup)
+	p.callOnKey(helperLookup, counts)
 	p.toEnd = append(p.toEnd, p.jumpIfNull())
 	p.emit(set, first, 0, 0, 1)
 	p.emit(atomicAdd, value, first, 0, 0)
+	return p.end()
+}
 
+// callOnKey calls a helper with a map, and the key that is on the stack.
+func (p *program) callOnKey(helper int64, table int) {
+	p.emit(unix.BPF_LD|unix.BPF_IMM|unix.BPF_DW, first, unix.BPF_PSEUDO_MAP_FD, 0, int64(table))
+	p.emit(0, 0, 0, 0, 0) // the upper half of that number
+	p.pointAt(second, keyNumber)
+	p.call(helper)
+}
+
+func (p *program) end() *program {
 	p.land(p.toEnd...)
 	p.emit(set, value, 0, 0, 0)
 	p.emit(unix.BPF_JMP|unix.BPF_EXIT, 0, 0, 0, 0)

@@ -34,8 +34,9 @@ type Sandboxes struct {
 
 // A Tracer counts failures for the keys that are being watched. A nil Tracer hears of none.
 type Tracer struct {
-	counts int // the map
-	links  []int
+	counts            int // the map
+	links             []int
+	ignoresNamespaces bool
 
 	mu       sync.Mutex
 	watchers map[Key]int
@@ -43,20 +44,43 @@ type Tracer struct {
 
 // Open needs root. If the kernel can report only one kind of failure, it returns a Tracer as well as an error.
 func Open(sandboxes Sandboxes, maxKeys int) (*Tracer, error) {
-	description, err := os.ReadFile("/sys/kernel/btf/vmlinux")
-	if err != nil {
-		return nil, err
-	}
-	kernel, err := readLayout(description, "task_struct", "cred", "nsproxy", "pid_namespace", "ns_common", "request", "request_queue", "gendisk")
-	if err != nil {
-		return nil, err
-	}
-	counts, err := bpf(unix.BPF_MAP_CREATE, &struct{ kind, keyBytes, valueBytes, entries uint32 }{unix.BPF_MAP_TYPE_HASH, 8, 8, uint32(maxKeys)})
+	return open("/sys/kernel/btf/vmlinux", sandboxes, maxKeys)
+}
+
+func open(typesPath string, sandboxes Sandboxes, maxKeys int) (*Tracer, error) {
+	counts, err := newMap(unix.BPF_MAP_TYPE_HASH, maxKeys)
 	if err != nil {
 		return nil, err
 	}
 	t := &Tracer{counts: counts, watchers: map[Key]int{}}
+	var kernel layout
+	description, err := os.ReadFile(typesPath)
+	if err == nil {
+		kernel, err = readLayout(description, "task_struct", "cred", "nsproxy", "pid_namespace", "ns_common", "request", "request_queue", "gendisk")
+	}
+	if err != nil {
+		return t, errors.Join(fmt.Errorf("trace failed reads: %w", err), t.traceKillsWithoutTypes(sandboxes))
+	}
 	return t, errors.Join(t.attach("signal_generate", countKills(kernel, sandboxes, counts)), t.attach("block_rq_error", countFailedReads(kernel, counts)))
+}
+
+func (t *Tracer) traceKillsWithoutTypes(sandboxes Sandboxes) error {
+	// Beyond so many that have been signalled and have yet to exit, the oldest are forgotten.
+	const maxVictims = 1 << 14
+	t.ignoresNamespaces = true
+	victims, err := newMap(unix.BPF_MAP_TYPE_LRU_HASH, maxVictims)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(victims) // the programs keep it
+	if err := t.attach("sched_process_exit", countMarkedExits(sandboxes, victims, t.counts)); err != nil {
+		return err
+	}
+	return t.attach("signal_generate", markVictims(sandboxes, victims))
+}
+
+func newMap(kind uint32, entries int) (int, error) {
+	return bpf(unix.BPF_MAP_CREATE, &struct{ kind, keyBytes, valueBytes, entries uint32 }{kind, 8, 8, uint32(entries)})
 }
 
 // The kernel lets a program read its memory only under such a licence. It covers programs.go.
@@ -108,6 +132,9 @@ type Watch struct {
 func (t *Tracer) Watch(key Key) (*Watch, error) {
 	if t == nil {
 		return nil, nil
+	}
+	if t.ignoresNamespaces {
+		key.Namespace = 0
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()

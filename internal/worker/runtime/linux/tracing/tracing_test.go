@@ -1,0 +1,39 @@
+package tracing
+
+import (
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAKillByTheHostIsSeenOnAKernelThatDoesNotDescribeItsTypes(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("this needs root")
+	}
+	// These uids are below any worker's.
+	sandboxes := Sandboxes{FirstUID: 1 << 29, FirstRangeUID: 1 << 31, UIDsPerRange: 1 << 16, HelperName: "helper"}
+	uid := sandboxes.FirstUID + uint32(os.Getpid())
+	tracer, err := open(t.TempDir()+"/absent", sandboxes, 1)
+	require.NotNil(t, tracer, "%v", err)
+	defer tracer.Close()
+	watch, err := tracer.Watch(Key{Number: uid, Namespace: 1})
+	require.NoError(t, err)
+	defer watch.End()
+	start := func(script string) *exec.Cmd {
+		cmd := exec.Command("sh", "-c", script)
+		cmd.Dir, cmd.SysProcAttr = "/", &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uid}}
+		require.NoError(t, cmd.Start())
+		return cmd
+	}
+
+	require.ErrorContains(t, start("kill -9 $$").Wait(), "killed")
+	require.False(t, watch.Failed(), "it killed itself")
+
+	sleeper := start("exec sleep 1000")
+	require.NoError(t, syscall.Kill(sleeper.Process.Pid, syscall.SIGKILL))
+	require.ErrorContains(t, sleeper.Wait(), "killed")
+	require.True(t, watch.Failed())
+}
