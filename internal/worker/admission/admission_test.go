@@ -136,3 +136,13 @@ func TestAVoidCreateNeedsNoRoomButDoesNotOverfillTheSpool(t *testing.T) {
 	require.Nil(t, tickets[0])
 	require.Contains(t, resp.Placements[0].Refusal, "spool is full")
 }
+
+func TestAHostIsIdleOnlyWellAfterItsLastStart(t *testing.T) {
+	w := newWorker(new(Starts))
+	require.True(t, w.cfg.Host.Idle(boot))
+	ticket, started := w.take(0, 1, false)[0], boot.Add(2*idleAfter)
+	require.False(t, w.cfg.Host.Idle(started))
+	w.Started(started, ticket)
+	require.False(t, w.cfg.Host.Idle(started.Add(idleAfter)))
+	require.True(t, w.cfg.Host.Idle(started.Add(idleAfter+tick)))
+}

@@ -11,6 +11,7 @@ import (
 const (
 	lateAfter     = 300 * time.Millisecond
 	startsPerCore = 32
+	idleAfter     = time.Second
 
 	// Starts are counted in buckets of one tick. A bucket is forgotten after so many ticks, since the worker that filled
 	// it may have died.
@@ -60,6 +61,17 @@ func (h Host) Allows(now time.Time) (more int64, late bool) {
 		}
 	}
 	return int64(startsPerCore*h.Cores) + done - recent - overdue, overdue > done
+}
+
+// Idle reports whether no start is waiting, and none has ended for idleAfter.
+func (h Host) Idle(now time.Time) bool {
+	for age, last := int64(0), h.tickAt(now); age < ticks; age++ {
+		n := last - age
+		if h.Starts.waiting[n%ticks].of(n) > 0 || age <= int64(idleAfter/tick) && h.Starts.done[n%ticks].of(n) > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // A counter holds the number of a tick, above countBits of count.

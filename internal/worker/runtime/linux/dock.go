@@ -37,6 +37,7 @@ type dock struct {
 	number     int
 	cgroupName string
 	firstUID   int64
+	host       *admission.Host // nil in a sweep
 	file       *os.File
 	owner      string
 	stale      []string // cgroups of an earlier worker, who had inherited others
@@ -197,13 +198,21 @@ func (d *dock) clear(patience time.Duration) error {
 	}
 	for _, dir := range dirs {
 		if unix.Access(dir+"/memory.stat", unix.F_OK) == nil {
-			_ = eachBerth(dir, removeAndRest) // what fails is tried again at once
+			_ = eachBerth(dir, d.removeBerth) // what fails is tried again at once
 		}
 		if err := removeCgroups(dir); err != nil {
 			return err
 		}
 	}
 	return d.file.Truncate(0)
+}
+
+// removeBerth rests only if there are starts to make way for.
+func (d *dock) removeBerth(dir string) error {
+	if d.host != nil && d.host.Idle(time.Now()) {
+		return removeCgroup(dir)
+	}
+	return removeAndRest(dir)
 }
 
 func (d *dock) leave() error { return errors.Join(d.clear(dyingTime), d.file.Close()) }

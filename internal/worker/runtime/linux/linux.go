@@ -202,6 +202,7 @@ func (r *linuxRuntime) joinHost(hostDir, dir string) (err error) {
 	if err != nil {
 		return err
 	}
+	r.dock.host = &r.host
 	r.undo = append(r.undo, r.dock.leave)
 	r.ids, err = openIDRanges(hostDir)
 	if err != nil {
