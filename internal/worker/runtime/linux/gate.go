@@ -60,7 +60,9 @@ func mapShared[T any](path string) (*T, error) {
 	}
 	defer file.Close()
 	size := int(unsafe.Sizeof(*new(T)))
-	if err := unix.Fallocate(int(file.Fd()), 0, 0, int64(size)); err != nil {
+	// On Linux 6.1, any signal interrupts this, even the one by which Go preempts a goroutine.
+	err = retryWhile(unix.EINTR, func() error { return unix.Fallocate(int(file.Fd()), 0, 0, int64(size)) })
+	if err != nil {
 		return nil, os.NewSyscallError("fallocate", err)
 	}
 	page, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)

@@ -94,10 +94,11 @@ func churn(t *testing.T, h *runtimetest.Harness, count int) {
 }
 
 func requireCensus(t *testing.T, want census, cgroups string) {
-	for deadline := time.Now().Add(20 * time.Second); takeCensus(cgroups) != want && time.Now().Before(deadline); {
+	got := takeCensus(cgroups)
+	for deadline := time.Now().Add(20 * time.Second); got != want && time.Now().Before(deadline); got = takeCensus(cgroups) {
 		time.Sleep(pollInterval)
 	}
-	require.Equal(t, want, takeCensus(cgroups))
+	require.Equal(t, want, got)
 }
 
 // steadyCensus is for what later ones must equal, and so leaves out whatever is only passing.
