@@ -8,10 +8,16 @@
 
 **Test.** `TestASandboxWhoseImageChangesUnderItIsLost`, in test/images.
 
-**Cost.** One `stat` each time. A `chmod` or `chown` of the cache also loses its sandboxes, since that looks the same.
+**Cost.** One `stat` each time.
+
+**A bug of this mend.** A `chmod`, a `chown` or a backup's hard link moves a file's time of change, and so lost all its sandboxes. Now, if only that time has moved, the file is hashed once, and the checksum decides.
+That also finds a write whose time was set back before the file was deleted. `TestAChmodOfACachedImageLosesNothingAndHidesNothing` has both. The image's results wait for the hash, about a second for each GiB. A `touch` still counts as a write.
 
 **Still open.** A disk that gives wrong bytes with no error changes nothing that `stat` shows (`disk_gives_wrong_bytes_of_image`).
 Only a checksum of each block as it is read would do. The kernel has two ways, dm-verity and fs-verity, and the kernel that the tests run on has neither, so no mend could be seen to work.
 Hashing the image again before each result would take seconds, and still miss bytes that were wrong only once. The same disk would spoil a scratch disk, the worker's own program and the host's `/usr`.
+
+Looked at again: EROFS checks no checksum of a file's data, even if it is compressed. Squashfs does, but only for the blocks that it compresses, and Btrfs would need its own tools on every worker.
+Hashing the cache in the background would shorten the time of the wrong answers, and prevent none.
 
 **Attacked by a non-author**, by reading. A file that was changed and then deleted passed as whole. The cache now keeps it open, which takes one more descriptor for each image (`TestDeletingAnImageThatHasChangedHidesNothing`).

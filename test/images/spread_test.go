@@ -243,6 +243,29 @@ func TestASandboxWhoseImageChangesUnderItIsLost(t *testing.T) {
 	require.Equal(t, note, s.sh("cat /note"), "a file that is deleted is still whole")
 }
 
+func TestAChmodOfACachedImageLosesNothingAndHidesNothing(t *testing.T) {
+	l := start(t, workers(1, 2))
+	const note = "the note as it was pushed"
+	image := l.busybox(t, "changed:v1", note)
+	s := l.open(t, &apiv1.CreateRequest{Image: image})
+	s.sh("true")
+	path := files(t, l.cluster.Dir, "*.erofs")[0]
+	before, err := os.Stat(path)
+	require.NoError(t, err)
+	require.NoError(t, os.Chmod(path, 0o640))
+	require.Equal(t, note, l.output(t, shell(image, "cat /note")))
+	require.NoError(t, os.Link(path, filepath.Join(l.cluster.Dir, "backup")))
+	require.Equal(t, note, s.sh("cat /note"))
+
+	l.changeCachedImage(t, note)
+	require.NoError(t, os.Chtimes(path, time.Time{}, before.ModTime()))
+	require.NoError(t, os.Remove(filepath.Join(l.cluster.Dir, "backup")))
+	require.NoError(t, os.Remove(path))
+	_, err = l.Exec(t.Context(), &apiv1.ExecRequest{Id: s.id, Command: []string{"cat", "/note"}}, io.Discard, io.Discard)
+	require.ErrorIs(t, err, client.ErrLost)
+	require.Equal(t, note, l.output(t, shell(image, "cat /note")))
+}
+
 func TestDeletingAnImageThatHasChangedHidesNothing(t *testing.T) {
 	l := start(t, workers(1, 1))
 	const note = "the note as it was pushed"

@@ -15,7 +15,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/imagesend"
@@ -86,8 +85,7 @@ type entry struct {
 	bytes   int64 // on the disk, or set aside there
 	users   int   // sandboxes
 	unmount func()
-	file    *os.File    // open while it is mounted
-	checked os.FileInfo // the file, as it was when its checksum was right
+	file    *mountedFile
 
 	askedAt  time.Time
 	fetched  atomic.Uint64 // bytes
@@ -157,11 +155,11 @@ func (c *Cache) Use(asked string, image *nodev1.Image) (release func(), err erro
 	status := &apiv1.Image{Name: asked, Digest: image.Digest, Step: "waiting for a worker that is fetching others"}
 	name := hex.EncodeToString(image.File.Sha256)
 	e := c.entries[name]
-	if e != nil && e.state == ready && e.hasChanged() {
+	if e != nil && e.state == ready && (e.file.isDamaged() || e.users == 0 && e.file.needsCheck()) {
 		if e.users > 0 {
 			return nil, errors.New("its copy is damaged, and is fetched again once no sandbox uses it")
 		}
-		c.Logger.Error("a cached image has changed on the disk, and will be fetched again", "digest", image.Digest)
+		c.Logger.Error("a cached image has changed on the disk, and will be fetched again if it is damaged", "digest", image.Digest)
 		e.state = changed
 	}
 	switch {
@@ -189,18 +187,6 @@ func (c *Cache) Use(asked string, image *nodev1.Image) (release func(), err erro
 	status.Step, status.DoneBytes, status.TotalBytes = "copying to a worker", e.fetched.Load(), image.File.Bytes
 	return nil, sandbox.ImageOnItsWay(status, time.Since(e.askedAt))
 }
-
-// hasChanged reports whether the mounted file has been written to. Deleting it moves its time of change, and does no harm.
-func (e *entry) hasChanged() bool {
-	now, err := e.file.Stat()
-	if err != nil || now.Size() != e.checked.Size() || !now.ModTime().Equal(e.checked.ModTime()) {
-		return true
-	}
-	isDeleted := now.Sys().(*syscall.Stat_t).Nlink == 0
-	return !isDeleted && changedAt(now) != changedAt(e.checked)
-}
-
-func changedAt(info os.FileInfo) syscall.Timespec { return info.Sys().(*syscall.Stat_t).Ctim }
 
 func (c *Cache) release(e *entry) {
 	c.mu.Lock()
@@ -249,8 +235,7 @@ func (c *Cache) fetchAndMount(e *entry, image *nodev1.Image) (func(), error) {
 	if err != nil {
 		return nil, err
 	}
-	e.file = file
-	unmount, err := c.mount(e, image)
+	unmount, err := c.mount(e, file, image)
 	if err != nil {
 		file.Close()
 		return nil, err
@@ -261,16 +246,16 @@ func (c *Cache) fetchAndMount(e *entry, image *nodev1.Image) (func(), error) {
 	}, nil
 }
 
-func (c *Cache) mount(e *entry, image *nodev1.Image) (unmount func(), err error) {
+func (c *Cache) mount(e *entry, file *os.File, image *nodev1.Image) (unmount func(), err error) {
 	// A write that has failed is found here, and not when the kernel drops the page.
-	if err := e.file.Sync(); err != nil {
+	if err := file.Sync(); err != nil {
 		return nil, err
 	}
-	e.checked, err = e.file.Stat()
+	e.file, err = newMountedFile(file, image.File)
 	if err != nil {
 		return nil, err
 	}
-	return c.Mount(image.File, e.file, e.hasChanged)
+	return c.Mount(image.File, file, e.file.hasChanged)
 }
 
 // makeRoom sets room aside for an entry, by evicting images that no sandbox is using.

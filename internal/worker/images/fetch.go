@@ -9,6 +9,7 @@ import (
 	"errors"
 	"hash"
 	"io"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -169,8 +170,12 @@ func isIntact(path string, wanted *nodev1.ImageFile) bool {
 		return false
 	}
 	defer file.Close()
+	return hasChecksum(file, wanted)
+}
+
+func hasChecksum(file *os.File, wanted *nodev1.ImageFile) bool {
 	hash := sha256.New()
-	_, err = io.Copy(hash, file)
+	_, err := io.Copy(hash, io.NewSectionReader(file, 0, math.MaxInt64))
 	return err == nil && bytes.Equal(hash.Sum(nil), wanted.Sha256)
 }
 
