@@ -12,12 +12,13 @@ or it has over 65,536 locks, or over 2,048 on one shared file. The counts are th
 
 **Cost.** Each worker wakes ten times a second, and a busy sandbox is counted up to 25 times a second. The bound comes late: on a worker with 200 sleeping sandboxes, one that wakes is seen within 10 s.
 
-**Still open.** This bounds the known ways, and not the class.
+**Still open.** [The kernel's objects are now limited as a class](bug-overlay-listings-take-host-memory.md). The pages that `splice` makes are not (`unaccepted_sockets_take_host_memory`).
+The kernel does not list the bytes in a connection that has not been accepted. Pipes are not counted, and a page that holds one byte counts as one byte.
 
-- The kernel does not list a connection that has not been accepted (`unaccepted_sockets_take_host_memory`), or the locks of a file that is only mapped or in flight. Pipes are not counted, nor descriptors beyond 16,384.
-- It does not say how large an overlay's listing is, or which descriptors share one (`overlay_listings_take_host_memory`). An estimate from the directory's size would end 64 honest readers of one large directory.
-  That reproduction can say ok by the host's slab, as it did after the first mends: `/proc/slabinfo` showed its 486,000 objects filling gaps in slabs that were already there.
-- The host's own total does not say whose the memory is, and on a busy host it moves by more than a sandbox's limit. Asking the init before each such call, by seccomp's notifications, would give `EINTR` to calls that never had it.
+- Sampling those pages like the objects was written, and could not be run. They come from the one allocator that has no tracepoint, and the kernel that the tests run on refuses, with `EPERM`, a BPF program that is attached to a function. So it was taken out.
+- A limit on connections that are not accepted would end an honest server that has stalled, and would leave the other two ways.
+- The host's own total does not say whose the memory is, and on a busy host it moves by more than a sandbox's limit.
+- A helper could copy the bytes in place of `sendfile`, by seccomp's notifications. But a signal would then either repeat bytes that had been sent, or could not interrupt the call.
 
 **A bug of this mend.** Locks were counted once for each copy of their descriptor, so a program with 14,000 read `out_of_memory`, and `TestAVerdictDoesNotWaitForACostlyDeath` failed. Copies are now found with `kcmp`, and counted once.
 

@@ -2,6 +2,7 @@ package linux
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux/tracing"
 )
 
 // Taking what uncharged.go counts takes CPU. So a sandbox is counted again only once it has used some, and one
@@ -33,7 +35,8 @@ type guard struct {
 
 type watched struct {
 	*process
-	busyAt time.Time
+	kernelMemory *tracing.Limit
+	busyAt       time.Time
 	// Its live processes' CPU at busyAt and at the last count, and how long that count took.
 	seen, counted, cost time.Duration
 }
@@ -44,7 +47,7 @@ func (g *guard) add(p *process) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.added = append(g.added, &watched{process: p})
+	g.added = append(g.added, &watched{process: p, kernelMemory: p.standing.traces.kernelMemory})
 }
 
 func (g *guard) takeAdded() (added []*watched) {
@@ -75,6 +78,9 @@ func (w *watched) hasEnded() bool { return w.live.Err() != nil }
 
 // look reports whether the sandbox may be using its CPU.
 func (w *watched) look(ctx context.Context) bool {
+	if w.kernelMemory.Kills() > 0 { // each of its other processes could take a little more before it was killed too
+		w.killForMemory(errors.New("it holds too much of the kernel's own memory"))
+	}
 	pids, used := w.berth.cgroups.processes()
 	if (used - w.counted).Abs() >= countAfter+min(countCostShare*w.cost, longestPace) {
 		began := time.Now()

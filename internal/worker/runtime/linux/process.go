@@ -170,7 +170,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	if err != nil {
 		return err
 	}
-	if err := p.standing.traces.begin(e, uid, p.container); err != nil {
+	if err := p.standing.traces.begin(e, uid, p.memoryBytes, p.container); err != nil {
 		return err
 	}
 	network, err := egress.NewPlan(spec.AllowNetwork)

@@ -87,7 +87,7 @@ func (p *process) examineLocked() {
 		return
 	}
 	kills, err := p.berth.ownMemoryKills(p.enclosure.oomLog)
-	s.memoryKills = kills
+	s.memoryKills = kills + s.traces.kernelMemory.Kills()
 	if err == nil {
 		err = s.traces.check()
 	}

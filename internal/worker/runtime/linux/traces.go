@@ -20,9 +20,9 @@ func (r *linuxRuntime) openTracer(slots int) {
 	const keysPerSandbox = 3
 	sandboxes := tracing.Sandboxes{FirstUID: firstUID, FirstRangeUID: firstContainerID, UIDsPerRange: idsPerRange, HelperName: helperName}
 	var err error
-	r.tracer, err = tracing.Open(sandboxes, keysPerSandbox*berthsFor(slots))
+	r.tracer, err = tracing.Open(sandboxes, keysPerSandbox*berthsFor(slots), r.hostDir)
 	if err != nil {
-		r.logger.Warn("a kill by a program of this host, or a failed read of its disk, may be blamed on a sandbox", "because", err)
+		r.logger.Warn("a kill by a program of this host or a failed read of its disk may be blamed on a sandbox, or a sandbox may take the host's memory", "because", err)
 	}
 	r.undo = append(r.undo, r.tracer.Close)
 }
@@ -37,10 +37,18 @@ func (e *enclosure) findNamespace(spawner int) {
 }
 
 // traces are what the tracer watches for one sandbox.
-type traces struct{ kills, diskReads, imageReads *tracing.Watch }
+type traces struct {
+	kills, diskReads, imageReads *tracing.Watch
+	kernelMemory                 *tracing.Limit
+}
 
-func (t *traces) begin(e *enclosure, uid int64, c *container) (err error) {
-	t.kills, err = e.tracer.Watch(tracing.Key{Number: uint32(uid), Namespace: e.namespace})
+func (t *traces) begin(e *enclosure, uid, memoryBytes int64, c *container) (err error) {
+	key := tracing.Key{Number: uint32(uid), Namespace: e.namespace}
+	t.kernelMemory, err = e.tracer.LimitMemory(key, memoryBytes)
+	if err != nil {
+		return err
+	}
+	t.kills, err = e.tracer.Watch(key)
 	if err != nil || c == nil {
 		return err
 	}
@@ -64,6 +72,7 @@ func (t *traces) check() error {
 
 // end may be called more than once.
 func (t *traces) end() {
+	t.kernelMemory.End()
 	t.kills.End()
 	t.diskReads.End()
 	t.imageReads.End()

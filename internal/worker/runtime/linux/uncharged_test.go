@@ -38,6 +38,27 @@ func TestMemoryThatNoCgroupCountsIsLimitedToo(t *testing.T) {
 	require.Equal(t, apiv1.Reason_out_of_memory, exit.Reason, "a command")
 }
 
+func TestTheKernelsOwnObjectsAreLimitedWhateverTheyAreFor(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h := enclose(t, linux.Config{})
+	begin := func(way string, mib int) *runtimetest.Sandbox {
+		spec := hoard(way, mib, 0)
+		spec.WritableRoot = true
+		return h.Begin(spec)
+	}
+	for _, way := range []string{"listings", "listings-in-flight", "hidden-locks"} {
+		fine, tooMuch := begin(way, 24), begin(way, 128)
+		require.Equal(t, apiv1.Reason_out_of_memory, tooMuch.Wait().Reason, way)
+		runtimetest.RequireEnding(t, fine.Wait(), apiv1.Reason_completed, 0)
+	}
+	for _, way := range []string{"listings-closed", "batches"} { // what is freed does not add up
+		runtimetest.RequireEnding(t, begin(way, 128).Wait(), apiv1.Reason_completed, 0)
+	}
+	exit := h.Begin(&sandbox.Spec{Idle: true, MemoryMib: 32, WritableRoot: true}).Do(&apiv1.ExecRequest{Command: hoard("listings", 128, 0).Command})
+	require.Equal(t, apiv1.Reason_out_of_memory, exit.Reason, "a command")
+}
+
 func TestALeanSandboxIsNotBlamedForItsNeighboursSockets(t *testing.T) {
 	needRoot(t)
 	t.Parallel()

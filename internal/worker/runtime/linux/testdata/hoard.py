@@ -40,7 +40,52 @@ def lock(command, open_file, each):
             fcntl.fcntl(file, command, struct.pack("hhqqi4x", fcntl.F_RDLCK, 0, 2 * at, 1, 0))
 
 
+def in_flight(file, keeper=socket.socketpair()):
+    socket.send_fds(keeper[0], [b"x"], [file])
+    os.close(file)
+
+
+def listings(hold):
+    """Each change of a directory of an overlay makes its next reader a new listing, with 512 bytes for each long name."""
+    import ctypes
+
+    GETDENTS64, names, buffer = 217, 2048, ctypes.create_string_buffer(1024)
+    os.chdir("/usr/lib")
+    for n in range(names):
+        os.mknod(str(n).zfill(255))
+    for _ in range(amount):
+        directory = os.open(".", os.O_RDONLY)
+        ctypes.CDLL(None).syscall(GETDENTS64, directory, buffer, len(buffer))
+        os.mknod("change"), os.unlink("change")
+        hold(directory)
+
+
+def hidden_locks():
+    """Each lock takes 192 bytes, and its file is only mapped."""
+    import ctypes, mmap
+
+    each, size = 100, mmap.PAGESIZE
+    for _ in range((amount << 20) // 192 // each):
+        file = os.memfd_create("")
+        ctypes.CDLL(None).mmap(None, size, mmap.PROT_READ, mmap.MAP_SHARED, file, 0)
+        for at in range(each):
+            fcntl.fcntl(file, fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_RDLCK, 0, 2 * at, 1, 0))
+        os.close(file)
+
+
+def objects_freed_in_batches():
+    import select
+
+    for _ in range((amount << 20) // 256):
+        select.epoll().close()
+
+
 kept = {
+    "listings": lambda: listings(lambda _: None),
+    "listings-in-flight": lambda: listings(in_flight),
+    "listings-closed": lambda: listings(os.close),
+    "hidden-locks": hidden_locks,
+    "batches": objects_freed_in_batches,
     "splice": lambda: splice(False),
     "splice-in-flight": lambda: splice(True),
     "netlink": netlink,

@@ -40,8 +40,14 @@ func onKillByHost(kernel layout, sandboxes Sandboxes) *program {
 // countKills counts the host's kills under the victim's Key.
 func countKills(kernel layout, sandboxes Sandboxes, counts int) *program {
 	p := onKillByHost(kernel, sandboxes)
+	p.keepKeyOf(sandboxes, func() { p.argument(victim) })
+	return p.countAndEnd(counts)
+}
+
+// keepKeyOf ends the program unless a process is a sandbox's. task makes that process the value.
+func (p *program) keepKeyOf(sandboxes Sandboxes, task func()) {
 	// A sandbox's processes can make no namespace, so the one for their children is their own.
-	p.argument(victim)
+	task()
 	p.readField("task_struct.nsproxy", 8)
 	p.readField("nsproxy.pid_ns_for_children", 8)
 	p.readField("pid_namespace.parent", 8)
@@ -49,10 +55,10 @@ func countKills(kernel layout, sandboxes Sandboxes, counts int) *program {
 	p.readField("ns_common.inum", 4)
 	p.keepAsNamespace()
 
-	p.argument(victim)
+	task()
 	p.readField("task_struct.real_cred", 8)
 	p.readField("cred.uid", 4)
-	return p.countForUID(sandboxes, counts)
+	p.keepUID(sandboxes)
 }
 
 // markVictims and countMarkedExits stand in for countKills on a kernel that does not describe its types. A program can then
@@ -64,7 +70,7 @@ func markVictims(sandboxes Sandboxes, victims int) *program {
 	p.emit(store|unix.BPF_DW, stack, value, keyNumber, 0)
 	p.pointAt(third, keyNumber) // any value will do
 	p.emit(set, fourth, 0, 0, unix.BPF_ANY)
-	p.callOnKey(helperUpdate, victims)
+	p.callOnMap(helperUpdate, victims, keyNumber)
 	return p.end()
 }
 
@@ -73,20 +79,21 @@ func countMarkedExits(sandboxes Sandboxes, victims, counts int) *program {
 	p := newProgram(nil)
 	p.argument(task)
 	p.emit(store|unix.BPF_DW, stack, value, keyNumber, 0)
-	p.callOnKey(helperDelete, victims)
+	p.callOnMap(helperDelete, victims, keyNumber)
 	p.endIf(unix.BPF_JNE, 0)
 	p.keepAsNamespace()
 	p.call(helperCurrentUID)
-	return p.countForUID(sandboxes, counts)
+	p.keepUID(sandboxes)
+	return p.countAndEnd(counts)
 }
 
-// countForUID takes the value for a uid, and counts under its sandbox's first.
-func (p *program) countForUID(sandboxes Sandboxes, counts int) *program {
+// keepUID takes the value for a uid, and keeps its sandbox's first. If it is no sandbox's, the program ends.
+func (p *program) keepUID(sandboxes Sandboxes) {
 	p.endIf(unix.BPF_JLT, sandboxes.FirstUID)
 	hasOneUID := p.jumpIf(unix.BPF_JLT, sandboxes.FirstRangeUID)
 	p.and(-sandboxes.UIDsPerRange)
 	p.land(hasOneUID)
-	return p.countAndEnd(counts)
+	p.keepAsNumber()
 }
 
 // countFailedReads runs as block_rq_error(request), and counts under the minor number of a loop device.
@@ -109,6 +116,7 @@ func countFailedReads(kernel layout, counts int) *program {
 	readOfDisk("gendisk.major")
 	p.endIf(unix.BPF_JNE, loopMajor)
 	readOfDisk("gendisk.first_minor")
+	p.keepAsNumber()
 	return p.countAndEnd(counts)
 }
 
@@ -138,8 +146,9 @@ const (
 	buffer, bufferBytes     = -16, 16
 	keyNumber, keyNamespace = -24, -20
 
-	helperLookup, helperUpdate, helperDelete              = 1, 2, 3
-	helperCurrentUID, helperCurrentName, helperReadKernel = 15, 16, 113
+	helperLookup, helperUpdate, helperDelete, helperRandom = 1, 2, 3, 7
+	helperCurrentUID, helperCurrentName, helperCurrentTask = 15, 16, 35
+	helperSendSignal, helperReadKernel                     = 109, 113
 
 	move      = unix.BPF_ALU64 | unix.BPF_MOV | unix.BPF_X
 	set       = unix.BPF_ALU64 | unix.BPF_MOV | unix.BPF_K
@@ -164,7 +173,12 @@ func (p *program) argument(index int16) { p.emit(load|unix.BPF_DW, value, argume
 
 func (p *program) call(helper int64) { p.emit(unix.BPF_JMP|unix.BPF_CALL, 0, 0, 0, helper) }
 
-func (p *program) and(mask uint32) { p.emit(unix.BPF_ALU|unix.BPF_AND, value, 0, 0, int64(mask)) }
+func (p *program) and(mask uint32) { p.compute(unix.BPF_AND, mask) }
+
+// compute leaves 32 bits of the value.
+func (p *program) compute(operation uint8, number uint32) {
+	p.emit(unix.BPF_ALU|operation, value, 0, 0, int64(number))
+}
 
 func (p *program) jumpIf(comparison uint8, number uint32) jump {
 	return p.emit(unix.BPF_JMP32|comparison, value, 0, 0, int64(number))
@@ -231,21 +245,27 @@ func (p *program) endIfNamed(name string) {
 
 func (p *program) keepAsNamespace() { p.emit(store|unix.BPF_W, stack, value, keyNamespace, 0) }
 
-// countAndEnd takes the value for a key's number, and adds 1 to that key's count, if the map has one.
-func (p *program) countAndEnd(counts int) *program {
-	p.emit(store|unix.BPF_W, stack, value, keyNumber, 0)
-	p.callOnKey(helperLookup, counts)
+func (p *program) keepAsNumber() { p.emit(store|unix.BPF_W, stack, value, keyNumber, 0) }
+
+// find makes the value point to a key's entry in a map. If there is none, the program ends.
+func (p *program) find(table int, key int64) {
+	p.callOnMap(helperLookup, table, key)
 	p.toEnd = append(p.toEnd, p.jumpIfNull())
+}
+
+// countAndEnd adds 1 to the count of the key that has been kept, if the map has one.
+func (p *program) countAndEnd(counts int) *program {
+	p.find(counts, keyNumber)
 	p.emit(set, first, 0, 0, 1)
 	p.emit(atomicAdd, value, first, 0, 0)
 	return p.end()
 }
 
-// callOnKey calls a helper with a map, and the key that is on the stack.
-func (p *program) callOnKey(helper int64, table int) {
+// callOnMap calls a helper with a map, and a key that is on the stack.
+func (p *program) callOnMap(helper int64, table int, key int64) {
 	p.emit(unix.BPF_LD|unix.BPF_IMM|unix.BPF_DW, first, unix.BPF_PSEUDO_MAP_FD, 0, int64(table))
 	p.emit(0, 0, 0, 0, 0) // the upper half of that number
-	p.pointAt(second, keyNumber)
+	p.pointAt(second, key)
 	p.call(helper)
 }
 

@@ -1,6 +1,6 @@
 // Package tracing hears from the kernel of two failures of a host that leave no other trace: a program of
 // the host has killed a sandbox's process, or a read from a loop device has failed. A small BPF program on
-// a tracepoint counts each, in one map.
+// a tracepoint counts each, in one map. Others limit the kernel's memory that each sandbox holds: see memory.go.
 package tracing
 
 import (
@@ -35,20 +35,21 @@ type Sandboxes struct {
 // A Tracer counts failures for the keys that are being watched. A nil Tracer hears of none.
 type Tracer struct {
 	counts            int // the map
-	links             []int
+	links             links
+	memory            *memoryLimits // nil if the kernel cannot do that
 	ignoresNamespaces bool
 
 	mu       sync.Mutex
 	watchers map[Key]int
 }
 
-// Open needs root. If the kernel can report only one kind of failure, it returns a Tracer as well as an error.
-func Open(sandboxes Sandboxes, maxKeys int) (*Tracer, error) {
-	return open("/sys/kernel/btf/vmlinux", sandboxes, maxKeys)
+// Open needs root, and a directory that the host's workers share. If the kernel can do only some of the tracing, it returns a Tracer as well as an error.
+func Open(sandboxes Sandboxes, maxKeys int, hostDir string) (*Tracer, error) {
+	return open("/sys/kernel/btf/vmlinux", sandboxes, maxKeys, hostDir)
 }
 
-func open(typesPath string, sandboxes Sandboxes, maxKeys int) (*Tracer, error) {
-	counts, err := newMap(unix.BPF_MAP_TYPE_HASH, maxKeys)
+func open(typesPath string, sandboxes Sandboxes, maxKeys int, hostDir string) (*Tracer, error) {
+	counts, err := newMap(unix.BPF_MAP_TYPE_HASH, countBytes, maxKeys, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -56,37 +57,49 @@ func open(typesPath string, sandboxes Sandboxes, maxKeys int) (*Tracer, error) {
 	var kernel layout
 	description, err := os.ReadFile(typesPath)
 	if err == nil {
-		kernel, err = readLayout(description, "task_struct", "cred", "nsproxy", "pid_namespace", "ns_common", "request", "request_queue", "gendisk")
+		kernel, err = readLayout(description, "task_struct", "cred", "nsproxy", "pid_namespace", "ns_common", "request", "request_queue", "gendisk", "kmem_cache", slabEventSinceLinux61)
 	}
 	if err != nil {
-		return t, errors.Join(fmt.Errorf("trace failed reads: %w", err), t.traceKillsWithoutTypes(sandboxes))
+		return t, errors.Join(fmt.Errorf("trace failed reads and allocations: %w", err), t.traceKillsWithoutTypes(sandboxes))
 	}
-	return t, errors.Join(t.attach("signal_generate", countKills(kernel, sandboxes, counts)), t.attach("block_rq_error", countFailedReads(kernel, counts)))
+	t.memory, err = openMemoryLimits(kernel, sandboxes, hostDir)
+	return t, errors.Join(err, t.links.attach("signal_generate", countKills(kernel, sandboxes, counts)), t.links.attach("block_rq_error", countFailedReads(kernel, counts)))
 }
 
 func (t *Tracer) traceKillsWithoutTypes(sandboxes Sandboxes) error {
 	// Beyond so many that have been signalled and have yet to exit, the oldest are forgotten.
 	const maxVictims = 1 << 14
 	t.ignoresNamespaces = true
-	victims, err := newMap(unix.BPF_MAP_TYPE_LRU_HASH, maxVictims)
+	victims, err := newMap(unix.BPF_MAP_TYPE_LRU_HASH, countBytes, maxVictims, 0)
 	if err != nil {
 		return err
 	}
 	defer unix.Close(victims) // the programs keep it
-	if err := t.attach("sched_process_exit", countMarkedExits(sandboxes, victims, t.counts)); err != nil {
+	if err := t.links.attach("sched_process_exit", countMarkedExits(sandboxes, victims, t.counts)); err != nil {
 		return err
 	}
-	return t.attach("signal_generate", markVictims(sandboxes, victims))
+	return t.links.attach("signal_generate", markVictims(sandboxes, victims))
 }
 
-func newMap(kind uint32, entries int) (int, error) {
-	return bpf(unix.BPF_MAP_CREATE, &struct{ kind, keyBytes, valueBytes, entries uint32 }{kind, 8, 8, uint32(entries)})
+const keyBytes, countBytes = 8, 8
+
+func newMap(kind uint32, valueBytes, entries int, flags uint32) (int, error) {
+	return bpf(unix.BPF_MAP_CREATE, &struct{ kind, keyBytes, valueBytes, entries, flags uint32 }{kind, keyBytes, uint32(valueBytes), uint32(entries), flags})
 }
 
-// The kernel lets a program read its memory only under such a licence. It covers programs.go.
+// The kernel lets a program read its memory only under such a licence. It covers programs.go and allocations.go.
 const licence = "Dual MIT/GPL"
 
-func (t *Tracer) attach(tracepoint string, p *program) error {
+// links keep programs attached, for as long as any process has them open.
+type links []int
+
+func (l links) close() {
+	for _, link := range l {
+		unix.Close(link)
+	}
+}
+
+func (l *links) attach(tracepoint string, p *program) error {
 	if p.err != nil {
 		return fmt.Errorf("trace %s: %w", tracepoint, p.err)
 	}
@@ -106,7 +119,7 @@ func (t *Tracer) attach(tracepoint string, p *program) error {
 	if err != nil {
 		return fmt.Errorf("trace %s: %w", tracepoint, err)
 	}
-	t.links = append(t.links, link)
+	*l = append(*l, link)
 	return nil
 }
 
@@ -115,9 +128,8 @@ func (t *Tracer) Close() error {
 	if t == nil {
 		return nil
 	}
-	for _, link := range t.links {
-		unix.Close(link)
-	}
+	t.links.close()
+	t.memory.close()
 	return unix.Close(t.counts)
 }
 
@@ -142,7 +154,7 @@ func (t *Tracer) Watch(key Key) (*Watch, error) {
 	if t.watchers[key] == 0 {
 		command = unix.BPF_MAP_UPDATE_ELEM
 	}
-	if err := t.element(command, key, &w.before); err != nil {
+	if err := element(t.counts, command, key, &w.before); err != nil {
 		return nil, err
 	}
 	t.watchers[key]++
@@ -152,7 +164,7 @@ func (t *Tracer) Watch(key Key) (*Watch, error) {
 // Failed reports whether there has been a failure since the watch began, or that cannot be known.
 func (w *Watch) Failed() bool {
 	var count uint64
-	return w != nil && (w.tracer.element(unix.BPF_MAP_LOOKUP_ELEM, w.key, &count) != nil || count != w.before)
+	return w != nil && (element(w.tracer.counts, unix.BPF_MAP_LOOKUP_ELEM, w.key, &count) != nil || count != w.before)
 }
 
 // End is called once.
@@ -166,16 +178,16 @@ func (w *Watch) End() {
 	t.watchers[w.key]--
 	if t.watchers[w.key] == 0 {
 		delete(t.watchers, w.key)
-		_ = t.element(unix.BPF_MAP_DELETE_ELEM, w.key, nil) // it is there
+		_ = element[uint64](t.counts, unix.BPF_MAP_DELETE_ELEM, w.key, nil) // it is there
 	}
 }
 
-func (t *Tracer) element(command int, key Key, value *uint64) error {
+func element[T any](table, command int, key Key, value *T) error {
 	_, err := bpf(command, &struct {
-		counts uint64
-		key    *Key
-		value  *uint64
-	}{uint64(t.counts), &key, value})
+		table uint64
+		key   *Key
+		value *T
+	}{uint64(table), &key, value})
 	return err
 }
 

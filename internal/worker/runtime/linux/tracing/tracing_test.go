@@ -16,7 +16,7 @@ func TestAKillByTheHostIsSeenOnAKernelThatDoesNotDescribeItsTypes(t *testing.T) 
 	// These uids are below any worker's.
 	sandboxes := Sandboxes{FirstUID: 1 << 29, FirstRangeUID: 1 << 31, UIDsPerRange: 1 << 16, HelperName: "helper"}
 	uid := sandboxes.FirstUID + uint32(os.Getpid())
-	tracer, err := open(t.TempDir()+"/absent", sandboxes, 1)
+	tracer, err := open(t.TempDir()+"/absent", sandboxes, 1, t.TempDir())
 	require.NotNil(t, tracer, "%v", err)
 	defer tracer.Close()
 	watch, err := tracer.Watch(Key{Number: uid, Namespace: 1})
@@ -36,4 +36,26 @@ func TestAKillByTheHostIsSeenOnAKernelThatDoesNotDescribeItsTypes(t *testing.T) 
 	require.NoError(t, syscall.Kill(sleeper.Process.Pid, syscall.SIGKILL))
 	require.ErrorContains(t, sleeper.Wait(), "killed")
 	require.True(t, watch.Failed())
+}
+
+func TestAHostsWorkersShareTheProgramsThatLimitMemory(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("this needs root")
+	}
+	hostDir := t.TempDir()
+	join := func() *Tracer {
+		tracer, err := Open(Sandboxes{FirstUID: 1 << 30, FirstRangeUID: 1 << 31, UIDsPerRange: 1 << 16}, 1, hostDir)
+		require.NoError(t, err)
+		return tracer
+	}
+	first, second := join(), join()
+	shared := idOf(first.memory.accounts)
+	require.NotZero(t, shared)
+	require.NoError(t, first.Close())
+	third := join()
+	require.Equal(t, shared, idOf(third.memory.accounts))
+	require.Len(t, third.memory.links, 4)
+	require.NoError(t, second.Close())
+	require.NoError(t, third.Close())
+	require.NoError(t, join().Close(), "once the last has gone")
 }

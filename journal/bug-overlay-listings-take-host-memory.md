@@ -1,0 +1,25 @@
+# A sandbox took the host's memory by listing directories
+
+**How it showed.** One of 32 MiB held 256 MiB in an overlay's listings (`overlay_listings_take_host_memory`). It could do the same with locks on files that it had only mapped.
+
+**Cause.** The kernel charges these objects to no cgroup, and does not list them, so [the worker's counts](bug-uncharged-memory.md) could not see them.
+
+**Mend.** The worker no longer needs to know what an object is for. BPF programs on the slab allocator's four tracepoints keep a sample of the objects that are allocated for each sandbox and not yet freed.
+When those stand for 1¼ times its memory and 32 MiB more, the process that is allocating is killed at once, and the guard ends the rest. It reads `out_of_memory`. The reproduction now ends at 64 MiB.
+A sample usually stands for 64 KiB, so the error at the limit is about 3%.
+
+Three things keep an honest program from being blamed:
+
+- Objects that the kernel can reclaim are not counted, nor those for an interrupt or for a filesystem's own cache.
+- Some objects are freed in batches, with no trace: epoll's, and the nodes of a process's memory map. The first time that such an address is used again, its allocator's caller is no longer counted.
+- The margin covers the objects that the cgroup does count, which are sampled too.
+
+**Test.** `TestTheKernelsOwnObjectsAreLimitedWhateverTheyAreFor`: listings that are open or in flight, hidden locks, and a command. Programs that hold less, or that free what they take, complete.
+
+**Cost.** The programs run at each allocation and free on the host, so a host's workers share one set. Seven times in eight they end after five instructions. COST
+Each sandbox takes three more system calls, and the maps take 8 MiB. They need Linux 6.1.
+
+**Not covered.** A worker that cannot trace (`listings_take_memory_where_nothing_traces`), since nothing else shows these objects. Whole pages, such as [those that `splice` makes](bug-uncharged-memory.md), and what a host's sandboxes hold together beyond 16 GiB.
+A filesystem that keeps a cache for its readers and does not mark it as reclaimable, as old versions of ZFS may, would count against a sandbox that reads much of a root there. That was not tried.
+
+**An attempt that failed.** The first version saw no listing, since it asked for the process's current uid, and an overlay acts with that of whoever mounted it.
