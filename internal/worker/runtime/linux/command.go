@@ -213,8 +213,11 @@ func (c *command) parseExit(body []byte) (*apiv1.ExecEvent_Exit, error) {
 	if err != nil {
 		return nil, err
 	}
-	if kills > c.killsBefore {
-		result.Reason = blameMemory(result.Reason, result.ExitCode)
+	if kills > c.killsBefore && blameMemory(result.Reason, result.ExitCode) != result.Reason {
+		if err := c.process.loseIfCommandWasStarved(); err != nil {
+			return nil, err
+		}
+		result.Reason = apiv1.Reason_out_of_memory
 	}
 	return &apiv1.ExecEvent_Exit{ExitCode: result.ExitCode, Reason: result.Reason}, nil
 }

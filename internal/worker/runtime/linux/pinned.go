@@ -23,16 +23,50 @@ const (
 	evictionTries, evictionPause = 10, 100 * time.Millisecond
 )
 
-// hasPagesPinnedByOthers is for a sandbox that has run out of memory. It spoils the cgroup's limits.
+// loseIfCommandWasStarved is for a command that has run out of memory. It can tell only if that has left nothing in the sandbox
+// that could pin a page: no process, no other call with its pipes, and no connection.
+func (p *process) loseIfCommandWasStarved() error {
+	isEmpty := func() bool { return p.visits.Load() == 1 && checkVacant(p.berth.cgroups.memoryDir()) == nil }
+	s := &p.standing
+	s.mu.Lock()
+	wasEmpty := !s.settled && p.berth.cgroups != nil && isEmpty()
+	s.mu.Unlock()
+	if !wasEmpty || p.mayHaveConnections() {
+		return nil
+	}
+	s.mu.Lock() // which also keeps the next command from starting
+	defer s.mu.Unlock()
+	if !s.settled && p.hasPagesPinnedByOthers() && isEmpty() {
+		p.logLoss(errPinnedByOthers)
+		p.loseLocked(errPinnedByOthers)
+	}
+	return s.lost
+}
+
+func (p *process) mayHaveConnections() bool {
+	v, err := p.visit(p.live)
+	if err != nil {
+		return true
+	}
+	defer v.end()
+	q := newRequest()
+	q.number(visitAskForConnections)
+	v.ask(q)
+	answer, err := v.next()
+	return err != nil || answer.value != 0
+}
+
+// hasPagesPinnedByOthers is for a sandbox that has run out of memory, and has no connection on its loopback.
+// What it has sent to a connection stays pinned until the peer reads that.
 func (p *process) hasPagesPinnedByOthers() bool {
 	c := p.berth.cgroups
-	// What it has sent to a connection stays pinned until the peer reads that, even on its own loopback.
-	if p.stillConnected || p.hasNetwork || p.dialled.Load() > 0 || checkVacant(c.memoryDir()) != nil {
+	if p.hasNetwork || p.dialled.Load() > 0 || checkVacant(c.memoryDir()) != nil {
 		return false
 	}
 	evict := setting{file: "memory.force_empty", value: 0}
 	if c.v2 {
 		evict = setting{file: "memory.high", value: 0}
+		defer p.restoreHighMark()
 	}
 	for try := 0; c.cleanCacheBytes() > p.memoryBytes/pinnedFraction; try++ {
 		if try == evictionTries {
@@ -47,6 +81,14 @@ func (p *process) hasPagesPinnedByOthers() bool {
 		}
 	}
 	return false
+}
+
+// restoreHighMark loses a sandbox whose next command would otherwise be throttled. The caller holds its standing's lock.
+func (p *process) restoreHighMark() {
+	if err := apply(p.berth.cgroups.memoryDir(), setting{file: "memory.high", value: "max"}); err != nil {
+		p.logLoss(err)
+		p.loseLocked(err)
+	}
 }
 
 // collectSockets has the kernel free the Unix sockets that were only sent through each other. Closing any does that.

@@ -62,7 +62,7 @@ func (p *process) settle(result *apiv1.Result) *apiv1.Result {
 	if !p.idle {
 		p.doubtLocked(result, s.delays)
 	}
-	if !s.settled && s.memoryKills > 0 && blameMemory(result.Reason, result.ExitCode) != result.Reason && p.hasPagesPinnedByOthers() {
+	if !s.settled && s.memoryKills > 0 && blameMemory(result.Reason, result.ExitCode) != result.Reason && !p.stillConnected && p.hasPagesPinnedByOthers() {
 		p.logLoss(errPinnedByOthers)
 		p.loseLocked(errPinnedByOthers)
 	}

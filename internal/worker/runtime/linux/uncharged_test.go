@@ -116,7 +116,28 @@ func TestPagesThatANeighbourPinsAreNotTheProgramsFault(t *testing.T) {
 	writeAnew()
 	victim := begin("read", "wait", "grow")
 	awaitFile(t, victim, "read")
-	awaitFile(t, begin("pin", "wait"), "pin")
+	neighbour := begin("pin", "wait")
+	awaitFile(t, neighbour, "pin")
 	_ = victim.WriteFile(t.Context(), &apiv1.File{Path: "go"}) // it may be lost before this returns
 	require.Nil(t, victim.Verdict())
+	neighbour.Kill()
+	<-neighbour.Gone()
+
+	idle := func() *runtimetest.Sandbox { return h.Begin(&sandbox.Spec{Root: "data", Idle: true, MemoryMib: 32}) }
+	command := func(steps ...string) *apiv1.ExecRequest {
+		return &apiv1.ExecRequest{Command: append([]string{"/pin"}, steps...)}
+	}
+	for _, way := range []string{"pin", "strand", "background"} {
+		writeAnew()
+		s := idle()
+		require.Equal(t, apiv1.Reason_out_of_memory, s.Do(command("read", way, "grow")).Reason, "a command that has pinned them itself: %s", way)
+		require.Zero(t, s.Do(command()).ExitCode)
+		s.Kill()
+		<-s.Gone()
+	}
+	writeAnew()
+	victim = idle()
+	require.Zero(t, victim.Do(command("read")).ExitCode)
+	awaitFile(t, begin("pin", "wait"), "pin")
+	runtimetest.RequireCode(t, apiv1.Error_lost, victim.Exec(t.Context(), command("grow"), func(*apiv1.ExecEvent) error { return nil }))
 }
