@@ -16,7 +16,7 @@ Three things keep an honest program from being blamed:
 
 **Test.** `TestTheKernelsOwnObjectsAreLimitedWhateverTheyAreFor`: listings that are open or in flight, hidden locks, and a command. Programs that hold less, or that free what they take, complete.
 
-**Cost.** The programs run at each allocation and free on the host, so a host's workers share one set. Seven times in eight they end after five instructions. COST
+**Cost.** The programs run at each allocation and free on the host, so a host's workers share one set. Seven times in eight they end at once. An `open` and a `close` took 0.95 µs with them, and 0.75 µs without, in any process of the host.
 Each sandbox takes three more system calls, and the maps take 8 MiB. They need Linux 6.1.
 
 **Not covered.** A worker that cannot trace (`listings_take_memory_where_nothing_traces`), since nothing else shows these objects. Whole pages, such as [those that `splice` makes](bug-uncharged-memory.md), and what a host's sandboxes hold together beyond 16 GiB.
