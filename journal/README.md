@@ -288,6 +288,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [worker-promises-what-it-lacks](bug-worker-promises-what-it-lacks.md) | A worker promised disk, memory, processes and descriptors that it had not got |
 | [worker-says-ended-of-lost-sandbox](bug-worker-says-ended-of-lost-sandbox.md) | A worker said "ended" of a sandbox that it had lost |
 | [worker-short-of-descriptors](bug-worker-short-of-descriptors.md) | A worker that was short of descriptors panicked, or broke its programs |
+| [worker-shortens-new-lifes-wait](bug-worker-shortens-new-lifes-wait.md) | A hostile worker shortened a new life's wait for the last witnesses |
 | [worker-takes-earlier-incarnation](bug-worker-takes-earlier-incarnation.md) | After a repair, a hostile worker could take another's incarnation |
 | [procedures-test-empties-too-soon](bug-procedures-test-empties-too-soon.md) | The test of the procedures failed by chance, and CI refused a session |
 | [worker-takes-every-turn](bug-worker-takes-every-turn.md) | One worker's certificate took every turn, and shipped past its share |

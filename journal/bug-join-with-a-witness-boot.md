@@ -15,7 +15,4 @@ Such a join is not refused, since an intruder could then keep a fenced witness f
 keys that were never published. It now goes by the name too (`TestAWorkerWithAnothersBootDoesNotStandInForItsEarlierMap`).
 An intruder could also keep every list at 503 after a repair, by always having more news. That now ends after 3 minutes (`TestAWorkerThatAlwaysHasMoreNewsDoesNotStopListsForEver`).
 
-**Still open** (`worker_shortens_new_lifes_wait`). A new life learns who the last witnesses were from the workers that join it, so an intruder can cut its wait for them from 90 s to 10 s.
-It can also offer an earlier map of its own making. The store's notes could name each panel, so that no worker's word was needed. That was not tried.
-A non-author weighed waiting for each certificate's panel. That fails when the intruder is the only worker to join, unless every cell with one certificate waits 90 s.
-Nor would it stop this intruder, which can take a seat and lie there (`witness_that_lies_runs_keys_again`). Nothing was built.
+It could also [shorten a new life's wait](bug-worker-shortens-new-lifes-wait.md) for the last witnesses.

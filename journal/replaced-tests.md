@@ -430,3 +430,8 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 |---|---|---|
 | `TestOnlyTheFirstCellIDCountsAndNothingBeforeIt` | It no longer applies the chores of a state that is not founded. Those are now its founding, which the ledger holds back. `TestAnEmptyLedgerServesOnceTheStoreShowsAFirstStart` and `TestAnEmptyLedgerWhoseStoreHasACellNeedsConsent` check that. | |
 `TestLeaksNothing` waited for a census that matched, and then judged a second one, which could catch a passing goroutine. It now judges the one that ended the wait. No non-author has checked that yet.
+## Session 3: repairs
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| `TestANewLifeSeatsNobodyWhileTheLastWitnessesMayVote` | The new life is given its notes first. Its waits are the same. | |

@@ -38,7 +38,7 @@ func (c *collector) storeNotes() (stored bool, err error) {
 	ctx, cancel := context.WithTimeout(c.ctx, fileTimeout)
 	defer cancel()
 	notes, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.DueNotes, &apiv1.Empty{})
-	if len(notes.GetIncarnations()) == 0 {
+	if notes.SizeVT() == 0 {
 		return false, err
 	}
 	folder, clockMs, err := c.folderAndClock()

@@ -140,7 +140,7 @@ func (c *collector) storeNotesWhenDue() {
 		if !c.latest.GetNotesDue() {
 			continue
 		}
-		if notes := query(c.process, c.cell.number, nodev1.LedgerClient.DueNotes, &apiv1.Empty{}); len(notes.GetIncarnations()) > 0 {
+		if notes := query(c.process, c.cell.number, nodev1.LedgerClient.DueNotes, &apiv1.Empty{}); notes.SizeVT() > 0 {
 			id := &nodev1.Segment{BornMs: c.clockMs, Nonce: c.random.Uint64(), Notes: true, Folder: c.latest.Folder}
 			c.cell.store[segment.Name(id)] = segment.PackNotes(notes)
 			query(c.process, c.cell.number, nodev1.LedgerClient.Commit, &nodev1.CommitRequest{Segment: id, Notes: notes})

@@ -9,7 +9,7 @@ import (
 )
 
 // Segments say how sandboxes exited. Only the ledger knows which were lost, which have expired, which have exited with no
-// segment to show for it, and whose each incarnation is.
+// segment to show for it, whose each incarnation is, and who the witnesses are.
 // So collectors copy that into the store as notes, which are kept as long as results are, and a new life reads those first.
 // A loss does not expire until it has been noted, so either its witnesses or the store can always tell a new life of it.
 
@@ -54,7 +54,7 @@ func (s *State) NotesDue() bool {
 			return true
 		}
 	}
-	return false
+	return s.owesPanel()
 }
 
 // DueNotes returns the first of the notes that the store lacks.
@@ -66,6 +66,9 @@ func (s *State) DueNotes() *nodev1.Notes {
 		}
 		return room.left()
 	})
+	if len(notes.Incarnations) > 0 || s.owesPanel() {
+		notes.Panel = s.panelToNote()
+	}
 	return notes
 }
 
@@ -126,6 +129,9 @@ func (inc *incarnation) firstUnexpired() uint64 {
 
 // noted is called once some notes are in the store. The state may have moved on since they were read.
 func (s *State) noted(notes *nodev1.Notes) {
+	if notes.GetPanel() != nil {
+		s.head.NotedPanel = notes.Panel
+	}
 	for _, note := range notes.GetIncarnations() {
 		inc := s.incarnations[note.GetNumber()]
 		if inc == nil || !validNote(note) {
@@ -157,6 +163,7 @@ func validSets(inc *ledgerv1.Incarnation) bool {
 
 // readNotes takes those of an earlier life, in any order.
 func (s *State) readNotes(notes *nodev1.Notes) {
+	s.readPanel(notes.GetPanel())
 	for _, note := range notes.GetIncarnations() {
 		s.recall(note.GetNumber(), note.GetWorker())
 		inc := s.incarnations[note.GetNumber()]

@@ -16,7 +16,7 @@ import (
 // storeNotes does a collector's work.
 func (c *testCell) storeNotes() {
 	for !c.storeIsDown && c.NotesDue() {
-		id := &nodev1.Segment{BornMs: c.ClockMs(c.now), Nonce: uint64(len(c.notes)), Notes: true, Folder: c.Folder()}
+		id := &nodev1.Segment{BornMs: c.ClockMs(c.now), Nonce: 1<<32 + uint64(len(c.notes)), Notes: true, Folder: c.Folder()}
 		req := &nodev1.CommitRequest{Segment: id, Notes: c.DueNotes()}
 		c.apply(&ledgerv1.Command{Commit: req})
 		if c.Committed(req).TooOld {

@@ -12,7 +12,7 @@ import (
 
 // A life that follows another asks everyone before it answers for the earlier one. That is its recovery:
 //
-//  1. It seats no witness until the last life's can decide nothing more. The new ones merge the old ones' maps.
+//  1. It seats no witness until the last life's can decide nothing more (lastpanel.go). The new ones merge the old ones' maps.
 //  2. Collectors index the store again (notes.go, reindex.go), and workers hand in their spools and the sandboxes that they lost.
 //  3. Only then does it call anything lost. Until then an earlier incarnation is recovering, and its sandboxes get 503.
 //  4. If a worker stays away, or part of the store cannot be read, the incarnations that this bears on are in doubt. Their
@@ -28,14 +28,14 @@ const (
 	absentWorkerWait = deafWitnessGrace
 	// listsWaitForNews bounds the wait for a worker that says it has more news. Lists then leave its earlier sandboxes out, and say stale.
 	listsWaitForNews = 2 * absentWorkerWait
-	// maxLastPanels bounds the earlier lives whose witnesses are waited for by name.
-	maxLastPanels = 8
 )
 
 // beginRecovery is called when a life begins that is not the cell's first.
 func (s *State) beginRecovery() {
 	s.noteRunLost()
-	s.head.Recovery = &ledgerv1.Recovery{BeganMs: s.steadyMs()}
+	// Notes that this log has had are not read again, so their panels are carried over.
+	s.head.Recovery = &ledgerv1.Recovery{BeganMs: s.steadyMs(), NotedPanels: s.head.Recovery.GetNotedPanels()}
+	s.readPanel(s.panelToNote())
 	for _, number := range s.Incarnations() {
 		inc := s.incarnations[number]
 		inc.Earlier, inc.Last.KillingRuns = true, nil
@@ -89,15 +89,8 @@ func (s *State) hearOfLastLife(inc *incarnation, req *nodev1.JoinRequest) {
 	}
 	s.recall(req.Previous, req.Worker.Name)
 	inc.HasEarlierMap = req.HasMap && s.head.Panel.Inherits()
-	panel := req.LastPanel
-	if !s.awaitsFirstPanel() || len(panel.GetSeats()) == 0 || panel.Life == s.Life() {
-		return
-	}
-	switch i := slices.IndexFunc(r.LastPanels, func(known *nodev1.Panel) bool { return known.Life == panel.Life }); {
-	case i < 0 && len(r.LastPanels) < maxLastPanels:
-		r.LastPanels = append(r.LastPanels, panel)
-	case i >= 0 && (panel.Epoch > r.LastPanels[i].Epoch || panel.Base > r.LastPanels[i].Base):
-		r.LastPanels[i] = panel
+	if s.awaitsFirstPanel() && len(req.LastPanel.GetSeats()) > 0 && req.LastPanel.Life != s.Life() {
+		inc.LastPanel = req.LastPanel
 	}
 }
 
@@ -108,8 +101,10 @@ func (s *State) advanceRecovery() {
 		return
 	}
 	if s.head.Panel.Inherits() {
-		s.followLastWitnesses()
 		s.listEarlierMaps()
+	}
+	if s.awaitsFirstPanel() {
+		s.followLastWitnesses()
 	}
 	if (!r.Over || len(r.InDoubt) > 0) && r.Indexed && !s.lastLifeMayRun() {
 		s.closeRecovered()
@@ -133,32 +128,6 @@ func (s *State) earlierKeysKeptFor() time.Duration {
 		return 0
 	}
 	return timing.KeyKept - s.age(s.head.Recovery.BeganMs)
-}
-
-// lastLifeMayDecide reports whether an earlier life's witnesses may still be deciding keys, or have decided some that are
-// not yet published.
-func (s *State) lastLifeMayDecide() bool {
-	r := s.head.Recovery
-	if r == nil || !s.awaitsFirstPanel() || s.age(r.BeganMs) >= deafWitnessGrace {
-		return false
-	}
-	return !r.WitnessesBack || s.age(r.WitnessesBackMs) < lastLifeEndsWithin
-}
-
-// followLastWitnesses notes when the last life's witnesses have all published in this one, and so have stopped voting in that.
-func (s *State) followLastWitnesses() {
-	r := s.head.Recovery
-	back := len(r.LastPanels) > 0
-	for _, panel := range r.LastPanels {
-		for _, seat := range slices.Concat(panel.Seats, panel.Sources) {
-			isBack := func(inc *incarnation) bool { return inc.Worker.Name == seat.Name && inc.Last.Number > 0 }
-			back = back && slices.ContainsFunc(s.live, isBack)
-		}
-	}
-	if back && !r.WitnessesBack {
-		r.WitnessesBackMs = s.steadyMs()
-	}
-	r.WitnessesBack = back
 }
 
 // listEarlierMaps tells the first witnesses which live workers have a map of an earlier life.

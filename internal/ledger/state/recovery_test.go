@@ -255,6 +255,7 @@ func TestANewLifeSeatsNobodyWhileTheLastWitnessesMayVote(t *testing.T) {
 		forEachRepair(t, func(t *testing.T, witness *testWorker, repair func() *testCell) {
 			bystander := &testWorker{cell: witness.cell, info: &nodev1.WorkerInfo{Name: "bystander", Boot: 99}}
 			c := repair()
+			c.reindexAll(witness.cell.notes...)
 			c.rejoin(bystander)
 			c.pass(20 * time.Second)
 			wait := deafWitnessGrace - 20*time.Second

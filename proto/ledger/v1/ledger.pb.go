@@ -1006,8 +1006,10 @@ type Header struct {
 	RunLostMs *int64      `protobuf:"varint,90,opt,name=run_lost_ms,json=runLostMs,proto3,oneof" json:"run_lost_ms,omitempty"`
 	Counts    *v11.Counts `protobuf:"bytes,6,opt,name=counts,proto3" json:"counts,omitempty"`
 	// Exits that were published, and whose results are neither stored nor given up on.
-	Backlog      uint64    `protobuf:"varint,7,opt,name=backlog,proto3" json:"backlog,omitempty"`
-	Panel        *v1.Panel `protobuf:"bytes,8,opt,name=panel,proto3" json:"panel,omitempty"`
+	Backlog uint64    `protobuf:"varint,7,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Panel   *v1.Panel `protobuf:"bytes,8,opt,name=panel,proto3" json:"panel,omitempty"`
+	// The latest that the store's notes have.
+	NotedPanel   *v1.Panel `protobuf:"bytes,200,opt,name=noted_panel,json=notedPanel,proto3" json:"noted_panel,omitempty"`
 	EpochBeganMs int64     `protobuf:"varint,9,opt,name=epoch_began_ms,json=epochBeganMs,proto3" json:"epoch_began_ms,omitempty"`
 	// When the fast path last closed.
 	SlowSinceMs int64 `protobuf:"varint,10,opt,name=slow_since_ms,json=slowSinceMs,proto3" json:"slow_since_ms,omitempty"`
@@ -1236,6 +1238,13 @@ func (x *Header) GetPanel() *v1.Panel {
 	return nil
 }
 
+func (x *Header) GetNotedPanel() *v1.Panel {
+	if x != nil {
+		return x.NotedPanel
+	}
+	return nil
+}
+
 func (x *Header) GetEpochBeganMs() int64 {
 	if x != nil {
 		return x.EpochBeganMs
@@ -1359,9 +1368,9 @@ func (x *Header) GetSpentMs() int64 {
 type Recovery struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	BeganMs int64                  `protobuf:"varint,1,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`
-	// The latest panel that workers have reported of each earlier life.
-	LastPanels []*v1.Panel `protobuf:"bytes,2,rep,name=last_panels,json=lastPanels,proto3" json:"last_panels,omitempty"`
-	// All of those witnesses have published in this life, and since when.
+	// The latest panel of each earlier life that is known from its notes, or from this log.
+	NotedPanels []*v1.Panel `protobuf:"bytes,200,rep,name=noted_panels,json=notedPanels,proto3" json:"noted_panels,omitempty"`
+	// All of the last witnesses have published in this life, and since when.
 	WitnessesBack   bool  `protobuf:"varint,3,opt,name=witnesses_back,json=witnessesBack,proto3" json:"witnesses_back,omitempty"`
 	WitnessesBackMs int64 `protobuf:"varint,4,opt,name=witnesses_back_ms,json=witnessesBackMs,proto3" json:"witnesses_back_ms,omitempty"`
 	// The store has been indexed again, as far as it can be read.
@@ -1416,9 +1425,9 @@ func (x *Recovery) GetBeganMs() int64 {
 	return 0
 }
 
-func (x *Recovery) GetLastPanels() []*v1.Panel {
+func (x *Recovery) GetNotedPanels() []*v1.Panel {
 	if x != nil {
-		return x.LastPanels
+		return x.NotedPanels
 	}
 	return nil
 }
@@ -1862,6 +1871,8 @@ type Incarnation struct {
 	CancelsBefore uint64 `protobuf:"varint,109,opt,name=cancels_before,json=cancelsBefore,proto3" json:"cancels_before,omitempty"`
 	// Its worker joined with a witness's map, which is an earlier life's or was made from one.
 	HasEarlierMap bool `protobuf:"varint,63,opt,name=has_earlier_map,json=hasEarlierMap,proto3" json:"has_earlier_map,omitempty"`
+	// The earlier life's panel that its worker reported, if it joined while the cell was waiting for those witnesses.
+	LastPanel     *v1.Panel `protobuf:"bytes,200,opt,name=last_panel,json=lastPanel,proto3" json:"last_panel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2083,6 +2094,13 @@ func (x *Incarnation) GetHasEarlierMap() bool {
 		return x.HasEarlierMap
 	}
 	return false
+}
+
+func (x *Incarnation) GetLastPanel() *v1.Panel {
+	if x != nil {
+		return x.LastPanel
+	}
+	return nil
 }
 
 type Arrival struct {
@@ -2496,7 +2514,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
 	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\fR\x04tail\"\x97\r\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xd2\r\n" +
 	"\x06Header\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12>\n" +
 	"\n" +
@@ -2528,7 +2546,9 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\vrun_lost_ms\x18Z \x01(\x03H\x00R\trunLostMs\x88\x01\x01\x12+\n" +
 	"\x06counts\x18\x06 \x01(\v2\x13.swarmbox.v1.CountsR\x06counts\x12\x18\n" +
 	"\abacklog\x18\a \x01(\x04R\abacklog\x12-\n" +
-	"\x05panel\x18\b \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12$\n" +
+	"\x05panel\x18\b \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x129\n" +
+	"\vnoted_panel\x18\xc8\x01 \x01(\v2\x17.swarmbox.node.v1.PanelR\n" +
+	"notedPanel\x12$\n" +
 	"\x0eepoch_began_ms\x18\t \x01(\x03R\fepochBeganMs\x12\"\n" +
 	"\rslow_since_ms\x18\n" +
 	" \x01(\x03R\vslowSinceMs\x12\"\n" +
@@ -2548,11 +2568,10 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\brecovery\x18< \x01(\v2\x1c.swarmbox.ledger.v1.RecoveryR\brecovery\x12/\n" +
 	"\x05spent\x18= \x03(\v2\x19.swarmbox.node.v1.SegmentR\x05spent\x12\x19\n" +
 	"\bspent_ms\x18> \x01(\x03R\aspentMsB\x0e\n" +
-	"\f_run_lost_msJ\x04\b9\x10:J\x04\b*\x10+\"\xd5\x02\n" +
+	"\f_run_lost_msJ\x04\b9\x10:J\x04\b*\x10+\"\xde\x02\n" +
 	"\bRecovery\x12\x19\n" +
-	"\bbegan_ms\x18\x01 \x01(\x03R\abeganMs\x128\n" +
-	"\vlast_panels\x18\x02 \x03(\v2\x17.swarmbox.node.v1.PanelR\n" +
-	"lastPanels\x12%\n" +
+	"\bbegan_ms\x18\x01 \x01(\x03R\abeganMs\x12;\n" +
+	"\fnoted_panels\x18\xc8\x01 \x03(\v2\x17.swarmbox.node.v1.PanelR\vnotedPanels\x12%\n" +
 	"\x0ewitnesses_back\x18\x03 \x01(\bR\rwitnessesBack\x12*\n" +
 	"\x11witnesses_back_ms\x18\x04 \x01(\x03R\x0fwitnessesBackMs\x12\x18\n" +
 	"\aindexed\x18\x05 \x01(\bR\aindexed\x12\x1d\n" +
@@ -2563,7 +2582,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\x06 \x03(\rR\n" +
 	"recovering\x12\x12\n" +
-	"\x04over\x18\a \x01(\bR\x04over\"1\n" +
+	"\x04over\x18\a \x01(\bR\x04overJ\x04\b\x02\x10\x03\"1\n" +
 	"\x06Expiry\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\aR\x04runs\"6\n" +
@@ -2584,7 +2603,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"b\n" +
 	"\rStoredSegment\x12-\n" +
 	"\x04name\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\x04name\x12\x1c\n" +
-	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xd3\b\n" +
+	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\x8c\t\n" +
 	"\vIncarnation\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x1d\n" +
 	"\n" +
@@ -2615,7 +2634,9 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bnoted_ms\x18k \x01(\x03H\x00R\anotedMs\x88\x01\x01\x12\x1b\n" +
 	"\tend_noted\x18l \x01(\bR\bendNoted\x12%\n" +
 	"\x0ecancels_before\x18m \x01(\x04R\rcancelsBefore\x12&\n" +
-	"\x0fhas_earlier_map\x18? \x01(\bR\rhasEarlierMapB\v\n" +
+	"\x0fhas_earlier_map\x18? \x01(\bR\rhasEarlierMap\x127\n" +
+	"\n" +
+	"last_panel\x18\xc8\x01 \x01(\v2\x17.swarmbox.node.v1.PanelR\tlastPanelB\v\n" +
 	"\t_noted_msJ\x04\b\x05\x10\x06J\x04\b\b\x10\tJ\x04\b>\x10?J\x04\b@\x10A\"6\n" +
 	"\aArrival\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x13\n" +
@@ -2738,35 +2759,37 @@ var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	16, // 29: swarmbox.ledger.v1.Header.eras:type_name -> swarmbox.ledger.v1.Era
 	39, // 30: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
 	40, // 31: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
-	18, // 32: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
-	19, // 33: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
-	34, // 34: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
-	17, // 35: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
-	14, // 36: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
-	13, // 37: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
-	41, // 38: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
-	40, // 39: swarmbox.ledger.v1.Recovery.last_panels:type_name -> swarmbox.node.v1.Panel
-	32, // 40: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
-	41, // 41: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
-	42, // 42: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	37, // 43: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
-	21, // 44: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
-	43, // 45: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
-	43, // 46: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
-	43, // 47: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
-	43, // 48: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
-	43, // 49: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
-	43, // 50: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
-	26, // 51: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	20, // 52: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	27, // 53: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	24, // 54: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
-	39, // 55: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	40, // 32: swarmbox.ledger.v1.Header.noted_panel:type_name -> swarmbox.node.v1.Panel
+	18, // 33: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
+	19, // 34: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
+	34, // 35: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
+	17, // 36: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
+	14, // 37: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
+	13, // 38: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
+	41, // 39: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
+	40, // 40: swarmbox.ledger.v1.Recovery.noted_panels:type_name -> swarmbox.node.v1.Panel
+	32, // 41: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
+	41, // 42: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
+	42, // 43: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	37, // 44: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
+	21, // 45: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
+	43, // 46: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
+	43, // 47: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
+	43, // 48: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
+	43, // 49: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
+	43, // 50: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
+	43, // 51: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
+	40, // 52: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
+	26, // 53: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	20, // 54: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	27, // 55: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	24, // 56: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	39, // 57: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }
