@@ -206,6 +206,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [restarted-witnesses-wait-for-other-cell](bug-restarted-witnesses-wait-for-other-cell.md) | Restarted witnesses wait for another cell's ledger (open) |
 | [one-ledger-down-and-one-reboots](bug-one-ledger-down-and-one-reboots.md) | With one ledger node down, a reboot of another stops the cell. No safe mend exists |
 | [one-ledger-down-and-one-restarts](bug-one-ledger-down-and-one-restarts.md) | With one ledger node down, a restart of another lost the cell's sandboxes |
+| [old-id-reads-lost](bug-old-id-reads-lost.md) | After a rebuild, an ID that had expired long ago read `lost` |
 | [one-repair-begins-two-lives](bug-one-repair-begins-two-lives.md) | One founding or repair began two lives |
 | [outage-gives-new-scheduler-old-image](bug-outage-gives-new-scheduler-old-image.md) | In a registry's outage, a scheduler that had just started got an older image |
 | [outage-of-one-object](bug-outage-of-one-object.md) | An outage of one object read as `result_lost` |

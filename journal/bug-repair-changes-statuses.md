@@ -26,9 +26,7 @@ Its ledger may have taken that publish and said `exited`, or missed it and said 
 It could answer 503 for ever for every exit that was not acknowledged, but those are common in a repair and nearly all true.
 An expiry that was not noted comes back for one more retention. Making every expiry wait for the store would close that, and keep all keys through the store's outages. That was not done.
 
-**Still open** (`idle_workers_old_id_reads_lost`). Notes are kept for `--result-retention`, so an ID that is older than that, of a worker that has been idle since, reads `lost` where it had expired.
-To note idle incarnations again is one line in `owesNote`. An idle cell's store would then never be empty, which the simulation demands (`unswept`), so that was taken out again.
-A worker could instead tell a new life its last settled mark, which was not tried.
+An ID that was older than its notes [was mended later](bug-old-id-reads-lost.md).
 
 **A non-author** found that a loss turned into an exit at a second repair, if its late result had reached the first new life before its notes did. That life gave nobody the exit, but noted it.
 The note of a loss that was read now outranks the note of an exit (`TestALossWhoseLateResultOutranItsNotesIsStillALossAfterASecondRepair`).

@@ -172,11 +172,14 @@ func (w *world) unread() string {
 	return ""
 }
 
-// unswept looks for an object that is still stored although its results have expired.
-func (w *world) unswept() string {
+// unswept looks for an object that is still stored although its results have expired. An idle cell renews its notes, so it
+// passes over notes that are not among the given names.
+func (w *world) unswept(old map[string]bool) string {
 	for _, c := range w.cells {
-		if len(c.store) > 0 {
-			return "the store still has " + slices.Min(slices.Collect(maps.Keys(c.store)))
+		for _, name := range slices.Sorted(maps.Keys(c.store)) {
+			if id, _ := segment.ParseName(name); !id.GetNotes() || old[name] {
+				return "the store still has " + name
+			}
 		}
 	}
 	return ""

@@ -299,8 +299,15 @@ func (w *world) demandProgress() {
 	w.eventually("P10", w.unread)
 	w.eventually("expiry", w.unfreed)
 	if w.Long { // the last results are kept for a retention, and the index file that lists them for another
-		w.runUntil(w.now+2*w.resultRetention, w.failed)
-		w.eventually("expiry", w.unswept)
+		w.runUntil(w.now+w.resultRetention, w.failed)
+		old := map[string]bool{}
+		for _, c := range w.cells {
+			for name := range c.store {
+				old[name] = true
+			}
+		}
+		w.runUntil(w.now+w.resultRetention, w.failed)
+		w.eventually("expiry", func() string { return w.unswept(old) })
 	}
 	for _, c := range w.cells {
 		c.lastCompared = len(c.log) + 1

@@ -18,6 +18,10 @@ const (
 	maxNotesBytes, maxNotedSeqs = 32 << 10, 64 << 10
 	// Exits never stop coming, so they are noted only in every so many seconds: one, and another for each so many workers.
 	workersPerNotedSecond = 100
+	// An incarnation can outlive its notes, so they are renewed so many times in each result retention.
+	renewalsPerRetention = 3
+	// maxUnexpired bounds the exceptions in a renewed note: abandoned candidates, and sandboxes that have outlived later ones.
+	maxUnexpired = 2 * keptAbandoned
 )
 
 // closed reports whether the ledger is sure that the incarnation has ended, and of which sandboxes it lost.
@@ -25,7 +29,7 @@ func (inc *incarnation) closed() bool { return inc.Ended && !inc.Recovering && !
 
 // expiredEarlier reports whether an earlier life has noted that a sandbox expired.
 func (inc *incarnation) expiredEarlier(seq uint64) bool {
-	return seq < inc.ExpiredBelow || inc.Expired.Has(seq)
+	return seq < inc.ExpiredBelow && !inc.Unexpired.Has(seq) || inc.Expired.Has(seq)
 }
 
 func (s *State) owesNote(inc *incarnation) bool {
@@ -34,11 +38,16 @@ func (s *State) owesNote(inc *incarnation) bool {
 		return true
 	case !inc.UnnotedExits.Empty() && s.exitsAreDue(inc):
 		return true
-	case inc.Ended:
-		return inc.closed() && !inc.EndNoted
+	case inc.closed() && !inc.EndNoted:
+		return true
 	}
-	// An incarnation can outlive its first notes.
-	return inc.NotedMs == nil || len(inc.records) > 0 && s.age(*inc.NotedMs) > s.ResultRetention()/2
+	return s.renewalIsDue(inc)
+}
+
+// renewalIsDue holds for a new incarnation, and later for all of this life's at the same moments.
+func (s *State) renewalIsDue(inc *incarnation) bool {
+	everyMs := max(1000, s.ResultRetention().Milliseconds()/renewalsPerRetention)
+	return !inc.Earlier && (inc.NotedMs == nil || *inc.NotedMs/everyMs != s.steadyMs()/everyMs)
 }
 
 // exitsAreDue holds for all incarnations at the same moments, so that they share an object.
@@ -77,7 +86,13 @@ type noteRoom struct{ bytes, seqs int }
 func (r *noteRoom) left() bool { return r.bytes > 0 && r.seqs > 0 }
 
 func (s *State) noteOf(inc *incarnation, room *noteRoom) *nodev1.Notes_Incarnation {
-	note := &nodev1.Notes_Incarnation{Number: inc.number(), Worker: inc.Worker.Name, Secret: inc.Secret, ExpiredBelow: inc.firstUnexpired()}
+	note := &nodev1.Notes_Incarnation{Number: inc.number(), Worker: inc.Worker.Name, Secret: inc.Secret}
+	if s.renewalIsDue(inc) {
+		note.ExpiredBelow, note.Unexpired = inc.expiredBelow(maxUnexpired)
+		note.Expired = inc.expiredUnsettled()
+	} else {
+		note.ExpiredBelow, _ = inc.expiredBelow(0)
+	}
 	room.bytes -= note.SizeVT()
 	for seq := range inc.UnnotedLosses.All() {
 		r := inc.records.get(seq)
@@ -94,13 +109,13 @@ func (s *State) noteOf(inc *incarnation, room *noteRoom) *nodev1.Notes_Incarnati
 			return note
 		}
 	}
-	note.Expired, note.Exited = room.take(inc.UnnotedExpiries), room.take(inc.UnnotedExits)
+	note.Expired, note.Exited = room.take(note.Expired, inc.UnnotedExpiries), room.take(nil, inc.UnnotedExits)
 	note.Ended = inc.closed() && room.left()
 	return note
 }
 
-// take returns as much of a set as there is room for.
-func (r *noteRoom) take(set *nodev1.SeqSet) (taken *nodev1.SeqSet) {
+// take adds as much of a set to another as there is room for.
+func (r *noteRoom) take(taken, set *nodev1.SeqSet) *nodev1.SeqSet {
 	for seq := range set.All() {
 		if r.seqs == 0 {
 			break
@@ -112,19 +127,42 @@ func (r *noteRoom) take(set *nodev1.SeqSet) (taken *nodev1.SeqSet) {
 	return taken
 }
 
-// firstUnexpired returns a number below which every sandbox reads expired.
-func (inc *incarnation) firstUnexpired() uint64 {
-	first := inc.Last.Settled
-	for r := range inc.abandoned.all() {
-		first = min(first, r.seq)
-		break
-	}
-	for r := range inc.records.all() {
-		if !r.expired {
-			return min(first, r.seq)
+// expiredBelow returns a number below which every sandbox reads expired, but for at most so many exceptions.
+func (inc *incarnation) expiredBelow(most int) (below uint64, except *nodev1.SeqSet) {
+	below = inc.Last.Settled
+	var unexpired []uint64
+	for _, records := range [...]*table{&inc.abandoned, &inc.records} {
+		enough := len(unexpired) + most + 1
+		for r := range records.all() {
+			if r.seq >= below || len(unexpired) == enough {
+				break
+			}
+			if !r.expired {
+				unexpired = append(unexpired, r.seq)
+			}
 		}
 	}
-	return first
+	slices.Sort(unexpired)
+	if len(unexpired) > most {
+		below, unexpired = unexpired[most], unexpired[:most]
+	}
+	for _, seq := range unexpired {
+		except = except.With(seq)
+	}
+	return below, except
+}
+
+// expiredUnsettled returns the expired sandboxes that the settled mark has not passed. It never will, if the incarnation has ended.
+func (inc *incarnation) expiredUnsettled() (expired *nodev1.SeqSet) {
+	for r := range inc.records.from(inc.Last.Settled) {
+		if len(expired.GetWords()) == maxUnexpired {
+			break
+		}
+		if r.expired {
+			expired = expired.With(r.seq)
+		}
+	}
+	return expired
 }
 
 // noted is called once some notes are in the store. The state may have moved on since they were read.
@@ -153,12 +191,12 @@ func (s *State) noted(notes *nodev1.Notes) {
 }
 
 func validNote(note *nodev1.Notes_Incarnation) bool {
-	return note != nil && note.Guessed.Valid() && note.Expired.Valid() && note.Exited.Valid() && !slices.Contains(note.Losses, nil)
+	return note != nil && note.Guessed.Valid() && note.Expired.Valid() && note.Unexpired.Valid() && note.Exited.Valid() && !slices.Contains(note.Losses, nil)
 }
 
 func validSets(inc *ledgerv1.Incarnation) bool {
 	return inc.Counted.Valid() && inc.Expired.Valid() && inc.UnnotedLosses.Valid() && inc.UnnotedExpiries.Valid() &&
-		inc.Exited.Valid() && inc.UnnotedExits.Valid()
+		inc.Unexpired.Valid() && inc.Exited.Valid() && inc.UnnotedExits.Valid()
 }
 
 // readNotes takes those of an earlier life, in any order.
@@ -184,15 +222,33 @@ func (s *State) readNotes(notes *nodev1.Notes) {
 	}
 }
 
+// readExpiries takes a sandbox as expired if any note says so.
 func (s *State) readExpiries(inc *incarnation, note *nodev1.Notes_Incarnation) {
+	expired := slices.Collect(note.Expired.All())
+	for seq := range inc.Unexpired.All() {
+		if seq >= note.ExpiredBelow {
+			break
+		}
+		if !note.Unexpired.Has(seq) {
+			expired = append(expired, seq)
+		}
+	}
+	for seq := range note.Unexpired.All() {
+		if seq >= inc.ExpiredBelow {
+			inc.Unexpired = inc.Unexpired.With(seq)
+		}
+	}
 	for r := range inc.records.from(inc.ExpiredBelow) {
 		if r.seq >= note.ExpiredBelow {
 			break
 		}
-		s.markExpired(inc, r)
+		if !note.Unexpired.Has(r.seq) {
+			s.markExpired(inc, r)
+		}
 	}
 	inc.ExpiredBelow = max(inc.ExpiredBelow, note.ExpiredBelow)
-	for seq := range note.Expired.All() {
+	for _, seq := range expired {
+		inc.Unexpired.Remove(seq)
 		if !inc.expiredEarlier(seq) {
 			inc.Expired = inc.Expired.WithRecent(seq)
 		}

@@ -274,3 +274,65 @@ func TestALossWhoseLateResultOutranItsNotesIsStillALossAfterASecondRepair(t *tes
 		}
 	})
 }
+
+// unsweptNotes returns those that the store still has.
+func (c *testCell) unsweptNotes() []*nodev1.CommitRequest {
+	return slices.DeleteFunc(slices.Clone(c.notes), func(req *nodev1.CommitRequest) bool {
+		return len(c.Garbage(&nodev1.Segments{Segments: []*nodev1.Segment{req.Segment}}).Segments) > 0
+	})
+}
+
+func TestWhatExpiredLongAgoStaysExpiredThoughItsFirstNotesAreGone(t *testing.T) {
+	for name, first := range map[string]*nodev1.Change{
+		"idle":       change(1, apiv1.State_lost),
+		"long-lived": change(1, apiv1.State_running),
+		"abandoned":  {Seq: 1, Abandoned: true},
+		"unsettled":  {Seq: 3, Abandoned: true}, // and nothing was ever heard of 1
+	} {
+		for _, dies := range []bool{false, true} {
+			old := newCell()
+			w := old.join("a")
+			w.publish(first, change(2, apiv1.State_exited))
+			w.ship(1, 2)
+			w.silent = dies
+			old.pass(testConfig.ResultRetention + commitWindow + 2*testConfig.Retention)
+			require.Equal(t, "expired", old.reads(w, 2))
+
+			c := old.rebuild(nextLife)
+			c.reindexAll(old.unsweptNotes()...)
+			c.apply(&ledgerv1.Command{Adopt: &nodev1.AdoptRequest{Winners: []*nodev1.Binding{w.binding(1)}}})
+			c.comeBack(w)
+			c.restart(t)
+			require.Equal(t, "expired", c.reads(w, 2), name)
+			require.Equal(t, old.reads(w, 1) == "expired", c.reads(w, 1) == "expired", name)
+		}
+	}
+}
+
+func TestAnExceptionInOneNoteExpiresByAnother(t *testing.T) {
+	for _, backwards := range []bool{false, true} {
+		old := newCell()
+		w := old.join("a")
+		notes := []*nodev1.Notes_Incarnation{
+			{Number: w.next.Incarnation, ExpiredBelow: 4, Unexpired: new(nodev1.SeqSet).With(1).With(2)},
+			{Number: w.next.Incarnation, ExpiredBelow: 6, Unexpired: new(nodev1.SeqSet).With(2).With(5)},
+		}
+		if backwards {
+			slices.Reverse(notes)
+		}
+		c := old.rebuild(nextLife)
+		c.reindexAll(&nodev1.CommitRequest{Segment: &nodev1.Segment{Notes: true}, Notes: &nodev1.Notes{Incarnations: notes}})
+		for seq := uint64(1); seq < 7; seq++ {
+			require.Equal(t, seq == 1 || seq == 3 || seq == 4, c.reads(w, seq) == "expired", seq)
+		}
+	}
+}
+
+func TestNothingReadsLostOfAnIncarnationThatOnlyItsWorkerRemembers(t *testing.T) {
+	old := newCell()
+	w := old.join("a")
+	c := old.rebuild(nextLife)
+	c.reindexAll()
+	c.comeBack(w)
+	require.Equal(t, "unavailable", c.reads(w, 1))
+}

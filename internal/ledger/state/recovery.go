@@ -198,10 +198,15 @@ func (s *State) awaitsNews(fate nodev1.AuditResponse_Fate, inc *incarnation, seq
 		return false
 	case inc == nil || inc.Earlier && !recovery.NotesRead:
 		return true
-	case r == nil && inc.mayHaveExited(seq) || r != nil && r.guessed:
+	case r == nil && (inc.mayHaveExited(seq) || inc.leftNoTrace()) || r != nil && r.guessed:
 		return true
 	case r != nil && r.segment != 0 && r.state() >= apiv1.State_exited:
 		return false
 	}
 	return inc.Recovering || inc.Earlier && !recovery.Indexed
+}
+
+// leftNoTrace reports whether only the number of an earlier incarnation is known. Its sandboxes may have expired long ago.
+func (inc *incarnation) leftNoTrace() bool {
+	return inc.Earlier && len(inc.Secret) == 0 && len(inc.records) == 0 && inc.Counted.Empty()
 }
