@@ -193,6 +193,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [model-escapes-score](bug-model-escapes-score.md) | A model could fail its own sample, and so escape its score |
 | [mute-replica-says-ready](bug-mute-replica-says-ready.md) | A replica that nobody heard said that it was ready |
 | [new-life-forgets-keys](bug-new-life-forgets-keys.md) | A new life threw the witnesses' keys away |
+| [losses-wait-for-the-whole-store](bug-losses-wait-for-the-whole-store.md) | After a repair, losses and lists waited for the whole store |
 | [new-life-leaves-lost-ids-out](bug-new-life-leaves-lost-ids-out.md) | Lost IDs reached no feed after a repair |
 | [new-life-refuses-spooled-results](bug-new-life-refuses-spooled-results.md) | A new life refused the results in workers' spools |
 | [new-life-strands-stored-results](bug-new-life-strands-stored-results.md) | A new life stranded stored results, and then deleted them |

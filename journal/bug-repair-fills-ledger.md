@@ -11,9 +11,7 @@ A ledger replica grew to 3.8 GB and was still growing, and the leader changed se
 
 **Cost.** The hour took about 220 s, where it had taken 200 s. No worker was fenced after the repair in either run.
 
-**Still open** (`losses_wait_for_the_whole_store`). At that rate a day takes about 90 minutes, and longer if results are large. A day was not run.
-Meanwhile creates go on, recent results and their statuses return first, and the losses that notes or workers report reach their feeds. But lost sandboxes and lists get 503, and a loss that only witnesses know of waits.
-A new life could close its earlier incarnations once it has read the segments of the last `--retention`, which would take a minute or two. That was not tried.
-Lists would still have to wait, or a trainer that resumes would take its feed for complete.
+At that rate a day takes about 90 minutes, and longer if results are large. A day was not run.
+Losses and lists waited for that, until [a later mend](bug-losses-wait-for-the-whole-store.md).
 
 **Attacked by a non-author.** Only by reading, which found nothing.

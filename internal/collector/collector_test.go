@@ -48,8 +48,10 @@ type cell struct {
 	foundings []uint64 // in the latest announcement
 	tails     atomic.Int32
 	dueNotes  atomic.Pointer[nodev1.Notes]
-	announced *nodev1.AnnounceRequest
-	storeMark uint64
+	// recentRead is how many results it had when it was told that the recent ones had been read.
+	recentRead atomic.Int64
+	announced  *nodev1.AnnounceRequest
+	storeMark  uint64
 }
 
 func newCell(t *testing.T) *cell {

@@ -61,7 +61,7 @@ func (c *collector) reindexLoop() {
 }
 
 func (c *collector) tryReindex(r *reindexing, latest *nodev1.AnnounceResponse) {
-	err := c.reindex(latest.Life, latest.Folder)
+	err := c.reindex(latest)
 	unread := errors.Is(err, errUnread)
 	switch {
 	case !unread:
@@ -83,15 +83,15 @@ func (c *collector) tryReindex(r *reindexing, latest *nodev1.AnnounceResponse) {
 }
 
 // unindexed lists the store, and returns a commit with no entries for each segment that the ledger lacks.
-func (c *collector) unindexed(life, folder uint64) ([]*nodev1.CommitRequest, error) {
+func (c *collector) unindexed(latest *nodev1.AnnounceResponse) ([]*nodev1.CommitRequest, error) {
 	var earlier []*nodev1.Segment
 	lacked := map[string]bool{}
 	ctx, cancel := context.WithTimeout(c.ctx, sweepTimeout)
 	defer cancel()
 	err := c.store.List(ctx, c.folder(), func(names []string) error {
-		req := &nodev1.ReindexRequest{Life: life}
+		req := &nodev1.ReindexRequest{Life: latest.Life}
 		for _, name := range names {
-			if id, ok := segment.ParseName(name); ok && id.Folder != folder {
+			if id, ok := segment.ParseName(name); ok && id.Folder != latest.Folder {
 				req.Segments = append(req.Segments, id)
 			}
 		}
@@ -105,27 +105,40 @@ func (c *collector) unindexed(life, folder uint64) ([]*nodev1.CommitRequest, err
 		}
 		return err
 	})
-	return slices.DeleteFunc(segment.Recommits(earlier), func(r *nodev1.CommitRequest) bool { return !lacked[segment.Name(r.Segment)] }), err
+	return slices.DeleteFunc(segment.Recommits(earlier, latest.RecentMs), func(r *nodev1.CommitRequest) bool { return !lacked[segment.Name(r.Segment)] }), err
 }
 
 // reindex returns errUnread only if it has committed every segment that does not look damaged.
-func (c *collector) reindex(life, folder uint64) error {
-	all, err := c.unindexed(life, folder)
+func (c *collector) reindex(latest *nodev1.AnnounceResponse) error {
+	left, err := c.unindexed(latest)
 	if err != nil {
 		return err
 	}
-	notes := 0
-	for notes < len(all) && all[notes].Segment.Notes {
-		notes++
+	// stage commits the next segments that are of one kind. If none has failed so far, it tells the ledger, which need not wait for the rest.
+	stage := func(earlierErr error, done *nodev1.ReindexRequest, ofKind func(*nodev1.CommitRequest) bool) error {
+		n := 0
+		for n < len(left) && ofKind(left[n]) {
+			n++
+		}
+		err := c.recommitAll(latest.Life, left[:n])
+		left = left[n:]
+		if err == nil && earlierErr == nil {
+			_, err = c.askReindex(done)
+		}
+		return err
 	}
-	notesErr := c.recommitAll(life, all[:notes])
-	if notesErr == nil {
-		_, notesErr = c.askReindex(&nodev1.ReindexRequest{Life: life, NotesRead: true})
-	}
+	notesErr := stage(nil, &nodev1.ReindexRequest{Life: latest.Life, NotesRead: true},
+		func(r *nodev1.CommitRequest) bool { return r.Segment.Notes })
 	if notesErr != nil && !errors.Is(notesErr, errUnread) {
 		return notesErr
 	}
-	return cmp.Or(c.recommitAll(life, all[notes:]), notesErr)
+	recentErr := stage(notesErr, &nodev1.ReindexRequest{Life: latest.Life, RecentRead: true},
+		func(r *nodev1.CommitRequest) bool { return r.AgeMs <= latest.RecentMs })
+	oldErr := c.recommitAll(latest.Life, left)
+	if recentErr != nil && !errors.Is(recentErr, errUnread) {
+		return recentErr
+	}
+	return cmp.Or(oldErr, recentErr, notesErr)
 }
 
 func (c *collector) recommitAll(life uint64, all []*nodev1.CommitRequest) error {

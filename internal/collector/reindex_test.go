@@ -27,6 +27,9 @@ import (
 )
 
 func (c *cell) Reindex(_ context.Context, req *nodev1.ReindexRequest) (*nodev1.Segments, error) {
+	if req.RecentRead {
+		c.recentRead.Store(int64(len(c.committed())))
+	}
 	if req.Done || req.DoneInPart {
 		c.needsReindex.Store(false)
 	}
@@ -155,4 +158,22 @@ func TestACollectorFilesTheFeedAsFastAsItIndexesAgain(t *testing.T) {
 	collector.latest.FileThrough = 1
 	collector.tryReindex(&reindexing{}, collector.latest)
 	require.NotZero(t, c.tails.Load())
+}
+
+func TestALedgerIsToldWhenTheRecentSegmentsHaveAllBeenRead(t *testing.T) {
+	for _, readable := range []bool{true, false} {
+		c, scratched := newCell(t), &scratchedStore{to: math.MaxInt64}
+		scratched.mended.Store(readable)
+		collector := reindexerOf(t, c, scratched) // whose segment is the old one
+		data, _ := segment.Pack([]*nodev1.ShipRequest{{Shipments: []*nodev1.Shipment{{Exit: &nodev1.Change{}, Result: []byte("recent")}}}})
+		require.NoError(t, c.objects.Put(t.Context(), "cell-0", segment.Name(&nodev1.Segment{BornMs: 1000, Nonce: 1, Folder: 0xdef}), data))
+		c.recentRead.Store(-1)
+		collector.tryReindex(&reindexing{}, c.announcement(t))
+		if readable {
+			require.EqualValues(t, 1, c.recentRead.Load())
+			require.Len(t, c.committed(), 3)
+		} else {
+			require.EqualValues(t, -1, c.recentRead.Load())
+		}
+	}
 }

@@ -126,7 +126,7 @@ func (l *ledger) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*node
 	resp := peek(l, func(s *state.State) *nodev1.AnnounceResponse {
 		resp := &nodev1.AnnounceResponse{ClockMs: s.ClockMs(l.env.Now()), Folder: s.Folder(), Life: s.Life(), CellId: s.CellID(), StoreMark: s.StoreMark()}
 		resp.FileAfter, resp.FileThrough = s.DueForFiling()
-		resp.Reindex, resp.NotesDue = s.NeedsReindex(), s.NotesDue()
+		resp.Reindex, resp.RecentMs, resp.NotesDue = s.NeedsReindex(), s.Recent().Milliseconds(), s.NotesDue()
 		return resp
 	})
 	resp.Founding, resp.Receipt = l.log.Founding(), l.collectorsReceipt(req.Receipts)
@@ -155,7 +155,7 @@ func (l *ledger) Reindex(ctx context.Context, req *nodev1.ReindexRequest) (*node
 	if req.Done {
 		return &nodev1.Segments{}, l.submit(ctx, &ledgerv1.Command{Reindexed: req.Life})
 	}
-	if req.NotesRead || req.DoneInPart {
+	if req.NotesRead || req.RecentRead || req.DoneInPart {
 		return &nodev1.Segments{}, l.submit(ctx, &ledgerv1.Command{PartlyReindexed: req})
 	}
 	unindexed, err := read(ctx, l, func(s *state.State) *nodev1.Segments {

@@ -15,6 +15,7 @@ import (
 //  1. It seats no witness until the last life's can decide nothing more (lastpanel.go). The new ones merge the old ones' maps.
 //  2. Collectors index the store again (notes.go, reindex.go), and workers hand in their spools and the sandboxes that they lost.
 //  3. Only then does it call anything lost. Until then an earlier incarnation is recovering, and its sandboxes get 503.
+//     One that has notes does not wait for the old segments, which can take hours.
 //  4. If a worker stays away, or part of the store cannot be read, the incarnations that this bears on are in doubt. Their
 //     sandboxes reach their feeds as lost, so that no reader waits for ever. But they may have read exited, so they still get 503.
 //
@@ -106,7 +107,7 @@ func (s *State) advanceRecovery() {
 	if s.awaitsFirstPanel() {
 		s.followLastWitnesses()
 	}
-	if (!r.Over || len(r.InDoubt) > 0) && r.Indexed && !s.lastLifeMayRun() {
+	if (!r.Over || len(r.InDoubt) > 0) && (r.Indexed || r.RecentRead) && !s.lastLifeMayRun() {
 		s.closeRecovered()
 	}
 	if r.Over && s.age(r.BeganMs) > lateResultWindow {
@@ -155,7 +156,7 @@ func (s *State) closeRecovered() {
 	}
 	sure := func(inc *incarnation) bool {
 		news, back := hasNews[inc.Worker.Name]
-		return r.AllRead && !news && (back || inc.EndNoted)
+		return s.hasReadAllOf(inc) && !news && (back || inc.EndNoted)
 	}
 	r.InDoubt = slices.DeleteFunc(r.InDoubt, func(number uint32) bool {
 		inc := s.incarnations[number]
@@ -167,7 +168,7 @@ func (s *State) closeRecovered() {
 	r.Recovering = slices.DeleteFunc(r.Recovering, func(number uint32) bool {
 		inc := s.incarnations[number]
 		news, back := hasNews[inc.Worker.Name]
-		if news || !back && !inc.EndNoted && !waitedOut {
+		if news || !back && !inc.EndNoted && !waitedOut || !r.Indexed && !s.hasReadAllOf(inc) {
 			return false
 		}
 		s.closeEarlier(inc, !sure(inc))
@@ -176,7 +177,7 @@ func (s *State) closeRecovered() {
 		}
 		return true
 	})
-	r.Over = r.Over || waitedOut && !anyHasNews && len(r.Recovering) == 0
+	r.Over = r.Over || r.Indexed && waitedOut && !anyHasNews && len(r.Recovering) == 0
 }
 
 func (s *State) closeEarlier(inc *incarnation, inDoubt bool) {
@@ -187,7 +188,7 @@ func (s *State) closeEarlier(inc *incarnation, inDoubt bool) {
 // Recovering reports whether some sandbox of an earlier life may be missing from a list, or be listed as live.
 func (s *State) Recovering() bool {
 	r := s.head.Recovery
-	return r != nil && (!r.Indexed || len(r.Recovering) > 0 && s.age(r.BeganMs) < listsWaitForNews)
+	return r != nil && (!r.Indexed && !r.RecentRead || len(r.Recovering) > 0 && s.age(r.BeganMs) < listsWaitForNews)
 }
 
 // awaitsNews reports whether what find has returned may be contradicted by news of an earlier life.
@@ -203,7 +204,7 @@ func (s *State) awaitsNews(fate nodev1.AuditResponse_Fate, inc *incarnation, seq
 	case r != nil && r.segment != 0 && r.state() >= apiv1.State_exited:
 		return false
 	}
-	return inc.Recovering || inc.Earlier && !recovery.Indexed
+	return inc.Recovering || inc.Earlier && !recovery.Indexed && !s.hasReadAllOf(inc)
 }
 
 // leftNoTrace reports whether only the number of an earlier incarnation is known. Its sandboxes may have expired long ago.

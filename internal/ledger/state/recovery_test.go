@@ -64,12 +64,16 @@ func (w *testWorker) commitOf(c *testCell, nonce uint64, seqs ...uint64) *nodev1
 	return req
 }
 
-// reindexAll does a collector's work.
-func (c *testCell) reindexAll(commits ...*nodev1.CommitRequest) {
+func (c *testCell) recommit(commits ...*nodev1.CommitRequest) {
 	for _, req := range commits {
 		req.Reindex = true
 		c.apply(&ledgerv1.Command{Commit: req})
 	}
+}
+
+// reindexAll does a collector's work.
+func (c *testCell) reindexAll(commits ...*nodev1.CommitRequest) {
+	c.recommit(commits...)
 	c.apply(&ledgerv1.Command{Reindexed: c.Life()})
 }
 
@@ -296,4 +300,37 @@ func TestAWorkerThatAlwaysHasMoreNewsDoesNotStopListsForEver(t *testing.T) {
 		require.Empty(t, c.List(&nodev1.ListRequest{Run: "run"}, walk, c.now))
 		require.True(t, walk.Unsure)
 	})
+}
+
+func TestALossDoesNotWaitForOldSegments(t *testing.T) {
+	old := newCell()
+	w, unnoted := old.joinWithSecret("a"), &testWorker{cell: old, info: &nodev1.WorkerInfo{Name: "unnoted"}}
+	unnoted.next.Incarnation = w.next.Incarnation + 1
+	old.pass(time.Second)
+	recent, outlived := w.commitOf(old, 1, 2), w.commitOf(old, 2, 1)
+	outlived.AgeMs = time.Hour.Milliseconds()
+
+	c := old.rebuild(nextLife)
+	c.recommit(old.notes...)
+	c.apply(&ledgerv1.Command{PartlyReindexed: &nodev1.ReindexRequest{Life: c.Life(), NotesRead: true}})
+	held := []*nodev1.Binding{w.binding(2).Sealed([]byte("a")), w.binding(3).Sealed([]byte("a")), unnoted.binding(4)}
+	c.apply(&ledgerv1.Command{Adopt: &nodev1.AdoptRequest{Winners: held}})
+	c.comeBack(w)
+	c.comeBack(unnoted)
+	require.Empty(t, c.feed())
+
+	c.recommit(recent)
+	c.apply(&ledgerv1.Command{PartlyReindexed: &nodev1.ReindexRequest{Life: c.Life(), RecentRead: true}})
+	c.restart(t)
+	require.Equal(t, []string{"segment 1 at 0+10", "lost 3"}, c.feed())
+	require.Equal(t, []string{"exited", "lost", "unavailable"}, []string{c.reads(w, 2), c.reads(w, 3), c.reads(unnoted, 4)})
+
+	c.pass(listsWaitForNews)
+	require.False(t, c.Recovering())
+	walk := &Walk{}
+	c.List(&nodev1.ListRequest{Run: "only in old segments"}, walk, c.now)
+	require.True(t, walk.Unsure)
+
+	c.reindexAll(outlived)
+	require.Equal(t, []string{"segment 1 at 0+10", "lost 3", "segment 2 at 0+10", "lost 4"}, c.feed())
 }

@@ -37,6 +37,7 @@ func (s *State) unindexed(segment *nodev1.Segment) bool {
 func (s *State) noteReindexed(req *nodev1.ReindexRequest) {
 	if r := s.head.Recovery; r != nil && req.Life == s.Life() {
 		r.NotesRead = r.NotesRead || req.NotesRead || req.Done
+		r.RecentRead = r.RecentRead || req.RecentRead
 		r.Indexed = r.Indexed || req.DoneInPart || req.Done
 		r.AllRead = r.AllRead || req.Done
 	}
@@ -99,5 +100,13 @@ func (s *State) expireSpent() {
 
 // outlived reports whether a stored segment's results must have passed the retention of their records before the last life ended.
 func (s *State) outlived(req *nodev1.CommitRequest) bool {
-	return time.Duration(req.AgeMs)*time.Millisecond > s.Retention()+commitWindow
+	return time.Duration(req.AgeMs)*time.Millisecond > s.Recent()
+}
+
+// Recent is how long before its life's last segment another may have been born, and still have results whose records were kept.
+func (s *State) Recent() time.Duration { return s.Retention() + commitWindow }
+
+// hasReadAllOf reports whether no unread segment can bear on an incarnation's statuses. Its notes say that those of old ones have expired.
+func (s *State) hasReadAllOf(inc *incarnation) bool {
+	return s.head.Recovery.AllRead || s.head.Recovery.RecentRead && len(inc.Secret) > 0
 }

@@ -24,7 +24,8 @@ type Walk struct {
 	Done  bool
 	// Overdue is set by List if it has met a sandbox that may be dead by now. Its pages must not be given out then.
 	Overdue bool
-	// Unsure is set by List if it has left out a sandbox that has no status, since a repair has left that in doubt.
+	// Unsure is set by List if it has left out a sandbox that has no status, since a repair has left that in doubt,
+	// or if the feed still lacks some of an earlier life's results.
 	Unsure bool
 }
 
@@ -65,6 +66,7 @@ func (s *State) walk(w *Walk, pick func(*incarnation, *record) bool) iter.Seq2[*
 
 // List returns those of a run's sandboxes that the walk's next step finds.
 func (s *State) List(req *nodev1.ListRequest, w *Walk, now time.Time) (found []*apiv1.Sandbox) {
+	w.Unsure = w.Unsure || s.NeedsReindex() // a trainer that resumes must not take its feed for complete
 	run := s.runs[req.Run]
 	if run == nil {
 		w.Done = true

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -79,12 +78,9 @@ func salvage(data []byte) (entries []*nodev1.CommitRequest_Entry) {
 	return entries
 }
 
-// recent is how old a life's segments may be, and still be committed again ahead of its others.
-const recent = time.Hour
-
 // Recommits returns a commit with no entries for each segment of some earlier lives. They are in the order in which to make them:
 // notes first, then the recent ones, since readers are waiting for those, and otherwise as they were written.
-func Recommits(segments []*nodev1.Segment) []*nodev1.CommitRequest {
+func Recommits(segments []*nodev1.Segment, recentMs int64) []*nodev1.CommitRequest {
 	lastBornMs := map[uint64]int64{} // each life has its own clock
 	for _, s := range segments {
 		lastBornMs[s.Folder] = max(lastBornMs[s.Folder], s.BornMs)
@@ -97,7 +93,7 @@ func Recommits(segments []*nodev1.Segment) []*nodev1.CommitRequest {
 		switch {
 		case s.Notes:
 			notes = append(notes, commit)
-		case commit.AgeMs <= recent.Milliseconds():
+		case commit.AgeMs <= recentMs:
 			first = append(first, commit)
 		default:
 			rest = append(rest, commit)

@@ -53,7 +53,7 @@ func TestASegmentGivesItsIntactResultsWhateverIsDamaged(t *testing.T) {
 func TestEachLifesRecentSegmentsAreCommittedAgainFirst(t *testing.T) {
 	day := (24 * time.Hour).Milliseconds()
 	var order [][2]int64
-	for _, commit := range Recommits([]*nodev1.Segment{{Folder: 1, BornMs: day}, {Folder: 2, BornMs: 5}, {Folder: 1}, {Folder: 1, BornMs: day - 7}}) {
+	for _, commit := range Recommits([]*nodev1.Segment{{Folder: 1, BornMs: day}, {Folder: 2, BornMs: 5}, {Folder: 1}, {Folder: 1, BornMs: day - 7}}, time.Hour.Milliseconds()) {
 		order = append(order, [2]int64{int64(commit.Segment.Folder), commit.AgeMs})
 	}
 	require.Equal(t, [][2]int64{{1, 7}, {1, 0}, {2, 0}, {1, day}}, order)

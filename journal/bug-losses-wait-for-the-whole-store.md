@@ -1,0 +1,15 @@
+# After a repair, losses and lists waited for the whole store
+
+**How it showed.** `losses_wait_for_the_whole_store`. A day of a full-size cell takes [about 90 minutes](bug-repair-fills-ledger.md) to index again.
+Until then lists and lost sandboxes got 503, and a loss that only witnesses knew of was in no feed.
+
+**Cause.** A new life called nothing lost while any unread segment might have its result.
+
+**Mend.** A segment that was born over `--retention` and 10 minutes before its life's last has only sandboxes that had expired, and the notes say so.
+A collector now tells the ledger when it has read the notes and all later segments. The ledger then closes each incarnation that has notes, and answers lists.
+Those say `stale` until the whole store has been read, or a trainer that resumes would take its feed for complete. An incarnation with no notes still waits.
+
+**Test.** `TestALossDoesNotWaitForOldSegments` and `TestALedgerIsToldWhenTheRecentSegmentsHaveAllBeenRead`.
+The known issue's test never told the ledger that the recent segments had been read, since there was no way to. The new one does.
+
+**Cost.** None that is known. The wait is now that for a day's notes and 25 minutes of results. It was not timed at full size.
