@@ -10,9 +10,13 @@
 **Test.** `TestAWitnessCannotMakeUpAnothersSandbox`. The simulation's workers seal their claims, so a path that dropped a seal would leave an ID out of its feed.
 
 **Cost.** One HMAC for each create, and 8 bytes in each claim and for each key of a witness. A worker can still invent sandboxes of its own.
-A new life takes reports unchecked for an incarnation whose notes it lacks or has yet to read, since refusing them would leave true IDs out of their feeds.
 
-**Still open** (`worker_invents_ids`). Those two. A ledger is not told of creates, so to refuse a worker's own inventions each create would need a scheduler's signature, which was not tried.
-A new life could put off reports until its notes are read, but that closes nothing while the worker can use its own IDs.
+**A later mend.** A new life took reports unchecked until it had read its notes, so a worker could call another's sandbox lost. It now puts those reports off, and their senders make them again
+(`TestNobodyCanMakeUpAnothersLossBeforeTheNotesAreRead`, `TestAWorkerIsToldToReportItsLossesAgainUntilTheNotesAreRead`).
+It does so for 80 s at most. Witnesses are seated at 90 s, and a key that only its worker knows would run again if they had not heard of it.
+
+**Still open** (`worker_invents_ids`). After those 80 s, or if no notes name an incarnation, a false report is the same as a true one, and refusing both would leave true IDs out of their feeds.
+A worker can also invent IDs of its own. A ledger is not told of creates, so a scheduler would have to sign each one, with a secret that outlives repairs.
+A scheduler does not know the ID when it signs, so a worker could use one signature for any number of IDs, unless the ledger also kept an index of every key. That was weighed, and not built.
 
 **A non-author** read each place that builds a binding, and found none that drops a seal that is needed.

@@ -33,3 +33,18 @@ func TestNothingIsReadBetweenAnAcceptedLossAndTheNewLife(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, apiv1.Error_unavailable, resp.Statuses[0].Error.GetCode())
 }
+
+func TestAWorkerIsToldToReportItsLossesAgainUntilTheNotesAreRead(t *testing.T) {
+	cfg := Config{Logger: slog.New(slog.DiscardHandler), Ledgers: topology.Ledgers{{"a:1"}}}
+	l := newLedger(t.Context(), cfg, func(m raftlog.Machine) Log { return &loneLog{machine: m} })
+	require.NoError(t, l.append(t.Context(), []*ledgerv1.Command{l.state.Founding(newID, true, 1, 1)}))
+
+	report := &nodev1.AdoptRequest{Winners: []*nodev1.Binding{{Id: &nodev1.ID{Incarnation: 5}}}, Fenced: true}
+	_, err := l.Adopt(t.Context(), report)
+	require.True(t, apiv1.ErrorOf(err).GetRetryable())
+
+	_, err = l.Reindex(t.Context(), &nodev1.ReindexRequest{Life: 1, NotesRead: true})
+	require.NoError(t, err)
+	_, err = l.Adopt(t.Context(), report)
+	require.NoError(t, err)
+}

@@ -100,6 +100,15 @@ func chunks(bindings []*nodev1.Binding) iter.Seq[[]*nodev1.Binding] {
 }
 
 func (l *ledger) Adopt(ctx context.Context, req *nodev1.AdoptRequest) (*apiv1.Empty, error) {
+	if req.Fenced { // a witness asks again by itself, but a worker forgets what it has reported
+		putOff, err := read(ctx, l, func(s *state.State) bool { return s.PutsOff(req) })
+		if err != nil {
+			return nil, err
+		}
+		if putOff {
+			return nil, sandbox.Unavailable("cell %d has been repaired, and has yet to read its notes", l.cfg.Cell)
+		}
+	}
 	return &apiv1.Empty{}, l.submit(ctx, &ledgerv1.Command{Adopt: req})
 }
 

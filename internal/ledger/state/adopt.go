@@ -22,6 +22,9 @@ type adoption struct {
 
 func (s *State) adopt(req *nodev1.AdoptRequest) {
 	for _, b := range req.Winners {
+		if s.awaitsSecret(b) {
+			continue
+		}
 		s.recall(b.Id.GetIncarnation(), b.Worker)
 		inc := s.incarnations[b.Id.GetIncarnation()]
 		if inc == nil || !inc.Ended && !inc.isAbandoned(b.Id.GetSeq()) && !s.adoptedElsewhere(inc, adoption{b.Id.GetSeq(), b.Run}) {
@@ -49,6 +52,17 @@ func (s *State) adopt(req *nodev1.AdoptRequest) {
 			s.lose(inc, r)
 		}
 	}
+}
+
+// awaitsSecret reports whether notes that have yet to be read may show a report to be false. It must then be made again.
+// The wait ends in time for the life's first witnesses to get the keys that only workers know.
+func (s *State) awaitsSecret(b *nodev1.Binding) bool {
+	return s.notesMayName(b.Id.GetIncarnation()) && s.age(s.head.Recovery.BeganMs) < deafWitnessGrace-lastLifeEndsWithin
+}
+
+// PutsOff reports whether some of a request would not be taken yet.
+func (s *State) PutsOff(req *nodev1.AdoptRequest) bool {
+	return slices.ContainsFunc(req.Winners, s.awaitsSecret)
 }
 
 // adoptedElsewhere reports whether a sandbox is known only from adoptions, none of which named this run.

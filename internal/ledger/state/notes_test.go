@@ -156,8 +156,8 @@ func TestASandboxThatReadExitedNeverReadsLostThoughItsSegmentIsMissing(t *testin
 func TestAGuessedLossIsStillAGuessAfterASecondRepair(t *testing.T) {
 	forEachRepair(t, func(t *testing.T, w *testWorker, repair func() *testCell) {
 		between := repair()
-		between.apply(&ledgerv1.Command{Adopt: &nodev1.AdoptRequest{Winners: []*nodev1.Binding{w.binding(1)}}})
 		between.reindexAll()
+		between.apply(&ledgerv1.Command{Adopt: &nodev1.AdoptRequest{Winners: []*nodev1.Binding{w.binding(1)}}})
 		between.pass(absentWorkerWait + time.Second)
 
 		c := between.rebuild(nextLife + 1<<50)
@@ -335,4 +335,33 @@ func TestNothingReadsLostOfAnIncarnationThatOnlyItsWorkerRemembers(t *testing.T)
 	c.reindexAll()
 	c.comeBack(w)
 	require.Equal(t, "unavailable", c.reads(w, 1))
+}
+
+func TestNobodyCanMakeUpAnothersLossBeforeTheNotesAreRead(t *testing.T) {
+	for _, fenced := range []bool{false, true} {
+		old := newCell()
+		honest := old.joinWithSecret("honest")
+		old.pass(time.Second)
+		lie := honest.binding(1)
+		lie.Worker = "thief"
+
+		c := old.rebuild(nextLife)
+		c.apply(&ledgerv1.Command{Adopt: &nodev1.AdoptRequest{Winners: []*nodev1.Binding{lie}, Fenced: fenced}})
+		c.reindexAll(old.notes...)
+		c.comeBack(honest)
+		require.Empty(t, c.feed())
+	}
+}
+
+func TestAKeyThatOnlyItsWorkerKnowsIsTakenBeforeWitnessesAreSeatedThoughTheStoreIsDown(t *testing.T) {
+	old := newCell()
+	w := old.join("a")
+	c := old.rebuild(nextLife)
+	c.rejoin(w)
+	report := &nodev1.AdoptRequest{Winners: []*nodev1.Binding{w.binding(1)}, Fenced: true}
+	c.pass(deafWitnessGrace - lastLifeEndsWithin)
+	require.False(t, c.PutsOff(report))
+	c.apply(&ledgerv1.Command{Adopt: report})
+	require.Empty(t, c.Panel().Seats)
+	require.Len(t, c.PublishedBindings(0, &Walk{}), 1)
 }

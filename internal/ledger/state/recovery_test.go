@@ -212,6 +212,7 @@ func TestANewLifeCallsNothingLostUntilItHasAskedEveryone(t *testing.T) {
 		require.True(t, c.Published(late).Ended)
 		running := &nodev1.Binding{Id: &nodev1.ID{Incarnation: w.next.Incarnation, Seq: 4}, Run: "run", Worker: w.info.Name}
 		exited := &nodev1.Binding{Id: &nodev1.ID{Incarnation: w.next.Incarnation, Seq: 3}, Run: "run", Worker: w.info.Name}
+		c.apply(&ledgerv1.Command{PartlyReindexed: &nodev1.ReindexRequest{Life: c.Life(), NotesRead: true}})
 		c.apply(&ledgerv1.Command{Adopt: &nodev1.AdoptRequest{Winners: []*nodev1.Binding{running, exited}}})
 		c.pass(absentWorkerWait + time.Second)
 		require.Equal(t, []string{wait, wait, wait, wait}, reads(), "the store has not been read")

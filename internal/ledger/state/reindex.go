@@ -45,10 +45,15 @@ func (s *State) noteReindexed(req *nodev1.ReindexRequest) {
 
 // awaitsOwner reports whether notes that have yet to be read may show a result to be a forgery. Its worker then ships it again.
 func (s *State) awaitsOwner(e *nodev1.CommitRequest_Entry) bool {
+	return s.notesMayName(e.GetIncarnation())
+}
+
+// notesMayName reports whether unread notes may say whose an incarnation is.
+func (s *State) notesMayName(number uint32) bool {
 	if !s.NeedsReindex() || s.head.Recovery.NotesRead {
 		return false
 	}
-	inc := s.incarnations[e.GetIncarnation()]
+	inc := s.incarnations[number]
 	return inc == nil || inc.Earlier && len(inc.Secret) == 0
 }
 
