@@ -1378,6 +1378,8 @@ type Recovery struct {
 	// All of its notes have been read, and all of its segments.
 	NotesRead bool `protobuf:"varint,100,opt,name=notes_read,json=notesRead,proto3" json:"notes_read,omitempty"`
 	AllRead   bool `protobuf:"varint,101,opt,name=all_read,json=allRead,proto3" json:"all_read,omitempty"`
+	// The notes have been read, and so have the segments whose sandboxes may not have expired.
+	RecentRead bool `protobuf:"varint,201,opt,name=recent_read,json=recentRead,proto3" json:"recent_read,omitempty"`
 	// The incarnations that are in doubt.
 	InDoubt []uint32 `protobuf:"varint,102,rep,packed,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// The incarnations that are recovering.
@@ -1463,6 +1465,13 @@ func (x *Recovery) GetNotesRead() bool {
 func (x *Recovery) GetAllRead() bool {
 	if x != nil {
 		return x.AllRead
+	}
+	return false
+}
+
+func (x *Recovery) GetRecentRead() bool {
+	if x != nil {
+		return x.RecentRead
 	}
 	return false
 }
@@ -1856,6 +1865,7 @@ type Incarnation struct {
 	// For one of an earlier life: the sandboxes that expired then, as in Notes.
 	Expired      *v1.SeqSet `protobuf:"bytes,102,opt,name=expired,proto3" json:"expired,omitempty"`
 	ExpiredBelow uint64     `protobuf:"varint,103,opt,name=expired_below,json=expiredBelow,proto3" json:"expired_below,omitempty"`
+	Unexpired    *v1.SeqSet `protobuf:"bytes,201,opt,name=unexpired,proto3" json:"unexpired,omitempty"`
 	// And those that exited.
 	Exited *v1.SeqSet `protobuf:"bytes,110,opt,name=exited,proto3" json:"exited,omitempty"`
 	// As it joined.
@@ -2031,6 +2041,13 @@ func (x *Incarnation) GetExpiredBelow() uint64 {
 		return x.ExpiredBelow
 	}
 	return 0
+}
+
+func (x *Incarnation) GetUnexpired() *v1.SeqSet {
+	if x != nil {
+		return x.Unexpired
+	}
+	return nil
 }
 
 func (x *Incarnation) GetExited() *v1.SeqSet {
@@ -2568,7 +2585,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\brecovery\x18< \x01(\v2\x1c.swarmbox.ledger.v1.RecoveryR\brecovery\x12/\n" +
 	"\x05spent\x18= \x03(\v2\x19.swarmbox.node.v1.SegmentR\x05spent\x12\x19\n" +
 	"\bspent_ms\x18> \x01(\x03R\aspentMsB\x0e\n" +
-	"\f_run_lost_msJ\x04\b9\x10:J\x04\b*\x10+\"\xde\x02\n" +
+	"\f_run_lost_msJ\x04\b9\x10:J\x04\b*\x10+\"\x80\x03\n" +
 	"\bRecovery\x12\x19\n" +
 	"\bbegan_ms\x18\x01 \x01(\x03R\abeganMs\x12;\n" +
 	"\fnoted_panels\x18\xc8\x01 \x03(\v2\x17.swarmbox.node.v1.PanelR\vnotedPanels\x12%\n" +
@@ -2577,7 +2594,9 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\aindexed\x18\x05 \x01(\bR\aindexed\x12\x1d\n" +
 	"\n" +
 	"notes_read\x18d \x01(\bR\tnotesRead\x12\x19\n" +
-	"\ball_read\x18e \x01(\bR\aallRead\x12\x19\n" +
+	"\ball_read\x18e \x01(\bR\aallRead\x12 \n" +
+	"\vrecent_read\x18\xc9\x01 \x01(\bR\n" +
+	"recentRead\x12\x19\n" +
 	"\bin_doubt\x18f \x03(\rR\ainDoubt\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x06 \x03(\rR\n" +
@@ -2603,7 +2622,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"b\n" +
 	"\rStoredSegment\x12-\n" +
 	"\x04name\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\x04name\x12\x1c\n" +
-	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\x8c\t\n" +
+	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xc5\t\n" +
 	"\vIncarnation\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x1d\n" +
 	"\n" +
@@ -2625,7 +2644,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bin_doubt\x18d \x01(\bR\ainDoubt\x122\n" +
 	"\acounted\x18e \x01(\v2\x18.swarmbox.node.v1.SeqSetR\acounted\x122\n" +
 	"\aexpired\x18f \x01(\v2\x18.swarmbox.node.v1.SeqSetR\aexpired\x12#\n" +
-	"\rexpired_below\x18g \x01(\x04R\fexpiredBelow\x120\n" +
+	"\rexpired_below\x18g \x01(\x04R\fexpiredBelow\x127\n" +
+	"\tunexpired\x18\xc9\x01 \x01(\v2\x18.swarmbox.node.v1.SeqSetR\tunexpired\x120\n" +
 	"\x06exited\x18n \x01(\v2\x18.swarmbox.node.v1.SeqSetR\x06exited\x12\x16\n" +
 	"\x06secret\x18h \x01(\fR\x06secret\x12?\n" +
 	"\x0eunnoted_losses\x18i \x01(\v2\x18.swarmbox.node.v1.SeqSetR\runnotedLosses\x12C\n" +
@@ -2775,21 +2795,22 @@ var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	21, // 45: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
 	43, // 46: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
 	43, // 47: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
-	43, // 48: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
-	43, // 49: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
-	43, // 50: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
-	43, // 51: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
-	40, // 52: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
-	26, // 53: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	20, // 54: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	27, // 55: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	24, // 56: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
-	39, // 57: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	43, // 48: swarmbox.ledger.v1.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
+	43, // 49: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
+	43, // 50: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
+	43, // 51: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
+	43, // 52: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
+	40, // 53: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
+	26, // 54: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	20, // 55: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	27, // 56: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	24, // 57: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	39, // 58: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }
