@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"log/slog"
 	"math"
 	"os"
@@ -162,18 +163,20 @@ func TestACollectorFilesTheFeedAsFastAsItIndexesAgain(t *testing.T) {
 
 func TestALedgerIsToldWhenTheRecentSegmentsHaveAllBeenRead(t *testing.T) {
 	for _, readable := range []bool{true, false} {
-		c, scratched := newCell(t), &scratchedStore{to: math.MaxInt64}
-		scratched.mended.Store(readable)
-		collector := reindexerOf(t, c, scratched) // whose segment is the old one
-		data, _ := segment.Pack([]*nodev1.ShipRequest{{Shipments: []*nodev1.Shipment{{Exit: &nodev1.Change{}, Result: []byte("recent")}}}})
-		require.NoError(t, c.objects.Put(t.Context(), "cell-0", segment.Name(&nodev1.Segment{BornMs: 1000, Nonce: 1, Folder: 0xdef}), data))
-		c.recentRead.Store(-1)
-		collector.tryReindex(&reindexing{}, c.announcement(t))
-		if readable {
-			require.EqualValues(t, 1, c.recentRead.Load())
-			require.Len(t, c.committed(), 3)
-		} else {
-			require.EqualValues(t, -1, c.recentRead.Load())
-		}
+		t.Run(fmt.Sprint(readable), func(t *testing.T) {
+			c, scratched := newCell(t), &scratchedStore{to: math.MaxInt64}
+			scratched.mended.Store(readable)
+			collector := reindexerOf(t, c, scratched) // whose segment is the old one
+			data, _ := segment.Pack([]*nodev1.ShipRequest{{Shipments: []*nodev1.Shipment{{Exit: &nodev1.Change{}, Result: []byte("recent")}}}})
+			require.NoError(t, c.objects.Put(t.Context(), "cell-0", segment.Name(&nodev1.Segment{BornMs: 1000, Nonce: 1, Folder: 0xdef}), data))
+			c.recentRead.Store(-1)
+			collector.tryReindex(&reindexing{}, c.announcement(t))
+			if readable {
+				require.EqualValues(t, 1, c.recentRead.Load())
+				require.Len(t, c.committed(), 3)
+			} else {
+				require.EqualValues(t, -1, c.recentRead.Load())
+			}
+		})
 	}
 }
