@@ -260,6 +260,8 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [spliced-pages-starve-neighbour](bug-spliced-pages-starve-neighbour.md) | A sandbox made its neighbour read `out_of_memory`, with `splice` |
 | [stale-view-gives-final-refusal](bug-stale-view-gives-final-refusal.md) | A scheduler with a stale view gave a final 400 |
 | [stalled-kernel](bug-stalled-kernel.md) | On a stalled kernel a restarted worker exited, and an accepted sandbox waited |
+| [stalled-kernel](bug-stalled-kernel.md) | On a stalled kernel a restarted worker exited, and an accepted sandbox waits |
+| [silent-witness-delays-a-restart](bug-silent-witness-delays-a-restart.md) | After a power loss, one silent witness kept its cell from taking keys for over 10 s |
 | [status-keeps-result-lost](bug-status-keeps-result-lost.md) | A status kept `result_lost` after a repair |
 | [stdin-dropped](bug-stdin-dropped.md) | Input was dropped or doubled |
 | [stopped-scheduler-kills-commands](bug-stopped-scheduler-kills-commands.md) | A scheduler that was stopped killed the commands that had no key |

@@ -11,7 +11,6 @@ The newcomer waited 10 s for them, and then took the next dock. A worker that st
 
 **Cost.** New workers that start just after others were killed may make new cgroups, where they would have waited and used the old ones. That has not been timed on a full host.
 
-**Also seen.** With one of its three witnesses away after a power loss, the cell took no key for over 10 s: 3 s to seat others, 2 s to find that the third does not answer,
-and [5 s more for its disk](bug-old-witness-disks-forget-unpublished-keys.md).
+**Also seen.** With one of its three witnesses away after a power loss, the cell took no key for over 10 s. [That was mended later](bug-silent-witness-delays-a-restart.md).
 
 **Attacked by a non-author.** Only by reading, which found nothing.

@@ -181,7 +181,7 @@ func (c *catchUp) copySources(ctx context.Context, panel *nodev1.Panel, merge *w
 	}
 	sources := merge.Sources()
 	offers := make(chan offer, len(sources))
-	req := merge.Request()
+	req, askedAt := merge.Request(), c.keeper.env.Now()
 	for _, seat := range sources {
 		conn := c.connect(targetOf(panel, seat))
 		c.keeper.env.Go(func() {
@@ -197,7 +197,10 @@ func (c *catchUp) copySources(ctx context.Context, panel *nodev1.Panel, merge *w
 	var others []offer
 	offered := witness.NewMerge(panel) // only of the headers, since the disks may be large and not yet enough
 	for range sources {
-		o, err := env.Receive(ctx, c.keeper.env, offers)
+		o, err := env.ReceiveBy(ctx, c.keeper.env, offers, c.lastCall(offered, askedAt))
+		if errors.Is(err, env.ErrDeadline) {
+			break
+		}
 		switch {
 		case err != nil:
 			return
@@ -210,6 +213,7 @@ func (c *catchUp) copySources(ctx context.Context, panel *nodev1.Panel, merge *w
 		default:
 			offered.Finish(o.header)
 			others = append(others, o)
+			c.noteIfEnough(offered)
 		}
 	}
 	if c.mayGoOn(offered) {
@@ -219,10 +223,23 @@ func (c *catchUp) copySources(ctx context.Context, panel *nodev1.Panel, merge *w
 	}
 }
 
-func (c *catchUp) mayGoOn(merge *witness.Merge) bool {
+// lastCall returns when to stop waiting for a silent source, or zero to wait until its call fails. One that was asked
+// after disksWait had passed gets its whole call, since it may have come back meanwhile.
+func (c *catchUp) lastCall(offered *witness.Merge, askedAt time.Time) time.Time {
+	if end := c.enoughSince.Add(disksWait); offered.Complete() && askedAt.Before(end) {
+		return end
+	}
+	return time.Time{}
+}
+
+func (c *catchUp) noteIfEnough(merge *witness.Merge) {
 	if merge.Complete() && c.enoughSince.IsZero() {
 		c.enoughSince = c.keeper.env.Now()
 	}
+}
+
+func (c *catchUp) mayGoOn(merge *witness.Merge) bool {
+	c.noteIfEnough(merge)
 	return merge.Complete() && (!merge.WorthWaiting() || c.keeper.env.Since(c.enoughSince) >= disksWait)
 }
 
