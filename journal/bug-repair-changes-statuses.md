@@ -24,8 +24,9 @@ An ID whose incarnation nobody knows gets 503 for 7 days. If notes cannot be rea
 No mend can close this and keep promise 6, which wants `lost` within 15 s whether or not the store is up. Take a worker that is cut off just as it publishes an exit.
 Its ledger may have taken that publish and said `exited`, or missed it and said `lost`. The worker, the witnesses and the store are the same in both cases, so a new life cannot tell them apart.
 It could answer 503 for ever for every exit that was not acknowledged, but those are common in a repair and nearly all true.
-An expiry that was not noted comes back for one more retention. Making every expiry wait for the store would close that, and keep all keys through the store's outages. That was not done.
 
+**A later mend.** An expiry that had not been noted came back for one more retention. It is now noted up to 2 s ahead, and no reader is told of it until it has been (`TestNothingReadsExpiredUntilThatHasBeenNoted`).
+So keys and statuses are kept for as long as the store is down. No result is stored meanwhile, so the ledger keeps only what it had when the outage began.
 An ID that was older than its notes [was mended later](bug-old-id-reads-lost.md).
 
 **A non-author** found that a loss turned into an exit at a second repair, if its late result had reached the first new life before its notes did. That life gave nobody the exit, but noted it.

@@ -16,6 +16,8 @@ const (
 	maxExpireEvery   = 30 * time.Second
 	// maxDrops is the most records, and the most runs, that one entry drops. That takes a few tenths of a second.
 	maxDrops = 64 << 10
+	// noteExpiryAhead gives collectors time to note an expiry before it is due. It is no more than clockS adds to each retention.
+	noteExpiryAhead = maxClockStep
 	// segmentGrace keeps a segment for a reader that listed it just before it expired.
 	segmentGrace = 10 * time.Second
 )
@@ -45,10 +47,7 @@ func (s *State) expireRecords() (dropped int) {
 		inc := s.incarnations[number]
 		forgotten := inc.closed() && (s.age(inc.EndedMs) > max(lateResultWindow, retention) || surplus[inc])
 		for r := range inc.records.all() {
-			if r.closed() && !r.expired && s.age(int64(r.closedS)*1000) > retention && !inc.UnnotedLosses.Has(r.seq) {
-				s.markExpired(inc, r)
-				inc.UnnotedExpiries = inc.UnnotedExpiries.WithRecent(r.seq)
-			}
+			s.expireIfDue(inc, r)
 		}
 		inc.records.deleteFunc(func(r record) bool {
 			if dropped == maxDrops {
@@ -73,6 +72,19 @@ func (s *State) expireRecords() (dropped int) {
 		}
 	}
 	return dropped
+}
+
+// expireIfDue has an expiry noted first, so that no repair can undo it.
+func (s *State) expireIfDue(inc *incarnation, r *record) {
+	if !r.closed() || r.expired {
+		return
+	}
+	switch left := s.Retention() - s.age(int64(r.closedS)*1000); {
+	case left < 0 && r.expiryNoted:
+		s.markExpired(inc, r)
+	case left < noteExpiryAhead && !r.expiryNoted && !inc.UnnotedLosses.Has(r.seq):
+		inc.UnnotedExpiries = inc.UnnotedExpiries.WithRecent(r.seq)
+	}
 }
 
 func (s *State) markExpired(inc *incarnation, r *record) {

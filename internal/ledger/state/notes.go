@@ -12,6 +12,7 @@ import (
 // segment to show for it, whose each incarnation is, and who the witnesses are.
 // So collectors copy that into the store as notes, which are kept as long as results are, and a new life reads those first.
 // A loss does not expire until it has been noted, so either its witnesses or the store can always tell a new life of it.
+// Nothing reads expired until that has been noted too.
 
 const (
 	// One set of notes has about so many bytes and so many numbers at most, which bounds the entry of the log that commits it.
@@ -183,6 +184,10 @@ func (s *State) noted(notes *nodev1.Notes) {
 		}
 		for seq := range note.Expired.All() {
 			inc.UnnotedExpiries.Remove(seq)
+			if r := inc.records.get(seq); r != nil {
+				r.expiryNoted = true
+				s.expireIfDue(inc, r)
+			}
 		}
 		for seq := range note.Exited.All() {
 			inc.UnnotedExits.Remove(seq)

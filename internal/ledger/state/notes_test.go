@@ -365,3 +365,37 @@ func TestAKeyThatOnlyItsWorkerKnowsIsTakenBeforeWitnessesAreSeatedThoughTheStore
 	require.Empty(t, c.Panel().Seats)
 	require.Len(t, c.PublishedBindings(0, &Walk{}), 1)
 }
+
+func TestNothingReadsExpiredUntilThatHasBeenNoted(t *testing.T) {
+	forEachRepair(t, func(t *testing.T, w *testWorker, repair func() *testCell) {
+		old, stored := w.cell, w.commitOf(w.cell, 1, 1)
+		old.apply(&ledgerv1.Command{Commit: stored})
+		old.storeIsDown = true
+		old.pass(2 * testConfig.Retention)
+		old.restart(t)
+		c := repair()
+		c.reindexAll(append(old.notes, stored)...)
+		require.Equal(t, []string{"exited", "exited"}, []string{old.reads(w, 1), c.reads(w, 1)})
+
+		old.storeIsDown = false
+		old.storeNotes()
+		require.Equal(t, "expired", old.reads(w, 1))
+	})
+}
+
+func TestAnExpiryThatWasNotedAheadComesWhenItIsDue(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	w.publish(change(1, apiv1.State_exited))
+	w.ship(1, 1)
+	expire := &ledgerv1.Command{Expire: &ledgerv1.Expire{}}
+	c.pass(testConfig.Retention + 2*time.Second)
+	c.apply(expire)
+	c.storeNotes()
+	c.restart(t)
+	require.Equal(t, "exited", c.reads(w, 1))
+	c.storeIsDown = true
+	c.pass(2 * time.Second)
+	c.apply(expire)
+	require.Equal(t, "expired", c.reads(w, 1))
+}

@@ -28,6 +28,8 @@ type record struct {
 	resultLost bool
 	// An expired record is kept only while its key is, and in case its result comes late. To every reader it is gone.
 	expired bool
+	// expiryNoted is set once the store's notes say that it has expired, which they must before any reader is told so.
+	expiryNoted bool
 	// An adopted record has only a witness's word for its run and key.
 	adopted bool
 	// A guessed loss is in the feed, but the sandbox may have read exited in an earlier life. So it has no status.

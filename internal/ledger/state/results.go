@@ -113,7 +113,8 @@ func (s *State) store(e *nodev1.CommitRequest_Entry, segment uint32) *record {
 	}
 	r.segment, r.offset, r.length, r.size = segment, e.Offset, e.Length, max(e.Size, e.Length)
 	r.resultLost = false
-	if !r.expired { // or it would seem to have just expired, and its key may have another sandbox by now
+	// An expired one would seem to have just expired, and its key may have another sandbox by now. Nor can notes be taken back.
+	if !r.expired && !r.expiryNoted && !inc.UnnotedExpiries.Has(r.seq) {
 		r.closedS = s.clockS()
 	}
 	s.head.Counts.Stored++
