@@ -164,8 +164,19 @@ func (c *catchUp) copyEarlierMap(ctx context.Context, panel *nodev1.Panel, holde
 // openCopy returns no header if the source fails, or has nothing to offer. The copy lasts until ctx ends.
 func (c *catchUp) openCopy(ctx context.Context, conn rpc.Conn, req *nodev1.CopyRequest) (header *nodev1.CopyChunk, rest *chunkStream) {
 	rest = openChunks(ctx, c, firstChunkTimeout, nodev1.NewWitnessClient(conn).Copy, req)
-	header, _ = rest.next()
+	header, rest.err = rest.next()
 	return header, rest
+}
+
+// awaitCopy is openCopy, but asks again for a while if the source has yet to hear of the epoch. To leave that to the next
+// try would cost as long as a silent source holds this one up.
+func (c *catchUp) awaitCopy(ctx context.Context, conn rpc.Conn, req *nodev1.CopyRequest) (*nodev1.CopyChunk, *chunkStream) {
+	for began := c.keeper.env.Now(); ; {
+		header, rest := c.openCopy(ctx, conn, req)
+		if !errors.Is(rest.err, io.EOF) || c.keeper.env.Since(began) >= firstChunkTimeout || !c.keeper.env.Sleep(ctx, retryAfter) {
+			return header, rest
+		}
+	}
 }
 
 // copySources asks every source at once what it has, and reads one live map, or else every disk.
@@ -185,7 +196,7 @@ func (c *catchUp) copySources(ctx context.Context, panel *nodev1.Panel, merge *w
 	for _, seat := range sources {
 		conn := c.connect(targetOf(panel, seat))
 		c.keeper.env.Go(func() {
-			header, stream := c.openCopy(ctx, conn, req)
+			header, stream := c.awaitCopy(ctx, conn, req)
 			offers <- offer{header, stream}
 		})
 	}

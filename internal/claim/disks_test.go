@@ -16,11 +16,11 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// A restartedWitness is silent until it is back, and then offers an empty disk.
+// A restartedWitness is silent until it is back. It offers an empty disk once it has heard of the epoch.
 type restartedWitness struct {
 	rpc.Conn
-	name   string
-	backAt time.Time
+	name            string
+	backAt, hearsAt time.Time
 }
 
 func (w restartedWitness) NewStream(ctx context.Context, _ *grpc.StreamDesc, _ string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
@@ -28,43 +28,43 @@ func (w restartedWitness) NewStream(ctx context.Context, _ *grpc.StreamDesc, _ s
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case <-time.After(time.Until(w.backAt)):
-		return &diskCopy{name: w.name}, nil
+		return &diskCopy{name: w.name, ended: time.Now().Before(w.hearsAt)}, nil
 	}
 }
 
 type diskCopy struct {
 	grpc.ClientStream
-	name string
-	sent bool
+	name  string
+	ended bool
 }
 
 func (*diskCopy) SendMsg(any) error { return nil }
 func (*diskCopy) CloseSend() error  { return nil }
 
 func (d *diskCopy) RecvMsg(m any) error {
-	if d.sent {
+	if d.ended {
 		return io.EOF
 	}
 	chunk := m.(*nodev1.CopyChunk)
-	d.sent, chunk.Name, chunk.Stamp = true, d.name, 1
+	d.ended, chunk.Name, chunk.Stamp = true, d.name, 1
 	return nil
 }
 
 func TestTheWaitForAThirdDiskBeginsWhenTwoAreBack(t *testing.T) {
-	for _, thirdIsAway := range []time.Duration{disksWait - time.Second/10, time.Hour} {
+	for _, thirdIsAway := range []time.Duration{disksWait, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			k := &Keeper{claimant: &Claimant{}, witness: &witness.Witness{}, logger: slog.New(slog.DiscardHandler)}
 			c, panel := &catchUp{keeper: k, began: time.Now()}, &nodev1.Panel{Epoch: 2, Base: 1}
 			for name, away := range map[string]time.Duration{"a": 0, "b": 0, "c": thirdIsAway} {
 				seat := &nodev1.Seat{Name: name, Address: name}
 				panel.Sources = append(panel.Sources, seat)
-				c.sources = append(c.sources, source{targetOf(panel, seat), restartedWitness{name: name, backAt: c.began.Add(away)}})
+				c.sources = append(c.sources, source{targetOf(panel, seat), restartedWitness{name: name, backAt: c.began.Add(away), hearsAt: c.began.Add(retryAfter)}})
 			}
 			require.True(t, k.persist(t.Context(), "catching up", func() error {
 				_, err := c.findBase(t.Context(), panel)
 				return err
 			}))
-			require.Equal(t, min(thirdIsAway, disksWait), time.Since(c.began))
+			require.Equal(t, min(thirdIsAway, retryAfter+disksWait), time.Since(c.began))
 		})
 	}
 }
