@@ -3659,8 +3659,10 @@ func (x *Segment) GetNotes() bool {
 
 // Notes are what a ledger keeps in the store for its later lives, since no segment of results says it.
 type Notes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnations  []*Notes_Incarnation   `protobuf:"bytes,1,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Incarnations []*Notes_Incarnation   `protobuf:"bytes,1,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	// The cell's witnesses, if it has any. A new life waits for them, whatever its workers say.
+	Panel         *Panel `protobuf:"bytes,2,opt,name=panel,proto3" json:"panel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3698,6 +3700,13 @@ func (*Notes) Descriptor() ([]byte, []int) {
 func (x *Notes) GetIncarnations() []*Notes_Incarnation {
 	if x != nil {
 		return x.Incarnations
+	}
+	return nil
+}
+
+func (x *Notes) GetPanel() *Panel {
+	if x != nil {
+		return x.Panel
 	}
 	return nil
 }
@@ -3808,6 +3817,8 @@ type ReindexRequest struct {
 	Done bool `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
 	// All of those that hold notes have been.
 	NotesRead bool `protobuf:"varint,100,opt,name=notes_read,json=notesRead,proto3" json:"notes_read,omitempty"`
+	// So have all the recent ones, as AnnounceResponse.recent_ms defines them.
+	RecentRead bool `protobuf:"varint,102,opt,name=recent_read,json=recentRead,proto3" json:"recent_read,omitempty"`
 	// All have been, but for some that the store keeps failing to read.
 	DoneInPart    bool `protobuf:"varint,101,opt,name=done_in_part,json=doneInPart,proto3" json:"done_in_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3868,6 +3879,13 @@ func (x *ReindexRequest) GetDone() bool {
 func (x *ReindexRequest) GetNotesRead() bool {
 	if x != nil {
 		return x.NotesRead
+	}
+	return false
+}
+
+func (x *ReindexRequest) GetRecentRead() bool {
+	if x != nil {
+		return x.RecentRead
 	}
 	return false
 }
@@ -4287,6 +4305,8 @@ type AnnounceResponse struct {
 	FileThrough uint64 `protobuf:"varint,5,opt,name=file_through,json=fileThrough,proto3" json:"file_through,omitempty"`
 	// The segments of earlier lives have yet to be indexed again.
 	Reindex bool `protobuf:"varint,60,opt,name=reindex,proto3" json:"reindex,omitempty"`
+	// A segment that was born longer than this before its life's last has only results whose statuses had expired.
+	RecentMs int64 `protobuf:"varint,200,opt,name=recent_ms,json=recentMs,proto3" json:"recent_ms,omitempty"`
 	// DueNotes has something.
 	NotesDue      bool `protobuf:"varint,100,opt,name=notes_due,json=notesDue,proto3" json:"notes_due,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4391,6 +4411,13 @@ func (x *AnnounceResponse) GetReindex() bool {
 		return x.Reindex
 	}
 	return false
+}
+
+func (x *AnnounceResponse) GetRecentMs() int64 {
+	if x != nil {
+		return x.RecentMs
+	}
+	return 0
 }
 
 func (x *AnnounceResponse) GetNotesDue() bool {
@@ -5701,9 +5728,10 @@ type Notes_Incarnation struct {
 	Losses []*Change `protobuf:"bytes,4,rep,name=losses,proto3" json:"losses,omitempty"`
 	// Those of the losses that were only guesses, and have not read lost.
 	Guessed *SeqSet `protobuf:"bytes,5,opt,name=guessed,proto3" json:"guessed,omitempty"`
-	// Sandboxes that have expired. So has every one below expired_below.
+	// Sandboxes that have expired. So has every one below expired_below, except those in unexpired.
 	Expired      *SeqSet `protobuf:"bytes,6,opt,name=expired,proto3" json:"expired,omitempty"`
 	ExpiredBelow uint64  `protobuf:"varint,7,opt,name=expired_below,json=expiredBelow,proto3" json:"expired_below,omitempty"`
+	Unexpired    *SeqSet `protobuf:"bytes,10,opt,name=unexpired,proto3" json:"unexpired,omitempty"`
 	// It has ended, and these notes or earlier ones have all of its losses so far.
 	Ended bool `protobuf:"varint,8,opt,name=ended,proto3" json:"ended,omitempty"`
 	// Sandboxes that have read exited, in case their results cannot be found.
@@ -5789,6 +5817,13 @@ func (x *Notes_Incarnation) GetExpiredBelow() uint64 {
 		return x.ExpiredBelow
 	}
 	return 0
+}
+
+func (x *Notes_Incarnation) GetUnexpired() *SeqSet {
+	if x != nil {
+		return x.Unexpired
+	}
+	return nil
 }
 
 func (x *Notes_Incarnation) GetEnded() bool {
@@ -6281,9 +6316,10 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\bR\x05index\x12\x16\n" +
 	"\x06folder\x18\x04 \x01(\x06R\x06folder\x12\x14\n" +
-	"\x05notes\x18d \x01(\bR\x05notes\"\xaf\x03\n" +
+	"\x05notes\x18d \x01(\bR\x05notes\"\x96\x04\n" +
 	"\x05Notes\x12G\n" +
-	"\fincarnations\x18\x01 \x03(\v2#.swarmbox.node.v1.Notes.IncarnationR\fincarnations\x1a\xdc\x02\n" +
+	"\fincarnations\x18\x01 \x03(\v2#.swarmbox.node.v1.Notes.IncarnationR\fincarnations\x12-\n" +
+	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x1a\x94\x03\n" +
 	"\vIncarnation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x16\n" +
@@ -6291,20 +6327,24 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x06losses\x18\x04 \x03(\v2\x18.swarmbox.node.v1.ChangeR\x06losses\x122\n" +
 	"\aguessed\x18\x05 \x01(\v2\x18.swarmbox.node.v1.SeqSetR\aguessed\x122\n" +
 	"\aexpired\x18\x06 \x01(\v2\x18.swarmbox.node.v1.SeqSetR\aexpired\x12#\n" +
-	"\rexpired_below\x18\a \x01(\x04R\fexpiredBelow\x12\x14\n" +
+	"\rexpired_below\x18\a \x01(\x04R\fexpiredBelow\x126\n" +
+	"\tunexpired\x18\n" +
+	" \x01(\v2\x18.swarmbox.node.v1.SeqSetR\tunexpired\x12\x14\n" +
 	"\x05ended\x18\b \x01(\bR\x05ended\x120\n" +
 	"\x06exited\x18\t \x01(\v2\x18.swarmbox.node.v1.SeqSetR\x06exited\"2\n" +
 	"\x06SeqSet\x12\x14\n" +
 	"\x05words\x18\x01 \x03(\x04R\x05words\x12\x12\n" +
 	"\x04bits\x18\x02 \x03(\x06R\x04bits\"A\n" +
 	"\bSegments\x125\n" +
-	"\bsegments\x18\x01 \x03(\v2\x19.swarmbox.node.v1.SegmentR\bsegments\"\xb0\x01\n" +
+	"\bsegments\x18\x01 \x03(\v2\x19.swarmbox.node.v1.SegmentR\bsegments\"\xd1\x01\n" +
 	"\x0eReindexRequest\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x125\n" +
 	"\bsegments\x18\x02 \x03(\v2\x19.swarmbox.node.v1.SegmentR\bsegments\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12\x1d\n" +
 	"\n" +
-	"notes_read\x18d \x01(\bR\tnotesRead\x12 \n" +
+	"notes_read\x18d \x01(\bR\tnotesRead\x12\x1f\n" +
+	"\vrecent_read\x18f \x01(\bR\n" +
+	"recentRead\x12 \n" +
 	"\fdone_in_part\x18e \x01(\bR\n" +
 	"doneInPart\"\xf1\x01\n" +
 	"\x06Extent\x123\n" +
@@ -6332,7 +6372,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x10stored_foundings\x184 \x03(\x06R\x0fstoredFoundings\x12!\n" +
 	"\flisted_under\x185 \x01(\x06R\vlistedUnder\x12-\n" +
 	"\x12store_receipt_read\x18\x8c\x01 \x01(\bR\x10storeReceiptRead\x12#\n" +
-	"\rother_cell_id\x18\x8d\x01 \x01(\tR\votherCellIdJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xc7\x02\n" +
+	"\rother_cell_id\x18\x8d\x01 \x01(\tR\votherCellIdJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xe5\x02\n" +
 	"\x10AnnounceResponse\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12\x1a\n" +
 	"\bfounding\x183 \x01(\x06R\bfounding\x12\x1e\n" +
@@ -6345,7 +6385,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"file_after\x18\x04 \x01(\x04R\tfileAfter\x12!\n" +
 	"\ffile_through\x18\x05 \x01(\x04R\vfileThrough\x12\x18\n" +
-	"\areindex\x18< \x01(\bR\areindex\x12\x1b\n" +
+	"\areindex\x18< \x01(\bR\areindex\x12\x1c\n" +
+	"\trecent_ms\x18\xc8\x01 \x01(\x03R\brecentMs\x12\x1b\n" +
 	"\tnotes_due\x18d \x01(\bR\bnotesDueJ\x04\b\x03\x10\x04\"\xd3\x03\n" +
 	"\rCommitRequest\x123\n" +
 	"\asegment\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\asegment\x12\x1c\n" +
@@ -6684,138 +6725,140 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	22,  // 55: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
 	40,  // 56: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
 	74,  // 57: swarmbox.node.v1.Notes.incarnations:type_name -> swarmbox.node.v1.Notes.Incarnation
-	43,  // 58: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
-	43,  // 59: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
-	43,  // 60: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
-	48,  // 61: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
-	3,   // 62: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	3,   // 63: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
-	43,  // 64: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	75,  // 65: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	44,  // 66: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
-	48,  // 67: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	3,   // 68: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	3,   // 69: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	59,  // 70: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	76,  // 71: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	43,  // 72: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
-	84,  // 73: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
-	63,  // 74: swarmbox.node.v1.Image.file:type_name -> swarmbox.node.v1.ImageFile
-	85,  // 75: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	62,  // 76: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
-	86,  // 77: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
-	62,  // 78: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
-	78,  // 79: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
-	68,  // 80: swarmbox.node.v1.FindImageRequest.holder:type_name -> swarmbox.node.v1.Peer
-	68,  // 81: swarmbox.node.v1.FindImageResponse.holders:type_name -> swarmbox.node.v1.Peer
-	63,  // 82: swarmbox.node.v1.ReadImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
-	62,  // 83: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
-	79,  // 84: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	22,  // 85: swarmbox.node.v1.Notes.Incarnation.losses:type_name -> swarmbox.node.v1.Change
-	45,  // 86: swarmbox.node.v1.Notes.Incarnation.guessed:type_name -> swarmbox.node.v1.SeqSet
-	45,  // 87: swarmbox.node.v1.Notes.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
-	45,  // 88: swarmbox.node.v1.Notes.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
-	22,  // 89: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	48,  // 90: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	4,   // 91: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
-	87,  // 92: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	88,  // 93: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	89,  // 94: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	90,  // 95: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	91,  // 96: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	92,  // 97: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	93,  // 98: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	87,  // 99: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	94,  // 100: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	95,  // 101: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	96,  // 102: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	7,   // 103: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
-	97,  // 104: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	69,  // 105: swarmbox.node.v1.Worker.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	12,  // 106: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
-	15,  // 107: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
-	17,  // 108: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
-	20,  // 109: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	23,  // 110: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	98,  // 111: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	25,  // 112: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	27,  // 113: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	30,  // 114: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	99,  // 115: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	98,  // 116: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	33,  // 117: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	34,  // 118: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	36,  // 119: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	37,  // 120: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	39,  // 121: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	98,  // 122: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	53,  // 123: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	55,  // 124: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	57,  // 125: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	58,  // 126: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	61,  // 127: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	52,  // 128: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	46,  // 129: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	47,  // 130: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	98,  // 131: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	41,  // 132: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	48,  // 133: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	50,  // 134: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
-	64,  // 135: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
-	66,  // 136: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
-	69,  // 137: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	6,   // 138: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	98,  // 139: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	100, // 140: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	100, // 141: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	101, // 142: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	98,  // 143: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
-	98,  // 144: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	98,  // 145: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
-	102, // 146: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
-	102, // 147: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
-	8,   // 148: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
-	98,  // 149: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	7,   // 150: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
-	98,  // 151: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	49,  // 152: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	14,  // 153: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
-	16,  // 154: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	18,  // 155: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	21,  // 156: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	24,  // 157: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	32,  // 158: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	26,  // 159: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	29,  // 160: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	31,  // 161: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	103, // 162: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	32,  // 163: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	98,  // 164: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	35,  // 165: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	18,  // 166: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	38,  // 167: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	98,  // 168: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	98,  // 169: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	54,  // 170: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	56,  // 171: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	60,  // 172: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	60,  // 173: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	98,  // 174: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	98,  // 175: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	46,  // 176: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	46,  // 177: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	44,  // 178: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	42,  // 179: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
-	49,  // 180: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	51,  // 181: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
-	65,  // 182: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
-	67,  // 183: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
-	49,  // 184: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	138, // [138:185] is the sub-list for method output_type
-	91,  // [91:138] is the sub-list for method input_type
-	91,  // [91:91] is the sub-list for extension type_name
-	91,  // [91:91] is the sub-list for extension extendee
-	0,   // [0:91] is the sub-list for field type_name
+	11,  // 58: swarmbox.node.v1.Notes.panel:type_name -> swarmbox.node.v1.Panel
+	43,  // 59: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
+	43,  // 60: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
+	43,  // 61: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
+	48,  // 62: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
+	3,   // 63: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
+	3,   // 64: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
+	43,  // 65: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	75,  // 66: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	44,  // 67: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
+	48,  // 68: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	3,   // 69: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	3,   // 70: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	59,  // 71: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	76,  // 72: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	43,  // 73: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
+	84,  // 74: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
+	63,  // 75: swarmbox.node.v1.Image.file:type_name -> swarmbox.node.v1.ImageFile
+	85,  // 76: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	62,  // 77: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
+	86,  // 78: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
+	62,  // 79: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
+	78,  // 80: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
+	68,  // 81: swarmbox.node.v1.FindImageRequest.holder:type_name -> swarmbox.node.v1.Peer
+	68,  // 82: swarmbox.node.v1.FindImageResponse.holders:type_name -> swarmbox.node.v1.Peer
+	63,  // 83: swarmbox.node.v1.ReadImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
+	62,  // 84: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
+	79,  // 85: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	22,  // 86: swarmbox.node.v1.Notes.Incarnation.losses:type_name -> swarmbox.node.v1.Change
+	45,  // 87: swarmbox.node.v1.Notes.Incarnation.guessed:type_name -> swarmbox.node.v1.SeqSet
+	45,  // 88: swarmbox.node.v1.Notes.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
+	45,  // 89: swarmbox.node.v1.Notes.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
+	45,  // 90: swarmbox.node.v1.Notes.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
+	22,  // 91: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	48,  // 92: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	4,   // 93: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
+	87,  // 94: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
+	88,  // 95: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	89,  // 96: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	90,  // 97: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	91,  // 98: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	92,  // 99: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	93,  // 100: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	87,  // 101: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	94,  // 102: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	95,  // 103: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	96,  // 104: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	7,   // 105: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
+	97,  // 106: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	69,  // 107: swarmbox.node.v1.Worker.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	12,  // 108: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
+	15,  // 109: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
+	17,  // 110: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
+	20,  // 111: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	23,  // 112: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	98,  // 113: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	25,  // 114: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	27,  // 115: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	30,  // 116: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	99,  // 117: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	98,  // 118: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	33,  // 119: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	34,  // 120: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	36,  // 121: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	37,  // 122: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	39,  // 123: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	98,  // 124: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	53,  // 125: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	55,  // 126: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	57,  // 127: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	58,  // 128: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	61,  // 129: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	52,  // 130: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	46,  // 131: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	47,  // 132: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	98,  // 133: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	41,  // 134: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	48,  // 135: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	50,  // 136: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
+	64,  // 137: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
+	66,  // 138: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
+	69,  // 139: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	6,   // 140: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	98,  // 141: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	100, // 142: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	100, // 143: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	101, // 144: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	98,  // 145: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
+	98,  // 146: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	98,  // 147: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
+	102, // 148: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
+	102, // 149: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
+	8,   // 150: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
+	98,  // 151: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	7,   // 152: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
+	98,  // 153: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	49,  // 154: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	14,  // 155: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
+	16,  // 156: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	18,  // 157: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	21,  // 158: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	24,  // 159: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	32,  // 160: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	26,  // 161: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	29,  // 162: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	31,  // 163: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	103, // 164: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	32,  // 165: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	98,  // 166: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	35,  // 167: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	18,  // 168: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	38,  // 169: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	98,  // 170: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	98,  // 171: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	54,  // 172: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	56,  // 173: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	60,  // 174: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	60,  // 175: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	98,  // 176: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	98,  // 177: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	46,  // 178: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	46,  // 179: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	44,  // 180: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	42,  // 181: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	49,  // 182: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	51,  // 183: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	65,  // 184: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
+	67,  // 185: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
+	49,  // 186: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	140, // [140:187] is the sub-list for method output_type
+	93,  // [93:140] is the sub-list for method input_type
+	93,  // [93:93] is the sub-list for extension type_name
+	93,  // [93:93] is the sub-list for extension extendee
+	0,   // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_node_proto_init() }

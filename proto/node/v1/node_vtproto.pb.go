@@ -1247,6 +1247,7 @@ func (m *Notes_Incarnation) CloneVT() *Notes_Incarnation {
 	r.Guessed = m.Guessed.CloneVT()
 	r.Expired = m.Expired.CloneVT()
 	r.ExpiredBelow = m.ExpiredBelow
+	r.Unexpired = m.Unexpired.CloneVT()
 	r.Ended = m.Ended
 	r.Exited = m.Exited.CloneVT()
 	if rhs := m.Secret; rhs != nil {
@@ -1277,6 +1278,7 @@ func (m *Notes) CloneVT() *Notes {
 		return (*Notes)(nil)
 	}
 	r := new(Notes)
+	r.Panel = m.Panel.CloneVT()
 	if rhs := m.Incarnations; rhs != nil {
 		tmpContainer := make([]*Notes_Incarnation, len(rhs))
 		for k, v := range rhs {
@@ -1352,6 +1354,7 @@ func (m *ReindexRequest) CloneVT() *ReindexRequest {
 	r.Life = m.Life
 	r.Done = m.Done
 	r.NotesRead = m.NotesRead
+	r.RecentRead = m.RecentRead
 	r.DoneInPart = m.DoneInPart
 	if rhs := m.Segments; rhs != nil {
 		tmpContainer := make([]*Segment, len(rhs))
@@ -1559,6 +1562,7 @@ func (m *AnnounceResponse) CloneVT() *AnnounceResponse {
 	r.FileAfter = m.FileAfter
 	r.FileThrough = m.FileThrough
 	r.Reindex = m.Reindex
+	r.RecentMs = m.RecentMs
 	r.NotesDue = m.NotesDue
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -5648,6 +5652,16 @@ func (m *Notes_Incarnation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unexpired != nil {
+		size, err := m.Unexpired.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.Exited != nil {
 		size, err := m.Exited.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5756,6 +5770,16 @@ func (m *Notes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Panel != nil {
+		size, err := m.Panel.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
 	}
 	if len(m.Incarnations) > 0 {
 		for iNdEx := len(m.Incarnations) - 1; iNdEx >= 0; iNdEx-- {
@@ -5908,6 +5932,18 @@ func (m *ReindexRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecentRead {
+		i--
+		if m.RecentRead {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.DoneInPart {
 		i--
@@ -6406,6 +6442,13 @@ func (m *AnnounceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecentMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecentMs))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.StoreMark != 0 {
 		i -= 8
@@ -9219,6 +9262,10 @@ func (m *Notes_Incarnation) SizeVT() (n int) {
 		l = m.Exited.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Unexpired != nil {
+		l = m.Unexpired.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9234,6 +9281,10 @@ func (m *Notes) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Panel != nil {
+		l = m.Panel.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9297,6 +9348,9 @@ func (m *ReindexRequest) SizeVT() (n int) {
 		n += 3
 	}
 	if m.DoneInPart {
+		n += 3
+	}
+	if m.RecentRead {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -9498,6 +9552,9 @@ func (m *AnnounceResponse) SizeVT() (n int) {
 	}
 	if m.StoreMark != 0 {
 		n += 10
+	}
+	if m.RecentMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecentMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18729,6 +18786,42 @@ func (m *Notes_Incarnation) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unexpired", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Unexpired == nil {
+				m.Unexpired = &SeqSet{}
+			}
+			if err := m.Unexpired.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18811,6 +18904,42 @@ func (m *Notes) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Incarnations = append(m.Incarnations, &Notes_Incarnation{})
 			if err := m.Incarnations[len(m.Incarnations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Panel", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Panel == nil {
+				m.Panel = &Panel{}
+			}
+			if err := m.Panel.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -19233,6 +19362,26 @@ func (m *ReindexRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DoneInPart = bool(v != 0)
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentRead", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecentRead = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20524,6 +20673,25 @@ func (m *AnnounceResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StoreMark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentMs", wireType)
+			}
+			m.RecentMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecentMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32565,6 +32733,42 @@ func (m *Notes_Incarnation) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unexpired", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Unexpired == nil {
+				m.Unexpired = &SeqSet{}
+			}
+			if err := m.Unexpired.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32647,6 +32851,42 @@ func (m *Notes) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Incarnations = append(m.Incarnations, &Notes_Incarnation{})
 			if err := m.Incarnations[len(m.Incarnations)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Panel", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Panel == nil {
+				m.Panel = &Panel{}
+			}
+			if err := m.Panel.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -33069,6 +33309,26 @@ func (m *ReindexRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DoneInPart = bool(v != 0)
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentRead", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecentRead = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -34372,6 +34632,25 @@ func (m *AnnounceResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StoreMark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentMs", wireType)
+			}
+			m.RecentMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecentMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
