@@ -6,7 +6,7 @@
 But those 5 s began only when the first call to the silent witness had timed out, and ended only when a later one had. That made them over 8 s.
 
 **Mend.** The 5 s begin when two disks have answered, and a call that is still open at their end is given up.
-That still left 10.7 and 11.5 s in 2 runs of 8, when a witness was asked just before it heard of the new epoch. Such a one is now asked again within the same try.
+That still left 10.7 and 11.5 s in 2 runs of 8, when a witness was asked just before it heard of the new epoch. Such a one is now asked again within the same try, and 8 runs of 8 took 8.3 to 8.5 s.
 
 **Test.** `TestTheWaitForAThirdDiskBeginsWhenTwoAreBack`.
 

@@ -234,13 +234,14 @@ func (c *catchUp) copySources(ctx context.Context, panel *nodev1.Panel, merge *w
 	}
 }
 
-// lastCall returns when to stop waiting for a silent source, or zero to wait until its call fails. One that was asked
-// after disksWait had passed gets its whole call, since it may have come back meanwhile.
+// lastCall returns when to stop waiting for a silent source, or zero to wait until its call fails. A try that begins
+// as disksWait ends gives it a moment. A later one gives it a whole call, since it may have come back meanwhile.
 func (c *catchUp) lastCall(offered *witness.Merge, askedAt time.Time) time.Time {
-	if end := c.enoughSince.Add(disksWait); offered.Complete() && askedAt.Before(end) {
-		return end
+	left := c.enoughSince.Add(disksWait).Sub(askedAt)
+	if !offered.Complete() || left < -2*retryAfter {
+		return time.Time{}
 	}
-	return time.Time{}
+	return askedAt.Add(max(left, retryAfter))
 }
 
 func (c *catchUp) noteIfEnough(merge *witness.Merge) {

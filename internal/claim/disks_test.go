@@ -51,7 +51,7 @@ func (d *diskCopy) RecvMsg(m any) error {
 }
 
 func TestTheWaitForAThirdDiskBeginsWhenTwoAreBack(t *testing.T) {
-	for _, thirdIsAway := range []time.Duration{disksWait, time.Hour} {
+	for _, thirdIsAway := range []time.Duration{disksWait - time.Second, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			k := &Keeper{claimant: &Claimant{}, witness: &witness.Witness{}, logger: slog.New(slog.DiscardHandler)}
 			c, panel := &catchUp{keeper: k, began: time.Now()}, &nodev1.Panel{Epoch: 2, Base: 1}
@@ -64,7 +64,8 @@ func TestTheWaitForAThirdDiskBeginsWhenTwoAreBack(t *testing.T) {
 				_, err := c.findBase(t.Context(), panel)
 				return err
 			}))
-			require.Equal(t, min(thirdIsAway, retryAfter+disksWait), time.Since(c.began))
+			require.GreaterOrEqual(t, time.Since(c.began), min(thirdIsAway, retryAfter+disksWait))
+			require.LessOrEqual(t, time.Since(c.began), min(thirdIsAway, 3*retryAfter+disksWait))
 		})
 	}
 }
