@@ -437,3 +437,4 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 | `TestANewLifeSeatsNobodyWhileTheLastWitnessesMayVote` | The new life is given its notes first. Its waits are the same. | |
 | The simulation's `unswept` | An idle cell now renews its notes, so its store is never empty. Every other object must still go by the same time, and so must the notes that it had one result retention before. | |
 | `TestAGuessedLossIsStillAGuessAfterASecondRepair`, `TestANewLifeCallsNothingLostUntilItHasAskedEveryone` | Their witnesses report after the notes have been read, and not before, since an earlier report is now put off. | |
+| `TestWitnessesThatAllRestartWaitForEveryCellsKeys` | It is now `TestWitnessesThatAllRestartOnCopiesWaitForEveryCellsKeys`, and restarts them on copies of their directories. On their own they no longer wait, which is the mend. | |

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/swarmbox/swarmbox/internal/claim/witness"
 	"github.com/swarmbox/swarmbox/internal/wal"
 )
 
@@ -102,6 +104,16 @@ func placeOf(f *os.File) string {
 		return ""
 	}
 	return fmt.Sprintf("%s/%x/%x", bytes.TrimSpace(boot), stat.Dev, stat.Ino)
+}
+
+// keepWatermark lets the witness's next run show that this directory is not an old copy.
+func (d *disk) keepWatermark(keys *witness.Witness, logger *slog.Logger) error {
+	dir, err := wal.WatermarksDir("witness")
+	if err != nil || d.place == "" {
+		logger.Info("the witness keeps no watermark, so a restart will count as a reboot", "error", err)
+		return nil
+	}
+	return keys.KeepWatermark(wal.OS, filepath.Join(dir, strings.ReplaceAll(d.place, "/", "-")))
 }
 
 func (d *disk) close() { _ = d.identity.Close() }

@@ -148,6 +148,9 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("opening the witness's map: %w", err)
 	}
 	defer keys.Close()
+	if err := w.disk.keepWatermark(keys, cfg.Logger); err != nil {
+		return fmt.Errorf("removing a watermark that is out of date: %w", err)
+	}
 
 	ledgers, peers := ledgerclient.New(cfg.Network, cfg.Ledgers), rpc.NewPeers(cfg.Network)
 	defer ledgers.Close()

@@ -33,8 +33,8 @@ func TestOldWitnessDisksForgetNoPublishedKey(t *testing.T) {
 	require.Equal(t, ids, a.createAll(echo, "r", 0, len(ids)))
 }
 
-// Their disks may all be copies, and only another cell's ledger may then know a key.
-func TestWitnessesThatAllRestartWaitForEveryCellsKeys(t *testing.T) {
+// restartWitnessesWithoutTheOtherLedger returns the other cell's ledger, which is down, and a test of whether they have settled.
+func restartWitnessesWithoutTheOtherLedger(t *testing.T, whileDown func(*cluster.Node)) (otherLedger []*cluster.Node, settled func() bool) {
 	type fleet struct {
 		Cells []struct {
 			Epoch     int
@@ -52,13 +52,27 @@ func TestWitnessesThatAllRestartWaitForEveryCellsKeys(t *testing.T) {
 	}
 	within(t, patience, "three witnesses", settledAfter(0))
 	witnesses := slices.DeleteFunc(slices.Clone(c.Role(cluster.Worker)), func(n *cluster.Node) bool { return n.Cell != 0 })
-	otherLedger := slices.DeleteFunc(slices.Clone(c.Role(cluster.Ledger)), func(n *cluster.Node) bool { return n.Cell == 0 })
+	otherLedger = slices.DeleteFunc(slices.Clone(c.Role(cluster.Ledger)), func(n *cluster.Node) bool { return n.Cell == 0 })
 	cluster.Each(otherLedger, (*cluster.Node).Kill)
 	cluster.Each(witnesses, (*cluster.Node).Kill)
 	for _, witness := range witnesses {
+		whileDown(witness)
 		require.NoError(t, witness.Start())
 	}
-	settled := settledAfter(seen.Cells[0].Epoch)
+	return otherLedger, settledAfter(seen.Cells[0].Epoch)
+}
+
+func TestWitnessesThatRestartOnTheirOwnDisksNeedNoOtherCell(t *testing.T) {
+	_, settled := restartWitnessesWithoutTheOtherLedger(t, func(*cluster.Node) {})
+	within(t, patience, "the witnesses to settle", settled)
+}
+
+// Their disks may all be old, and only another cell's ledger may then know a key.
+func TestWitnessesThatAllRestartOnCopiesWaitForEveryCellsKeys(t *testing.T) {
+	otherLedger, settled := restartWitnessesWithoutTheOtherLedger(t, func(witness *cluster.Node) {
+		require.NoError(t, os.Rename(witness.Dir, witness.Dir+".original"))
+		require.NoError(t, os.CopyFS(witness.Dir, os.DirFS(witness.Dir+".original")))
+	})
 	time.Sleep(2 * timing.StatusLag) // twice as long as they wait for a disk
 	require.False(t, settled(), "they went on without the other cell's keys")
 	for _, replica := range otherLedger {

@@ -21,6 +21,8 @@ type Merge struct {
 	published map[sandbox.Key]entry
 	disputed  map[sandbox.ID]bool // held by one copy, for a key that another gives to another
 	live      bool
+	// whole is set if a disk has every vote of one of the base's witnesses.
+	whole bool
 	// The names of those that have answered, of those whose disks are useful, and of those whose disks are not known to be old.
 	answered, disks, current map[string]bool
 }
@@ -106,7 +108,7 @@ func (m *Merge) merged() map[sandbox.Key]entry {
 }
 
 // FromDisks reports whether the map was read only from disks, all of which may be old.
-func (m *Merge) FromDisks() bool { return !m.live && len(m.panel.Sources) > 0 }
+func (m *Merge) FromDisks() bool { return !m.live && !m.whole && len(m.panel.Sources) > 0 }
 
 // Finish says that a source's copy has arrived whole, or is of no use.
 func (m *Merge) Finish(header *nodev1.CopyChunk) {
@@ -115,6 +117,9 @@ func (m *Merge) Finish(header *nodev1.CopyChunk) {
 		return
 	}
 	m.live, m.disks[header.Name] = m.live || header.Live, true
+	m.whole = m.whole || slices.ContainsFunc(m.panel.Sources, func(s *nodev1.Seat) bool {
+		return s.Name == header.Name && s.Boot == header.WholeOfBoot && s.Boot != 0
+	})
 	old := slices.ContainsFunc(m.panel.Sources, func(s *nodev1.Seat) bool { return s.Name == header.Name && header.Written < s.Written })
 	if !old || header.Stamp > m.panel.Base { // it has settled since, perhaps on another disk
 		m.current[header.Name] = true
@@ -233,7 +238,7 @@ func (w *Witness) stampWith(epoch uint32) error {
 	w.append(nil, epoch)
 	w.stamp = epoch
 	w.mu.Unlock()
-	return w.log.Sync()
+	return w.Sync()
 }
 
 // rewrite starts the log again with the whole map. The old files go only once that is durable.

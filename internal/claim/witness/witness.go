@@ -56,7 +56,8 @@ type Witness struct {
 	boot uint64
 	log  *wal.Log
 	// opened is where the log ended when this run found it.
-	opened wal.Pos
+	opened    wal.Pos
+	watermark watermark
 
 	mu   sync.Mutex
 	held map[sandbox.Key]entry
@@ -121,10 +122,25 @@ func (w *Witness) Boot() uint64 { return w.boot }
 func (w *Witness) Holds(seat *nodev1.Seat) bool { return seat.Boot == w.boot && seat.Name == w.name }
 
 // Close closes the log.
-func (w *Witness) Close() error { return w.log.Close() }
+func (w *Witness) Close() error {
+	w.watermark.close()
+	return w.log.Close()
+}
 
 // Sync makes every vote so far durable. No reply may be sent before it returns nil.
-func (w *Witness) Sync() error { return w.log.Sync() }
+func (w *Witness) Sync() error {
+	if err := w.log.Sync(); err != nil {
+		return err
+	}
+	w.mu.Lock()
+	votes := w.live
+	w.mu.Unlock()
+	if !votes {
+		return nil
+	}
+	durable, _ := w.Written()
+	return w.watermark.raise(w.boot, durable)
+}
 
 // Written returns the end of what is durable in the witness's log, and the end of what has been appended.
 func (w *Witness) Written() (durable, end wal.Pos) {
@@ -233,6 +249,7 @@ func (w *Witness) Copy(req *nodev1.CopyRequest) iter.Seq[*nodev1.CopyChunk] {
 			return
 		}
 		header, held := &nodev1.CopyChunk{Stamp: w.stampIn(req.Life), Live: w.live, Name: w.name, Written: int64(w.opened)}, w.held
+		header.WholeOfBoot = w.watermark.wholeOfBoot
 		w.mu.Unlock()
 		if yield(header) && header.Stamp >= req.Base {
 			w.walk(held, func([]*nodev1.Binding) {}, func(chunk []*nodev1.Binding) bool {

@@ -89,7 +89,7 @@ func (l *Log) Run(ctx context.Context) error {
 	}
 	defer listener.Close()
 
-	l.replicaCfg.WatermarksDir, err = watermarksDir()
+	l.replicaCfg.WatermarksDir, err = wal.WatermarksDir("ledger")
 	if err == nil {
 		l.replicaCfg.Watermarks = wal.OS
 	} else {

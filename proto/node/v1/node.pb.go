@@ -1348,7 +1348,9 @@ type CopyChunk struct {
 	// On disk only: the life that the map belongs to.
 	Life uint64 `protobuf:"fixed64,5,opt,name=life,proto3" json:"life,omitempty"`
 	// How far the log had got when it was read from the disk; only on the first chunk of a stream.
-	Written       int64 `protobuf:"varint,160,opt,name=written,proto3" json:"written,omitempty"`
+	Written int64 `protobuf:"varint,160,opt,name=written,proto3" json:"written,omitempty"`
+	// If not zero, the disk had every vote that was given by the process with this boot.
+	WholeOfBoot   uint64 `protobuf:"fixed64,200,opt,name=whole_of_boot,json=wholeOfBoot,proto3" json:"whole_of_boot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1421,6 +1423,13 @@ func (x *CopyChunk) GetLife() uint64 {
 func (x *CopyChunk) GetWritten() int64 {
 	if x != nil {
 		return x.Written
+	}
+	return 0
+}
+
+func (x *CopyChunk) GetWholeOfBoot() uint64 {
+	if x != nil {
+		return x.WholeOfBoot
 	}
 	return 0
 }
@@ -6095,14 +6104,15 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\vCopyRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\rR\x04base\x12\x12\n" +
-	"\x04life\x18\x03 \x01(\x06R\x04life\"\xaf\x01\n" +
+	"\x04life\x18\x03 \x01(\x06R\x04life\"\xd4\x01\n" +
 	"\tCopyChunk\x125\n" +
 	"\bbindings\x18\x01 \x03(\v2\x19.swarmbox.node.v1.BindingR\bbindings\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\rR\x05stamp\x12\x12\n" +
 	"\x04live\x18\x03 \x01(\bR\x04live\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x12\n" +
 	"\x04life\x18\x05 \x01(\x06R\x04life\x12\x19\n" +
-	"\awritten\x18\xa0\x01 \x01(\x03R\awritten\"\x9f\x03\n" +
+	"\awritten\x18\xa0\x01 \x01(\x03R\awritten\x12#\n" +
+	"\rwhole_of_boot\x18\xc8\x01 \x01(\x06R\vwholeOfBoot\"\x9f\x03\n" +
 	"\n" +
 	"WorkerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

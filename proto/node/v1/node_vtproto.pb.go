@@ -425,6 +425,7 @@ func (m *CopyChunk) CloneVT() *CopyChunk {
 	r.Name = m.Name
 	r.Life = m.Life
 	r.Written = m.Written
+	r.WholeOfBoot = m.WholeOfBoot
 	if rhs := m.Bindings; rhs != nil {
 		tmpContainer := make([]*Binding, len(rhs))
 		for k, v := range rhs {
@@ -3178,6 +3179,14 @@ func (m *CopyChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WholeOfBoot != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WholeOfBoot))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.Written != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Written))
@@ -8299,6 +8308,9 @@ func (m *CopyChunk) SizeVT() (n int) {
 	if m.Written != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Written))
 	}
+	if m.WholeOfBoot != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12698,6 +12710,16 @@ func (m *CopyChunk) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 200:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WholeOfBoot", wireType)
+			}
+			m.WholeOfBoot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WholeOfBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26569,6 +26591,16 @@ func (m *CopyChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 200:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WholeOfBoot", wireType)
+			}
+			m.WholeOfBoot = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WholeOfBoot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,4 +1,4 @@
-"""All of cell 0's witnesses restart on their own disks while cell 1's ledger is down. Cell 0 then takes no key until that ledger is back.
+"""The machines of all of cell 0's witnesses reboot while cell 1's ledger is down. Cell 0 then takes no key until that ledger is back.
 Any of those disks could be old, so the witnesses first read every cell's published keys. The control leaves cell 1's ledger up."""
 from rig import *
 
@@ -8,6 +8,7 @@ with Cluster(cells=2) as c:
         c.stop(*c.named("ledger-1-"))
     time.sleep(1)
     c.stop(*c.named("worker-0-"))
+    subprocess.run("mount -t tmpfs none /dev/shm".split(), check=True)  # a reboot loses their watermarks
     c.start(*c.named("worker-0-"))
     served = c.serves(0, 30)
     if not CONTROL:

@@ -1,4 +1,4 @@
-package raftlog
+package wal
 
 import (
 	"errors"
@@ -11,12 +11,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// watermarksLastFor bounds how long a replica can be down, and still trust its disk (core/watermark.go).
+// watermarksLastFor bounds how long a node can be down, and still trust its disk.
 const watermarksLastFor = time.Hour
 
-// watermarksDir returns a directory in memory that only this user can write, without the watermarks that have expired.
-func watermarksDir() (string, error) {
-	dir := fmt.Sprintf("/dev/shm/swarmbox-ledger-%d", os.Geteuid())
+// WatermarksDir returns a directory in which the nodes of one role can note how far their logs have got. It is in memory, and so in
+// no backup, and only this user can write it. The watermarks that have expired are removed.
+func WatermarksDir(role string) (string, error) {
+	dir := fmt.Sprintf("/dev/shm/swarmbox-%s-%d", role, os.Geteuid())
 	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return "", err
 	}
@@ -32,7 +33,7 @@ func watermarksDir() (string, error) {
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > watermarksLastFor {
-			_ = os.Remove(filepath.Join(dir, entry.Name())) // another replica may have come first
+			_ = os.Remove(filepath.Join(dir, entry.Name())) // another node may have come first
 		}
 	}
 	return dir, err
