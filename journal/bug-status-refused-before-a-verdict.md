@@ -10,6 +10,9 @@ A worker is cut off, gets one publish through, and is cut off again. Its statuse
 **Why not the reading itself.** A replica's clock runs on while nothing commits, and a restart takes it back. A worker that had been unable to publish for 15 s [could read `running` again](bug-held-publish-reads-running.md).
 So a status is still refused if the log was not moving when the worker heard the clock, as when the ledger had no quorum or all its workers were cut off. The ledger then cannot know.
 
-**Test.** `TestAWorkerThatGetsOnePublishThroughHasAStatusUntilItsVerdict` has both cases, and seed 327 passed with this mend alone. The known test had to give the new field too.
+**What failed.** At first any publish counted. Seed 214 of `TestPromisesHold`, at `122a166`, then read `running` after 15.5 s, since a ledger that had stalled committed such a publish 9 s late.
+Now it counts only if it is applied within 10 s of the one that it echoes (`TestAPublishThatIsCommittedAfterItsWorkersFenceDoesNotSayRunningLate`).
+
+**Test.** `TestAWorkerThatGetsOnePublishThroughHasAStatusUntilItsVerdict` has a log that moves and one that does not, and seed 327 passed with this mend alone. The known test had to give the new field too.
 
 **Cost.** A field in each of two messages. Such a worker's sandboxes read `running` and `stale` for those seconds, though its lease may have run out, as any silent worker's do before their verdict.

@@ -330,3 +330,19 @@ func TestAWorkerThatGetsOnePublishThroughHasAStatusUntilItsVerdict(t *testing.T)
 		require.True(t, c.now.After(overdueAt))
 	}
 }
+
+func TestAPublishThatIsCommittedAfterItsWorkersFenceDoesNotSayRunningLate(t *testing.T) {
+	c := newCell()
+	w := c.join("a")
+	l := w.leased()
+	c.renewFor(t, l, 10*time.Second)
+	w.silent = true
+	overdueAt := c.now.Add(timing.LostWithin)
+	c.pass(3 * time.Second)
+	l.HearClock(c.Now(c.now))
+	stalled := c.Batch([]*ledgerv1.Command{c.Publish(l.Next(c.now), c.now)}, c.now)
+	c.now = overdueAt.Add(-2 * time.Second)
+	c.Apply(stalled, c.now)
+	c.now = overdueAt
+	require.True(t, w.status(1).Error.GetRetryable())
+}
