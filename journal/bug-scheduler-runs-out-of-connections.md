@@ -6,10 +6,14 @@
 
 **Mend.** Such a connection now costs at least its share of the connections, so they take at most half, and the stalled ones are evicted as before. A full port that admits few takes any address for a flooder that has four strangers and no admission for a while. It closes that one's newcomers at once, and its strangers make way for others.
 
-**Open.** A flood with fewer than four connections from each address still delays new clients (`handshake_flood_keeps_clients_out`, now from 7,000 addresses). Each of those looks like a client on a slow link, whom the grace period is there to protect. That needs a filter in front of the scheduler.
+A silent flood from 7,000 addresses still kept a new client out. But a client speaks as soon as it has connected, however slow its link. So once a new address's connection has been silent for 1 s
+at a scheduler's full port, silent ones make way for newcomers, the longest silent first. The new client then waited for under 1 s.
 
-**Test.** `TestTunnelsLeaveHalfOfTheConnections` and `TestAFloodFromManyAddressesKeepsNoOtherWaiting`.
+**Open.** A flood that sends a whole TLS hello on each connection, with fewer than four from each address, still delays new clients by about 10 s (`handshake_flood_keeps_clients_out`). Each of those looks like a client on a slow link, whom the grace period is there to protect.
+To close them sooner would also let the flood buy a signature from the scheduler as often as it can connect. That needs a filter in front of the scheduler.
 
-**Cost.** Under a `ulimit -n` of 1,024 a scheduler has 320 connections into sandboxes. While a port is full and stalled, a host with many handshakes under way has some closed, and must dial again.
+**Test.** `TestTunnelsLeaveHalfOfTheConnections`, `TestAFloodFromManyAddressesKeepsNoOtherWaiting` and `TestASilentFloodFromAnyNumberOfAddressesKeepsNoOtherWaiting`.
+
+**Cost.** Under a `ulimit -n` of 1,024 a scheduler has 320 connections into sandboxes. While a port is full and stalled, a host with many handshakes under way has some closed, and must dial again. During a silent flood, so must a new address that is slow to send its first message, which may have only 20 ms.
 
 **Attacked by a non-author,** who broke it: an honest crowd behind one address, whose handshakes took over a second, had three quarters of its connections closed. E2B's SDKs open one for each call, and retry nothing. An address that has ever been admitted now has the whole grace of 5 s before it counts as flooding (`TestACrowdFromAnAddressThatHasBeenAdmittedIsNoFlood`). The cost above remains for an address that has not been, since nothing tells it from a flooder.

@@ -2,6 +2,7 @@ package port
 
 import (
 	"cmp"
+	"container/list"
 	"net"
 	"net/netip"
 	"sync"
@@ -15,6 +16,9 @@ import (
 // full, its further connections are closed at once, which keeps that queue short, and its strangers make way for others.
 const floodSize = 4
 
+// leastSilence is how long a stranger has to send its first message, even in a flood.
+const leastSilence = 20 * time.Millisecond
+
 // maxAdmitted bounds the addresses that are remembered as having been admitted. Beyond it they are all forgotten.
 const maxAdmitted = 1 << 16
 
@@ -24,6 +28,10 @@ type sources struct {
 	byAddress map[string]*source
 	// admitted has the addresses of known callers. Their handshakes get the whole grace before they count as a flood.
 	admitted map[string]bool
+	// silent has the strangers of other addresses that are being read, and have never been answered, in the order of those reads.
+	silent list.List
+	// silentClosedAt is when one of those last made way.
+	silentClosedAt time.Time
 }
 
 type source struct {
@@ -80,7 +88,43 @@ func (s *sources) remove(c *Conn, admitted bool) {
 	}
 }
 
-// toClose returns the newcomer if its address is flooding, or else a stranger of one that is, or nil.
+// beginSilence counts a stranger as silent until end is called, unless its address is a known caller's.
+func (s *sources) beginSilence(c *Conn) (end func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c.source == "" || s.admitted[c.source] {
+		return func() {}
+	}
+	entry := s.silent.PushBack(c)
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.silent.Remove(entry)
+	}
+}
+
+// silentToClose is for a flood from so many addresses that none stands out. A caller speaks as soon as it has connected,
+// however slow its link, so one that is silent for floodAfter shows a flood. While that goes on, the one that has been silent
+// longest makes way for each newcomer, or the kernel's queue would fill. It is called with mu held.
+func (s *sources) silentToClose(floodAfter time.Duration) net.Conn {
+	longest := s.silent.Front()
+	if longest == nil || floodAfter == 0 {
+		return nil
+	}
+	c := longest.Value.(*Conn)
+	allowed := floodAfter
+	if time.Since(s.silentClosedAt) < floodAfter {
+		allowed = leastSilence
+	}
+	if time.Since(c.came) < allowed {
+		return nil
+	}
+	s.silent.Remove(longest)
+	s.silentClosedAt = time.Now()
+	return c
+}
+
+// toClose returns the newcomer if its address is flooding, or else a stranger of one that is, or else a silent one, or nil.
 func (s *sources) toClose(newcomer net.Conn, limits Limits) net.Conn {
 	flooding := func(address string) bool {
 		from, floodAfter := s.byAddress[address], cmp.Or(limits.FloodAfter, limits.Grace)
@@ -101,7 +145,7 @@ func (s *sources) toClose(newcomer net.Conn, limits Limits) net.Conn {
 			}
 		}
 	}
-	return nil
+	return s.silentToClose(limits.FloodAfter)
 }
 
 // place returns a new stranger once there is room for it. It returns nil if it has closed the connection instead.

@@ -1,14 +1,21 @@
 package port
 
 import (
+	"context"
+	"encoding/binary"
 	"fmt"
+	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 )
 
 // A backlog is a kernel's queue of connections.
@@ -104,5 +111,55 @@ func TestACrowdFromAnAddressThatHasBeenAdmittedIsNoFlood(t *testing.T) {
 		}
 		close(plain.queue)
 		require.Zero(t, closed.Load())
+	})
+}
+
+type pipeFrom struct {
+	net.Conn
+	source net.IP
+}
+
+func (p pipeFrom) RemoteAddr() net.Addr { return &net.TCPAddr{IP: p.source} }
+
+// Each flooder has an address of its own, sends nothing, and is replaced 200 ms after it has been closed.
+func TestASilentFloodFromAnyNumberOfAddressesKeepsNoOtherWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const places, flooders, roundTrip = 32, 120, 2 * time.Second
+		plain := backlog{queue: make(chan net.Conn, flooders+1)}
+		guard := Guard(plain, Limits{Strangers: places, Known: 1, Grace: 5 * time.Second, FloodAfter: time.Second})
+		go func() {
+			for conn, err := guard.Accept(); err == nil; conn, err = guard.Accept() {
+				go func() { _, _ = io.Copy(conn, conn) }()
+			}
+		}()
+		var addresses atomic.Uint32
+		dial := func() net.Conn {
+			caller, server := net.Pipe()
+			plain.queue <- pipeFrom{server, binary.BigEndian.AppendUint32(nil, 10<<24+addresses.Add(1))}
+			return caller
+		}
+		flood, stop := context.WithCancel(t.Context())
+		var flooding sync.WaitGroup
+		for range flooders {
+			flooding.Go(func() {
+				for ctxtime.Sleep(flood, 200*time.Millisecond) {
+					_, _ = io.ReadAll(dial())
+				}
+			})
+		}
+		time.Sleep(2 * time.Second)
+		began, client := time.Now(), dial()
+		for range 2 { // a handshake on a slow link
+			_, err := client.Write([]byte{0})
+			assert.NoError(t, err)
+			_, err = client.Read([]byte{0})
+			assert.NoError(t, err)
+			time.Sleep(roundTrip)
+		}
+		assert.Less(t, time.Since(began), 2*roundTrip+time.Second)
+		stop()
+		flooding.Wait()
+		close(plain.queue)
+		time.Sleep(StrangerTimeout)
 	})
 }

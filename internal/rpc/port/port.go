@@ -39,6 +39,7 @@ type Limits struct {
 	// handshakes at once. But an attacker can hold each connection for as long.
 	Grace time.Duration
 	// FloodAfter is how long an address that has never been admitted may keep strangers open, before it counts as flooding. The default is Grace.
+	// If it is set, it is also how long one such stranger may stay silent.
 	FloodAfter time.Duration
 }
 
@@ -108,6 +109,7 @@ type Conn struct {
 	source   string
 	known    atomic.Bool
 	heard    atomic.Int64  // bytes, while it is a stranger
+	answered atomic.Bool   // something has been written to it
 	decided  chan struct{} // closed once it is known, or closed
 
 	mu     sync.Mutex
@@ -133,12 +135,20 @@ func (c *Conn) Read(p []byte) (int, error) {
 		return c.Conn.Read(p)
 	}
 	if left := maxStrangerBytes - c.heard.Load(); left > 0 {
+		if !c.answered.Load() {
+			defer c.listener.sources.beginSilence(c)()
+		}
 		n, err := c.Conn.Read(p[:min(int64(len(p)), left)])
 		c.heard.Add(int64(n))
 		return n, err
 	}
 	<-c.decided
 	return c.Conn.Read(p)
+}
+
+func (c *Conn) Write(p []byte) (int, error) {
+	c.answered.Store(true)
+	return c.Conn.Write(p)
 }
 
 // StrangerSince returns when the connection was accepted, and whether it has yet to be admitted.
