@@ -11,5 +11,6 @@ Those say `stale` until the whole store has been read, or a trainer that resumes
 
 **Test.** `TestALossDoesNotWaitForOldSegments` and `TestALedgerIsToldWhenTheRecentSegmentsHaveAllBeenRead`.
 The known issue's test never told the ledger that the recent segments had been read, since there was no way to. The new one does.
+A real cell was also rebuilt with one old segment that could not be opened. Its sandboxes read `lost` and were listed after 12 s. Without the mend they still got 503 after 28 s.
 
 **Cost.** None that is known. The wait is now that for a day's notes and 25 minutes of results. It was not timed at full size.
