@@ -15,3 +15,6 @@ The others were of tests that assume a CPU faster than an emulated one on a busy
 
 **A non-author's run**, at a load of 60 to 270, had four failures. `TestLeaksNothing` found two pooled networks fewer. It passes in the guest since [the worker's counts spare them](bug-uncharged-memory.md), as do the tests of tracing and of pinned pages.
 Two tests give a start 10 or 30 millicores, which is too little on an emulated CPU. And `TestMemoryThatNoCgroupCountsIsLimitedToo` once saw a program with too many locks complete, probably because a slow count puts the next one off.
+
+**Two more runs**, at a load of about 100, did not finish. One hung in its second test with no output; the cause was not found, and that test then passed 42 times. In the other 112 tests passed,
+`TestASharedQuotaGivesWayToOneEachWhenSandboxesGetBusy` failed again, and `TestWithoutRoot` was still running when the run was ended after 400 s.

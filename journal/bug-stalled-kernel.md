@@ -17,4 +17,4 @@ The sandbox reads `lost` at once, and keeps its room until the start returns. Th
 
 **Test.** `TestASandboxWhoseStartStallsIsLostMeanwhileAndNeverRuns`.
 
-**Cost.** Two timers for each start. A sandbox that would have started after 18 s is lost. With `--allow-no-limits` there is no cgroup to be sure by, so the loss is reported only when the host goes on.
+**Cost.** Two timers for each start, whose CPU has not been measured. A sandbox that would have started after 18 s is lost. With `--allow-no-limits` there is no cgroup to be sure by, so the loss is reported only when the host goes on.

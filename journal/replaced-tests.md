@@ -438,3 +438,11 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 | The simulation's `unswept` | An idle cell now renews its notes, so its store is never empty. Every other object must still go by the same time, and so must the notes that it had one result retention before. | |
 | `TestAGuessedLossIsStillAGuessAfterASecondRepair`, `TestANewLifeCallsNothingLostUntilItHasAskedEveryone` | Their witnesses report after the notes have been read, and not before, since an earlier report is now put off. | |
 | `TestWitnessesThatAllRestartWaitForEveryCellsKeys` | It is now `TestWitnessesThatAllRestartOnCopiesWaitForEveryCellsKeys`, and restarts them on copies of their directories. On their own they no longer wait, which is the mend. | |
+
+## Workers' uids, cgroups and disks
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| `TestWorkersThatDoNotShareTheirLocksHaveDifferentUIDs` | The shift that it tested is gone. Sixteen workers must now share out sixteen ranges. | Not yet checked. |
+| `TestClearsUpAfterItsOwnKill` | It takes the dock's number from the start of its cgroup's name. | Not yet checked. |
+| The known issues `containers_share_one_disk` (which was `workers_share_one_disk`), `kill_reads_137_where_nothing_traces` and `worker_with_many_cgroups_is_slow_to_stop` | Their old cases are mended, so each now shows what is left: a second `/dev/shm`, no BPF, and a busy neighbour. | Not yet checked. |
