@@ -101,7 +101,7 @@ func (w *worker) admit(ctx context.Context, req *nodev1.PlaceRequest, home uint3
 // conditions is called with mu held.
 func (w *worker) conditions() admission.Conditions {
 	c := admission.Conditions{Now: time.Now(), Draining: w.draining, RuntimeUnready: !w.runtime.Ready(), DiskFailing: !w.spool.Healthy() || w.spool.Stalled(), SpoolBytes: w.spool.Bytes()}
-	c.Supplies = w.runtime.Supplies()
+	c.Supplies, c.ExitWait = w.runtime.Supplies(), w.runtime.ExitWait()
 	c.StartsFailing = c.Now.Sub(w.startFailedAt) < restAfterFailedStart
 	if inc := w.current; inc != nil {
 		c.Lease, c.Incarnation = inc.lease, inc.number

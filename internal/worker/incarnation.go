@@ -165,7 +165,8 @@ func (w *worker) keepLease(inc *incarnation) error {
 
 // nextPublish completes what next, which is a method of the lease, begins.
 func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.PublishRequest) *nodev1.PublishRequest {
-	stalled := w.spool.Stalled() // first, or it could end after the news was taken without the late exits
+	// This comes first, or the stall could end after the news was taken without the late exits.
+	stalled := w.runtime.ExitWait() > timing.PublishEvery || w.spool.Stalled()
 	w.mu.Lock()
 	if w.newsTimer != nil {
 		w.newsTimer.Stop()

@@ -95,15 +95,19 @@ func (p *process) end() {
 	e.mu.Unlock()
 
 	defer e.undone.Done()
-	var result *apiv1.Result
 	if beforeFence {
-		result = p.result()
+		e.exits.InTurn(func() { p.report(p.result()) })
+	} else {
+		p.report(nil)
 	}
+	p.gone()
+}
+
+func (p *process) report(result *apiv1.Result) {
 	for twin := range p.script.twins {
 		twin.Stop()
 	}
 	p.done(result)
-	p.gone()
 }
 
 func (p *process) result() *apiv1.Result {

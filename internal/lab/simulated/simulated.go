@@ -22,7 +22,7 @@ import (
 // uses only the payload's, to report to its observer. Sandboxes that are killed die one after
 // another, each in killTime.
 func New(roots map[string]string, killTime time.Duration) runtime.Runtime {
-	return simulator{roots, killTime}
+	return simulator{roots, killTime, new(runtime.ExitQueue)}
 }
 
 // cores is how large a host each worker seems to have.
@@ -31,6 +31,7 @@ const cores = 16
 type simulator struct {
 	roots    map[string]string
 	killTime time.Duration
+	exits    *runtime.ExitQueue
 }
 
 func (simulator) Name() string { return "simulated" }
@@ -39,6 +40,8 @@ func (simulator) Name() string { return "simulated" }
 func (simulator) Host() admission.Host {
 	return admission.Host{Starts: new(admission.Starts), Cores: cores, Boot: time.Now()}
 }
+
+func (s simulator) ExitWait() time.Duration { return s.exits.LongestWait() }
 
 func (simulator) Ready() bool { return true }
 
@@ -52,7 +55,7 @@ func (s simulator) Roots() []string { return slices.Sorted(maps.Keys(s.roots)) }
 func (simulator) Close() error      { return nil }
 
 func (s simulator) Enclose(deadline time.Time) (runtime.Enclosure, error) {
-	e := &enclosure{killTime: s.killTime, deadline: deadline, live: map[*process]struct{}{}}
+	e := &enclosure{killTime: s.killTime, exits: s.exits, deadline: deadline, live: map[*process]struct{}{}}
 	if dir, ok := s.roots[payload.Root]; ok {
 		var err error
 		e.stage, err = payload.OpenStage(dir)
@@ -70,6 +73,7 @@ type enclosure struct {
 	undone   sync.WaitGroup // calls of done that are still owed
 	stage    *payload.Stage
 	killTime time.Duration
+	exits    *runtime.ExitQueue
 
 	mu        sync.Mutex
 	lastDeath time.Time // when all that have been killed will be dead

@@ -48,6 +48,8 @@ type Conditions struct {
 	StartsFailing  bool
 	SpoolBytes     int64
 	Supplies       Supplies // for all its sandboxes together
+	// ExitWait is how long the oldest exit has waited for its turn to be recorded.
+	ExitWait time.Duration
 	// OfferAge is the longest that the offer which is being admitted can have been on its way.
 	OfferAge time.Duration
 	// UseImage is the last check of the spec at an index, if that has an image. It succeeds if the image is ready.
@@ -96,6 +98,8 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 	case claimsStuck: // more would only tie up more room
 		closed, resp.Behind = "its claims are stuck", nodev1.PlaceResponse_CLAIMS
 	case req.Void:
+	case c.ExitWait > lateAfter: // even as a last resort, since every start will be one more exit
+		closed, resp.Behind = "its exits are late", nodev1.PlaceResponse_STARTS
 	case late || waited > lateAfter:
 		resp.Behind = nodev1.PlaceResponse_STARTS
 		if !req.LastResort || waited > stuckAfter {

@@ -45,6 +45,8 @@ type Runtime interface {
 	MountImage(image *nodev1.ImageFile, file *os.File, changed func() bool) (unmount func(), err error)
 	// Host counts the starts of all the workers that share this kernel.
 	Host() admission.Host
+	// ExitWait is the longest wait in its ExitQueue, which every result goes through.
+	ExitWait() time.Duration
 	// Supplies is what the host has for all of this worker's sandboxes, as lately measured. It does not wait.
 	// Needs is the most that one of them can draw.
 	Supplies() admission.Supplies

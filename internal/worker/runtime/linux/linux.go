@@ -77,6 +77,7 @@ type linuxRuntime struct {
 	gate     *gate
 	calls    *semaphore.Weighted // those in progress in all its sandboxes
 	host     admission.Host
+	exits    runtime.ExitQueue
 	program  *os.File // the helper's executable
 	berths   *berthPool
 	networks chan *os.File // namespaces that are as good as new
@@ -292,6 +293,8 @@ func sealedFile(name string, content []byte) (*os.File, error) {
 func (r *linuxRuntime) Name() string { return "linux" }
 
 func (r *linuxRuntime) Host() admission.Host { return r.host }
+
+func (r *linuxRuntime) ExitWait() time.Duration { return r.exits.LongestWait() }
 
 func (r *linuxRuntime) Roots() []string {
 	return slices.Sorted(maps.Keys(r.roots))[1:] // the default's name is empty

@@ -321,7 +321,7 @@ func (p *process) finish(done func(*apiv1.Result)) {
 	began, reported := time.Now(), false
 	err := p.collect(func(result *apiv1.Result) {
 		reported = true
-		done(result)
+		p.enclosure.exits.InTurn(func() { done(result) })
 		p.container.releaseOverlay()
 		p.berth.settleDebt(time.Since(began))
 	})

@@ -1,0 +1,59 @@
+package runtime
+
+import (
+	goscheduler "runtime"
+	"sync"
+	"time"
+)
+
+// An ExitQueue makes a worker's exits take turns. Go runs goroutines in order, so on a host that is short of CPU
+// thousands of exits would otherwise come before the next start, and before the renewal of the lease.
+// Its zero value is ready for use.
+type ExitQueue struct {
+	mu    sync.Mutex
+	exits []queuedExit // oldest first; the first has the turn
+}
+
+type queuedExit struct {
+	since time.Time
+	turn  chan struct{}
+}
+
+// InTurn waits for a turn, and does an exit's work in it. That work may use the CPU, but must wait for nothing.
+func (q *ExitQueue) InTurn(work func()) {
+	<-q.join()
+	defer q.leave()
+	// All else that is ready goes first. With one thread, that is also what makes the other exits find the turn taken.
+	goscheduler.Gosched()
+	work()
+}
+
+func (q *ExitQueue) join() <-chan struct{} {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	turn := make(chan struct{})
+	if len(q.exits) == 0 {
+		close(turn)
+	}
+	q.exits = append(q.exits, queuedExit{time.Now(), turn})
+	return turn
+}
+
+func (q *ExitQueue) leave() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.exits[0], q.exits = queuedExit{}, q.exits[1:]
+	if len(q.exits) > 0 {
+		close(q.exits[0].turn)
+	}
+}
+
+// LongestWait is how long the oldest exit has been waiting for its turn.
+func (q *ExitQueue) LongestWait() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.exits) < 2 {
+		return 0
+	}
+	return time.Since(q.exits[1].since)
+}
