@@ -70,6 +70,7 @@ type Create struct {
 	lane   *lane
 	cameAt time.Time
 	offers []*offer // the offers of it that are still undecided
+	spared bool     // it is offered even if its lane is stuck
 	// unknown says that an offer ended with no answer, so that worker may still start the sandbox.
 	unknown bool
 	// refusal is why no worker accepted it. behind is the backlog that the refusing workers reported.
@@ -87,6 +88,8 @@ type Placer struct {
 	load     load
 	workers  retry.Latency // the time to a worker's first response to an offer
 	throttle retry.Throttle
+	// sparedBytes is about what the calls hold that have spared creates.
+	sparedBytes rate
 }
 
 // New returns a placer for so many cells.
@@ -98,10 +101,11 @@ func New(world World, view *placement.View, cells int) *Placer {
 	return p
 }
 
-// Place queues creates. Each is answered when it is decided. The caller must GiveUp on any that take too long, because a
+// Place queues the creates of one call. Each is answered when it is decided. The caller must GiveUp on any that take too long, because a
 // worker or the witnesses may stay silent.
 func (p *Placer) Place(creates []*Create) {
 	now, arrivals := p.world.Now(), 0
+	var doubtful []*Create
 	for _, c := range creates {
 		c.lane, c.cameAt = p.lanes[c.Key.Home(len(p.lanes))], now
 		c.lane.queue = append(c.lane.queue, c)
@@ -110,7 +114,12 @@ func (p *Placer) Place(creates []*Create) {
 		}
 		if !c.lane.stuck() { // or they would pass for a surge
 			arrivals++
+		} else if c.lane.mayBeOnlySlow() && c.Spec.Image == "" { // an image's workers may be another cell's
+			doubtful = append(doubtful, c)
 		}
+	}
+	if len(doubtful) > 0 {
+		p.spare(now, doubtful, creates)
 	}
 	if arrivals > 0 {
 		p.load.arrive(now, arrivals)

@@ -19,12 +19,15 @@ const fullOffer = 16
 const (
 	// stuckOut is how many creates such a lane keeps out, to see it recover.
 	stuckOut = 32
-	// After silentAfter they no longer count against other lanes' windows. After stuckAfter, more get 503 at once.
+	// After silentAfter they no longer count against other lanes' windows. After stuckAfter, more get 503 at once, unless they are spared.
 	silentAfter, stuckAfter = patience / 4, 3 * patience / 2
 	// With fewer offers out than keepHomeOffers, it may still use other cells, since its own may have no worker.
 	keepHomeOffers = 4
 	// hopsToDecide is the most messages of workers that one create waits for in turn.
 	hopsToDecide = 6
+	// All lanes together spare calls that hold about maxSparedBytes in the time that a create may take. A call holds about
+	// callBytes, and each of its creates createBytes and specCopies of its spec.
+	maxSparedBytes, callBytes, createBytes, specCopies = 32 << 20, 32 << 10, 1 << 10, 3
 )
 
 // A lane holds the creates of one home cell, so that a cell in trouble holds up no other's.
@@ -113,15 +116,33 @@ func (l *lane) noteFound(now time.Time) {
 	}
 }
 
-// turnAway answers the queued creates, but for enough to keep stuckOut out.
+// mayBeOnlySlow reports whether a stuck lane's first answer could still come in time.
+func (l *lane) mayBeOnlySlow() bool { return !l.undecidedFor(timing.CreateWithin) }
+
+// spare lets some creates of a call wait for lanes that may be only slow, if the scheduler can afford to hold the call.
+func (p *Placer) spare(now time.Time, some, call []*Create) {
+	bytes := callBytes
+	for _, c := range call {
+		bytes += createBytes + specCopies*c.Spec.SizeVT()
+	}
+	if p.sparedBytes.over(now, timing.CreateWithin)+float64(bytes) > maxSparedBytes {
+		return
+	}
+	p.sparedBytes.add(now, timing.CreateWithin, float64(bytes))
+	for _, c := range some {
+		c.spared = true
+	}
+}
+
+// turnAway answers the queued creates, but for those that are spared and enough to keep stuckOut out.
 func (l *lane) turnAway() {
 	n := max(0, len(l.queue)-max(0, stuckOut-l.out))
 	for _, c := range l.queue[:n] {
-		if c.state != answered {
+		if c.state != answered && !c.spared {
 			c.turnAway()
 		}
 	}
-	l.queue = slices.Delete(l.queue, 0, n)
+	l.queue = slices.DeleteFunc(l.queue, func(c *Create) bool { return c.state == answered })
 }
 
 func (c *Create) turnAway() {

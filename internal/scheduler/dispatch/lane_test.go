@@ -10,6 +10,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
+	"github.com/swarmbox/swarmbox/internal/timing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -119,4 +120,38 @@ func TestRetriesThatFindTheirSandboxesMakeNoCellStuck(t *testing.T) {
 		retried.answer(&nodev1.Placement{Winner: winner}, 0, plenty)
 		require.False(t, s.lanes[0].stuck(), "a retry in cell %d", retriedIn)
 	}
+}
+
+// Cell 0's workers respond at once. Its witnesses may need 5 s for a key, or may never answer.
+func TestACellThatMayBeOnlySlowGetsNo503UntilItsFirstAnswerIsOverdue(t *testing.T) {
+	const every = 20 * time.Millisecond
+	s := newTwoCells(1000)
+	for s.now <= timing.CreateWithin {
+		c, offer := s.createIn(0)
+		require.NotNil(t, offer, "after %v: %v", s.now, c.Error)
+		offer.acknowledge()
+		s.lanes[0].newest = nil // so that the next waits for no company
+		s.pass(every)
+	}
+	c, _ := s.createIn(0)
+	require.Equal(t, apiv1.Error_unavailable, c.Error.GetCode())
+}
+
+func TestACellThatMayBeOnlySlowHoldsBoundedMemory(t *testing.T) {
+	const inputBytes = 256 << 10
+	s := newTwoCells(1000)
+	first, waiting := s.createIn(0)
+	waiting.acknowledge()
+	s.pass(stuckAfter + time.Millisecond)
+	held, spec := 0, &sandbox.Spec{CpuMillis: 1, MemoryMib: 1, Stdin: make([]byte, inputBytes)}
+	for range 1000 {
+		c := &Create{Spec: spec, Key: first.Key, Done: func() {}}
+		s.Place([]*Create{c})
+		s.wait(time.Millisecond)
+		if c.Error == nil {
+			held++
+		}
+	}
+	require.Greater(t, held, stuckOut)
+	require.Less(t, held, stuckOut+maxSparedBytes/(specCopies*inputBytes))
 }
