@@ -416,6 +416,37 @@ func TestASchedulerIsLeftOnlyIfItsWorkersAreSilentAndOthersAreNot(t *testing.T) 
 	}
 }
 
+func TestALoneCreateLeavesASchedulerOnlyIfAWorkerRespondsToAnother(t *testing.T) {
+	for name, given := range map[string]struct{ workersSilent, workerResponds, left bool }{
+		"it is cut off":            {workersSilent: true, workerResponds: true, left: true},
+		"all the workers stall":    {workersSilent: true},
+		"its cell's witnesses lag": {workerResponds: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := &scripted{fail: func(context.Context, string, int) *apiv1.Error { return nil }}
+			well := serve(t, s, grpc.UnaryInterceptor(func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+				if probe, _ := req.(*apiv1.GetBatchRequest); probe.GetAskWorker() {
+					return &apiv1.Answers{WorkerResponded: given.workerResponds}, nil
+				}
+				return next(ctx, req)
+			}))
+			slow := held(t, given.workersSilent, new(atomic.Int32))
+			c, err := client.New(client.Config{URLs: []string{slow, well}, AttemptTimeout: time.Hour, SilentAfter: time.Hour})
+			require.NoError(t, err)
+			defer c.Close()
+			wait := 2 * time.Second
+			if given.left {
+				wait = time.Minute
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), wait)
+			defer cancel()
+			_, err = c.Preferring(slow).Create(ctx, &apiv1.CreateRequest{Key: "held"})
+			require.Equal(t, given.left, err == nil, err)
+		})
+	}
+}
+
 func TestARequestThatSpoilsItsCallFailsAlone(t *testing.T) {
 	const bad = "spoils its call"
 	s := &scripted{fail: func(_ context.Context, key string, _ int) *apiv1.Error {

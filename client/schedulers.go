@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,7 +22,7 @@ import (
 // A slow call proves nothing, since its scheduler may be waiting for others. So a scheduler is probed,
 // with a trivial call, once it has answered nothing for a while. If the probe goes unanswered while
 // other schedulers answer, the scheduler is silent, and its calls fail over. So do those of one that says
-// that no worker responds to it, while creates are accepted through others.
+// that no worker responds to it, while creates are accepted through others, or a worker responds to another.
 
 // overtakenBy is how much later than a slow call an accepted create must have been sent, to put that call's scheduler in
 // doubt. When all the workers stall, no such create is accepted.
@@ -41,6 +42,8 @@ type pool struct {
 	latency      retry.Latency
 	throttle     retry.Throttle
 	lastAccepted time.Time // when the latest of the creates that were accepted was sent
+	lastCreate   time.Time // when the latest was sent
+	comparedAt   time.Time // when a slow create last led to questions about workers
 }
 
 type scheduler struct {
@@ -148,13 +151,49 @@ func (s *scheduler) suspect(call context.Context, dueSince time.Time) {
 	}
 }
 
+func (s *scheduler) workersSilent(ctx context.Context) bool {
+	reply, _ := s.ping(ctx, DefaultAttemptTimeout)
+	return reply.GetWorkersSilent()
+}
+
 func (s *scheduler) leaveIfCutOff(ctx context.Context) {
-	if reply, _ := s.ping(ctx, DefaultAttemptTimeout); reply.GetWorkersSilent() {
+	if s.workersSilent(ctx) {
 		s.pool.mu.Lock()
 		defer s.pool.mu.Unlock()
 		s.silence()
 		s.probe()
 	}
+}
+
+// watchCreate is for a create that is being sent. If it is slow, and no later one can overtake it, a worker's response
+// to another scheduler stands in for that. The context must end with the call.
+func (s *scheduler) watchCreate(call context.Context, sentAt time.Time) (stop func() bool) {
+	p := s.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.lastCreate = sentAt
+	return time.AfterFunc(2*overtakenBy, func() {
+		other := s.otherToCompare(sentAt)
+		if other == nil || !s.workersSilent(call) {
+			return
+		}
+		if reply, _ := other.GetBatch(call, &apiv1.GetBatchRequest{AskWorker: true}); reply.GetWorkerResponded() {
+			s.leaveIfCutOff(call) // which asks again, since a stall may just have ended
+		}
+	}).Stop
+}
+
+// otherToCompare returns nil if there is no other scheduler, no need for one, or no token.
+func (s *scheduler) otherToCompare(sentAt time.Time) *scheduler {
+	p := s.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	others := slices.DeleteFunc(slices.Clone(p.schedulers), func(other *scheduler) bool { return other == s || other.answering.Err() != nil })
+	if len(others) == 0 || p.lastCreate.Sub(sentAt) > overtakenBy || time.Since(p.comparedAt) < overtakenBy || !p.throttle.AllowSpare(time.Now()) {
+		return nil
+	}
+	p.comparedAt = time.Now()
+	return slices.MaxFunc(others, func(a, b *scheduler) int { return a.heardAt.Compare(b.heardAt) })
 }
 
 func (p *pool) accepted(sentAt time.Time) {

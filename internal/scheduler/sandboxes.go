@@ -101,6 +101,7 @@ func (s *Scheduler) GetBatch(ctx context.Context, req *apiv1.GetBatchRequest) (*
 	if node := s.cfg.Network.Node; req.WithTagSecret && node != nil {
 		answers.TagSecret = node.TagSecret
 	}
+	answers.WorkerResponded = req.AskWorker && s.workerResponds(ctx)
 	for _, status := range s.statuses(ctx, req.Ids, readPatience) {
 		answers.Answers = append(answers.Answers, &apiv1.Answer{Sandbox: status.Sandbox, Error: status.Error})
 	}

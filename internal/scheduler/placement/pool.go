@@ -52,6 +52,18 @@ func (c *cell) room(w *worker) sandbox.Resources {
 
 func (c *cell) anyWorker() *worker { return c.workers[c.view.random.IntN(len(c.workers))] }
 
+// AnyConn returns the connection to some worker, most likely a trusted one, or nil if there is none.
+func (v *View) AnyConn(now time.Time) Conn {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, number := range v.random.Perm(len(v.cells)) {
+		if w := v.draw(v.cells[number].pool, func(w *worker) float64 { return w.trust(now) }); w != nil {
+			return w.link.conn
+		}
+	}
+	return nil
+}
+
 // fillPool dials ahead, so that the first creates do not wait for connections.
 func (c *cell) fillPool() {
 	want := min(max(minPool/len(c.view.cells), minPoolPerCell), len(c.workers))

@@ -350,6 +350,7 @@ func (m *Answers) CloneVT() *Answers {
 	r := new(Answers)
 	r.Cells = m.Cells
 	r.WorkersSilent = m.WorkersSilent
+	r.WorkerResponded = m.WorkerResponded
 	if rhs := m.Answers; rhs != nil {
 		tmpContainer := make([]*Answer, len(rhs))
 		for k, v := range rhs {
@@ -424,6 +425,7 @@ func (m *GetBatchRequest) CloneVT() *GetBatchRequest {
 	}
 	r := new(GetBatchRequest)
 	r.WithTagSecret = m.WithTagSecret
+	r.AskWorker = m.AskWorker
 	if rhs := m.Ids; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2345,6 +2347,16 @@ func (m *Answers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WorkerResponded {
+		i--
+		if m.WorkerResponded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.TagSecret != nil {
 		i -= len(m.TagSecret)
 		copy(dAtA[i:], m.TagSecret)
@@ -2516,6 +2528,16 @@ func (m *GetBatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AskWorker {
+		i--
+		if m.AskWorker {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.WithTagSecret {
 		i--
@@ -5501,6 +5523,9 @@ func (m *Answers) SizeVT() (n int) {
 		l = len(m.TagSecret)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WorkerResponded {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5555,6 +5580,9 @@ func (m *GetBatchRequest) SizeVT() (n int) {
 		}
 	}
 	if m.WithTagSecret {
+		n += 2
+	}
+	if m.AskWorker {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -9423,6 +9451,26 @@ func (m *Answers) UnmarshalVT(dAtA []byte) error {
 				m.TagSecret = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WorkerResponded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WorkerResponded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9770,6 +9818,26 @@ func (m *GetBatchRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WithTagSecret = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskWorker", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AskWorker = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19390,6 +19458,26 @@ func (m *Answers) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TagSecret = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WorkerResponded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WorkerResponded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19745,6 +19833,26 @@ func (m *GetBatchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WithTagSecret = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AskWorker", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AskWorker = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -141,6 +141,43 @@ async def test_a_scheduler_that_is_cut_off_from_the_workers_is_left(
                 await asyncio.sleep(0.02)
 
 
+@pytest.mark.parametrize("worker_responds", [True, False])
+async def test_a_lone_create_leaves_a_scheduler_only_if_a_worker_responds_to_another(
+    monkeypatch: pytest.MonkeyPatch, worker_responds: bool
+) -> None:
+    monkeypatch.setattr("swarmbox._scheduler.CALL_TIMEOUT_S", 3600)
+    monkeypatch.setattr("swarmbox._pool.Pool.suspect", lambda *_: None)  # it answers its pings
+    held: set[str] = set()
+    accepted: set[str] = set()
+    stall_is_over = asyncio.Event()
+
+    async def hold(key: str) -> None:
+        held.add(key)
+        await stall_is_over.wait()
+
+    async def note(key: str) -> None:
+        accepted.add(key)
+
+    async def silent(*_: object) -> bytes:
+        return pb.Answers(workers_silent=True).SerializeToString()
+
+    async def ask(encoded: bytes, _: object) -> bytes:
+        asked = pb.GetBatchRequest.FromString(encoded).ask_worker
+        if asked and not worker_responds:
+            asyncio.get_running_loop().call_later(0.5, stall_is_over.set)
+        return pb.Answers(worker_responded=asked and worker_responds).SerializeToString()
+
+    async with (
+        scheduler(note, GetBatch=grpc.unary_unary_rpc_method_handler(ask)) as well,
+        scheduler(hold, GetBatch=grpc.unary_unary_rpc_method_handler(silent)) as cut_off,
+        swarmbox.AsyncClient([well, cut_off]) as client,
+        asyncio.timeout(60),
+    ):
+        while not held:
+            await client.start(Job(["true"]))
+    assert bool(held & accepted) == worker_responds
+
+
 async def test_no_answer_waits_for_a_slower_one() -> None:
     heard = asyncio.Event()
 

@@ -1,7 +1,8 @@
 """A client's schedulers: which to call next, and which are down.
 
 A scheduler is down if its connection fails, or if it stays silent while another answers quickly.
-So is one that says that no worker responds to it, while creates are accepted through others.
+So is one that says that no worker responds to it, while creates are accepted through others,
+or a worker responds to another.
 When all are slow, none is down, so no call is sent twice and no other scheduler is dialled.
 """
 
@@ -47,7 +48,9 @@ class Pool:
         self._turns = itertools.count()
         self._suspects: set[Scheduler] = set()
         self._last_accepted = -math.inf  # when the latest of the accepted creates was sent
+        self._last_create = -math.inf  # when the latest was sent
         self._being_asked: set[Scheduler] = set()
+        self._being_compared: set[Scheduler] = set()
         self._tasks: set[asyncio.Task[object]] = set()
 
     def pick(self) -> Scheduler:
@@ -113,11 +116,20 @@ class Pool:
         def accepted() -> None:
             self._last_accepted = max(self._last_accepted, sent_at)
 
+        def check_alone() -> None:
+            alone = self._last_create <= sent_at + _OVERTAKEN_BY_S
+            if alone and scheduler not in self._being_compared:
+                self._being_compared.add(scheduler)
+                self._spawn(self._compare(scheduler))
+
+        self._last_create = sent_at
         timer = loop.call_later(_OVERTAKEN_BY_S, check)
+        lone_timer = loop.call_later(2 * _OVERTAKEN_BY_S, check_alone)
         try:
             yield accepted
         finally:
             timer.cancel()
+            lone_timer.cancel()
 
     def mark_down(self, scheduler: Scheduler) -> None:
         if scheduler.down:
@@ -170,6 +182,17 @@ class Pool:
             self.mark_down(scheduler)
         await asyncio.sleep(_REVIVE_EVERY_S)
         self._being_asked.remove(scheduler)
+
+    async def _compare(self, scheduler: Scheduler) -> None:
+        """No later create can overtake a slow one, so a worker's response stands in for that."""
+        if others := [s for s in self._up[:_MAX_IN_USE] if s is not scheduler]:
+            await self._budget.take_next()
+            await self._ping(scheduler, CALL_TIMEOUT_S)
+            if scheduler.workers_silent and await random.choice(others).worker_responds():
+                await self._ping(scheduler, CALL_TIMEOUT_S)  # a stall may just have ended
+                if scheduler.workers_silent:
+                    self.mark_down(scheduler)
+        self._being_compared.remove(scheduler)
 
     async def _revive(self) -> None:
         """Ping those that are down, one at a time, until none is."""

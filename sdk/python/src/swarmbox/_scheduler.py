@@ -123,6 +123,16 @@ class Scheduler:
         self.heard_at = time.monotonic()
         return None
 
+    async def worker_responds(self) -> bool:
+        """Have it call one of its workers."""
+        stub: Any = self._quick.unary_unary(_SERVICE + "GetBatch")
+        request = pb.GetBatchRequest(ask_worker=True).SerializeToString()
+        try:
+            reply = await stub(request, timeout=CALL_TIMEOUT_S, metadata=self._metadata)
+        except grpc.aio.AioRpcError:
+            return False
+        return pb.Answers.FromString(reply).worker_responded
+
     @contextlib.contextmanager
     def timing(self, how: Manner) -> Iterator[float]:
         """Give the time for one reply. Reads get twice as long each time that one uses it all."""

@@ -261,16 +261,18 @@ class Answer(_message.Message):
     def __init__(self, sandbox: _Optional[_Union[Sandbox, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., attempts: _Optional[int] = ...) -> None: ...
 
 class Answers(_message.Message):
-    __slots__ = ("answers", "cells", "workers_silent", "tag_secret")
+    __slots__ = ("answers", "cells", "workers_silent", "tag_secret", "worker_responded")
     ANSWERS_FIELD_NUMBER: _ClassVar[int]
     CELLS_FIELD_NUMBER: _ClassVar[int]
     WORKERS_SILENT_FIELD_NUMBER: _ClassVar[int]
     TAG_SECRET_FIELD_NUMBER: _ClassVar[int]
+    WORKER_RESPONDED_FIELD_NUMBER: _ClassVar[int]
     answers: _containers.RepeatedCompositeFieldContainer[Answer]
     cells: int
     workers_silent: bool
     tag_secret: bytes
-    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., cells: _Optional[int] = ..., workers_silent: bool = ..., tag_secret: _Optional[bytes] = ...) -> None: ...
+    worker_responded: bool
+    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., cells: _Optional[int] = ..., workers_silent: bool = ..., tag_secret: _Optional[bytes] = ..., worker_responded: bool = ...) -> None: ...
 
 class SomeAnswers(_message.Message):
     __slots__ = ("indexes", "answers")
@@ -287,12 +289,14 @@ class SandboxRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ...) -> None: ...
 
 class GetBatchRequest(_message.Message):
-    __slots__ = ("ids", "with_tag_secret")
+    __slots__ = ("ids", "with_tag_secret", "ask_worker")
     IDS_FIELD_NUMBER: _ClassVar[int]
     WITH_TAG_SECRET_FIELD_NUMBER: _ClassVar[int]
+    ASK_WORKER_FIELD_NUMBER: _ClassVar[int]
     ids: _containers.RepeatedScalarFieldContainer[str]
     with_tag_secret: bool
-    def __init__(self, ids: _Optional[_Iterable[str]] = ..., with_tag_secret: bool = ...) -> None: ...
+    ask_worker: bool
+    def __init__(self, ids: _Optional[_Iterable[str]] = ..., with_tag_secret: bool = ..., ask_worker: bool = ...) -> None: ...
 
 class WaitRequest(_message.Message):
     __slots__ = ("id", "wait_s")
