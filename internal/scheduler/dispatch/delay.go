@@ -77,6 +77,10 @@ func (d *delay) age(now time.Time) {
 	}
 }
 
+// blameLoad is for when even a last resort has refused because its host is behind. Whatever made the light offers slow,
+// such as a stall that is over, fewer creates out would now be quicker.
+func (d *delay) blameLoad() { d.light, d.lightOut, d.peak = 0, nil, peak{} }
+
 func (d *delay) queueing() bool { return float64(d.all) > queueingFactor*float64(d.light) }
 
 // slowAnyway reports whether creates are slow, and would be as slow with fewer out.

@@ -205,6 +205,12 @@ func (l *lane) tryAgain(o *offer, resp *nodev1.PlaceResponse, creates []*Create)
 	if resp == nil {
 		o.Distrust(now, false)
 	}
+	// A quicker refusal can be a passing stall of a host, which the creates still have time to wait out.
+	if o.LastResort && resp.GetBehind() == nodev1.PlaceResponse_STARTS && now.Sub(o.sentAt) >= patience {
+		for _, each := range l.lanes { // they share the hosts
+			each.delay.blameLoad()
+		}
+	}
 	switch behind := resp.GetBehind() >= nodev1.PlaceResponse_STARTS; {
 	case resp != nil && !behind:
 		l.offer(o.search, creates)

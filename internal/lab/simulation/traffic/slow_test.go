@@ -72,6 +72,16 @@ func TestAFloodOnSlowLinksDoesNotOutlastThem(t *testing.T) {
 	}
 }
 
+// The stall passes for slow links, so the flood is let in. Once the hosts say that they are behind, that belief must end.
+func TestAFloodThatBeginsInAStallDoesNotOutlastIt(t *testing.T) {
+	s := oneMachine(steady(2*second, 1000, 100), steady(16*second, 3*bestRate, 100))
+	check(t, s.with(Fault{WitnessesPaused, 1800 * ms, 2 * second, 0}), func(t *testing.T, o *Outcome) {
+		require.Less(t, o.ToStart(99), 5*second)
+		require.Less(t, o.Sent(10*second, 18*second).ToAnswer(99), 2500*ms)
+		require.Greater(t, o.StartedPerS(10*second, 18*second), 0.8*bestRate)
+	})
+}
+
 // Bug 7.
 func TestAHedgeDoesNotMakeACreateNeedAFrozenLedger(t *testing.T) {
 	s := fleet(steady(3*second, 100, 1)).with(Fault{LedgerPaused, second, 5 * second, 0}, Fault{WitnessesPaused, 2 * second, 250 * ms, 0})
