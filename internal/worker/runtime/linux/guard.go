@@ -82,7 +82,7 @@ func (w *watched) look(ctx context.Context) bool {
 		w.killForMemory(errors.New("it holds too much of the kernel's own memory"))
 	}
 	pids, used := w.berth.cgroups.processes()
-	if (used - w.counted).Abs() >= countAfter+min(countCostShare*w.cost, longestPace) {
+	if w.isDue(used) {
 		began := time.Now()
 		if excess := w.excess(ctx, pids); excess != nil {
 			w.killForMemory(excess)
@@ -93,6 +93,11 @@ func (w *watched) look(ctx context.Context) bool {
 		w.seen, w.busyAt = used, time.Now()
 	}
 	return time.Since(w.busyAt) < staysBusy
+}
+
+// isDue reports whether a sandbox whose processes have used so much CPU is to be counted again.
+func (w *watched) isDue(used time.Duration) bool {
+	return (used - w.counted).Abs() >= countAfter+min(countCostShare*w.cost, longestPace)
 }
 
 // processes returns those of a berth, and the CPU that they have used.
