@@ -4,7 +4,13 @@ import (
 	goscheduler "runtime"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
+
+// yieldAfter is how long a worker works at a backlog of exits before it offers its CPU to other processes. If dozens of
+// workers each used the kernel's whole slice, every message would wait for all of them.
+const yieldAfter = 400 * time.Microsecond
 
 // An ExitQueue makes a worker's exits take turns. Go runs goroutines in order, so on a host that is short of CPU
 // thousands of exits would otherwise come before the next start, and before the renewal of the lease.
@@ -12,6 +18,8 @@ import (
 type ExitQueue struct {
 	mu    sync.Mutex
 	exits []queuedExit // oldest first; the first has the turn
+
+	worked time.Duration // since the last yield; guarded by the turn
 }
 
 type queuedExit struct {
@@ -25,7 +33,13 @@ func (q *ExitQueue) InTurn(work func()) {
 	defer q.leave()
 	// All else that is ready goes first. With one thread, that is also what makes the other exits find the turn taken.
 	goscheduler.Gosched()
+	began := time.Now()
 	work()
+	q.worked += time.Since(began)
+	if q.worked >= yieldAfter && q.LongestWait() > 0 {
+		q.worked = 0
+		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // it cannot fail
+	}
 }
 
 func (q *ExitQueue) join() <-chan struct{} {
