@@ -114,6 +114,8 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [deaf-scheduler-holds-creates](bug-deaf-scheduler-holds-creates.md) | A scheduler that is cut from all workers holds creates (open) |
 | [flood-queues-accepted-creates](bug-flood-queues-accepted-creates.md) | In a flood, accepted sandboxes wait for seconds (open) |
 | [overlay-listings-take-host-memory](bug-overlay-listings-take-host-memory.md) | A sandbox took the host's memory by listing directories |
+| [deaf-scheduler-holds-creates](bug-deaf-scheduler-holds-creates.md) | A scheduler that is cut from all workers holds creates (open for plain callers) |
+| [flood-queues-accepted-creates](bug-flood-queues-accepted-creates.md) | In a flood, accepted sandboxes waited for seconds |
 | [retry-near-expiry](bug-retry-near-expiry.md) | A retry near its key's expiry ran the key again |
 | [loser-wins-a-freed-key](bug-loser-wins-a-freed-key.md) | A losing candidate could win its key once that was freed |
 | [exits-repeat-their-labels](bug-exits-repeat-their-labels.md) | Exits repeated their labels, and made statuses late |

@@ -1,13 +1,22 @@
 # A scheduler that is cut from all workers holds creates
 
-**This is open.**
+**This is mended for our clients, and open for other callers.**
 
-**How it shows.** `deaf_scheduler_holds_creates`, `sdk_lone_create_waits_for_deaf_scheduler`. A plain HTTP caller, or a client with one call open, waits out a cut of up to 5 s.
+**How it showed.** `sdk_lone_create_waits_for_deaf_scheduler`, `deaf_scheduler_holds_creates`. A client with one call open, or a plain HTTP caller, waited out a cut of up to 5 s.
 
 **Cause.** A scheduler that hears nothing cannot tell a cut from a stall of all the workers, or from links that have just turned slow. Our clients compare it with other schedulers by their other creates, and these callers have none.
 
-**Why the simple mends are wrong.** None was built. A 503 after half a second of silence would also be given on slow links, where the first response takes a second, and in every stall, where retries once [collapsed the cluster](stalls.md).
-A client that moves its only create whenever a scheduler reports silence would multiply the work in a stall too. `TestASchedulerIsLeftOnlyIfItsWorkersAreSilentAndOthersAreNot` forbids that.
+**Mend.** If a create is half a second old, no later one can overtake it, and its scheduler says that the workers are silent, the client asks another scheduler to call a worker (`GetBatch`'s `ask_worker`).
+A response within 200 ms rules out a stall and slow links. The client asks the first again, and leaves it if it is still silent. No create is sent twice in a stall, and a busy client asks nothing more than before.
 
-**What to try.** Evidence from a third node. After 300 ms of silence from several workers, ask the ledger whether any has published since. In a stall or on slow links none has, and in a cut they all do, so a 503 is then safe.
-A slow ledger applies publishes late, which must not pass for that evidence.
+**Test.** `TestALoneCreateLeavesASchedulerOnlyIfAWorkerRespondsToAnother`, the SDK's test of that name, and `TestASchedulerThatIsAskedSaysWhetherAWorkerResponds`. The reproduction's slowest create takes 0.5 s.
+
+**Cost.** Two fields in the API, and up to three small calls for a lone create that is slow. It is tried once for each attempt, so it misses if the other scheduler is cut off too, or calls a worker that is dead.
+
+**Why it is open for plain callers.** They need a 503 from the scheduler itself, within a second. We built none, since each source of evidence fails:
+
+- Its own silence is the same for 950 ms when links turn slow, and a 503 there would break the promise that slow links cause no refusals. In a stall, such retries once [collapsed the cluster](stalls.md).
+- Publishes go on reaching the ledger over slow links, so they show a cut only if one is known to have been sent after the silence began, and to have come quickly. An idle worker publishes once a second, so on a small fleet that comes too late.
+- Schedulers do not know each other, and a ledger calls no worker.
+
+Such a caller can safely send the same key to another scheduler after half a second.

@@ -24,10 +24,22 @@ If those are full, its creates wait until it decides a key, or get 503 once it i
 
 **Cost.** While a full cell's witnesses hiccup, its creates wait at the scheduler, and not at another cell's worker.
 
-**What is left.** Creates that name an image go to the workers that have it, in any cell. The scheduler's bound is in creates, and not bytes.
-If only a cell's witnesses turn slow, nothing tells that from a stuck cell until its first answer (`slow_witnesses_of_one_cell_give_503`). Waiting the whole 6 s for it is what let a stuck cell take a scheduler's memory.
+**What is left.** Creates that name an image go to the workers that have it, in any cell. The scheduler's bound of 32 is in creates, and not bytes.
 
 **A non-author's attack** found a new bug. A retry that found its sandbox no longer counted as a decision of its own lane, but still counted as one of "another". So when every cell's witnesses were slow, even in a cluster of one cell,
 a retry made a lane stuck, and its creates got 503. Now only a new sandbox counts (`TestRetriesThatFindTheirSandboxesMakeNoCellStuck`).
 Four simulated cells at 85% of their slots refused nothing while one cell's witnesses were slow or paused, or a host was paused.
 The three reproductions said ok. `stuck_cell_takes_every_cells_room` did so only on cores of its own: it failed four times on a machine with several times more work than CPUs, as the code of bb887ba did once.
+
+## A cell that was only slow got 503
+
+**How it showed.** `slow_witnesses_of_one_cell_give_503`. If one cell's witnesses needed over 1.5 s for a key, its creates got 503 until its first answer.
+
+**Cause.** Until then nothing tells it from a stuck cell, and waiting the whole 6 s for every create is what let a stuck cell take a scheduler's memory.
+
+**Mend.** Bound that memory, in place of the time. Until a lane has decided nothing for 6 s, its creates are *spared* the 503 while their calls hold under about 32 MiB, in all lanes together.
+They still count as no surge, and stay on their own cell's workers. Those that name an image are not spared, since they could fill another cell's.
+
+**Test.** `TestACellThatMayBeOnlySlowGetsNo503UntilItsFirstAnswerIsOverdue`, `TestACellThatMayBeOnlySlowHoldsBoundedMemory`.
+
+**Cost.** When a cell is really stuck, its first 6 s of creates wait for their 503, and so does any `CreateBatch` that has one. Beyond the bound, or if its own workers are full, a slow cell still gets 503.

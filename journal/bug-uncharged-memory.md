@@ -25,4 +25,4 @@ The kernel does not list the bytes in a connection that has not been accepted. P
 **Another, which a non-author found.** The socket with which the worker counts lingers for a moment, so a third of busy sandboxes left a network namespace that could not be used again.
 The worker now makes it only where there is a Unix socket to count. `TestCountingABusySandboxDoesNotSpoilItsNetwork` failed 3 times of 3 without that. A busy sandbox that has Unix sockets can still cost a new namespace.
 
-**Attacked by a non-author.** In an emulator, one count was so slow that the next did not come within 20 s of CPU. The wait after a count is now at most 2 s of CPU. That has no test of its own.
+**Attacked by a non-author.** In an emulator, one count was so slow that the next did not come within 20 s of CPU. The wait after a count is now at most 2 s of CPU. `TestACostlyCountPutsTheNextOffButNotForLong` fails without that.

@@ -36,3 +36,13 @@ Until the first answers come, a stall and slow links look the same, so any such 
 Now each lane remembers how long offers took when the most were out. If eight in a row are about as slow with a third as many out, fewer are no quicker, and the window opens
 (`TestLinksThatGetSlowerInASurgeDoNotShutTheWindowForGood`). The floods' figures moved by under 10%, or improved.
 That is an experiment, and takes about four round trips of a create. Creates are still refused meanwhile (`slower_links_in_a_surge_refuse`), since until then the same latencies could come from a flood.
+
+**A flood that begins in a stall, narrowed.** The hosts know what the scheduler cannot measure. If even a last resort refuses because its host is behind, and takes over a second to say so, every lane now forgets its light offers.
+Those creates were about to be refused anyway, so a run that refused nothing before is unchanged. With six seeds, that flood's p99 to running is 3.1 to 4.6 s, where seed 0 had 14 s, and none of seed 0's creates gets 503
+(`TestAFloodThatBeginsInAStallDoesNotOutlastIt`). What came before that refusal is still let in, so `flood_in_a_stall_is_let_in` stays open, with a stricter limit.
+
+**A failed attempt at links that get slower.** We counted as light any offer with at most a quarter more out than one that had just proved as quick as the light ones. Of four times for the links to get slower, three then refused nothing, where all had refused 41%.
+But a mild flood climbs that ladder too: with four schedulers and links 200 ms late, its p99 to an answer rose from 2.8 to 6 s. `TestAFloodOfAWideFleet` failed as well.
+
+**A flood that lasts on slow links** showed another side of the window, which is open (`flood_on_slow_links_starts_little`). A create there takes about the longest target, so the window shrinks to its least, and only the experiment above opens it.
+A floor at the last harmless number out would keep that experiment from ever being made. Both bugs need a measure of the link that load cannot move, such as TCP's own round trip.
