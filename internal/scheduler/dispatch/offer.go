@@ -18,6 +18,9 @@ const maxTries = 8
 // A worker is taken to be cut off from the witnesses once an offer that was sent cutOffAfter later than its own has been decided.
 const cutOffAfter = 200 * time.Millisecond
 
+// Workers are far away if they take over farAwayAfter to respond. A create then has time for few refusals.
+const farAwayAfter = patience / 2
+
 // An offer is one call to a worker.
 type offer struct {
 	*placement.Offer
@@ -70,6 +73,7 @@ func (l *lane) send(o *offer) {
 		c.Attempts, c.offers = c.Attempts+1, append(c.offers, o)
 	}
 	o.crowd = l.out
+	o.FarAway = l.workers.Usual() > farAwayAfter && l.delay.slowAnyway(l.world.Now())
 	l.newest, o.sentAt, o.Linger = o, l.world.Now(), l.workers.Patience()/2
 	l.offers = append(l.offers, o)
 	l.workers.Sent(o.sentAt)
