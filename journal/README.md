@@ -179,6 +179,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [last-life-decides-keys](bug-last-life-decides-keys.md) | The last life's witnesses went on deciding keys |
 | [late-calls](bug-late-calls.md) | A call that was given up on landed after a later one |
 | [late-consent-approves-next-loss](bug-late-consent-approves-next-loss.md) | A late consent approved the next loss |
+| [late-host-refuses-on-slow-links](bug-late-host-refuses-on-slow-links.md) | On slow links, a host that was briefly late caused refusals |
 | [leaders-retention-rules-the-cell](bug-leaders-retention-rules-the-cell.md) | One replica's retention flag ruled the cell once it led |
 | [lean-worker-takes-networks](bug-lean-worker-takes-networks.md) | Lean workers accepted creates that need a network |
 | [ledger-rolls-back-silently](bug-ledger-rolls-back-silently.md) | A ledger that was rolled back went on in the same life |

@@ -271,18 +271,3 @@ func TestAWorkerThatIsCutFromItsWitnessesIsHedgedOnceLaterKeysAreDecided(t *test
 	s.wait(2 * cutOffAfter)
 	require.Same(t, c.Spec, s.offers[2].Specs[0])
 }
-
-// Two refusals by a host that is briefly late would use up such a create's time.
-func TestOnSlowLinksAWorkerIsAskedToAcceptEvenIfItsStartsAreALittleLate(t *testing.T) {
-	for hop, asked := range map[time.Duration]bool{time.Millisecond: false, 950 * time.Millisecond: true} {
-		s := newScript(1000)
-		for range 20 {
-			s.create()
-			s.now += hop
-			s.offers[len(s.offers)-1].accept()
-		}
-		last := s.offers[len(s.offers)-1]
-		require.Equal(t, asked, last.Request(nil).LastResort)
-		require.False(t, last.LastResort, "a create that it does refuse may still try another")
-	}
-}

@@ -1209,9 +1209,11 @@ type Answers struct {
 	// accepted through other schedulers, this one is cut off, and a client should leave it.
 	WorkersSilent bool `protobuf:"varint,3,opt,name=workers_silent,json=workersSilent,proto3" json:"workers_silent,omitempty"`
 	// If it was asked for, and the cluster has credentials.
-	TagSecret     []byte `protobuf:"bytes,4,opt,name=tag_secret,json=tagSecret,proto3,oneof" json:"tag_secret,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TagSecret []byte `protobuf:"bytes,4,opt,name=tag_secret,json=tagSecret,proto3,oneof" json:"tag_secret,omitempty"`
+	// Set by a GetBatch with ask_worker, if one responded promptly. That says as much as an accepted create.
+	WorkerResponded bool `protobuf:"varint,5,opt,name=worker_responded,json=workerResponded,proto3" json:"worker_responded,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Answers) Reset() {
@@ -1270,6 +1272,13 @@ func (x *Answers) GetTagSecret() []byte {
 		return x.TagSecret
 	}
 	return nil
+}
+
+func (x *Answers) GetWorkerResponded() bool {
+	if x != nil {
+		return x.WorkerResponded
+	}
+	return false
 }
 
 // SomeAnswers are for the requests at these indexes. Each request is answered once.
@@ -1375,6 +1384,8 @@ type GetBatchRequest struct {
 	// Asks for tag_secret, which is the same for every token and scheduler, and which no worker knows. A client that seals its
 	// tags with it can tell an earlier client's results from forged ones.
 	WithTagSecret bool `protobuf:"varint,2,opt,name=with_tag_secret,json=withTagSecret,proto3" json:"with_tag_secret,omitempty"`
+	// Have the scheduler call one of its workers, which takes at most 200 ms. See Answers.workers_silent.
+	AskWorker     bool `protobuf:"varint,3,opt,name=ask_worker,json=askWorker,proto3" json:"ask_worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1419,6 +1430,13 @@ func (x *GetBatchRequest) GetIds() []string {
 func (x *GetBatchRequest) GetWithTagSecret() bool {
 	if x != nil {
 		return x.WithTagSecret
+	}
+	return false
+}
+
+func (x *GetBatchRequest) GetAskWorker() bool {
+	if x != nil {
+		return x.AskWorker
 	}
 	return false
 }
@@ -4364,22 +4382,25 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x06Answer\x12.\n" +
 	"\asandbox\x18\x01 \x01(\v2\x14.swarmbox.v1.SandboxR\asandbox\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\x12\x1a\n" +
-	"\battempts\x18\x03 \x01(\rR\battempts\"\xa8\x01\n" +
+	"\battempts\x18\x03 \x01(\rR\battempts\"\xd3\x01\n" +
 	"\aAnswers\x12-\n" +
 	"\aanswers\x18\x01 \x03(\v2\x13.swarmbox.v1.AnswerR\aanswers\x12\x14\n" +
 	"\x05cells\x18\x02 \x01(\rR\x05cells\x12%\n" +
 	"\x0eworkers_silent\x18\x03 \x01(\bR\rworkersSilent\x12\"\n" +
 	"\n" +
-	"tag_secret\x18\x04 \x01(\fH\x00R\ttagSecret\x88\x01\x01B\r\n" +
+	"tag_secret\x18\x04 \x01(\fH\x00R\ttagSecret\x88\x01\x01\x12)\n" +
+	"\x10worker_responded\x18\x05 \x01(\bR\x0fworkerRespondedB\r\n" +
 	"\v_tag_secret\"V\n" +
 	"\vSomeAnswers\x12\x18\n" +
 	"\aindexes\x18\x01 \x03(\rR\aindexes\x12-\n" +
 	"\aanswers\x18\x02 \x03(\v2\x13.swarmbox.v1.AnswerR\aanswers\" \n" +
 	"\x0eSandboxRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"K\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"j\n" +
 	"\x0fGetBatchRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12&\n" +
-	"\x0fwith_tag_secret\x18\x02 \x01(\bR\rwithTagSecret\"4\n" +
+	"\x0fwith_tag_secret\x18\x02 \x01(\bR\rwithTagSecret\x12\x1d\n" +
+	"\n" +
+	"ask_worker\x18\x03 \x01(\bR\taskWorker\"4\n" +
 	"\vWaitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x15\n" +
 	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xbd\x04\n" +

@@ -255,7 +255,7 @@ type PlaceRequest struct {
 	Specs []*v1.CreateRequest `protobuf:"bytes,1,rep,name=specs,proto3" json:"specs,omitempty"`
 	// The home cell's panel, as the scheduler knows it.
 	Panel *Panel `protobuf:"bytes,2,opt,name=panel,proto3" json:"panel,omitempty"`
-	// No worker that has been prompt has room, so this one is to accept even if its starts are late.
+	// No worker that has been prompt has room, or the links are slow, so this one is to accept even if its starts are late.
 	LastResort bool `protobuf:"varint,3,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
 	// How long the worker may keep what it knows to itself. Zero means until every key is decided.
 	LingerMs uint32 `protobuf:"varint,4,opt,name=linger_ms,json=lingerMs,proto3" json:"linger_ms,omitempty"`
@@ -1938,7 +1938,7 @@ type PublishRequest struct {
 	// It only renews the lease, while a bulk one is on its way. It says nothing of sandboxes or of killing.
 	Bare bool          `protobuf:"varint,73,opt,name=bare,proto3" json:"bare,omitempty"`
 	Free *v1.Resources `protobuf:"bytes,7,opt,name=free,proto3" json:"free,omitempty"`
-	// Its disk has stalled or it has just woken from a pause, so its exits are late.
+	// Its disk has stalled, it lacks the CPU, or it has just woken from a pause, so its exits are late.
 	Stalled bool `protobuf:"varint,8,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// It is stalled, and its news of new sandboxes may be late too.
 	StartsLate bool `protobuf:"varint,231,opt,name=starts_late,json=startsLate,proto3" json:"starts_late,omitempty"`

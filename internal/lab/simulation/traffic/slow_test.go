@@ -50,6 +50,19 @@ func TestARiseOnSlowLinksIsNotAFlood(t *testing.T) {
 	}
 }
 
+// Each refusal takes a second there, and there are few tokens to try again with.
+func TestAHostsShortStallOnSlowLinksRefusesNothing(t *testing.T) {
+	s := Scenario{Schedulers: 3, Cells: 1, Workers: []Group{{6, 4000}}, Hosts: 1, Lifetime: second, Phases: []Phase{steady(25*second, 120, 1)}}
+	faults := []Fault{{WorkersLate, 3 * second, 20 * second, 950}}
+	for at := 12 * second; at < 20*second; at += second {
+		faults = append(faults, Fault{StartsStalled, at, 800 * ms, 1})
+	}
+	check(t, s.with(faults...), func(t *testing.T, o *Outcome) {
+		require.Equal(t, 1.0, accepted(o.Jobs))
+		require.Less(t, o.ToAnswer(99), callTimeout)
+	})
+}
+
 // No light offer is sent in a surge, so only the shrinking window can show that the links are to blame.
 func TestLinksThatGetSlowerInASurgeDoNotShutTheWindowForGood(t *testing.T) {
 	s := Scenario{Schedulers: 1, Cells: 1, Workers: []Group{{6, 4000}}, Hosts: 6, Lifetime: second}
