@@ -6,10 +6,10 @@ Calls took up to 6 s, and accepted sandboxes waited up to 8 s to start. Workers 
 **Cause.** Each exit had a goroutine, and Go runs those in order. So thousands of exits came before each start, each reply and each renewal. Admission counted only late starts.
 
 **Mend.** Exits take turns, one at a time, and let all else go first (`runtime.ExitQueue`). That puts the backlog where it can be measured: a worker refuses creates while an exit has waited 300 ms, even as a last resort,
-and says that its statuses are stale from 1 s. A worker with a backlog also yields its CPU every 0.4 ms. Without that, each message waited for 40 of the kernel's slices, and one call in a hundred took 1.5 to 2.3 s.
+and says that its statuses are stale from 1 s. A worker with a backlog also yields its CPU every 0.1 ms. Without that, each message waited for 40 of the kernel's slices, and one call in a hundred took 1.5 to 2.3 s.
 
 **Test.** `TestAWorkerThatIsBehindWithItsExitsAcceptsNothingAndSaysThatItIsStale`, `TestExitsGoOneAtATimeAndTheirWaitIsKnown`. The yield has no test but the reproduction, which needs a quiet core.
-RESULT
+With a yield after each exit it said ok twice of two: calls took at most 1.1 s, and starts waited at most 0.6 s. With one every 0.4 ms it said ok twice of three.
 
 **Cost.** A worker encodes results on one core. On a contended CPU the yield slows a backlog of exits. That flood starts about a fifth fewer sandboxes, and loses none. Only simulated sandboxes were flooded.
 

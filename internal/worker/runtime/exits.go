@@ -10,7 +10,7 @@ import (
 
 // yieldAfter is how long a worker works at a backlog of exits before it offers its CPU to other processes. If dozens of
 // workers each used the kernel's whole slice, every message would wait for all of them.
-const yieldAfter = 400 * time.Microsecond
+const yieldAfter = 100 * time.Microsecond
 
 // An ExitQueue makes a worker's exits take turns. Go runs goroutines in order, so on a host that is short of CPU
 // thousands of exits would otherwise come before the next start, and before the renewal of the lease.
