@@ -21,3 +21,6 @@ Looked at again: EROFS checks no checksum of a file's data, even if it is compre
 Hashing the cache in the background would shorten the time of the wrong answers, and prevent none.
 
 **Attacked by a non-author**, by reading. A file that was changed and then deleted passed as whole. The cache now keeps it open, which takes one more descriptor for each image (`TestDeletingAnImageThatHasChangedHidesNothing`).
+
+**The checksum was attacked too.** A file that had been seen to be damaged passed as whole once a backup was copied over it with its times, although the kernel may have cached the wrong bytes.
+It now stays damaged until it is mounted again (`TestAMountedImageStaysDamagedThoughABackupIsCopiedOverIt`). If both happen between two looks, that cannot be told from a `chmod`.

@@ -38,6 +38,7 @@ func changedAt(info os.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Cti
 func (m *mountedFile) look() os.FileInfo {
 	now, err := m.file.Stat()
 	if err != nil || m.damaged.Load() || now.Size() != m.mounted.Size() || !now.ModTime().Equal(m.mounted.ModTime()) {
+		m.damaged.Store(true) // even if it is put right, since wrong bytes may have been read and cached
 		return nil
 	}
 	return now
@@ -60,7 +61,9 @@ func (m *mountedFile) hasChanged() bool {
 		return true
 	}
 	if changedAt(now) != m.checkedAt.Load() {
-		m.damaged.Store(!hasChecksum(m.file, m.wanted))
+		if !hasChecksum(m.file, m.wanted) {
+			m.damaged.Store(true)
+		}
 		m.checkedAt.Store(changedAt(now))
 	}
 	return m.damaged.Load()
