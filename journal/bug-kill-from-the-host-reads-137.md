@@ -21,3 +21,6 @@ A seccomp filter could list the sandbox's own kills, but that death would still 
 **A bug of this mend**, which the independent check found. Workers that do not share `/dev/shm`, as in two containers, handed out the same uids. So a kill in one worker's sandbox lost a sandbox of another.
 The count's key now has the enclosure's pid namespace too. `TestAKillOfAStrangerWithTheSameUIDLosesNothing` fails without that.
 Their uids are now [kept apart](bug-containers-share-uids.md) as well.
+
+**A non-author broke the path without BTF.** A kill of any process of the host that had already exited left its address noted. The next process at that address was often a sandbox's, which was then `lost`.
+A third program now forgets the address of each new process. The same test has that case, and failed without it.

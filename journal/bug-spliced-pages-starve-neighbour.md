@@ -26,3 +26,5 @@ The test has that case, and three in which a command pins the pages itself and i
 - A limit on what one sandbox pins does not help. The kernel does not say which of a pipe's pages are cached ones, and a large sandbox's fair share is all of a small one's memory.
 - To lend the victim memory, the worker would have to hold it at its limit. Under cgroup v1 that fails its reads with `ENOMEM`, and a program could borrow by pinning its own pages.
 - Copying in place of `sendfile` [is not safe with signals](bug-uncharged-memory.md).
+
+**A non-author read the mend for commands**, looking for a way for one to get itself `lost` by pages in its input, in pipes that it leaves behind, or in a scratch disk's buffers, and found none.

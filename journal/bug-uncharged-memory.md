@@ -12,7 +12,7 @@ or it has over 65,536 locks, or over 2,048 on one shared file. The counts are th
 
 **Cost.** Each worker wakes ten times a second, and a busy sandbox is counted up to 25 times a second. The bound comes late: on a worker with 200 sleeping sandboxes, one that wakes is seen within 10 s.
 
-**Still open.** [The kernel's objects are now limited as a class](bug-overlay-listings-take-host-memory.md). The pages that `splice` makes are not (`unaccepted_sockets_take_host_memory`).
+**Still open.** [Listings and hidden locks are now limited](bug-overlay-listings-take-host-memory.md). The pages that `splice` makes are not (`unaccepted_sockets_take_host_memory`).
 The kernel does not list the bytes in a connection that has not been accepted. Pipes are not counted, and a page that holds one byte counts as one byte.
 
 - Sampling those pages like the objects was written, and could not be run. They come from the one allocator that has no tracepoint, and the kernel that the tests run on refuses, with `EPERM`, a BPF program that is attached to a function. So it was taken out.

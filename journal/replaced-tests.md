@@ -429,7 +429,7 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 | test | change | a non-author's verdict |
 |---|---|---|
 | `TestOnlyTheFirstCellIDCountsAndNothingBeforeIt` | It no longer applies the chores of a state that is not founded. Those are now its founding, which the ledger holds back. `TestAnEmptyLedgerServesOnceTheStoreShowsAFirstStart` and `TestAnEmptyLedgerWhoseStoreHasACellNeedsConsent` check that. | |
-`TestLeaksNothing` waited for a census that matched, and then judged a second one, which could catch a passing goroutine. It now judges the one that ended the wait. No non-author has checked that yet.
+`TestLeaksNothing` waited for a census that matched, and then judged a second one, which could catch a passing goroutine. It now judges the one that ended the wait. A non-author found it as strict: a leak matches in no census, and the deadline is the same.
 ## Session 3: repairs
 
 | test | change | a non-author's verdict |

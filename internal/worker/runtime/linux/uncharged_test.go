@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,7 +39,7 @@ func TestMemoryThatNoCgroupCountsIsLimitedToo(t *testing.T) {
 	require.Equal(t, apiv1.Reason_out_of_memory, exit.Reason, "a command")
 }
 
-func TestTheKernelsOwnObjectsAreLimitedWhateverTheyAreFor(t *testing.T) {
+func TestListingsAndHiddenLocksAreLimited(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
 	h := enclose(t, linux.Config{})
@@ -83,16 +84,42 @@ func TestCountingABusySandboxDoesNotSpoilItsNetwork(t *testing.T) {
 	require.LessOrEqual(t, len(cookies), 2, "the pool may have made one more")
 }
 
-func TestPagesThatANeighbourPinsAreNotTheProgramsFault(t *testing.T) {
-	needRoot(t)
-	t.Parallel()
+// rootWithPin makes a root that has only the program of testdata/pin.c.
+func rootWithPin(t *testing.T) string {
 	dir, err := os.MkdirTemp("/var/tmp", "") // which is on a disk
 	require.NoError(t, err)
-	defer os.RemoveAll(dir)
+	t.Cleanup(func() { os.RemoveAll(dir) })
 	require.NoError(t, os.Chmod(dir, 0o755))
 	// scripts/test-cgroup-v2 has no compiler, and brings the program.
 	built, err := exec.Command("sh", "-c", "cp /swarmbox-pin $0 || gcc -static -o $0 testdata/pin.c", dir+"/pin").CombinedOutput()
 	require.NoError(t, err, "%s", built)
+	return dir
+}
+
+// The kernel allocates a watcher's events as the process that causes them. A neighbour can do this with /dev/null.
+func TestAProgramIsNotBlamedForTheEventsThatItsWatchersHold(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	const watchers = 16 // of which each comes to hold 8 MiB
+	dir := rootWithPin(t)
+	name := "/" + strings.Repeat("x", unix.NAME_MAX)
+	require.NoError(t, os.WriteFile(dir+name, nil, 0o644))
+	for range watchers {
+		watcher, err := unix.InotifyInit1(unix.IN_CLOEXEC)
+		require.NoError(t, err)
+		defer unix.Close(watcher)
+		_, err = unix.InotifyAddWatch(watcher, dir, unix.IN_OPEN|unix.IN_CLOSE)
+		require.NoError(t, err)
+	}
+	h := enclose(t, linux.Config{Roots: map[string]string{"data": dir}})
+	result := h.Begin(&sandbox.Spec{Root: "data", Command: []string{"/pin", name}, MemoryMib: 32}).Wait()
+	runtimetest.RequireEnding(t, result, apiv1.Reason_completed, 0)
+}
+
+func TestPagesThatANeighbourPinsAreNotTheProgramsFault(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	dir := rootWithPin(t)
 	large, err := os.Create(dir + "/large")
 	require.NoError(t, err)
 	defer large.Close()

@@ -7,8 +7,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// These programs keep a sample of what the kernel has allocated for each sandbox, and has not yet freed.
+// These programs keep a sample of the overlay's listings and the file locks that each sandbox holds.
 // A sample stands for the bytes of all the allocations like it that were passed over.
+//
+// They leave the kernel's other objects alone, since a process also allocates for others: the events of whoever
+// watches its files, or a filesystem's cache. To count those would kill it for memory that is not its own.
 
 const (
 	// slabEventSinceLinux61 is a structure that came with the tracepoints' present arguments.
@@ -21,7 +24,7 @@ const (
 
 	// These flags are in linux/gfp_types.h. What may not wait can be for an interrupt, and so for anybody.
 	// What may not call a filesystem is usually for a filesystem's own cache.
-	gfpReclaimable, gfpMayCallFilesystem, gfpMayWait = 0x10, 0x80, 0x400
+	gfpReclaimable, gfpMayCallFilesystem, gfpMayWait, gfpCharged = 0x10, 0x80, 0x400, 0x400000
 )
 
 const (
@@ -55,6 +58,7 @@ func (a allocations) attach(l *links) error {
 
 	plain := a.beginObject() // kmalloc(caller, object, asked, size, flags)
 	plain.endUnlessLasting(4)
+	plain.endUnlessInOverlay()
 	plain.argument(3)
 
 	cached := a.beginObject() // kmem_cache_alloc(caller, object, cache, flags)
@@ -62,8 +66,10 @@ func (a allocations) attach(l *links) error {
 	cached.argument(2)
 	cached.readField("kmem_cache.allocflags", 4)
 	cached.endIf(unix.BPF_JSET, gfpReclaimable)
+	// Caches of one size are merged, so that is all that tells a lock's.
 	cached.argument(2)
-	cached.readField("kmem_cache.size", 4)
+	cached.readField("kmem_cache.object_size", 4)
+	cached.endIf(unix.BPF_JNE, uint32(cached.offsetOf("file_lock"+endOfStructure)))
 
 	return errors.Join(l.attach("kmalloc", a.endObject(plain)), l.attach("kmem_cache_alloc", a.endObject(cached)))
 }
@@ -158,9 +164,20 @@ func (p *program) keepIfSampled() {
 	p.endIf(unix.BPF_JGE, 1<<(32-addressBits))
 }
 
-// endUnlessLasting looks at an allocator's flags, and passes over what may be another's, or what the kernel can take back.
+// endUnlessInOverlay knows an overlay's work by its acting with other credentials than the process's own.
+func (p *program) endUnlessInOverlay() {
+	const realCredentials = weight // which is not yet in use
+	p.call(helperCurrentTask)
+	p.readField("task_struct.real_cred", 8)
+	p.emit(move, realCredentials, value, 0, 0)
+	p.call(helperCurrentTask)
+	p.readField("task_struct.cred", 8)
+	p.toEnd = append(p.toEnd, p.emit(unix.BPF_JMP|unix.BPF_JEQ|unix.BPF_X, value, realCredentials, 0, 0))
+}
+
+// endUnlessLasting looks at an allocator's flags. It passes over what may be another's, what a cgroup counts, and what the kernel can take back.
 func (p *program) endUnlessLasting(flags int16) {
 	p.argument(flags)
-	p.and(gfpReclaimable | gfpMayCallFilesystem | gfpMayWait)
+	p.and(gfpCharged | gfpReclaimable | gfpMayCallFilesystem | gfpMayWait)
 	p.endIf(unix.BPF_JNE, gfpMayCallFilesystem|gfpMayWait)
 }

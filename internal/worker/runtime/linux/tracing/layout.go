@@ -11,6 +11,9 @@ import (
 // A layout has the offsets of fields of the kernel's structures, in bytes, by names such as "cred.uid".
 type layout map[string]int64
 
+// endOfStructure is the name of a field whose offset is its structure's size.
+const endOfStructure = ".(end)"
+
 // In BTF, which Documentation/bpf/btf.rst of Linux describes, each type is three words, and then some more by its kind.
 const typeBytes, memberBytes, kindStruct = 12, 12, 4
 
@@ -41,6 +44,7 @@ func readLayout(btf []byte, structures ...string) (layout, error) {
 		}
 		if kind == kindStruct && slices.Contains(structures, nameOf(types)) {
 			name := nameOf(types)
+			found[name+endOfStructure] = int64(word(types, 2))
 			for member := range slices.Chunk(types[typeBytes:][:members*memberBytes], memberBytes) {
 				const offsetBits = 0xffffff // the rest is a bit field's width
 				found[name+"."+nameOf(member)] = int64(word(member, 2) & offsetBits / 8)

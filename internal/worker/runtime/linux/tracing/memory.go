@@ -13,9 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The kernel charges no cgroup for much of what it allocates for a process, such as an overlay's listings and file locks.
-// So the programs of allocations.go follow a sample of the slab allocator's objects themselves, whatever
-// they are for, and kill a process that allocates while its sandbox holds too much.
+// The kernel charges no cgroup for an overlay's listings or for file locks. So the programs of allocations.go follow
+// a sample of those objects in the slab allocator, and kill a process that allocates while its sandbox holds too much.
 // They run at every allocation of the host, so its workers share one set. That lasts until the last of them has ended.
 
 const (
@@ -47,7 +46,7 @@ func openMemoryLimits(kernel layout, sandboxes Sandboxes, hostDir string) (*memo
 		return nil, err
 	}
 	// The number changes with the programs, so that a worker never takes another version's.
-	file, err := os.OpenFile(filepath.Join(hostDir, "memory-limits-1-"+strings.TrimSpace(string(boot))), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(hostDir, "memory-limits-2-"+strings.TrimSpace(string(boot))), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}

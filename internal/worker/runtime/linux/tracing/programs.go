@@ -74,12 +74,21 @@ func markVictims(sandboxes Sandboxes, victims int) *program {
 	return p.end()
 }
 
-func countMarkedExits(sandboxes Sandboxes, victims, counts int) *program {
+// beginUnmark begins a program that takes its first argument out of the victims. The value is then 0 if it was one.
+func beginUnmark(victims int) *program {
 	const task = 0
 	p := newProgram(nil)
 	p.argument(task)
 	p.emit(store|unix.BPF_DW, stack, value, keyNumber, 0)
 	p.callOnMap(helperDelete, victims, keyNumber)
+	return p
+}
+
+// unmarkNewProcesses runs as task_newtask(task). A process that was killed after it had exited has left its address marked.
+func unmarkNewProcesses(victims int) *program { return beginUnmark(victims).end() }
+
+func countMarkedExits(sandboxes Sandboxes, victims, counts int) *program {
+	p := beginUnmark(victims)
 	p.endIf(unix.BPF_JNE, 0)
 	p.keepAsNamespace()
 	p.call(helperCurrentUID)

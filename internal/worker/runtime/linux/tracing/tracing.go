@@ -57,7 +57,7 @@ func open(typesPath string, sandboxes Sandboxes, maxKeys int, hostDir string) (*
 	var kernel layout
 	description, err := os.ReadFile(typesPath)
 	if err == nil {
-		kernel, err = readLayout(description, "task_struct", "cred", "nsproxy", "pid_namespace", "ns_common", "request", "request_queue", "gendisk", "kmem_cache", slabEventSinceLinux61)
+		kernel, err = readLayout(description, "task_struct", "cred", "nsproxy", "pid_namespace", "ns_common", "request", "request_queue", "gendisk", "kmem_cache", "file_lock", slabEventSinceLinux61)
 	}
 	if err != nil {
 		return t, errors.Join(fmt.Errorf("trace failed reads and allocations: %w", err), t.traceKillsWithoutTypes(sandboxes))
@@ -76,6 +76,9 @@ func (t *Tracer) traceKillsWithoutTypes(sandboxes Sandboxes) error {
 	}
 	defer unix.Close(victims) // the programs keep it
 	if err := t.links.attach("sched_process_exit", countMarkedExits(sandboxes, victims, t.counts)); err != nil {
+		return err
+	}
+	if err := t.links.attach("task_newtask", unmarkNewProcesses(victims)); err != nil {
 		return err
 	}
 	return t.links.attach("signal_generate", markVictims(sandboxes, victims))
@@ -191,7 +194,7 @@ func element[T any](table, command int, key Key, value *T) error {
 	return err
 }
 
-// bpf takes the first fields of union bpf_attr for that command.
+// bpf takes the first fields of union bpf_attr for that command. If it fails it returns -1, which is safe to close.
 func bpf[T any](command int, attributes *T) (int, error) {
 	for {
 		result, _, errno := unix.Syscall(unix.SYS_BPF, uintptr(command), uintptr(unsafe.Pointer(attributes)), unsafe.Sizeof(*attributes))
@@ -200,7 +203,7 @@ func bpf[T any](command int, attributes *T) (int, error) {
 			return int(result), nil
 		case unix.EAGAIN: // a signal has interrupted the verifier
 		default:
-			return 0, os.NewSyscallError("bpf", errno)
+			return -1, os.NewSyscallError("bpf", errno)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestAKillByTheHostIsSeenOnAKernelThatDoesNotDescribeItsTypes(t *testing.T) {
@@ -31,6 +32,18 @@ func TestAKillByTheHostIsSeenOnAKernelThatDoesNotDescribeItsTypes(t *testing.T) 
 
 	require.ErrorContains(t, start("kill -9 $$").Wait(), "killed")
 	require.False(t, watch.Failed(), "it killed itself")
+
+	// A process that has exited can still be killed, and the kernel soon gives its address to another.
+	for range 100 {
+		dead := exec.Command("true")
+		require.NoError(t, dead.Start())
+		for unix.Waitid(unix.P_PID, dead.Process.Pid, nil, unix.WEXITED|unix.WNOWAIT, nil) == unix.EINTR {
+		}
+		require.NoError(t, syscall.Kill(dead.Process.Pid, syscall.SIGKILL))
+		require.NoError(t, dead.Wait())
+		require.NoError(t, start("").Wait())
+	}
+	require.False(t, watch.Failed(), "those were not a sandbox's")
 
 	sleeper := start("exec sleep 1000")
 	require.NoError(t, syscall.Kill(sleeper.Process.Pid, syscall.SIGKILL))
