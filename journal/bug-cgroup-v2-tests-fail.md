@@ -18,3 +18,16 @@ Two tests give a start 10 or 30 millicores, which is too little on an emulated C
 
 **Two more runs**, at a load of about 100, did not finish. One hung in its second test with no output; the cause was not found, and that test then passed 42 times. In the other 112 tests passed,
 `TestASharedQuotaGivesWayToOneEachWhenSandboxesGetBusy` failed again, and `TestWithoutRoot` was still running when the run was ended after 400 s.
+
+**Three more whole runs**, at loads of 15 to 200, had these causes:
+
+| failure | cause | now |
+|---|---|---|
+| A worker did not open: `fallocate: interrupted system call` | The system's. On Linux 6.1 any signal interrupts that call on a tmpfs. | It is tried again. This has no test of its own, since the kernel of the ordinary tests did not show it. |
+| `TestLeaksNothing` found a goroutine too many | The test's, by reading: it judged a later census than the one that it had waited for. | [It judges that one](replaced-tests.md). |
+| `TestASlowStartIsNotATimeout` in two runs, and `TestDiskFiller` without root in one | The emulator's speed. The first writes 15 MB on 30 millicores, which takes about as long there as a start may. Both passed in a run of three tests. | Unchanged. |
+
+That hang, and another, came as a worker opened, and left no stack. A shell loop that only turns tracepoints on and off hung the guest too, 2 times of 2, in `text_poke_bp`, and did not with one emulator thread.
+So the script now gives the workers' tracepoints two idle users before it starts the other CPUs. Such a loop on those tracepoints then ran 700 rounds.
+
+In the last run only `TestASlowStartIsNotATimeout` failed. The target has still not passed whole, and stays out of `make test`.
