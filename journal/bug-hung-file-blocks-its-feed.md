@@ -10,3 +10,5 @@ So a retry costs no thread, and a file that is only very slow is still read. An 
 **Test.** `TestAFileThatHangsIsPassedOverAndTakesFewThreads`, and `TestAFileThatIsSlowerThanTheTimeoutIsStillRead` for what must not change.
 
 **Cost.** A goroutine for each read of the store. Up to 256 threads and 256 MiB may hang. Past that a hung read keeps its caller, as in an outage of the whole store.
+
+**Attacked by a non-author,** by reading: no caller uses a buffer that a hung read may still write to. A read that never ends holds its extent until the collector restarts, even if the file is replaced, as it did before.

@@ -11,3 +11,10 @@ Each earlier spell of HTTP 500 counts as one of the 10 minutes, so two short out
 **Test.** `TestAReaderThatComesSeldomHearsOfDamage`, also with errors that take 13 s, and `TestAnOldVerdictIsNotRepeatedOnceSomethingHasChanged`.
 
 **Cost.** A few hundred bytes for a day, for each extent that fails. The read that checks a verdict can wait for 5 s. A store that is too slow for that still gives such a reader 503.
+
+**A non-author broke it two ways.** Each called an intact result `result_lost`, up to a day after its object had come back.
+
+- A read that took over 2 s counted as failing. That now counts only for records whose errors had taken as long (`TestAnOldVerdictIsNotRepeatedOfARecordThatIsBackAndSlow`).
+- Only the first damaged record was checked. Now all are, or the first 8 if they fail slowly (`TestAnOldVerdictIsCheckedForEachOfItsRecords`).
+
+An object that failed slowly for long enough to be given up, and is then back but still that slow, gets its old verdict. That is a case of [a long outage of one object](bug-outage-of-one-object.md).

@@ -38,8 +38,14 @@ type failure struct {
 	first, last   time.Time // of the latest spell
 	earlierSpells int
 	err           error
-	// verdict has the records that were given up, until a reader has been told.
-	verdict []extentKey
+	verdict       *verdict // until a reader has been told
+}
+
+// A verdict has the records of an extent that were given up.
+type verdict struct {
+	damaged []extentKey
+	// failSlowly says that their errors took longer than recheckPatience.
+	failSlowly bool
 }
 
 func (f failure) isOld() bool { return time.Since(f.last) > spellEndsAfter }
@@ -82,16 +88,16 @@ func (fs *failures) note(key extentKey, err error) time.Duration {
 	return now.Sub(f.first) + time.Duration(f.earlierSpells)*earlierSpellCountsFor
 }
 
-func (fs *failures) keepVerdict(key extentKey, damaged []extentKey) { fs.swapVerdict(key, damaged) }
+func (fs *failures) keepVerdict(key extentKey, v *verdict) { fs.swapVerdict(key, v) }
 
-func (fs *failures) takeVerdict(key extentKey) []extentKey { return fs.swapVerdict(key, nil) }
+func (fs *failures) takeVerdict(key extentKey) *verdict { return fs.swapVerdict(key, nil) }
 
-func (fs *failures) swapVerdict(key extentKey, verdict []extentKey) (old []extentKey) {
+func (fs *failures) swapVerdict(key extentKey, v *verdict) (old *verdict) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	f, failing := fs.byExtent[key]
 	if failing {
-		old, f.verdict = f.verdict, verdict
+		old, f.verdict = f.verdict, v
 		fs.byExtent[key] = f
 	}
 	return old

@@ -33,7 +33,7 @@ const (
 	// A record is given up once it has kept failing for this long, while the store took writes. It is tried every retryDamagedAfter.
 	damagedAfter, retryDamagedAfter = 10 * time.Second, 2 * time.Second
 	// A verdict is repeated only if the store lets it be checked within recheckTimeout, which is less than a reader waits.
-	// The record that was given up may stand still for recheckPatience, since a bad sector can be slow to fail.
+	// A record that was slow to fail need only stand still for recheckPatience, since its error would come too late.
 	recheckTimeout, recheckPatience = 5 * time.Second, 2 * time.Second
 )
 
@@ -182,9 +182,9 @@ func (c *collector) readStore(ctx context.Context, key extentKey, lengths []uint
 
 // readAndJudge reads an extent, and looks into any part that the store lacks or fails.
 func (c *collector) readAndJudge(ctx context.Context, r *storeRead, lengths []uint32) ([]byte, error) {
-	if damaged := c.reads.failing.takeVerdict(r.extentKey); damaged != nil {
-		if data, holds := c.recheck(ctx, r.extentKey, lengths, damaged); holds {
-			c.reads.failing.keepVerdict(r.extentKey, damaged)
+	if v := c.reads.failing.takeVerdict(r.extentKey); v != nil {
+		if data, holds := c.recheck(ctx, r.extentKey, lengths, v); holds {
+			c.reads.failing.keepVerdict(r.extentKey, v)
 			return data, nil
 		}
 	}
@@ -236,7 +236,9 @@ func (c *collector) salvage(ctx context.Context, whole extentKey, lengths []uint
 			return nil, ctx.Err()
 		}
 		var err error
+		began := time.Now()
 		failing, err = c.readRecords(ctx, failing, data, whole.offset)
+		failSlowly := time.Since(began) >= recheckPatience
 		switch {
 		case err != nil:
 			return nil, err
@@ -249,28 +251,47 @@ func (c *collector) salvage(ctx context.Context, whole extentKey, lengths []uint
 				return nil, err
 			}
 			c.Logger.Error("the store is up, and keeps failing to read part of an object", "object", whole.name, "records", len(failing))
-			c.reads.failing.keepVerdict(whole, failing)
+			c.reads.failing.keepVerdict(whole, &verdict{failing, failSlowly})
 			return data, nil
 		}
 	}
 }
 
 // recheck is for a reader that was away when some of an extent's records were given up. It returns the other records,
-// if nothing has changed: those can be read, the first damaged one cannot, and the store is up.
-func (c *collector) recheck(ctx context.Context, whole extentKey, lengths []uint32, damaged []extentKey) (data []byte, holds bool) {
+// if nothing has changed: those can be read, the damaged ones cannot, and the store is up.
+func (c *collector) recheck(ctx context.Context, whole extentKey, lengths []uint32, v *verdict) (data []byte, holds bool) {
 	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
 	defer cancel()
-	_, err := c.getWithin(ctx, damaged[0], make([]byte, damaged[0].length), recheckPatience)
-	if !store.MayBeDamage(err) && !errors.Is(err, progress.ErrStalled) {
+	if !c.stillFail(ctx, v) {
 		return nil, false
 	}
 	data = make([]byte, whole.length)
-	sound := slices.DeleteFunc(recordsOf(whole, lengths), func(record extentKey) bool { return slices.Contains(damaged, record) })
+	sound := slices.DeleteFunc(recordsOf(whole, lengths), func(record extentKey) bool { return slices.Contains(v.damaged, record) })
 	failing, err := c.readRecords(ctx, sound, data, whole.offset)
 	if err != nil || len(failing) > 0 || c.ruleOutOutage(ctx, whole.name) != nil || c.probeWithin(recheckTimeout) != nil {
 		return nil, false
 	}
 	return data, ctx.Err() == nil
+}
+
+// stillFail reports whether a verdict's records fail as they did. If that is slow, there is time for only as many as can be read at once.
+func (c *collector) stillFail(ctx context.Context, v *verdict) bool {
+	records := v.damaged
+	if v.failSlowly {
+		records = records[:min(len(records), maxReadsOfObject)]
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxReadsOfObject)
+	for _, record := range records {
+		group.Go(func() error {
+			_, err := c.getWithin(ctx, record, make([]byte, record.length), recheckPatience)
+			if store.MayBeDamage(err) || v.failSlowly && errors.Is(err, progress.ErrStalled) {
+				return nil
+			}
+			return errors.New("it no longer fails as it did")
+		})
+	}
+	return group.Wait() == nil
 }
 
 // recordsOf divides an extent. One with no valid lengths, as an index's is, stays whole.

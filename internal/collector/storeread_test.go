@@ -340,3 +340,43 @@ func TestAnOldVerdictIsNotRepeatedOnceSomethingHasChanged(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOldVerdictIsNotRepeatedOfARecordThatIsBackAndSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &ailingStore{err: syscall.EIO}
+		c := readerOf(t, s)
+		_, err := readOnce(c, ailing)
+		require.Error(t, err)
+		time.Sleep(time.Hour)
+		synctest.Wait()
+		s.err, s.takes = nil, recheckPatience+time.Second
+		require.Equal(t, []byte{1, 1, 1, 1, 1, 1}, keepReading(c, ailing))
+	})
+}
+
+// A twiceAilingStore also fails the byte at offset 14, until it is healed.
+type twiceAilingStore struct {
+	*ailingStore
+	healed atomic.Bool
+}
+
+func (s *twiceAilingStore) Get(ctx context.Context, folder, name string, offset int64, into []byte) error {
+	if offset == 14 && !s.healed.Load() {
+		return syscall.EIO
+	}
+	return s.ailingStore.Get(ctx, folder, name, offset, into)
+}
+
+func TestAnOldVerdictIsCheckedForEachOfItsRecords(t *testing.T) {
+	for _, takes := range []time.Duration{0, 13 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &twiceAilingStore{ailingStore: &ailingStore{err: syscall.EIO, takes: takes}}
+			c := readerOf(t, s)
+			_, err := readOnce(c, ailing)
+			require.Error(t, err)
+			time.Sleep(time.Hour)
+			s.healed.Store(true)
+			require.Equal(t, []byte{1, 1, 0, 0, 1, 1}, keepReading(c, ailing))
+		})
+	}
+}
