@@ -10,3 +10,6 @@ A refused result that cannot be set aside is postponed too.
 **Test.** `TestAPostponedResultNeedsNoRoomAndKeepsOnlyItsOwnFile`, `TestPostponedResultsAreSentAgainAloneAndReportedIfDamaged` and `TestARefusedResultThatCannotBeSetAsideBlocksNoOther`.
 
 **Cost.** Such a result keeps up to 4 MiB of shipped ones on the disk. A worker that restarts meanwhile ships those again, logs that its spool has holes, and counts the holes as part of its backlog until it has passed them.
+
+**Attacked by a non-author** with 3,000 random orders of results, postponements, trims, failed trims and power losses. No result was lost, called unreadable, or sent again without a restart, and no file was left.
+`TestPostponedResultsOutlastTrimsAndPowerLossesInAnyOrder` runs ten of them.
