@@ -16,3 +16,6 @@
 
 **Cost.** One call for each named run on a cluster with credentials, which only a scheduler takes part in. One more file in the schedulers' credentials: a scheduler without it does not start, and says how to get it.
 Someone whose token was removed may still know the secret, but can use it only with a worker that they have taken over.
+
+**A bug that it brought.** `submit` now waits for the secret. `results()` or `flush()` in another task took the run for empty meanwhile, and returned at once. They now wait for that `submit` (`test_results_wait_for_a_submit_that_is_fetching_the_secret`).
+The non-author who showed that also read the Helm chart, which mounts the whole directory, and checked that no page of the feed is read before the secret has come.

@@ -90,6 +90,20 @@ def test_a_trainer_with_another_token_takes_the_results_from_the_feed(
         assert outcomes("new") == first
 
 
+@pytest.mark.anyio
+async def test_results_wait_for_a_submit_that_is_fetching_the_secret() -> None:
+    async def count(run: swarmbox.AsyncRun) -> int:
+        return len([outcome async for outcome in run.results()])
+
+    with up("--workers=1", "--tls") as cluster:
+        ca_file = cluster.directory / "credentials/client/ca.pem"
+        token = ca_file.with_name("token").read_text().strip()
+        async with swarmbox.AsyncClient(cluster.urls, token=token, ca_file=ca_file) as client:
+            await client._transport.connect()
+            async with client.run("step") as run:
+                assert (await asyncio.gather(run.submit(echoes(3)), count(run)))[1] == 3
+
+
 def test_new_results_arrive_after_the_store_has_lost_an_old_index() -> None:
     with (
         up("--workers=3", "--retention=2s") as cluster,

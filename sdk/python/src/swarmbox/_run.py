@@ -39,6 +39,7 @@ class AsyncRun(Block):
         # The next trainer may have another token, so a named run seals with the cluster's secret.
         self._sealer = Sealer(secrets.token_bytes() if seals else b"")
         self._needs_secret = seals and self._named
+        self._fetching_secret = asyncio.Lock()
         self._maker = RequestMaker(self.name, named=self._named, sealer=self._sealer)
         self._state = RunState(cursor, limits, Shelf(), self._sealer)
         self._driver = Driver(transport, self._state, self.name)
@@ -61,6 +62,7 @@ class AsyncRun(Block):
 
     async def flush(self) -> None:
         """Wait until every submitted job has been accepted by a worker, or rejected."""
+        await self._let_submit_begin()
         await self._until_unanswered(0)
 
     async def results(self, *, progress: bool | None = None) -> AsyncIterator[Outcome]:
@@ -71,6 +73,7 @@ class AsyncRun(Block):
 
         `progress` shows a bar; by default only on a terminal.
         """
+        await self._let_submit_begin()
         with Progress(self._state, self._taken, progress) as bar:
             while await self._advance():
                 for outcome in bar.hand_over():
@@ -84,10 +87,17 @@ class AsyncRun(Block):
         await self._kill()
 
     async def _fetch_secret(self) -> None:
-        request = pb.GetBatchRequest(with_tag_secret=True)
-        reply = await self._transport.call("GetBatch", request, pb.Answers)
-        self._sealer.set_secret(reply.tag_secret)
-        self._needs_secret = False
+        async with self._fetching_secret:
+            if self._needs_secret:
+                request = pb.GetBatchRequest(with_tag_secret=True)
+                reply = await self._transport.call("GetBatch", request, pb.Answers)
+                self._sealer.set_secret(reply.tag_secret)
+                self._needs_secret = False
+
+    async def _let_submit_begin(self) -> None:
+        """Wait for a `submit` that is fetching the secret, or the run would seem to be empty."""
+        async with self._fetching_secret:
+            pass
 
     def _requests(self, jobs: Iterable[Job], keys: list[str]) -> Iterator[list[Request]]:
         """Encode jobs a batch at a time, on the caller's thread, appending their keys to `keys`."""
