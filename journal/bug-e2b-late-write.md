@@ -30,3 +30,5 @@ For the later mends, `test_a_write_that_was_held_up_lands_unless_a_later_command
 **Cost.** A TCP handshake, and one of TLS, for each of E2B's calls. Of two writes to one path at once, one may get 409, and so may a write whose file a program changes while another command is being started. A sandbox keeps the dates of up to 10,000 paths.
 
 **Attacked by a non-author** with the JavaScript SDK: 192 writes in order got no 409, also after calls that were parallel, dropped or timed out. A proxy that dials ahead of its requests could cause one.
+
+A second non-author made 2,880 writes and 1,440 commands from six threads in one sandbox, half of them over TLS. Each write followed a command or a write that had changed its file, and none was refused.

@@ -11,3 +11,6 @@ and rightly kept its founding. So the directory that the test put back was old, 
 **Test.** The same one, with the same checks and limits. With that sleep before the stop it now passes.
 
 **Cost.** None.
+
+**Attacked by a non-author,** who ran the script 18 times under the race detector, with random delays of up to 3 s before each unit's stop or start. Some runs also had long waits around the workers' stop, or a replica paused during the rebuild. All passed.
+The wait for `drained` was met by the line that the upgrade had logged, so the next step could overtake the drain. It now waits for a new line.

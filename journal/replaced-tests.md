@@ -365,7 +365,7 @@ These rules replaced nothing. Someone who wrote neither them nor the mends read 
 | test | why it was replaced | what replaces it | a non-author's verdict |
 |---|---|---|---|
 | `TestASlowProgramThatPrintsMuchIsNoFaultOfThePlatform` | It expected two runs of one program. | It expects one. | Stricter. |
-| E2B's `test_commands` | A timeout now needs the worker's word in time, which a busy machine may not give within 0.5 s. | The timeout was made 3 s, and is 0.5 s again. | Restored in session 3. A late start now counts as the worker's word. Of over 2,000 such commands, at a load of about 60 on 32 cores, all read as timeouts. |
+| E2B's `test_commands` | A timeout now needs the worker's word in time, which a busy machine may not give within 0.5 s. | The timeout was made 3 s, and is 0.5 s again. | Restored in session 3. A late start now counts as the worker's word. Of over 2,000 such commands, at a load of about 60 on 32 cores, all read as timeouts. A second non-author agrees: it is the first test again. 900 more all read as timeouts, and no start of a command took over 100 ms of the 425 that it has. |
 | `TestOnlyACommandThatIsSeenToOverrunTimesOut` (session 3) | The gateway asks twice. | Its six cases are now rows of a table, with four more. | Stricter. |
 | `TestAnInterruptKillsASandboxWhoseCreateIsUnanswered` | Its scheduler had room for a second create. | It refuses any but a void one. | Stricter. |
 | The model's `leave_the_block` | It made room before a cancel. | The fleet stays full until the cancel is over. | Stricter. |
@@ -416,7 +416,7 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| `TestTheProceduresWorkAsTheyAreWritten` | It [stops all the ledgers before it empties any](bug-procedures-test-empties-too-soon.md). | |
+| `TestTheProceduresWorkAsTheyAreWritten` | It [stops all the ledgers before it empties any](bug-procedures-test-empties-too-soon.md). | As strict: no check, limit or workload changed, and all three disks are now surely lost. Its wait for `drained` matched an earlier line of the log, and now needs a new one. |
 
 ## Session 3: keys and leases
 
@@ -430,6 +430,8 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 |---|---|---|
 | `TestOnlyTheFirstCellIDCountsAndNothingBeforeIt` | It no longer applies the chores of a state that is not founded. Those are now its founding, which the ledger holds back. `TestAnEmptyLedgerServesOnceTheStoreShowsAFirstStart` and `TestAnEmptyLedgerWhoseStoreHasACellNeedsConsent` check that. | |
 `TestLeaksNothing` waited for a census that matched, and then judged a second one, which could catch a passing goroutine. It now judges the one that ended the wait. A non-author found it as strict: a leak matches in no census, and the deadline is the same.
+| `TestOnlyTheFirstCellIDCountsAndNothingBeforeIt` | It no longer applies the chores of a state that is not founded. Those are now its founding, which the ledger holds back. `TestAnEmptyLedgerServesOnceTheStoreShowsAFirstStart` and `TestAnEmptyLedgerWhoseStoreHasACellNeedsConsent` check that. | Alone it checks less, and with those two as much. Both fail if the ledger proposes a founding that is not complete. |
+`TestLeaksNothing` waited for a census that matched, and then judged a second one, which could catch a passing goroutine. It now judges the one that ended the wait. No non-author has checked that yet.
 ## Session 3: repairs
 
 | test | change | a non-author's verdict |

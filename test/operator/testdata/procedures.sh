@@ -70,8 +70,11 @@ for host in m1 m2; do on $host "$(block 9)"; done
 all_is_kept
 
 step "Stop a worker"
+log=m1/lib/swarmbox/worker/logs/m1-0.log
+old_lines=$(wc -l <$log) # it has drained once, for the upgrade
+has_drained() { tail -n +$((old_lines + 1)) $log | grep -q drained; }
 eval "bin/$(quoted 'swarmbox drain m1-0')"
-eventually grep -q drained m1/lib/swarmbox/worker/logs/m1-0.log
+eventually has_drained
 on m3 "$(quoted 'systemctl kill --signal INT --kill-who main swarmbox@worker')"
 on "m1 m2" "$(quoted 'systemctl stop swarmbox@worker')"
 
