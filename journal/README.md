@@ -206,7 +206,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [old-witness-disks-forget-unpublished-keys](bug-old-witness-disks-forget-unpublished-keys.md) | Old witness disks forgot keys that were never published |
 | [slow-ledger-disks-refuse-lists](bug-slow-ledger-disks-refuse-lists.md) | Slow ledger disks made `List` give 503 |
 | [client-attempt-races-on-its-timeout](bug-client-attempt-races-on-its-timeout.md) | An attempt of the Go client raced with the next for its timeout |
-| [status-refused-before-a-verdict](bug-status-refused-before-a-verdict.md) | A sound ledger refused a status just before its verdict |
+| [status-refused-before-a-verdict](bug-status-refused-before-a-verdict.md) | A sound ledger refuses a status just before its verdict (open) |
 | [restarted-witnesses-wait-for-other-cell](bug-restarted-witnesses-wait-for-other-cell.md) | Restarted witnesses wait for another cell's ledger (open) |
 | [one-ledger-down-and-one-reboots](bug-one-ledger-down-and-one-reboots.md) | With one ledger node down, a reboot of another stops the cell. No safe mend exists |
 | [one-ledger-down-and-one-restarts](bug-one-ledger-down-and-one-restarts.md) | With one ledger node down, a restart of another lost the cell's sandboxes |

@@ -1,18 +1,16 @@
-# A sound ledger refused a status just before its verdict
+# A sound ledger refuses a status just before its verdict
 
-**How it showed.** Seed 327 of the simulation's `TestPromisesHoldWhenAPanelIsCutOff`, at `b7eda95`, and `status_is_refused_just_before_a_verdict`.
-A worker is cut off, gets one publish through, and is cut off again. Its statuses were then refused from about 10 s later until the verdict. A scheduler's `Get` waited for that.
+**How it shows.** Seed 327 of the simulation's `TestPromisesHoldWhenAPanelIsCutOff`, at `b7eda95`, and `status_is_refused_just_before_a_verdict`. It is still open.
+A worker is cut off, gets one publish through, and is cut off again. Its statuses are then refused from about 10 s later until the verdict. A scheduler's `Get` waits for that.
 
-**Cause.** A publish renews in full if its worker has lately heard the ledger's clock (`sinceHeard`). But a status was overdue by the age of the publish that it echoes, which can be seconds older.
+**Cause.** A publish renews in full if its worker has lately heard the ledger's clock (`sinceHeard`). But the age of its state counts from the publish that it echoes (`publishedAge`), which can be seconds older.
+So the state is overdue before the worker has been silent for long enough. 0.3.0 has both rules too.
 
-**Mend.** An answer to `Clock` also has the clock of the replica's last entry, and publishes carry that back. A status is overdue 14.7 s after the later of that entry and the echoed publish. `stale` still goes by the echo.
+**What failed.** A mend counted the age from the last entry of the log that the worker had heard of. A non-author undid it, for two reasons.
 
-**Why not the reading itself.** A replica's clock runs on while nothing commits, and a restart takes it back. A worker that had been unable to publish for 15 s [could read `running` again](bug-held-publish-reads-running.md).
-So a status is still refused if the log was not moving when the worker heard the clock, as when the ledger had no quorum or all its workers were cut off. The ledger then cannot know.
+- It traded the refusal for a wrong answer. A worker that gets no answer fences 8.4 s after its last one, whatever it has heard of the clock. With one publish let through 6 to 9.5 s after that answer,
+  its dead sandboxes read live until 16.4 to 19.4 s, where the promise is 15 s.
+- So it passed the simulation only with a looser rule for silence. The rule is as it was.
 
-**What failed.** At first any publish counted. Seed 214 of `TestPromisesHold`, at `122a166`, then read `running` after 15.5 s, since a ledger that had stalled committed such a publish 9 s late.
-Now it counts only if it is applied within 10 s of the one that it echoes (`TestAPublishThatIsCommittedAfterItsWorkersFenceDoesNotSayRunningLate`).
-
-**Test.** `TestAWorkerThatGetsOnePublishThroughHasAStatusUntilItsVerdict` has a log that moves and one that does not, and seed 327 passed with this mend alone. The known test had to give the new field too.
-
-**Cost.** A field in each of two messages. Such a worker's sandboxes read `running` and `stale` for those seconds, though its lease may have run out, as any silent worker's do before their verdict.
+**Why it is hard.** The ledger cannot tell whether its answer to that publish arrived. If it did, the sandboxes may live until after the 15 s, and must not read `lost`. If not, they are dead, and must not read `running`.
+Only a refusal is right in both cases. To avoid it, such a publish would have to renew by less, which would fence workers that now survive a cut or a slow ledger.

@@ -422,8 +422,9 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| `TestAWorkerThatStaysBehindWithCancellationsStopsAccepting` | The bound that it pins is [12 s, and not a lease](bug-renewal-waits-behind-cancellations.md). `timing`'s test now holds that bound to how long `KillRun` waits. | |
-| The simulation's rule that nothing reads live after 15 s of silence | Silence counted from a worker's last acknowledgement. It now [also ends](bug-status-refused-before-a-verdict.md) when an entry was committed, if the worker heard of that entry and then got a publish into the log. Before, such a worker broke this rule or the one that a sound ledger answers, whatever the ledger did. | |
+| `TestAWorkerThatStaysBehindWithCancellationsStopsAccepting` | The bound that it pins is [12 s, and not a lease](bug-renewal-waits-behind-cancellations.md). `timing`'s test now holds that bound to how long `KillRun` waits. | As exact, for a new bound. A `KillRun` that succeeds does not depend on it, and one that fails is documented as able to kill later. That now needs 3 s of a stopped clock where it needed 6. |
+| The simulation's rule that nothing reads live after 15 s of silence | Silence counted from a worker's last acknowledgement. It now [also ends](bug-status-refused-before-a-verdict.md) when an entry was committed, if the worker heard of that entry and then got a publish into the log. Before, such a worker broke this rule or the one that a sound ledger answers, whatever the ledger did. | Looser, and the old rule was right: a refusal keeps the promise, and `running` does not. The rule is restored, and the mend undone. |
+
 ## Session 3: results
 
 | test | change | a non-author's verdict |

@@ -36,16 +36,17 @@ var (
 
 // An incarnation is one unbroken lease, and the sandboxes that live under it.
 type incarnation struct {
-	number    uint32
-	life      uint64          // of the cell that it joined
-	ctx       context.Context // ends with it
-	lease     *lease.Lease
-	enclosure runtime.Enclosure // nil until the first renewal
-	boxes     map[uint64]*box
-	lost      map[uint64]bool // the sandboxes that its host has lost
-	kills     kills
-	published atomic.Uint64 // the number of its latest publish
-	steadyMs  int64         // the latest time that an acknowledgement gave
+	number     uint32
+	life       uint64          // of the cell that it joined
+	ctx        context.Context // ends with it
+	lease      *lease.Lease
+	enclosure  runtime.Enclosure // nil until the first renewal
+	boxes      map[uint64]*box
+	lost       map[uint64]bool // the sandboxes that its host has lost
+	kills      kills
+	published  atomic.Uint64 // the number of its latest publish
+	heardClock atomic.Int64  // the latest answer to listen
+	steadyMs   int64         // the latest time that an acknowledgement gave
 }
 
 // live runs one incarnation after another. It returns nil when ctx ends, and errDrained once the worker has drained.
@@ -195,7 +196,7 @@ func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.Publ
 	req.Stalled = req.StartsLate || stalled
 	w.keeper.Report(req)
 	req.DiskFailing = req.DiskFailing || !w.spool.Healthy() // an idle witness would not notice
-	req.Receipt = w.disk.receipt()
+	req.HeardClockMs, req.Receipt = inc.heardClock.Load(), w.disk.receipt()
 	inc.published.Store(req.Number)
 	return req
 }
@@ -239,10 +240,9 @@ func (w *worker) listen(inc *incarnation) {
 		go func() {
 			ctx, cancel := context.WithTimeout(inc.ctx, timing.EchoAge)
 			defer cancel()
-			read, _ := replica.Clock(ctx, &apiv1.Empty{}) // any error is no answer
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			inc.lease.HearClock(read)
+			if now, err := replica.Clock(ctx, &apiv1.Empty{}); err == nil && now.ClockMs > inc.heardClock.Load() {
+				inc.heardClock.Store(now.ClockMs)
+			}
 		}()
 	}
 }

@@ -57,14 +57,10 @@ type cell struct {
 	replaying    bool
 	kept         int
 	onceReplayed []func()
-
-	committedAt map[int64]time.Duration  // by an entry's clock
-	inTouchAt   map[uint32]time.Duration // by incarnation; see noteContacts
 }
 
 func (w *world) addCell() *cell {
 	c := &cell{world: w, number: uint32(len(w.cells)), checkpoints: map[int][]byte{}, store: map[string][]byte{}}
-	c.committedAt, c.inTouchAt = map[int64]time.Duration{}, map[uint32]time.Duration{}
 	var addresses []string
 	for i := range replicas {
 		m := w.addMachine(fmt.Sprintf("ledger-%d-%d", c.number, i), func(p *process) { c.runReplica(p, i) })
@@ -91,7 +87,6 @@ func (c *cell) commit(entry []byte) {
 	c.log = append(c.log, entry)
 	panel := c.latest.Panel()
 	c.applyToLatest(entry)
-	c.noteContacts(entry)
 	if life := c.latest.Life(); life != panel.Life {
 		c.life = life
 	}
@@ -108,20 +103,6 @@ func (c *cell) applyToLatest(entry []byte) {
 	var batch ledgerv1.Batch
 	must(batch.UnmarshalVT(entry))
 	c.latest.Apply(&batch, time.Unix(0, int64(c.now)))
-}
-
-// noteContacts records, for each publish in a new entry, when the latest entry that its worker had heard of was committed.
-func (c *cell) noteContacts(entry []byte) {
-	var batch ledgerv1.Batch
-	must(batch.UnmarshalVT(entry))
-	for _, command := range batch.Commands {
-		if req := command.Publish.GetRequest(); req != nil {
-			c.inTouchAt[req.Incarnation] = max(c.inTouchAt[req.Incarnation], c.committedAt[req.HeardLoggedMs])
-		}
-	}
-	if _, known := c.committedAt[batch.ClockMs]; !known {
-		c.committedAt[batch.ClockMs] = c.now
-	}
 }
 
 func (c *cell) pathOf(key []byte) string {

@@ -215,8 +215,7 @@ type expectation struct {
 }
 
 func (w *world) expect(b *box) expectation {
-	inTouchAt := max(b.inc.heardAt, w.cells[b.id.Cell].inTouchAt[b.id.Incarnation])
-	e := expectation{atLeast: b.read, expired: b.readExpired, silence: w.now - inTouchAt}
+	e := expectation{atLeast: b.read, expired: b.readExpired, silence: w.now - b.inc.heardAt}
 	e.overdue = e.silence > lostWithin
 	if b.recordedAt != 0 && w.now-b.recordedAt > statusLag {
 		e.unlessStale = apiv1.State_exited

@@ -96,6 +96,7 @@ type incarnation struct {
 	// In true time: when the kernel kills its sandboxes, and when it last heard from its ledger.
 	fenceAt, heardAt time.Duration
 	expiresAt        time.Duration // when it stops publishing
+	heardClockMs     int64
 	answers          []answer
 }
 
@@ -235,7 +236,7 @@ func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.Publ
 	req.Draining, req.Stalled = w.draining, w.spool.Stalled()
 	req.EarlierNews = w.spool.HasEarlier()
 	w.keeper.Report(req)
-	inc.published, w.news = req.Number, false
+	req.HeardClockMs, inc.published, w.news = inc.heardClockMs, req.Number, false
 	if w.Plant != SameLife {
 		req.Receipt = w.host.receipt
 	}
@@ -292,7 +293,7 @@ func (w *worker) listen(inc *incarnation) {
 			ctx, cancel := w.env.WithTimeout(inc.ctx, timing.EchoAge)
 			defer cancel()
 			now, _ := replica.Clock(ctx, &apiv1.Empty{})
-			inc.lease.HearClock(now)
+			inc.heardClockMs = max(inc.heardClockMs, now.GetClockMs())
 		})
 	}
 }

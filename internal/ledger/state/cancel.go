@@ -43,7 +43,7 @@ func (s *State) Cancels() uint64 { return s.head.CancelsDropped + uint64(len(s.h
 
 // Now returns the moment that a cancellation, which is about to be requested, gives as its beginning.
 func (s *State) Now(now time.Time) *nodev1.Moment {
-	return &nodev1.Moment{ClockMs: s.ClockMs(now), Cancels: s.Cancels(), LoggedMs: s.head.ClockMs}
+	return &nodev1.Moment{ClockMs: s.ClockMs(now), Cancels: s.Cancels()}
 }
 
 // cancelsAfter returns the cancellations that follow the first so many.

@@ -38,8 +38,6 @@ type incarnation struct {
 	renewedAt time.Time
 	// appliedAt is when this replica applied each of Arrivals.
 	appliedAt []time.Time
-	// inTouchMs is the clock of the latest entry that the worker had heard of, in a publish that this replica applied in time.
-	inTouchMs int64
 }
 
 func (inc *incarnation) number() uint32 { return inc.Worker.Incarnation }
@@ -207,9 +205,6 @@ func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
 	// These fields describe the sandboxes, so they are taken only with the changes.
 	inc.Last.Settled, inc.Last.Voided, inc.Last.Cancels, inc.Last.KillingRuns = taken.Settled, taken.Voided, taken.Cancels, taken.KillingRuns
 	inc.Last.Stalled, inc.Last.StartsLate = req.Stalled || p.ChangesDeferred, req.StartsLate || p.ChangesDeferred
-	if s.publishedAge(inc, now) <= timing.FenceWithin { // or else it has been unable to publish for that long, whatever it heard
-		inc.inTouchMs = max(inc.inTouchMs, min(req.HeardLoggedMs, p.ArrivedMs))
-	}
 
 	s.hearWitness(inc)
 	if req.Leaving {
@@ -367,21 +362,11 @@ func (s *State) quiet(inc *incarnation) bool {
 // is down, and a publish can be held up for any time. So a replica knows no bound until the worker has echoed a publish
 // that this replica applied after it had caught up.
 func (s *State) publishedAge(inc *incarnation, now time.Time) time.Duration {
-	return s.sinceContact(inc, inc.Arrivals[0].AtMs, now)
-}
-
-// outOfTouchFor bounds the time since a worker both heard of the log's progress and got a publish into it. That can be less than
-// publishedAge, since a worker whose answers are lost can keep its lease by hearing the clock, and so put off its verdict.
-func (s *State) outOfTouchFor(inc *incarnation, now time.Time) time.Duration {
-	return s.sinceContact(inc, max(inc.Arrivals[0].AtMs, inc.inTouchMs), now)
-}
-
-// sinceContact bounds the time since the cell's clock read atMs, which is no earlier than the publish that the worker echoes.
-func (s *State) sinceContact(inc *incarnation, atMs int64, now time.Time) time.Duration {
 	if s.caughtUpAt.IsZero() || inc.appliedAt[0].Before(s.caughtUpAt) {
 		return math.MaxInt64
 	}
-	return time.Duration(s.ClockMs(now)-atMs)*time.Millisecond + s.driftUntil(atMs)
+	arrivedMs := inc.Arrivals[0].AtMs
+	return time.Duration(s.ClockMs(now)-arrivedMs)*time.Millisecond + s.driftUntil(arrivedMs)
 }
 
 // driftUntil bounds how far this replica's clock was behind the one that dated an arrival. Entries keep the replicas'

@@ -304,7 +304,7 @@ func (s *State) Status(id sandbox.ID, now time.Time) *nodev1.Status {
 
 // overdue reports whether a sandbox's state is too old to give out. It may have been fenced, and its verdict be late.
 func (s *State) overdue(inc *incarnation, r *record, now time.Time) bool {
-	return r.state() < apiv1.State_exited && s.outOfTouchFor(inc, now) > timing.OverdueAfter
+	return r.state() < apiv1.State_exited && s.publishedAge(inc, now) > timing.OverdueAfter
 }
 
 // Statuses answers a batch. It returns nil if a replica that caught up earlier could answer more of it.

@@ -50,8 +50,6 @@ type Lease struct {
 	answeredAt   time.Time
 	due          time.Time
 	bulk         sent // the bulk publish that is on its way, if one is
-	// The latest readings of the ledger's clock.
-	heardClockMs, heardLoggedMs int64
 
 	cancels     uint64
 	moreCancels bool      // the ledger has cancellations that only the answer to a bulk publish has room for
@@ -242,15 +240,7 @@ func (l *Lease) begin(now time.Time) *nodev1.PublishRequest {
 	for now.Sub(l.sent[0].at) > timing.EchoAge+timing.Lease {
 		l.sent = l.sent[1:]
 	}
-	return &nodev1.PublishRequest{
-		Incarnation: l.incarnation, Name: l.name, Number: l.number, Echo: l.echo, Cancels: l.cancels,
-		HeardClockMs: l.heardClockMs, HeardLoggedMs: l.heardLoggedMs,
-	}
-}
-
-// HearClock takes a replica's answer to Clock, which is nil if it gave none.
-func (l *Lease) HearClock(read *nodev1.Moment) {
-	l.heardClockMs, l.heardLoggedMs = max(l.heardClockMs, read.GetClockMs()), max(l.heardLoggedMs, read.GetLoggedMs())
+	return &nodev1.PublishRequest{Incarnation: l.incarnation, Name: l.name, Number: l.number, Echo: l.echo, Cancels: l.cancels}
 }
 
 // Backlogged reports whether news has long been coming faster than publishes carry it, so that no sandbox should be added.

@@ -1924,9 +1924,8 @@ type PublishRequest struct {
 	// The number of the last publish whose acknowledgement arrived.
 	Echo uint64 `protobuf:"varint,4,opt,name=echo,proto3" json:"echo,omitempty"`
 	// The latest answer to Clock, which a worker asks while acknowledgements are slow in coming.
-	HeardClockMs  int64     `protobuf:"varint,21,opt,name=heard_clock_ms,json=heardClockMs,proto3" json:"heard_clock_ms,omitempty"`
-	HeardLoggedMs int64     `protobuf:"varint,230,opt,name=heard_logged_ms,json=heardLoggedMs,proto3" json:"heard_logged_ms,omitempty"`
-	Changes       []*Change `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
+	HeardClockMs int64     `protobuf:"varint,21,opt,name=heard_clock_ms,json=heardClockMs,proto3" json:"heard_clock_ms,omitempty"`
+	Changes      []*Change `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Every sequence number below this has been published, or lost its claim and was never told.
 	Settled uint64 `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
 	// How many of those lost their claims. The ledger takes the mark only if it has had a record of each of the others.
@@ -2034,13 +2033,6 @@ func (x *PublishRequest) GetEcho() uint64 {
 func (x *PublishRequest) GetHeardClockMs() int64 {
 	if x != nil {
 		return x.HeardClockMs
-	}
-	return 0
-}
-
-func (x *PublishRequest) GetHeardLoggedMs() int64 {
-	if x != nil {
-		return x.HeardLoggedMs
 	}
 	return 0
 }
@@ -2897,9 +2889,7 @@ type Moment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ClockMs int64                  `protobuf:"varint,1,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// The number of run cancellations so far.
-	Cancels uint64 `protobuf:"varint,2,opt,name=cancels,proto3" json:"cancels,omitempty"`
-	// The clock as of the replica's last entry. Unlike clock_ms it shows that the log was moving, and no restart takes it back.
-	LoggedMs      int64 `protobuf:"varint,230,opt,name=logged_ms,json=loggedMs,proto3" json:"logged_ms,omitempty"`
+	Cancels       uint64 `protobuf:"varint,2,opt,name=cancels,proto3" json:"cancels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2944,13 +2934,6 @@ func (x *Moment) GetClockMs() int64 {
 func (x *Moment) GetCancels() uint64 {
 	if x != nil {
 		return x.Cancels
-	}
-	return 0
-}
-
-func (x *Moment) GetLoggedMs() int64 {
-	if x != nil {
-		return x.LoggedMs
 	}
 	return 0
 }
@@ -6162,15 +6145,14 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\tabandoned\x18P \x01(\bR\tabandoned\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\a\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xde\x06\n" +
 	"\x0ePublishRequest\x12\x18\n" +
 	"\areceipt\x182 \x01(\fR\areceipt\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12$\n" +
-	"\x0eheard_clock_ms\x18\x15 \x01(\x03R\fheardClockMs\x12'\n" +
-	"\x0fheard_logged_ms\x18\xe6\x01 \x01(\x03R\rheardLoggedMs\x122\n" +
+	"\x0eheard_clock_ms\x18\x15 \x01(\x03R\fheardClockMs\x122\n" +
 	"\achanges\x18\x05 \x03(\v2\x18.swarmbox.node.v1.ChangeR\achanges\x12\x18\n" +
 	"\asettled\x18\x06 \x01(\x04R\asettled\x12\x16\n" +
 	"\x06voided\x18F \x01(\x04R\x06voided\x12\x1d\n" +
@@ -6266,11 +6248,10 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\fListResponse\x122\n" +
 	"\tsandboxes\x18\x01 \x03(\v2\x14.swarmbox.v1.SandboxR\tsandboxes\x12\x14\n" +
 	"\x05stale\x18F \x01(\bR\x05stale\x12\x13\n" +
-	"\x05lag_s\x18x \x01(\x01R\x04lagS\"[\n" +
+	"\x05lag_s\x18x \x01(\x01R\x04lagS\"=\n" +
 	"\x06Moment\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x12\x18\n" +
-	"\acancels\x18\x02 \x01(\x04R\acancels\x12\x1c\n" +
-	"\tlogged_ms\x18\xe6\x01 \x01(\x03R\bloggedMs\"j\n" +
+	"\acancels\x18\x02 \x01(\x04R\acancels\"j\n" +
 	"\x10CancelRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12.\n" +

@@ -589,7 +589,6 @@ func (m *PublishRequest) CloneVT() *PublishRequest {
 	r.Number = m.Number
 	r.Echo = m.Echo
 	r.HeardClockMs = m.HeardClockMs
-	r.HeardLoggedMs = m.HeardLoggedMs
 	r.Settled = m.Settled
 	r.Voided = m.Voided
 	r.BacklogMs = m.BacklogMs
@@ -960,7 +959,6 @@ func (m *Moment) CloneVT() *Moment {
 	r := new(Moment)
 	r.ClockMs = m.ClockMs
 	r.Cancels = m.Cancels
-	r.LoggedMs = m.LoggedMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3745,13 +3743,6 @@ func (m *PublishRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb8
 	}
-	if m.HeardLoggedMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardLoggedMs))
-		i--
-		dAtA[i] = 0xe
-		i--
-		dAtA[i] = 0xb0
-	}
 	if m.WitnessWritten != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessWritten))
 		i--
@@ -4895,13 +4886,6 @@ func (m *Moment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.LoggedMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoggedMs))
-		i--
-		dAtA[i] = 0xe
-		i--
-		dAtA[i] = 0xb0
 	}
 	if m.Cancels != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cancels))
@@ -8604,9 +8588,6 @@ func (m *PublishRequest) SizeVT() (n int) {
 	if m.WitnessWritten != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WitnessWritten))
 	}
-	if m.HeardLoggedMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeardLoggedMs))
-	}
 	if m.StartsLate {
 		n += 3
 	}
@@ -8967,9 +8948,6 @@ func (m *Moment) SizeVT() (n int) {
 	}
 	if m.Cancels != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cancels))
-	}
-	if m.LoggedMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LoggedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14664,25 +14642,6 @@ func (m *PublishRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 230:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HeardLoggedMs", wireType)
-			}
-			m.HeardLoggedMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HeardLoggedMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 231:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StartsLate", wireType)
@@ -16858,25 +16817,6 @@ func (m *Moment) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Cancels |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 230:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LoggedMs", wireType)
-			}
-			m.LoggedMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LoggedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -28578,25 +28518,6 @@ func (m *PublishRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 230:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HeardLoggedMs", wireType)
-			}
-			m.HeardLoggedMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HeardLoggedMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 231:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StartsLate", wireType)
@@ -30805,25 +30726,6 @@ func (m *Moment) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Cancels |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 230:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LoggedMs", wireType)
-			}
-			m.LoggedMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LoggedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
