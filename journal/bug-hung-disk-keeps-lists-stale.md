@@ -10,3 +10,10 @@ A sandbox that ends without having run is published as `accepted` while its resu
 **Test.** `TestAHungDiskMakesOnlyAListOfExitsStale` and `TestASandboxThatNeverRanIsPublishedWhileItsResultWaitsForTheDisk`.
 
 **Cost.** A field in a publish. A list that is not `stale` can have sandboxes that are.
+
+**Attacked by a non-author,** who broke it twice.
+
+- E2B's list has no flag for one sandbox, and a worker answered `Inspect` until a result was on its disk. So with the fsyncs held, a sandbox was listed as running 9 s after its timeout, where the list had been refused.
+  `Inspect` now says that it has ended (`TestASandboxWhoseResultWaitsForTheDiskIsNotLive`).
+- Losses wait among a worker's [late exits](bug-flood-queues-accepted-creates.md), so a list of `lost` sandboxes could lack them and not say `stale`. Such a worker now flags every list
+  (`TestAWorkerThatIsBehindWithItsExitsAcceptsNothingAndSaysThatItIsStale`).

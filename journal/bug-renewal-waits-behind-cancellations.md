@@ -20,3 +20,5 @@ Now an answer with over 1 KiB of names makes the next publish bulk. `TestManyKil
 **A sudden storm, mended last.** One that fills a renewal's answer before any such warning costs two round trips, once. At 4 s each, that outlasted a lease by under a second (`many_kills_on_slow_links_refuse_creates`).
 But a lease was a tighter bound than `KillRun` needs, since one that fails has waited for 15 s after its request could last take effect. A worker now accepts sandboxes until it is 12 s behind, and `timing`'s test holds both sides of that.
 The same test has storms of 100 and 1,000 calls a second, which failed before. **Cost:** a failed `KillRun` is sure to leave nothing pending only if the cell's clock stood still for under 3 s meanwhile, where that was 6 s.
+
+**That was attacked by a non-author,** by reading. A `KillRun` that succeeds has waited for every worker, whatever this bound is. Only the margin of one that fails is smaller.

@@ -115,6 +115,12 @@ func (w *worker) Inspect(ctx context.Context, req *apiv1.SandboxRequest) (*apiv1
 	if err != nil {
 		return nil, err
 	}
+	w.mu.Lock()
+	exited := b.exited
+	w.mu.Unlock()
+	if exited { // its box stays for as long as the disk hangs
+		return nil, runtime.ErrEnded
+	}
 	return w.details(b), nil
 }
 

@@ -26,14 +26,14 @@ func (r lateToExit) ExitWait() time.Duration {
 	return 0
 }
 
-// A stallLedger notes whether the last publish said that its exits are late.
+// A stallLedger notes whether the last publish said that its statuses and all lists are stale.
 type stallLedger struct {
 	yesLedger
 	stalled *atomic.Bool
 }
 
 func (l stallLedger) Publish(ctx context.Context, req *nodev1.PublishRequest) (*nodev1.PublishResponse, error) {
-	l.stalled.Store(req.Stalled)
+	l.stalled.Store(req.Stalled && req.StartsLate)
 	return l.yesLedger.Publish(ctx, req)
 }
 

@@ -167,7 +167,7 @@ func (w *worker) keepLease(inc *incarnation) error {
 // nextPublish completes what next, which is a method of the lease, begins.
 func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.PublishRequest) *nodev1.PublishRequest {
 	// This comes first, or the stall could end after the news was taken without the late exits.
-	stalled := w.runtime.ExitWait() > timing.PublishEvery || w.spool.Stalled()
+	shortOfCPU, stalled := w.runtime.ExitWait() > timing.PublishEvery, w.spool.Stalled()
 	w.mu.Lock()
 	if w.newsTimer != nil {
 		w.newsTimer.Stop()
@@ -192,7 +192,7 @@ func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.Publ
 	w.mu.Unlock()
 
 	spoolBytesMetric.Set(float64(w.spool.Bytes()))
-	req.StartsLate = w.pauses.JustWoke()
+	req.StartsLate = shortOfCPU || w.pauses.JustWoke()
 	req.Stalled = req.StartsLate || stalled
 	w.keeper.Report(req)
 	req.DiskFailing = req.DiskFailing || !w.spool.Healthy() // an idle witness would not notice

@@ -43,6 +43,7 @@ type box struct {
 	killedUs  int64         // when it was killed, if that was before it had a process
 	cancelled bool          // it is among its incarnation's kills
 	ended     bool
+	exited    bool // it has a result, which may be waiting for the disk
 	released  bool
 	occupying bool         // it has processes, if only dying ones
 	execs     *execs.Table // made by the first call that needs it
@@ -227,6 +228,9 @@ func (w *worker) finish(inc *incarnation, b *box, result *apiv1.Result) {
 	exitsMetric.WithLabelValues(result.Reason.String()).Inc()
 	exit := b.change(apiv1.State_exited)
 	exit.ExitCode, exit.Reason = result.ExitCode, result.Reason
+	w.mu.Lock()
+	b.exited = true
+	w.mu.Unlock()
 	w.noteAccepted(inc, b)
 	w.spool.Record(&nodev1.Shipment{Incarnation: inc.number, Exit: exit, Result: encoded}, func() { w.release(inc, b, exit) })
 }

@@ -257,3 +257,27 @@ func TestASandboxThatNeverRanIsPublishedWhileItsResultWaitsForTheDisk(t *testing
 		require.Equal(t, apiv1.State_accepted, changes[0].State)
 	})
 }
+
+// timeless is a process that can only be inspected.
+type timeless struct{ runtime.Process }
+
+func (timeless) Lifetime() (startedUs, deadlineUs int64) { return 0, 0 }
+
+// E2B's list has no flag for a stale sandbox, and takes the worker's word that it is live.
+func TestASandboxWhoseResultWaitsForTheDiskIsNotLive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := waltest.NewDisk(1)
+		results, err := spool.Open(disk, "/spool")
+		require.NoError(t, err)
+		defer results.Close()
+		disk.SetFreeBytes(0)
+		b := &box{id: sandbox.ID{Incarnation: 1, Seq: 1}, ticket: &admission.Ticket{}, process: timeless{}}
+		w := &worker{spool: results, current: &incarnation{number: 1, boxes: map[uint64]*box{1: b}}}
+		req := &apiv1.SandboxRequest{Id: b.id.String()}
+		_, err = w.Inspect(t.Context(), req)
+		require.NoError(t, err)
+		w.finish(w.current, b, &apiv1.Result{Reason: apiv1.Reason_completed})
+		_, err = w.Inspect(t.Context(), req)
+		require.Equal(t, apiv1.Error_conflict, apiv1.ErrorOf(err).GetCode())
+	})
+}

@@ -1939,7 +1939,7 @@ type PublishRequest struct {
 	Free *v1.Resources `protobuf:"bytes,7,opt,name=free,proto3" json:"free,omitempty"`
 	// Its disk has stalled, it lacks the CPU, or it has just woken from a pause, so its exits are late.
 	Stalled bool `protobuf:"varint,8,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	// It is stalled, and its news of new sandboxes may be late too.
+	// It is stalled, and its news of new or lost sandboxes may be late too.
 	StartsLate bool `protobuf:"varint,231,opt,name=starts_late,json=startsLate,proto3" json:"starts_late,omitempty"`
 	// Its disk is full, failing or hung, so it could not vote.
 	DiskFailing bool `protobuf:"varint,80,opt,name=disk_failing,json=diskFailing,proto3" json:"disk_failing,omitempty"`
