@@ -21,9 +21,6 @@ func (w *worker) Place(req *nodev1.PlaceRequest, stream nodev1.Worker_PlaceServe
 	var home uint32
 	for i, spec := range req.Specs {
 		boxes[i] = newBox(spec)
-		if spec.Image != "" { // after its hash has been taken, which must be the same on any worker
-			spec.DiskMib = cmp.Or(spec.DiskMib, w.defaultDiskMiB)
-		}
 		if len(spec.Command) == 0 && !spec.Idle && !req.Void { // the runtimes count on this much of what schedulers check
 			return sandbox.BadRequest("command must name a program")
 		}

@@ -32,20 +32,21 @@ func (w *worker) openImages(peers *rpc.Peers) (*images.Cache, error) {
 // A disk that could never hold the default quota is divided among the worker's slots, but into no fewer or more parts than these.
 const minDiskShares, maxDiskShares = 2, 8
 
-// sizeDisks goes by the size of the worker's disk and not by its free room, so that a full disk never lowers a quota.
-func (w *worker) sizeDisks() {
+// sizeDisks tells schedulers what quotas the worker can take. If its whole disk is too small for the default, it returns
+// how much of that disk a sandbox with the default counts as. It goes by the disk's size, so a disk that is merely full refuses.
+func (w *worker) sizeDisks() (shareMiB int64) {
 	largest := cmp.Or(w.cfg.ScratchMiB, w.runtime.DiskMiB())
 	if largest < sandbox.MaxDiskMiB {
 		w.info.LargestDiskMib = uint32(largest)
 	}
-	w.defaultDiskMiB = sandbox.DefaultDiskMiB
-	if largest == 0 || largest >= sandbox.DefaultDiskMiB || !w.info.Images {
-		return
+	w.info.TinyDisk = w.info.Images && w.cfg.ScratchMiB == 0 && largest > 0 && largest < sandbox.DefaultDiskMiB
+	if !w.info.TinyDisk {
+		return 0
 	}
+	w.cfg.Logger.Warn("this worker's disk is too small for the default disk_mib, so sandboxes that name none can fill it and be lost. "+
+		"It gets those only if no worker has a larger disk", "largest_disk_mib", largest)
 	shares := min(max(w.cfg.Capacity.Slots, minDiskShares), maxDiskShares)
-	w.defaultDiskMiB = uint32(max(largest/shares, sandbox.MinDiskMiB))
-	w.cfg.Logger.Warn("this worker's disk is too small for the default disk_mib. If every worker's is, a create that names none gets less",
-		"default_disk_mib", w.defaultDiskMiB, "largest_disk_mib", largest)
+	return max(largest/shares, sandbox.MinDiskMiB)
 }
 
 // useImage keeps a box's image mounted until the box is released, or says why it cannot.

@@ -75,20 +75,19 @@ type Config struct {
 
 type worker struct {
 	nodev1.UnimplementedWorkerServer
-	cfg            Config
-	info           *nodev1.WorkerInfo
-	secret         []byte // seals its bindings
-	server         *wire.Server
-	disk           *disk
-	runtime        runtime.Runtime
-	images         *images.Cache
-	defaultDiskMiB uint32
-	spool          *spool.Spool
-	ledger         *ledgerclient.Cell
-	bulkLedger     *ledgerclient.Cell // the same, through other connections
-	claimant       *claim.Claimant
-	keeper         *claim.Keeper
-	execs          *execs.Store
+	cfg        Config
+	info       *nodev1.WorkerInfo
+	secret     []byte // seals its bindings
+	server     *wire.Server
+	disk       *disk
+	runtime    runtime.Runtime
+	images     *images.Cache
+	spool      *spool.Spool
+	ledger     *ledgerclient.Cell
+	bulkLedger *ledgerclient.Cell // the same, through other connections
+	claimant   *claim.Claimant
+	keeper     *claim.Keeper
+	execs      *execs.Store
 	// Its sandboxes run on while it is paused, so its first publishes afterwards are new, and yet may be far behind.
 	pauses    pauses.Watch
 	seatWatch atomic.Pointer[seatWatch] // nil unless it is a witness
@@ -133,16 +132,15 @@ func Run(ctx context.Context, cfg Config) error {
 	defer w.spool.Close()
 
 	w.pauses.Least, w.pauses.CatchUp = timing.NoticedPause, exitsHeardWithin
-	w.desk = admission.New(admission.Config{
-		Cell: uint32(cfg.Cell), Capacity: cfg.Capacity, SpoolBytes: cfg.SpoolBytes, ScratchMiB: cfg.ScratchMiB,
-		Needs: w.runtime.Needs, Roots: w.runtime.Roots(), Host: w.runtime.Host(), Lean: cfg.Lean,
-	})
 	w.info = &nodev1.WorkerInfo{
 		Name: cfg.Name, Address: cmp.Or(cfg.Advertise, cfg.Listener.Addr().String()), Boot: rand.Uint64(), Host: cfg.Host,
 		Capacity: cfg.Capacity.Proto(), Roots: w.runtime.Roots(), Runtime: w.runtime.Name(), PreferredWitness: cfg.PreferredWitness,
 		Pid: uint32(os.Getpid()), Images: w.runtime.CheckImages() == nil, Lean: cfg.Lean,
 	}
-	w.sizeDisks()
+	w.desk = admission.New(admission.Config{
+		Cell: uint32(cfg.Cell), Capacity: cfg.Capacity, SpoolBytes: cfg.SpoolBytes, ScratchMiB: cfg.ScratchMiB, DiskShareMiB: w.sizeDisks(),
+		Needs: w.runtime.Needs, Roots: w.runtime.Roots(), Host: w.runtime.Host(), Lean: cfg.Lean,
+	})
 	keys, err := witness.Open(wal.OS, filepath.Join(cfg.Dir, "witness"), cfg.Name, w.info.Boot)
 	if err != nil {
 		return fmt.Errorf("opening the witness's map: %w", err)

@@ -219,6 +219,7 @@ func TestAQuotaGoesOnlyToADiskThatCouldHoldIt(t *testing.T) {
 		digest := digestOf(slices.Repeat([]uint32{70}, len(disks))...)
 		for i, disk := range disks {
 			digest.Joined[i].Images, digest.Joined[i].LargestDiskMib = true, disk
+			digest.Joined[i].TinyDisk = disk < sandbox.DefaultDiskMiB
 		}
 		return viewOf(t, digest)
 	}
@@ -229,6 +230,10 @@ func TestAQuotaGoesOnlyToADiskThatCouldHoldIt(t *testing.T) {
 		require.Nil(t, small.Search(0).next(now, []*sandbox.Spec{quota(diskMiB)}))
 		require.Equal(t, apiv1.Error_bad_request, small.CannotRefuse(now, quota(diskMiB)).Code)
 	}
+
+	bounded := digestOf(70) // by --scratch-mib
+	bounded.Joined[0].Images, bounded.Joined[0].LargestDiskMib = true, 1000
+	require.Equal(t, apiv1.Error_bad_request, viewOf(t, bounded).CannotRefuse(now, quota(0)).Code)
 
 	mixed := fleet(1000, 5000, 2000)
 	for range 20 {

@@ -54,9 +54,10 @@ type kind struct {
 	images         bool
 	lean           bool
 	largestDiskMiB uint32
-	// lowersDefault says that it may have specs that name no disk_mib although its disk is too small for the default, since every kind's is.
-	lowersDefault bool
-	workers       int // how many are of this kind now
+	tinyDisk       bool
+	// takesDefault says that it may have specs that name no disk_mib although its disk is tiny, since no kind has room for them.
+	takesDefault bool
+	workers      int // how many are of this kind now
 }
 
 func (v *View) newWorker(info *nodev1.WorkerInfo) *worker {
@@ -121,17 +122,17 @@ func (v *View) kindOf(info *nodev1.WorkerInfo) *kind {
 	capacity, largestDiskMiB := sandbox.ResourcesOf(info.Capacity), cmp.Or(info.LargestDiskMib, sandbox.MaxDiskMiB)
 	for _, k := range v.kinds[info.Certificate] {
 		if k.capacity == capacity && slices.Equal(k.roots, info.Roots) && k.runtime == info.Runtime && k.images == info.Images && k.lean == info.Lean &&
-			k.largestDiskMiB == largestDiskMiB {
+			k.largestDiskMiB == largestDiskMiB && k.tinyDisk == info.TinyDisk {
 			return k
 		}
 	}
-	k := &kind{capacity: capacity, roots: info.Roots, runtime: info.Runtime, images: info.Images, lean: info.Lean, largestDiskMiB: largestDiskMiB}
+	k := &kind{capacity: capacity, roots: info.Roots, runtime: info.Runtime, images: info.Images, lean: info.Lean, largestDiskMiB: largestDiskMiB, tinyDisk: info.TinyDisk}
 	v.kinds[info.Certificate] = append(v.kinds[info.Certificate], k)
 	v.noteDisk(k)
 	return k
 }
 
-// noteDisk keeps a program's quota from depending on its luck in a fleet that has both small disks and large.
+// noteDisk keeps the default quota off tiny disks, which it could fill, in a fleet that has larger ones.
 func (v *View) noteDisk(k *kind) {
 	if v.hasLargeDisks || !k.images {
 		return
@@ -139,7 +140,7 @@ func (v *View) noteDisk(k *kind) {
 	v.hasLargeDisks = k.largestDiskMiB >= sandbox.DefaultDiskMiB
 	for _, kinds := range v.kinds {
 		for _, k := range kinds {
-			k.lowersDefault = !v.hasLargeDisks
+			k.takesDefault = k.tinyDisk && !v.hasLargeDisks
 		}
 	}
 }
@@ -162,7 +163,7 @@ func (k *kind) suits(spec *sandbox.Spec) bool {
 }
 
 func (k *kind) hasDiskFor(spec *sandbox.Spec) bool {
-	if spec.DiskMib == 0 && k.lowersDefault {
+	if spec.DiskMib == 0 && k.takesDefault {
 		return k.largestDiskMiB >= sandbox.MinDiskMiB
 	}
 	return k.largestDiskMiB >= sandbox.DiskMiB(spec)

@@ -24,7 +24,11 @@ func (d *Desk) needs(spec *sandbox.Spec) Supplies {
 	if d.cfg.Needs == nil {
 		return Supplies{}
 	}
-	return d.cfg.Needs(spec)
+	needs := d.cfg.Needs(spec)
+	if spec.DiskMib == 0 && d.cfg.DiskShareMiB != 0 {
+		needs.DiskMiB = min(needs.DiskMiB, d.cfg.DiskShareMiB)
+	}
+	return needs
 }
 
 // usableOf says how many of some free slots the host has the processes for. Every sandbox needs as many of those.

@@ -466,8 +466,7 @@ type CreateRequest struct {
 	RegistryAuth *RegistryAuth `protobuf:"bytes,31,opt,name=registry_auth,json=registryAuth,proto3" json:"registry_auth,omitempty"`
 	// Whom to run as, in place of the image's user: NAME or UID, with :GROUP or :GID if need be. It needs an image.
 	User string `protobuf:"bytes,32,opt,name=user,proto3" json:"user,omitempty"`
-	// The quota for what is written to an image's filesystem. At most 65536. It needs an image.
-	// The default is 4096, unless no worker's whole disk could hold that: see docs/images.md.
+	// The quota for what is written to an image's filesystem. Default 4096, at most 65536. It needs an image.
 	DiskMib uint32 `protobuf:"varint,33,opt,name=disk_mib,json=diskMib,proto3" json:"disk_mib,omitempty"`
 	// Set by the scheduler for the worker, in place of anything that a client sends: a swarmbox.node.v1.Image.
 	PinnedImage []byte `protobuf:"bytes,34,opt,name=pinned_image,json=pinnedImage,proto3" json:"pinned_image,omitempty"`
