@@ -10,3 +10,6 @@ Time spent waiting would not do as the measure, since any program can keep its d
 **Test.** `TestATimeoutOnASlowDiskIsNotThePrograms`, which has the converse too. Eight programs that flooded their disks at once, in four ways, all read `timeout`.
 
 **Cost.** If so many sandboxes flood one disk that each gets less than that rate, their timeouts are `lost`. A disk that is above it counts against a timeout, as a slow CPU does.
+
+**A non-author** tried storms of `fsync` and `sync`, direct writes of 32 MiB under quotas of 10 to 100 millicores, and reads through 16 MiB of memory beside spinning children. All eight read `timeout`.
+That was on Linux 6.18, which throttles a process only as it leaves the kernel.

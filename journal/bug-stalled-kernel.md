@@ -18,3 +18,8 @@ The sandbox reads `lost` at once, and keeps its room until the start returns. Th
 **Test.** `TestASandboxWhoseStartStallsIsLostMeanwhileAndNeverRuns`.
 
 **Cost.** Two timers for each start, whose CPU has not been measured. A sandbox that would have started after 18 s is lost. With `--allow-no-limits` there is no cgroup to be sure by, so the loss is reported only when the host goes on.
+
+**Left.** That wait (`stall_without_cgroups_keeps_sandbox_accepted`). The worker then knows no process of the sandbox to kill, and a silent init may already have started the program.
+
+**A non-author** found that a request could get itself `lost`: with 10 millicores and 125,000 entries in `PATH`, the search for its command kept its init waiting for over 18 s. A program with a long `PATH` is now forked,
+as one with an image or files is, so its init answers at once (`TestARequestCannotMakeItsOwnStartLate`).

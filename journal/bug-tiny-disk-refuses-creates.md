@@ -6,11 +6,15 @@ On a disk of 1,400 MiB so did every create with the default, and four reproducti
 **Cause.** Schedulers did not know the sizes of workers' disks, and the default took no account of them.
 
 **Mend.** A worker says the largest quota that it could ever give. Schedulers place by that, and give 400 if no worker could.
-If no worker could give 4,096 MiB, a create that names no quota gets [a fixed share of its worker's disk](../docs/images.md#tiny-disks), which is promised like any other.
+If no worker could give 4,096 MiB, a create that names no quota still gets that, and its worker [sets aside only a share of its disk](../docs/images.md#tiny-disks). A disk that fills is the host's failure, and reads `lost`.
 
-A program that writes 2,000 MiB on such a disk can only be refused, be `lost`, or meet a lower quota. `lost` lets it escape its score, and refusal lets nothing run.
-The share depends on the disk's size and never on its free room, so no fault and no neighbour changes it.
+**A mend that was undone.** At first such a create silently got the share as its quota. A program within the documented default then met "No space left on device", and that read as its own verdict. That is a wrong answer, so a non-author took it out.
+A `--scratch-mib` under 4,096 now gives 400 for the default, since the operator has asked for that bound.
 
-**Test.** `TestAQuotaGoesOnlyToADiskThatCouldHoldIt` and `TestOnlyADiskThatCouldNeverHoldTheDefaultQuotaLowersIt`. The four reproductions say ok unchanged, and `neighbour_fills_disk_and_spoils_output` now runs its four programs.
+**Test.** `TestAQuotaGoesOnlyToADiskThatCouldHoldIt`, `TestOnlyADiskThatCouldNeverHoldTheDefaultQuotaPromisesLess`, `TestATinyDiskPromisesAShareOnlyForTheDefaultQuota` and `TestTheDefaultQuotaIsRefusedAndNotLowered`.
+The four reproductions say ok unchanged, and `neighbour_fills_disk_and_spoils_output` now runs its four programs.
 
-**Cost.** On such a fleet a program can meet its quota well before 4,096 MiB, and only the worker's log warns of that. `WorkerInfo` has a new field. A worker must be restarted to learn that its disk has grown.
+**Cost.** `WorkerInfo` has two new fields. A worker must be restarted to learn that its disk has grown.
+
+**Left.** On such a fleet a program can fill the disk, and so get itself and its neighbours `lost` (`sandbox_fills_tiny_disk_and_is_lost`).
+A program that writes 2,000 MiB on a disk of 1,400 can only be refused, be `lost`, or meet a lower quota. Refusal was tried, and lets nothing with the default run there. A lower quota was tried, and gives wrong answers.

@@ -15,3 +15,7 @@ Each create reads one cache line or two for each worker of the host. The table t
 **Left.** Workers in different containers cannot see each other's table (`containers_share_one_disk`), and those of different clusters pass over each other's rows, or a user's second cluster would stall the first.
 Only reserving each quota with `fallocate` would cover those. That was not built: 12 idle sandboxes would then really fill a 50 GiB disk, under its ledger and its spools, and it does nothing for memory or processes.
 Nor is a limit counted that is shared but is not a worker's lowest.
+
+**A non-author** ran `swarmbox demo` on a small machine. With 8 GiB it took 71 s, since only 15 of its sandboxes now fitted. Under a `pids` limit of 10,813 it failed with "no worker has room".
+Its sandboxes now ask for 16 MiB, and it waits longer for room. A worker also offered no slots while others held the processes, and was not told when they let go. It now offers what its own promises leave, and checks the rest at each create
+(`TestWorkersDoNotPromiseTheSameSupplyTwice`). On a busy machine, 1,000 sandboxes then took 1.4 s with 8 GiB, and 12 to 30 s under that limit, where only 20 fit.

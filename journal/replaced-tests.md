@@ -446,6 +446,6 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| `TestWorkersThatDoNotShareTheirLocksHaveDifferentUIDs` | The shift that it tested is gone. Sixteen workers must now share out sixteen ranges. | Not yet checked. |
-| `TestClearsUpAfterItsOwnKill` | It takes the dock's number from the start of its cgroup's name. | Not yet checked. |
-| The known issues `containers_share_one_disk` (which was `workers_share_one_disk`), `kill_reads_137_where_nothing_traces` and `worker_with_many_cgroups_is_slow_to_stop` | Their old cases are mended, so each now shows what is left: a second `/dev/shm`, no BPF, and a busy neighbour. | Not yet checked. |
+| `TestWorkersThatDoNotShareTheirLocksHaveDifferentUIDs` | The shift that it tested is gone. Sixteen workers must now share out sixteen ranges. | Stricter: it allows no clash among sixteen. |
+| `TestClearsUpAfterItsOwnKill` | It takes the dock's number from the start of its cgroup's name. | As strict. Only a name has changed. |
+| The known issues `containers_share_one_disk` (which was `workers_share_one_disk`), `kill_reads_137_where_nothing_traces` and `worker_with_many_cgroups_is_slow_to_stop` | Their old cases are mended, so each now shows what is left: a second `/dev/shm`, no BPF, and a busy neighbour. | Each keeps its promise and its limit, and its README entry says what it now shows. |

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/client"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	"github.com/swarmbox/swarmbox/internal/lab/imagetest"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -203,6 +204,15 @@ func TestScratchSpaceIsOnDiskAndHasAQuota(t *testing.T) {
 	require.Contains(t, output, "No space left on device")
 	neighbour.sh(`dd if=/dev/zero of=/tmp/large bs=1M count=8`)
 	s.sh(`rm /more /tmp/large; echo again >/more`)
+}
+
+func TestTheDefaultQuotaIsRefusedAndNotLowered(t *testing.T) {
+	config := workers(1, 2)
+	config.Flags = map[cluster.Role][]string{cluster.Worker: {"--scratch-mib=1000"}}
+	l := start(t, config)
+	_, err := l.Create(t.Context(), shell(l.busybox(t, "small:v1", ""), "true"))
+	require.ErrorIs(t, err, client.ErrBadRequest)
+	require.ErrorContains(t, err, "disk_mib of 4096")
 }
 
 func TestASandboxsPortsDoNotDependOnWhoHadItsNetworkBefore(t *testing.T) {

@@ -32,13 +32,13 @@ func (d *Desk) needs(spec *sandbox.Spec) Supplies {
 }
 
 // usableOf says how many of some free slots the host has the processes for. Every sandbox needs as many of those.
+// It leaves other workers' promises out. Nothing tells this one when those end, so schedulers would go on thinking it full.
 func (d *Desk) usableOf(c Conditions, slots int64) int64 {
 	each := d.needs(new(sandbox.Spec)).Processes
 	if each == 0 {
 		return slots
 	}
-	promised := d.promised.plus(d.cfg.Host.promisedByOthers(c.Now))
-	return min(slots, max(c.Supplies.Processes-promised.Processes, 0)/each)
+	return min(slots, max(c.Supplies.Processes-d.promised.Processes, 0)/each)
 }
 
 // shortage says what the host lacks for one more sandbox with these needs, if anything. It leaves them promised,

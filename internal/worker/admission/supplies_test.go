@@ -72,6 +72,9 @@ func TestWorkersDoNotPromiseTheSameSupplyTwice(t *testing.T) {
 		require.Len(t, other.take(0, 10, false), 1, name)
 		require.Len(t, apart.take(0, 10, false), 3, name)
 		require.Empty(t, one.take(0, 1, false), name)
+		var published nodev1.PublishRequest
+		other.Report(other.Conditions, &published)
+		require.GreaterOrEqual(t, published.Free.Slots, int64(2), "%s: it offers the room that may come free unknown to it", name)
 
 		one.Release(tickets[0])
 		require.Len(t, other.take(0, 10, false), 1, "%s: neither a refusal nor an ended sandbox holds any", name)

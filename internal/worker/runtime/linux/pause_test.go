@@ -196,3 +196,15 @@ func TestASandboxWhoseStartStallsIsLostMeanwhileAndNeverRuns(t *testing.T) {
 	}
 	h.Output(runtimetest.Command("true"))
 }
+
+// Its search for its command takes many seconds at its quota. A start that waited for that would fail, since it finds none.
+func TestARequestCannotMakeItsOwnStartLate(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h := enclose(t, linux.Config{})
+	spec := runtimetest.Command("absent")
+	spec.CpuMillis, spec.Env = 10, map[string]string{"PATH": strings.Repeat(":", 125_000)}
+	s := h.Begin(spec)
+	s.Kill()
+	require.NotNil(t, s.Wait())
+}

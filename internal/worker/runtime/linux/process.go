@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -162,6 +163,10 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec, watch *startWat
 	return fmt.Errorf("reach the sandbox's init: %w", err)
 }
 
+// A program that may try so many directories for its command is forked, so that its init can answer meanwhile.
+// Otherwise a request could make its own start late, and so get itself lost.
+const maxQuickLookUps = 32
+
 // launch writes what run_init reads, in helper/src/init.c.
 func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, watch *startWatch) (err error) {
 	e, q := p.enclosure, newRequest()
@@ -202,7 +207,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	for _, path := range spec.OutputFiles {
 		q.text(p.container.locate(path))
 	}
-	q.flag(len(spec.Files) > 0)
+	q.flag(len(spec.Files) > 0 || strings.Count(spec.Env["PATH"], ":") >= maxQuickLookUps)
 	q.flag(spec.Idle)
 	if err := q.stdin(spec.Stdin); err != nil {
 		return err
