@@ -1452,6 +1452,8 @@ type WorkerInfo struct {
 	Images bool `protobuf:"varint,30,opt,name=images,proto3" json:"images,omitempty"`
 	// The largest disk_mib that it could ever give, or 0 if it could give any.
 	LargestDiskMib uint32 `protobuf:"varint,81,opt,name=largest_disk_mib,json=largestDiskMib,proto3" json:"largest_disk_mib,omitempty"`
+	// Its whole disk is smaller than the default disk_mib. It takes specs that name none all the same, and loses them if it fills.
+	TinyDisk bool `protobuf:"varint,82,opt,name=tiny_disk,json=tinyDisk,proto3" json:"tiny_disk,omitempty"`
 	// Its sandboxes are lean, so it cannot run one with allow_network.
 	Lean bool `protobuf:"varint,80,opt,name=lean,proto3" json:"lean,omitempty"`
 	// Set by the ledger: the name on its certificate, if the cluster has credentials.
@@ -1572,6 +1574,13 @@ func (x *WorkerInfo) GetLargestDiskMib() uint32 {
 		return x.LargestDiskMib
 	}
 	return 0
+}
+
+func (x *WorkerInfo) GetTinyDisk() bool {
+	if x != nil {
+		return x.TinyDisk
+	}
+	return false
 }
 
 func (x *WorkerInfo) GetLean() bool {
@@ -6095,7 +6104,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x12\n" +
 	"\x04life\x18\x05 \x01(\x06R\x04life\x12\x19\n" +
 	"\awritten\x18\xa0\x01 \x01(\x03R\awritten\x12#\n" +
-	"\rwhole_of_boot\x18\xc8\x01 \x01(\x06R\vwholeOfBoot\"\x9f\x03\n" +
+	"\rwhole_of_boot\x18\xc8\x01 \x01(\x06R\vwholeOfBoot\"\xbc\x03\n" +
 	"\n" +
 	"WorkerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -6110,7 +6119,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x03pid\x18\n" +
 	" \x01(\rR\x03pid\x12\x16\n" +
 	"\x06images\x18\x1e \x01(\bR\x06images\x12(\n" +
-	"\x10largest_disk_mib\x18Q \x01(\rR\x0elargestDiskMib\x12\x12\n" +
+	"\x10largest_disk_mib\x18Q \x01(\rR\x0elargestDiskMib\x12\x1b\n" +
+	"\ttiny_disk\x18R \x01(\bR\btinyDisk\x12\x12\n" +
 	"\x04lean\x18P \x01(\bR\x04lean\x12 \n" +
 	"\vcertificate\x18d \x01(\tR\vcertificate\"\xc9\x02\n" +
 	"\vJoinRequest\x124\n" +

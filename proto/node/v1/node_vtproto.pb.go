@@ -459,6 +459,7 @@ func (m *WorkerInfo) CloneVT() *WorkerInfo {
 	r.Pid = m.Pid
 	r.Images = m.Images
 	r.LargestDiskMib = m.LargestDiskMib
+	r.TinyDisk = m.TinyDisk
 	r.Lean = m.Lean
 	r.Certificate = m.Certificate
 	if rhs := m.Capacity; rhs != nil {
@@ -3274,6 +3275,18 @@ func (m *WorkerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.TinyDisk {
+		i--
+		if m.TinyDisk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.LargestDiskMib != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LargestDiskMib))
@@ -8358,6 +8371,9 @@ func (m *WorkerInfo) SizeVT() (n int) {
 	if m.LargestDiskMib != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LargestDiskMib))
 	}
+	if m.TinyDisk {
+		n += 3
+	}
 	l = len(m.Certificate)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -13080,6 +13096,26 @@ func (m *WorkerInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TinyDisk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TinyDisk = bool(v != 0)
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Certificate", wireType)
@@ -26943,6 +26979,26 @@ func (m *WorkerInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TinyDisk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TinyDisk = bool(v != 0)
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Certificate", wireType)
