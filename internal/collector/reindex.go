@@ -82,13 +82,13 @@ func (c *collector) tryReindex(r *reindexing, latest *nodev1.AnnounceResponse) {
 	}
 }
 
-// unindexed lists the store, and returns a commit with no entries for each segment that the ledger lacks.
-func (c *collector) unindexed(latest *nodev1.AnnounceResponse) ([]*nodev1.CommitRequest, error) {
+// unindexed lists the store, and returns segment.Recommits for the segments that the ledger lacks.
+func (c *collector) unindexed(latest *nodev1.AnnounceResponse) (notes, recent, rest []*nodev1.CommitRequest, err error) {
 	var earlier []*nodev1.Segment
 	lacked := map[string]bool{}
 	ctx, cancel := context.WithTimeout(c.ctx, sweepTimeout)
 	defer cancel()
-	err := c.store.List(ctx, c.folder(), func(names []string) error {
+	err = c.store.List(ctx, c.folder(), func(names []string) error {
 		req := &nodev1.ReindexRequest{Life: latest.Life}
 		for _, name := range names {
 			if id, ok := segment.ParseName(name); ok && id.Folder != latest.Folder {
@@ -105,36 +105,31 @@ func (c *collector) unindexed(latest *nodev1.AnnounceResponse) ([]*nodev1.Commit
 		}
 		return err
 	})
-	return slices.DeleteFunc(segment.Recommits(earlier, latest.RecentMs), func(r *nodev1.CommitRequest) bool { return !lacked[segment.Name(r.Segment)] }), err
+	indexed := func(r *nodev1.CommitRequest) bool { return !lacked[segment.Name(r.Segment)] }
+	notes, recent, rest = segment.Recommits(earlier, latest.RecentMs)
+	return slices.DeleteFunc(notes, indexed), slices.DeleteFunc(recent, indexed), slices.DeleteFunc(rest, indexed), err
 }
 
 // reindex returns errUnread only if it has committed every segment that does not look damaged.
 func (c *collector) reindex(latest *nodev1.AnnounceResponse) error {
-	left, err := c.unindexed(latest)
+	notes, recent, rest, err := c.unindexed(latest)
 	if err != nil {
 		return err
 	}
-	// stage commits the next segments that are of one kind. If none has failed so far, it tells the ledger, which need not wait for the rest.
-	stage := func(earlierErr error, done *nodev1.ReindexRequest, ofKind func(*nodev1.CommitRequest) bool) error {
-		n := 0
-		for n < len(left) && ofKind(left[n]) {
-			n++
-		}
-		err := c.recommitAll(latest.Life, left[:n])
-		left = left[n:]
+	// If no segment has failed by the end of a stage, the ledger is told, and need not wait for the rest.
+	stage := func(commits []*nodev1.CommitRequest, earlierErr error, done *nodev1.ReindexRequest) error {
+		err := c.recommitAll(latest.Life, commits)
 		if err == nil && earlierErr == nil {
 			_, err = c.askReindex(done)
 		}
 		return err
 	}
-	notesErr := stage(nil, &nodev1.ReindexRequest{Life: latest.Life, NotesRead: true},
-		func(r *nodev1.CommitRequest) bool { return r.Segment.Notes })
+	notesErr := stage(notes, nil, &nodev1.ReindexRequest{Life: latest.Life, NotesRead: true})
 	if notesErr != nil && !errors.Is(notesErr, errUnread) {
 		return notesErr
 	}
-	recentErr := stage(notesErr, &nodev1.ReindexRequest{Life: latest.Life, RecentRead: true},
-		func(r *nodev1.CommitRequest) bool { return r.AgeMs <= latest.RecentMs })
-	oldErr := c.recommitAll(latest.Life, left)
+	recentErr := stage(recent, notesErr, &nodev1.ReindexRequest{Life: latest.Life, RecentRead: true})
+	oldErr := c.recommitAll(latest.Life, rest)
 	if recentErr != nil && !errors.Is(recentErr, errUnread) {
 		return recentErr
 	}

@@ -160,7 +160,7 @@ func (c *collector) reindexWhenAsked() {
 // reindex reports whether it has committed every segment of the earlier lives.
 func (c *collector) reindex(due *nodev1.AnnounceResponse) bool {
 	unindexed := query(c.process, c.cell.number, nodev1.LedgerClient.Reindex, &nodev1.ReindexRequest{Life: due.Life, Segments: c.list().Segments})
-	for _, req := range segment.Recommits(unindexed.GetSegments(), due.RecentMs) {
+	for _, req := range slices.Concat(segment.Recommits(unindexed.GetSegments(), due.RecentMs)) {
 		switch data := c.cell.store[segment.Name(req.Segment)]; {
 		case req.Segment.Notes:
 			req.Notes = segment.ReadNotes(data)

@@ -77,7 +77,7 @@ func (s *State) DueNotes() *nodev1.Notes {
 		return room.left()
 	})
 	if len(notes.Incarnations) > 0 || s.owesPanel() {
-		notes.Panel = s.panelToNote()
+		notes.Panel, notes.RetentionMs = s.panelToNote(), s.Retention().Milliseconds()
 	}
 	return notes
 }
@@ -90,9 +90,12 @@ func (s *State) noteOf(inc *incarnation, room *noteRoom) *nodev1.Notes_Incarnati
 	note := &nodev1.Notes_Incarnation{Number: inc.number(), Worker: inc.Worker.Name, Secret: inc.Secret}
 	if s.renewalIsDue(inc) {
 		note.ExpiredBelow, note.Unexpired = inc.expiredBelow(maxUnexpired)
-		note.Expired = inc.expiredUnsettled()
+		note.Expired, note.Exited = inc.expiredUnsettled(), inc.unexpiredExits()
 	} else {
 		note.ExpiredBelow, _ = inc.expiredBelow(0)
+	}
+	if inc.ExpiredBelow > note.ExpiredBelow { // this note will outlast those of the earlier life
+		note.ExpiredBelow, note.Unexpired = inc.ExpiredBelow, inc.Unexpired.CloneVT()
 	}
 	room.bytes -= note.SizeVT()
 	for seq := range inc.UnnotedLosses.All() {
@@ -110,7 +113,7 @@ func (s *State) noteOf(inc *incarnation, room *noteRoom) *nodev1.Notes_Incarnati
 			return note
 		}
 	}
-	note.Expired, note.Exited = room.take(note.Expired, inc.UnnotedExpiries), room.take(nil, inc.UnnotedExits)
+	note.Expired, note.Exited = room.take(note.Expired, inc.UnnotedExpiries), room.take(note.Exited, inc.UnnotedExits)
 	note.Ended = inc.closed() && room.left()
 	return note
 }
@@ -166,6 +169,19 @@ func (inc *incarnation) expiredUnsettled() (expired *nodev1.SeqSet) {
 	return expired
 }
 
+// unexpiredExits returns the sandboxes that still read exited. They outlast their first notes if results are kept for less long.
+func (inc *incarnation) unexpiredExits() (exited *nodev1.SeqSet) {
+	for r := range inc.records.all() {
+		if len(exited.GetWords()) == maxUnexpired {
+			break
+		}
+		if !r.expired && r.state() == apiv1.State_exited {
+			exited = exited.With(r.seq)
+		}
+	}
+	return exited
+}
+
 // noted is called once some notes are in the store. The state may have moved on since they were read.
 func (s *State) noted(notes *nodev1.Notes) {
 	if notes.GetPanel() != nil {
@@ -207,6 +223,7 @@ func validSets(inc *ledgerv1.Incarnation) bool {
 // readNotes takes those of an earlier life, in any order.
 func (s *State) readNotes(notes *nodev1.Notes) {
 	s.readPanel(notes.GetPanel())
+	s.head.Recovery.NotedRetentionMs = max(s.head.Recovery.NotedRetentionMs, notes.GetRetentionMs())
 	for _, note := range notes.GetIncarnations() {
 		s.recall(note.GetNumber(), note.GetWorker())
 		inc := s.incarnations[note.GetNumber()]

@@ -399,3 +399,35 @@ func TestAnExpiryThatWasNotedAheadComesWhenItIsDue(t *testing.T) {
 	c.apply(expire)
 	require.Equal(t, "expired", c.reads(w, 1))
 }
+
+func TestAnExitThatOutlastsItsResultAndItsFirstNotesDoesNotReadLost(t *testing.T) {
+	old := newCell()
+	old.head.Retentions = retentions(time.Hour, time.Minute)
+	w := old.joinWithSecret("a")
+	w.publish(change(1, apiv1.State_exited))
+	w.ship(1, 1)
+	old.pass(5 * time.Minute)
+
+	c := old.rebuild(nextLife)
+	c.reindexAll(old.unsweptNotes()...)
+	c.comeBack(w)
+	require.Equal(t, []string{"exited", "unavailable"}, []string{old.reads(w, 1), c.reads(w, 1)})
+}
+
+func TestAnOldIDStaysExpiredWhenOnlyTheNextLifesNotesAreLeft(t *testing.T) {
+	old := newCell()
+	w := old.joinWithSecret("a")
+	w.publish(change(1, apiv1.State_exited))
+	w.ship(1, 1)
+	old.pass(2 * testConfig.Retention)
+
+	between := old.rebuild(nextLife)
+	between.reindexAll(old.notes...)
+	between.apply(&ledgerv1.Command{Commit: w.commitOf(between, 2, 2)})
+	between.comeBack(w)
+
+	c := between.rebuild(nextLife + 1<<50)
+	c.reindexAll(between.notes...)
+	c.comeBack(w)
+	require.Equal(t, "expired", c.reads(w, 1))
+}

@@ -34,8 +34,8 @@ const (
 // beginRecovery is called when a life begins that is not the cell's first.
 func (s *State) beginRecovery() {
 	s.noteRunLost()
-	// Notes that this log has had are not read again, so their panels are carried over.
-	s.head.Recovery = &ledgerv1.Recovery{BeganMs: s.steadyMs(), NotedPanels: s.head.Recovery.GetNotedPanels()}
+	last := s.head.Recovery // notes that this log has had are not read again
+	s.head.Recovery = &ledgerv1.Recovery{BeganMs: s.steadyMs(), NotedPanels: last.GetNotedPanels(), NotedRetentionMs: last.GetNotedRetentionMs()}
 	s.readPanel(s.panelToNote())
 	for _, number := range s.Incarnations() {
 		inc := s.incarnations[number]

@@ -335,3 +335,21 @@ func TestALossDoesNotWaitForOldSegments(t *testing.T) {
 	c.reindexAll(outlived)
 	require.Equal(t, []string{"segment 1 at 0+10", "lost 3", "segment 2 at 0+10", "lost 4"}, c.feed())
 }
+
+func TestALifeWithAShorterRetentionThanTheLastWaitsForOldSegments(t *testing.T) {
+	old := newCell()
+	old.head.Retentions = retentions(2*time.Hour, 24*time.Hour)
+	w := old.joinWithSecret("a")
+	stored := w.commitOf(old, 1, 1)
+	old.apply(&ledgerv1.Command{Commit: stored})
+	old.pass(2 * time.Second)
+	stored.AgeMs = time.Hour.Milliseconds()
+
+	c := old.rebuild(nextLife)
+	c.recommit(old.notes...)
+	c.apply(&ledgerv1.Command{PartlyReindexed: &nodev1.ReindexRequest{Life: c.Life(), NotesRead: true, RecentRead: true}})
+	c.apply(&ledgerv1.Command{Adopt: &nodev1.AdoptRequest{Winners: []*nodev1.Binding{w.binding(1).Sealed([]byte("a"))}}})
+	c.comeBack(w)
+	c.reindexAll(stored)
+	require.Equal(t, []string{"segment 1 at 0+10"}, c.feed())
+}

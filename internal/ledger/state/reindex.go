@@ -37,7 +37,7 @@ func (s *State) unindexed(segment *nodev1.Segment) bool {
 func (s *State) noteReindexed(req *nodev1.ReindexRequest) {
 	if r := s.head.Recovery; r != nil && req.Life == s.Life() {
 		r.NotesRead = r.NotesRead || req.NotesRead || req.Done
-		r.RecentRead = r.RecentRead || req.RecentRead
+		r.RecentRead = r.RecentRead || req.RecentRead && r.NotedRetentionMs <= s.Retention().Milliseconds()
 		r.Indexed = r.Indexed || req.DoneInPart || req.Done
 		r.AllRead = r.AllRead || req.Done
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -78,26 +79,48 @@ func salvage(data []byte) (entries []*nodev1.CommitRequest_Entry) {
 	return entries
 }
 
-// Recommits returns a commit with no entries for each segment of some earlier lives. They are in the order in which to make them:
-// notes first, then the recent ones, since readers are waiting for those, and otherwise as they were written.
-func Recommits(segments []*nodev1.Segment, recentMs int64) []*nodev1.CommitRequest {
-	lastBornMs := map[uint64]int64{} // each life has its own clock
+// maxNotesGapMs is more than a busy cell leaves between its notes. In a longer gap it was idle, or its ledger or its store was down.
+const maxNotesGapMs = 30_000
+
+// Recommits returns a commit with no entries for each segment of some earlier lives, as they were written. They are to be made in
+// three stages: the notes, the recent segments, whose sandboxes may not have expired, and the rest.
+func Recommits(segments []*nodev1.Segment, recentMs int64) (notes, recent, rest []*nodev1.CommitRequest) {
+	lives := map[uint64][]*nodev1.Segment{} // each has its own clock
 	for _, s := range segments {
-		lastBornMs[s.Folder] = max(lastBornMs[s.Folder], s.BornMs)
+		lives[s.Folder] = append(lives[s.Folder], s)
 	}
-	var notes, first, rest []*nodev1.CommitRequest
-	for _, s := range slices.SortedFunc(slices.Values(segments), func(a, b *nodev1.Segment) int {
-		return cmp.Or(cmp.Compare(a.Folder, b.Folder), cmp.Compare(a.BornMs, b.BornMs))
-	}) {
-		commit := &nodev1.CommitRequest{Segment: s, Reindex: true, AgeMs: lastBornMs[s.Folder] - s.BornMs}
-		switch {
-		case s.Notes:
-			notes = append(notes, commit)
-		case commit.AgeMs <= recentMs:
-			first = append(first, commit)
-		default:
-			rest = append(rest, commit)
+	for _, folder := range slices.Sorted(maps.Keys(lives)) {
+		life := lives[folder]
+		slices.SortStableFunc(life, func(a, b *nodev1.Segment) int { return cmp.Compare(a.BornMs, b.BornMs) })
+		lastMs, recentFromMs := life[len(life)-1].BornMs, recentFrom(life, recentMs)
+		for _, s := range life {
+			commit := &nodev1.CommitRequest{Segment: s, Reindex: true, AgeMs: lastMs - s.BornMs}
+			switch {
+			case s.Notes:
+				notes = append(notes, commit)
+			case s.BornMs >= recentFromMs:
+				recent = append(recent, commit)
+			default:
+				rest = append(rest, commit)
+			}
 		}
 	}
-	return slices.Concat(notes, first, rest)
+	return notes, recent, rest
+}
+
+// recentFrom goes back through a life's segments by recentMs, but leaves out the long gaps between its notes.
+// Nothing expires in an outage, though the clock runs on.
+func recentFrom(life []*nodev1.Segment, recentMs int64) (bornMs int64) {
+	atMs, leftMs := life[len(life)-1].BornMs, recentMs
+	for _, s := range slices.Backward(life) {
+		if !s.Notes {
+			continue
+		}
+		leftMs -= min(atMs-s.BornMs, maxNotesGapMs)
+		atMs = s.BornMs
+		if leftMs <= 0 {
+			return atMs
+		}
+	}
+	return atMs - leftMs
 }

@@ -53,7 +53,7 @@ func TestASegmentGivesItsIntactResultsWhateverIsDamaged(t *testing.T) {
 func TestEachLifesRecentSegmentsAreCommittedAgainFirst(t *testing.T) {
 	day := (24 * time.Hour).Milliseconds()
 	var order [][2]int64
-	for _, commit := range Recommits([]*nodev1.Segment{{Folder: 1, BornMs: day}, {Folder: 2, BornMs: 5}, {Folder: 1}, {Folder: 1, BornMs: day - 7}}, time.Hour.Milliseconds()) {
+	for _, commit := range slices.Concat(Recommits([]*nodev1.Segment{{Folder: 1, BornMs: day}, {Folder: 2, BornMs: 5}, {Folder: 1}, {Folder: 1, BornMs: day - 7}}, time.Hour.Milliseconds())) {
 		order = append(order, [2]int64{int64(commit.Segment.Folder), commit.AgeMs})
 	}
 	require.Equal(t, [][2]int64{{1, 7}, {1, 0}, {2, 0}, {1, day}}, order)
@@ -67,4 +67,19 @@ func TestNotesOutliveDamageToEitherHalf(t *testing.T) {
 		require.Equal(t, "w", ReadNotes(damaged).Incarnations[0].Worker)
 	}
 	require.Nil(t, ReadNotes(data[:headerBytes]))
+}
+
+func TestAnOutageDoesNotMakeTheSegmentsBeforeItOld(t *testing.T) {
+	const second, hour = 1000, 3600_000
+	for _, cameBack := range []bool{false, true} {
+		segments := []*nodev1.Segment{{BornMs: hour - 602*second}, {BornMs: hour - 500*second}, {BornMs: 2 * hour}}
+		for bornMs := int64(0); bornMs <= hour; bornMs += second {
+			segments = append(segments, &nodev1.Segment{BornMs: bornMs, Notes: true})
+		}
+		if cameBack {
+			segments = append(segments, &nodev1.Segment{BornMs: 2*hour + second, Notes: true})
+		}
+		_, recent, rest := Recommits(segments, 600*second)
+		require.Equal(t, []int{2, 1}, []int{len(recent), len(rest)})
+	}
 }

@@ -1380,6 +1380,8 @@ type Recovery struct {
 	AllRead   bool `protobuf:"varint,101,opt,name=all_read,json=allRead,proto3" json:"all_read,omitempty"`
 	// The notes have been read, and so have the segments whose sandboxes may not have expired.
 	RecentRead bool `protobuf:"varint,201,opt,name=recent_read,json=recentRead,proto3" json:"recent_read,omitempty"`
+	// The longest retention in any notes. If this life's is shorter, it cannot tell which segments are recent.
+	NotedRetentionMs int64 `protobuf:"varint,202,opt,name=noted_retention_ms,json=notedRetentionMs,proto3" json:"noted_retention_ms,omitempty"`
 	// The incarnations that are in doubt.
 	InDoubt []uint32 `protobuf:"varint,102,rep,packed,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// The incarnations that are recovering.
@@ -1474,6 +1476,13 @@ func (x *Recovery) GetRecentRead() bool {
 		return x.RecentRead
 	}
 	return false
+}
+
+func (x *Recovery) GetNotedRetentionMs() int64 {
+	if x != nil {
+		return x.NotedRetentionMs
+	}
+	return 0
 }
 
 func (x *Recovery) GetInDoubt() []uint32 {
@@ -2585,7 +2594,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\brecovery\x18< \x01(\v2\x1c.swarmbox.ledger.v1.RecoveryR\brecovery\x12/\n" +
 	"\x05spent\x18= \x03(\v2\x19.swarmbox.node.v1.SegmentR\x05spent\x12\x19\n" +
 	"\bspent_ms\x18> \x01(\x03R\aspentMsB\x0e\n" +
-	"\f_run_lost_msJ\x04\b9\x10:J\x04\b*\x10+\"\x80\x03\n" +
+	"\f_run_lost_msJ\x04\b9\x10:J\x04\b*\x10+\"\xaf\x03\n" +
 	"\bRecovery\x12\x19\n" +
 	"\bbegan_ms\x18\x01 \x01(\x03R\abeganMs\x12;\n" +
 	"\fnoted_panels\x18\xc8\x01 \x03(\v2\x17.swarmbox.node.v1.PanelR\vnotedPanels\x12%\n" +
@@ -2596,7 +2605,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"notes_read\x18d \x01(\bR\tnotesRead\x12\x19\n" +
 	"\ball_read\x18e \x01(\bR\aallRead\x12 \n" +
 	"\vrecent_read\x18\xc9\x01 \x01(\bR\n" +
-	"recentRead\x12\x19\n" +
+	"recentRead\x12-\n" +
+	"\x12noted_retention_ms\x18\xca\x01 \x01(\x03R\x10notedRetentionMs\x12\x19\n" +
 	"\bin_doubt\x18f \x03(\rR\ainDoubt\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x06 \x03(\rR\n" +

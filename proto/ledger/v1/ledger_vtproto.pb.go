@@ -548,6 +548,7 @@ func (m *Recovery) CloneVT() *Recovery {
 	r.NotesRead = m.NotesRead
 	r.AllRead = m.AllRead
 	r.RecentRead = m.RecentRead
+	r.NotedRetentionMs = m.NotedRetentionMs
 	r.Over = m.Over
 	if rhs := m.NotedPanels; rhs != nil {
 		tmpContainer := make([]*v1.Panel, len(rhs))
@@ -2506,6 +2507,13 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NotedRetentionMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NotedRetentionMs))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.RecentRead {
 		i--
 		if m.RecentRead {
@@ -4385,6 +4393,9 @@ func (m *Recovery) SizeVT() (n int) {
 	}
 	if m.RecentRead {
 		n += 3
+	}
+	if m.NotedRetentionMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NotedRetentionMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8677,6 +8688,25 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RecentRead = bool(v != 0)
+		case 202:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotedRetentionMs", wireType)
+			}
+			m.NotedRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NotedRetentionMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15008,6 +15038,25 @@ func (m *Recovery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RecentRead = bool(v != 0)
+		case 202:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotedRetentionMs", wireType)
+			}
+			m.NotedRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NotedRetentionMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
