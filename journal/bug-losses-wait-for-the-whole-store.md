@@ -14,3 +14,8 @@ The known issue's test never told the ledger that the recent segments had been r
 A real cell was also rebuilt with one old segment that could not be opened. Its sandboxes read `lost` and were listed after 12 s. Without the mend they still got 503 after 28 s.
 
 **Cost.** None that is known. The wait is now that for a day's notes and 25 minutes of results. It was not timed at full size.
+
+**A non-author** broke it. A ledger that has no quorum expires nothing, but its clock runs on, and collectors go on writing segments that they cannot commit.
+After 25 minutes of that, or of a store's outage, the last segments before it looked old. A repair then put their sandboxes in the feed as `lost`, and an exit that had not been noted read `lost` for good.
+Collectors now count back only the time in which notes were being written (`TestAnOutageDoesNotMakeTheSegmentsBeforeItOld`).
+A rebuild with a shorter `--retention` did the same. Notes now name the retention, and such a life waits for the whole store (`TestALifeWithAShorterRetentionThanTheLastWaitsForOldSegments`).

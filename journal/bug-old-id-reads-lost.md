@@ -11,3 +11,7 @@ If a new life finds no notes, result or key of an incarnation, its IDs get 503, 
 **Test.** `TestWhatExpiredLongAgoStaysExpiredThoughItsFirstNotesAreGone`, `TestAnExceptionInOneNoteExpiresByAnother`, `TestNothingReadsLostOfAnIncarnationThatOnlyItsWorkerRemembers`.
 
 **Cost.** An idle cell's store always has a few small objects. The simulation demanded an empty one, and now [allows recent notes](replaced-tests.md).
+
+**A non-author** found two more ways for notes to go too soon. If `--result-retention` was shorter than `--retention`, an exit outlasted its segment and its note, and read `lost` after a rebuild.
+A renewal now names the exits too, so it gets 503 (`TestAnExitThatOutlastsItsResultAndItsFirstNotesDoesNotReadLost`).
+And after a second repair, an old ID read `lost` if only the second life's notes were left. Those now repeat the first life's mark (`TestAnOldIDStaysExpiredWhenOnlyTheNextLifesNotesAreLeft`).

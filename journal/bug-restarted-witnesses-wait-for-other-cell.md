@@ -17,3 +17,5 @@ A disk that reaches the watermark of the process that held the seat has all of i
 
 **Still open, after a reboot of all three.** The known issue's test now takes their watermarks away. Copies that were made after the last publish, and the cell's own ledger, are exactly as they would be had nothing more been decided. Only the other cell knows better.
 Its workers know their live sandboxes, but not those that have ended. A mend would have to tell a key's home cell of each sandbox that another cell publishes.
+
+**A non-author** read the watermark against restores in place, reused inodes, a full `/dev/shm`, a crash in a rewrite and a retired map, and found no way for it to vouch for an old disk.

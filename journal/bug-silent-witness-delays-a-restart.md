@@ -11,3 +11,5 @@ That still left 10.7 and 11.5 s in 2 runs of 8, when a witness was asked just be
 **Test.** `TestTheWaitForAThirdDiskBeginsWhenTwoAreBack`.
 
 **Cost.** A silent third witness has 5 s to come back, as one that refuses connections had.
+
+**A non-author** checked by reading that the 5 s begin only once two disks are sealed against the old epoch, and ran the simulation of old disks with other seeds. Nothing was found.

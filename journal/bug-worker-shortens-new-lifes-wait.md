@@ -13,3 +13,5 @@ Notes can be behind, so one of those witnesses must also report a panel, and eve
 It also does if a witness of an earlier life that still has notes is gone for good.
 
 **Not covered.** A worker that was a witness can lie as one, and any worker can offer a map of its own making. Both are `witness_that_lies_runs_keys_again`.
+
+**A non-author** read it against notes that are behind, two collectors and a second repair, and found nothing.

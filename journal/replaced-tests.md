@@ -437,10 +437,10 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| `TestANewLifeSeatsNobodyWhileTheLastWitnessesMayVote` | The new life is given its notes first. Its waits are the same. | |
-| The simulation's `unswept` | An idle cell now renews its notes, so its store is never empty. Every other object must still go by the same time, and so must the notes that it had one result retention before. | |
-| `TestAGuessedLossIsStillAGuessAfterASecondRepair`, `TestANewLifeCallsNothingLostUntilItHasAskedEveryone` | Their witnesses report after the notes have been read, and not before, since an earlier report is now put off. | |
-| `TestWitnessesThatAllRestartWaitForEveryCellsKeys` | It is now `TestWitnessesThatAllRestartOnCopiesWaitForEveryCellsKeys`, and restarts them on copies of their directories. On their own they no longer wait, which is the mend. | |
+| `TestANewLifeSeatsNobodyWhileTheLastWitnessesMayVote` | The new life is given its notes first. Its waits are the same. | As strict. The case with no notes is in `TestAWorkerCannotShortenTheWaitForTheLastWitnesses`. |
+| The simulation's `unswept` | An idle cell now renews its notes, so its store is never empty. Every other object must still go by the same time, and so must the notes that it had one result retention before. | Was weaker: it passed a cell that writes notes for ever. It now allows only as many as renewals need. |
+| `TestAGuessedLossIsStillAGuessAfterASecondRepair`, `TestANewLifeCallsNothingLostUntilItHasAskedEveryone` | Their witnesses report after the notes have been read, and not before, since an earlier report is now put off. | As strict. An earlier report is tested by `TestNobodyCanMakeUpAnothersLossBeforeTheNotesAreRead`. |
+| `TestWitnessesThatAllRestartWaitForEveryCellsKeys` | It is now `TestWitnessesThatAllRestartOnCopiesWaitForEveryCellsKeys`, and restarts them on copies of their directories. On their own they no longer wait, which is the mend. | As strict: a copy is the case that it guarded, and its wait is the same. |
 
 ## Workers' uids, cgroups and disks
 

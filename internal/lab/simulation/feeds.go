@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -172,13 +173,29 @@ func (w *world) unread() string {
 	return ""
 }
 
+// maxRenewals is how often an idle cell notes an incarnation in one result retention: three times, and once more if that was late.
+const maxRenewals = 4
+
 // unswept looks for an object that is still stored although its results have expired. An idle cell renews its notes, so it
-// passes over notes that are not among the given names.
+// passes over notes that are not among the given names, if they are as few as renewals are.
 func (w *world) unswept(old map[string]bool) string {
 	for _, c := range w.cells {
+		notedMs := map[uint32][]int64{} // by the first incarnation of each object, since one renewal may fill several
 		for _, name := range slices.Sorted(maps.Keys(c.store)) {
-			if id, _ := segment.ParseName(name); !id.GetNotes() || old[name] {
+			id, _ := segment.ParseName(name)
+			if !id.GetNotes() || old[name] {
 				return "the store still has " + name
+			}
+			var first uint32
+			if noted := segment.ReadNotes(c.store[name]).GetIncarnations(); len(noted) > 0 {
+				first = noted[0].Number
+			}
+			notedMs[first] = append(notedMs[first], id.BornMs)
+		}
+		for _, times := range notedMs {
+			slices.Sort(times)
+			if last := len(times) - 1; last >= maxRenewals && times[last]-times[last-maxRenewals] < w.resultRetention.Milliseconds() {
+				return fmt.Sprintf("cell %d keeps writing notes", c.number)
 			}
 		}
 	}
