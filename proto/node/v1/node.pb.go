@@ -3663,7 +3663,9 @@ type Notes struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Incarnations []*Notes_Incarnation   `protobuf:"bytes,1,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	// The cell's witnesses, if it has any. A new life waits for them, whatever its workers say.
-	Panel         *Panel `protobuf:"bytes,2,opt,name=panel,proto3" json:"panel,omitempty"`
+	Panel *Panel `protobuf:"bytes,2,opt,name=panel,proto3" json:"panel,omitempty"`
+	// How long the cell keeps finished sandboxes.
+	RetentionMs   int64 `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3710,6 +3712,13 @@ func (x *Notes) GetPanel() *Panel {
 		return x.Panel
 	}
 	return nil
+}
+
+func (x *Notes) GetRetentionMs() int64 {
+	if x != nil {
+		return x.RetentionMs
+	}
+	return 0
 }
 
 // SeqSet is a set of sequence numbers, with a bit for each and 64 to a word. It lists the words that are not zero, in order.
@@ -4306,7 +4315,7 @@ type AnnounceResponse struct {
 	FileThrough uint64 `protobuf:"varint,5,opt,name=file_through,json=fileThrough,proto3" json:"file_through,omitempty"`
 	// The segments of earlier lives have yet to be indexed again.
 	Reindex bool `protobuf:"varint,60,opt,name=reindex,proto3" json:"reindex,omitempty"`
-	// A segment that was born longer than this before its life's last has only results whose statuses had expired.
+	// A segment that its life outlasted by this long, outages aside, has only results whose statuses had expired.
 	RecentMs int64 `protobuf:"varint,200,opt,name=recent_ms,json=recentMs,proto3" json:"recent_ms,omitempty"`
 	// DueNotes has something.
 	NotesDue      bool `protobuf:"varint,100,opt,name=notes_due,json=notesDue,proto3" json:"notes_due,omitempty"`
@@ -6317,10 +6326,11 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\bR\x05index\x12\x16\n" +
 	"\x06folder\x18\x04 \x01(\x06R\x06folder\x12\x14\n" +
-	"\x05notes\x18d \x01(\bR\x05notes\"\x96\x04\n" +
+	"\x05notes\x18d \x01(\bR\x05notes\"\xb9\x04\n" +
 	"\x05Notes\x12G\n" +
 	"\fincarnations\x18\x01 \x03(\v2#.swarmbox.node.v1.Notes.IncarnationR\fincarnations\x12-\n" +
-	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x1a\x94\x03\n" +
+	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12!\n" +
+	"\fretention_ms\x18\x03 \x01(\x03R\vretentionMs\x1a\x94\x03\n" +
 	"\vIncarnation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x16\n" +
