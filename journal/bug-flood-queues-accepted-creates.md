@@ -9,7 +9,7 @@ Calls took up to 6 s, and accepted sandboxes waited up to 8 s to start. Workers 
 and says that its statuses are stale from 1 s. A worker with a backlog also yields its CPU every 0.1 ms. Without that, each message waited for 40 of the kernel's slices, and one call in a hundred took 1.5 to 2.3 s.
 
 **Test.** `TestAWorkerThatIsBehindWithItsExitsAcceptsNothingAndSaysThatItIsStale`, `TestExitsGoOneAtATimeAndTheirWaitIsKnown`. The yield has no test but the reproduction, which needs a quiet core.
-With a yield after each exit it said ok twice of two: calls took at most 1.1 s, and starts waited at most 0.6 s. With one every 0.4 ms it said ok twice of three.
+It said ok three times of three: calls took at most 1.2 s, and starts waited at most 0.6 s. With a yield only every 0.4 ms it said ok twice of three.
 
 **Cost.** A worker encodes results on one core. On a contended CPU the yield slows a backlog of exits. That flood starts about a fifth fewer sandboxes, and loses none. Only simulated sandboxes were flooded.
 

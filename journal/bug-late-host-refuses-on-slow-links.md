@@ -12,3 +12,6 @@ A worker still refuses once one of its starts has waited for 1 s, and that creat
 **Cost.** On slow links an accepted sandbox can wait up to 1 s on a late host, though another host is prompt. A flood on such links has a p99 up to a sixth longer.
 
 **What is left.** With 16 clusters on a machine that had four times more work than CPUs, 14 runs passed. In the other two, workers refused even as a last resort, as they should when a start has waited for over a second.
+
+**Not settled.** With this session's changes, *slow-not-busy* failed 2 runs of 5 on a saturated machine, and once more beside other clusters. The code of 824317c passed 3 of 3.
+In the one failure that we traced, every refusal was for late starts, and none for late exits. `FarAway` is also set there, since slow witnesses delay a worker's first response. We have not shown which change, if any, is the cause.
