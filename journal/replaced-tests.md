@@ -449,3 +449,4 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 | `TestWorkersThatDoNotShareTheirLocksHaveDifferentUIDs` | The shift that it tested is gone. Sixteen workers must now share out sixteen ranges. | Stricter: it allows no clash among sixteen. |
 | `TestClearsUpAfterItsOwnKill` | It takes the dock's number from the start of its cgroup's name. | As strict. Only a name has changed. |
 | The known issues `containers_share_one_disk` (which was `workers_share_one_disk`), `kill_reads_137_where_nothing_traces` and `worker_with_many_cgroups_is_slow_to_stop` | Their old cases are mended, so each now shows what is left: a second `/dev/shm`, no BPF, and a busy neighbour. | Each keeps its promise and its limit, and its README entry says what it now shows. |
+| `TestOnlyADiskThatCouldNeverHoldTheDefaultQuotaLowersIt`, which was new in this session | It tested [a mend that was undone](bug-tiny-disk-refuses-creates.md). As `...PromisesLess` it has the same cases, for the share that is set aside, and two more. | Not yet checked. |
