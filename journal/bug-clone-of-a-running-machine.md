@@ -14,3 +14,5 @@
 A clone has its original's incarnation and secret, so the ledger cannot tell their publishes apart. Its goodbye, when it is stopped or restarted in the usual way, ends the original's incarnation too,
 and so does its next join once it is fenced. Until then it runs each sandbox a second time, and can publish its own exits and losses for them.
 Meanwhile every real crash would have kept lists stale, and `KillRun` waiting, until the verdict.
+
+**Attacked by a non-author.** A worker was killed twice, and restarted at a new port each time. Its sandboxes read `lost` after 11 to 12 s, no create waited, and every key kept its sandbox.

@@ -15,6 +15,9 @@ It said ok three times of three: calls took at most 1.2 s, and starts waited at 
 
 **Failed attempts.** With turns only around the recording, and not the making of a simulated result, starts still waited 4 s. Sleeping in place of the yield was no better than neither. Nor was refusing a create after three slow refusals.
 
+**Attacked by a non-author.** Beside four processes that never rest, on one core, the yield made 2,000 exits take 5 s where they took 0.25 s. So a backlog yields no more once it is 2.5 s old, and 4,000 then took 2.9 s
+(`TestABacklogStopsYieldingBeforeStatusesAreLate`). The reproduction still said ok, twice of two.
+
 ## A flood that only later is too much
 
 **This is open** (`late_flood_is_answered_late`). `TestAFloodThatOnlyLaterIsTooMuch` replays exactly, and passes with its seed, 0. Of the seeds 0 to 11, two miss its 250 ms, by up to 0.23 s.

@@ -22,6 +22,8 @@ since an honest relay answers in the same way while the ledger is away, and clai
 
 **Cost.** Claimants go back to the first seat with each term, so such a relay still delays some creates by under a second, about twice a minute.
 
+**Attacked by a non-author,** by reading, and with 200 more seeds of the simulation and two more of the traffic. No key was decided twice. When a ledger comes back, claimants can be left at different seats until the next term, as after a hedge.
+
 ## What is left
 
 **`witness_that_lies_runs_keys_again` cannot be mended with three witnesses.** Creates must go on while two are down, so one witness's word, logged by the ledger, has to be enough.

@@ -6,11 +6,17 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/timing"
 )
 
 // yieldAfter is how long a worker works at a backlog of exits before it offers its CPU to other processes. If dozens of
 // workers each used the kernel's whole slice, every message would wait for all of them.
 const yieldAfter = 100 * time.Microsecond
+
+// yieldUntil is the wait from which a backlog yields no more. Beside processes that never rest, each yield costs their
+// whole slices, and statuses would be late for that alone.
+const yieldUntil = timing.StatusLag / 2
 
 // An ExitQueue makes a worker's exits take turns. Go runs goroutines in order, so on a host that is short of CPU
 // thousands of exits would otherwise come before the next start, and before the renewal of the lease.
@@ -36,10 +42,15 @@ func (q *ExitQueue) InTurn(work func()) {
 	began := time.Now()
 	work()
 	q.worked += time.Since(began)
-	if q.worked >= yieldAfter && q.LongestWait() > 0 {
+	if q.shouldYield() {
 		q.worked = 0
 		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // it cannot fail
 	}
+}
+
+func (q *ExitQueue) shouldYield() bool {
+	wait := q.LongestWait()
+	return q.worked >= yieldAfter && wait > 0 && wait < yieldUntil
 }
 
 func (q *ExitQueue) join() <-chan struct{} {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/timing"
 )
 
 func TestExitsGoOneAtATimeAndTheirWaitIsKnown(t *testing.T) {
@@ -25,5 +27,17 @@ func TestExitsGoOneAtATimeAndTheirWaitIsKnown(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		require.Zero(t, q.LongestWait())
 		q.InTurn(func() { require.Equal(t, []int{0, 1, 2}, order) })
+	})
+}
+
+func TestABacklogStopsYieldingBeforeStatusesAreLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := ExitQueue{worked: yieldAfter}
+		q.join()
+		q.join()
+		time.Sleep(time.Second)
+		require.True(t, q.shouldYield())
+		time.Sleep(timing.StatusLag - 2*time.Second)
+		require.False(t, q.shouldYield())
 	})
 }
