@@ -32,3 +32,5 @@ An ID that was older than its notes [was mended later](bug-old-id-reads-lost.md)
 **A non-author** found that a loss turned into an exit at a second repair, if its late result had reached the first new life before its notes did. That life gave nobody the exit, but noted it.
 The note of a loss that was read now outranks the note of an exit (`TestALossWhoseLateResultOutranItsNotesIsStillALossAfterASecondRepair`).
 Reading found no way for notes to make replicas differ or to reach a worker. While a loss is only a guess, its run's lists say `stale`, so the SDK refuses to resume that run for up to `--retention`.
+
+**Another non-author** read the later mend for a status or key that never expires, and ran the simulation with other seeds. It found none, but found that [a long outage misled the next repair](bug-losses-wait-for-the-whole-store.md).

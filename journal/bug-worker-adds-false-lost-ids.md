@@ -20,3 +20,4 @@ A worker can also invent IDs of its own. A ledger is not told of creates, so a s
 A scheduler does not know the ID when it signs, so a worker could use one signature for any number of IDs, unless the ledger also kept an index of every key. That was weighed, and not built.
 
 **A non-author** read each place that builds a binding, and found none that drops a seal that is needed.
+Another followed each report that is put off, and found that workers, witnesses and ledgers all make theirs again.

@@ -29,7 +29,7 @@ func (c *collector) notesLoop() {
 		}
 		if err != nil && c.ctx.Err() == nil && time.Since(warnedAt) > warnEvery {
 			warnedAt = time.Now()
-			c.Logger.Warn("cannot store the ledger's notes; its losses do not expire meanwhile", "error", err)
+			c.Logger.Warn("cannot store the ledger's notes; no status or key expires meanwhile", "error", err)
 		}
 	}
 }
