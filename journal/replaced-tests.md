@@ -429,10 +429,10 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| `TestOnlyTheFirstCellIDCountsAndNothingBeforeIt` | It no longer applies the chores of a state that is not founded. Those are now its founding, which the ledger holds back. `TestAnEmptyLedgerServesOnceTheStoreShowsAFirstStart` and `TestAnEmptyLedgerWhoseStoreHasACellNeedsConsent` check that. | |
-`TestLeaksNothing` waited for a census that matched, and then judged a second one, which could catch a passing goroutine. It now judges the one that ended the wait. A non-author found it as strict: a leak matches in no census, and the deadline is the same.
 | `TestOnlyTheFirstCellIDCountsAndNothingBeforeIt` | It no longer applies the chores of a state that is not founded. Those are now its founding, which the ledger holds back. `TestAnEmptyLedgerServesOnceTheStoreShowsAFirstStart` and `TestAnEmptyLedgerWhoseStoreHasACellNeedsConsent` check that. | Alone it checks less, and with those two as much. Both fail if the ledger proposes a founding that is not complete. |
-`TestLeaksNothing` waited for a census that matched, and then judged a second one, which could catch a passing goroutine. It now judges the one that ended the wait. No non-author has checked that yet.
+
+`TestLeaksNothing` waited for a census that matched, and then judged a second one, which could catch a passing goroutine. It now judges the one that ended the wait. A non-author found it as strict: a leak matches in no census, and the deadline is the same.
+
 ## Session 3: repairs
 
 | test | change | a non-author's verdict |
@@ -449,4 +449,28 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 | `TestWorkersThatDoNotShareTheirLocksHaveDifferentUIDs` | The shift that it tested is gone. Sixteen workers must now share out sixteen ranges. | Stricter: it allows no clash among sixteen. |
 | `TestClearsUpAfterItsOwnKill` | It takes the dock's number from the start of its cgroup's name. | As strict. Only a name has changed. |
 | The known issues `containers_share_one_disk` (which was `workers_share_one_disk`), `kill_reads_137_where_nothing_traces` and `worker_with_many_cgroups_is_slow_to_stop` | Their old cases are mended, so each now shows what is left: a second `/dev/shm`, no BPF, and a busy neighbour. | Each keeps its promise and its limit, and its README entry says what it now shows. |
-| `TestOnlyADiskThatCouldNeverHoldTheDefaultQuotaLowersIt`, which was new in this session | It tested [a mend that was undone](bug-tiny-disk-refuses-creates.md). As `...PromisesLess` it has the same cases, for the share that is set aside, and two more. | Not yet checked. |
+| `TestOnlyADiskThatCouldNeverHoldTheDefaultQuotaLowersIt`, which was new in this session | It tested [a mend that was undone](bug-tiny-disk-refuses-creates.md). As `...PromisesLess` it has the same cases, for the share that is set aside, and two more. | As strict: the same seven cases and figures. The old test pinned a quota that gave wrong answers. |
+
+## The fault suite and its checker since `8b3fe9f`
+
+Someone who wrote none of them read every change to `test/faults/faults_test.go`, `test/faults/scenarios` and `internal/lab/history/check`. No fault scenario was run for these verdicts.
+**No scenario of `8b3fe9f` has changed, and no limit of the checker has.** Four scenarios are new, and each has kept its seed.
+
+| change | verdict |
+|---|---|
+| `waveOf` puts a scenario with `roll_back` in the outage wave | As strict. It came in one commit with the fault and its only scenario, *ledger-rolled-back*, so it moved no other and followed no failure. It only bounds how many clusters share the kernel, as for the other repairs. |
+| The proofs of *ledger-rolled-back* and *store-comes-back-empty*; the effects of `roll_back` and `empty_store` | Only additions. Those faults excuse what an accepted loss and a dead store do. |
+| `forgotten`, `outlivesRepair` and `recovering` | Much stricter, as said above. **Looser** in one way: a sandbox that the kept disk had may now also get 503 for 20 s after an accepted loss, since a new life must first ask. |
+| `mayHaveAbandoned`, `execAnswer` | As said above. The first is an excuse that the mend needs, and stories test its bounds. |
+| `mayHaveOrphaned`, which its author did not note | **Looser**, for the same mend. An ID that no client was given may be lost from 13 s into an outage of the witnesses, a split or a new life, until 60 s after it. No story tests those bounds. It excuses nothing about a sandbox that a client knows of. |
+| *store-comes-back-empty* must exercise `P11.store-down`, not `P12.no-stall` | Changed after its first run failed, and that test was wrong: the rule has no cases without `worst_second_fraction`. The same rules judge it. So it forbids refusals, but does not time each second's starts. |
+| *long-labels-short-cuts* had its load, labels and faults changed twice on its first day | The changes were to make it show its bug, and its limit stayed. |
+| The same declares its two bursts as floods | **Looser** than its first form: `P5.room` is not judged in 8 of its 24 seconds. No failure is recorded, and what it is for, that nothing is lost, is judged as before. *ledger-short-cuts* judges refusals under such cuts. |
+| The independent check's reboots also remove the witnesses' watermarks, by the author of those | As strict, or stricter: it removes every witness's, whichever is killed. Its judge has not changed. |
+
+**`wasFree` and the store.** Nothing expires while the store is down, and `wasFree` does not count a fault of the store. So the rule could blame a sound system, but no scenario can bring that about.
+It needs twice the retention and 33 s with no fault of a worker or of the way to a ledger. Of the scenarios with a short retention, only *retentions-pass* takes the store down.
+That would need 41 s, and its 6 s lie between faults of workers that are 24 s apart. The soak's *retentions-mixed* has no such gap around a fault of the store either. A scenario that has one must first teach the rule about the store.
+
+**Skips.** Every test that has gained a `t.Skip` was run with `-v` at `262f9ad`, as root, under cgroup v1. All passed but `TestRunsWithoutLimitsOnlyIfAllowed`, which skips for root.
+It passed as nobody, and `TestWithoutRoot` demands that it does.
