@@ -57,3 +57,20 @@ Because of turn 3, the batches were run again: `8b3fe9f` against `8666735`, in t
 - No run lost a sandbox. Every run of the singles started 20,000 a second.
 - Real sandboxes take 5 to 6% more of the machine's CPU, and their workers 12 to 16% more. Simulated singles take 8 to 15% more.
 - In turn 1 the new commit accepted 89% of the batches' creates, and missed its limits on latency. The machine was starved then, more than in any run of the old commit, but that is not shown to be the cause.
+
+## With the third set of mends
+
+`8b3fe9f` against `e281fda`, with the first two commands, in turn, three times each. That commit has the limit on listings and locks, and the queue of exits.
+
+| turn | commit | batches, real: started/s | verdict | running p99, ms | cores | workers' cores | singles, simulated: accept p99, ms | verdict | cores | seconds withheld by the hypervisor |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | old | 3,800 | **failed** | 929 | 17.6 | 4.8 | 29.7 | passed | 10.8 | 72 |
+| 1 | new | 3,789 | **failed** | 1,046 | 17.2 | 5.1 | 24.8 | passed | 13.2 | 28 |
+| 2 | old | 3,896 | passed | 112 | 16.1 | 4.3 | 21.8 | passed | 13.1 | 27 |
+| 2 | new | 3,897 | passed | 100 | 17.3 | 5.1 | 22.5 | passed | 13.3 | 5 |
+| 3 | old | 3,896 | passed | 78 | 16.5 | 4.4 | 22.2 | passed | 12.8 | 4 |
+| 3 | new | 3,897 | passed | 106 | 17.8 | 5.3 | 24.1 | passed | 13.0 | 4 |
+
+- No run lost a sandbox. Every run of the singles started 20,000 a second.
+- In turns 2 and 3, real sandboxes take 7 to 8% more of the machine's CPU, and their workers 17 to 20% more. Simulated singles take 1% more.
+- In turn 1 both commits missed their limits on latency. So did the first turn of two earlier series, which was also the first run on a fresh machine. The cause is not known.
