@@ -442,7 +442,7 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 | `TestAGuessedLossIsStillAGuessAfterASecondRepair`, `TestANewLifeCallsNothingLostUntilItHasAskedEveryone` | Their witnesses report after the notes have been read, and not before, since an earlier report is now put off. | As strict. An earlier report is tested by `TestNobodyCanMakeUpAnothersLossBeforeTheNotesAreRead`. |
 | `TestWitnessesThatAllRestartWaitForEveryCellsKeys` | It is now `TestWitnessesThatAllRestartOnCopiesWaitForEveryCellsKeys`, and restarts them on copies of their directories. On their own they no longer wait, which is the mend. | As strict: a copy is the case that it guarded, and its wait is the same. |
 
-## Workers' uids, cgroups and disks
+## Session 3: workers' uids, cgroups and disks
 
 | test | change | a non-author's verdict |
 |---|---|---|
