@@ -112,8 +112,6 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [caller-reaches-collectors-loopback](bug-caller-reaches-collectors-loopback.md) | A caller reached a collector's loopback |
 | [cancelled-run-reruns-killed-job](bug-cancelled-run-reruns-killed-job.md) | A cancelled run ran its killed job again |
 | [candidate-never-given-up](bug-candidate-never-given-up.md) | A worker never gave a candidate up |
-| [deaf-scheduler-holds-creates](bug-deaf-scheduler-holds-creates.md) | A scheduler that is cut from all workers holds creates (open) |
-| [flood-queues-accepted-creates](bug-flood-queues-accepted-creates.md) | In a flood, accepted sandboxes wait for seconds (open) |
 | [overlay-listings-take-host-memory](bug-overlay-listings-take-host-memory.md) | A sandbox took the host's memory by listing directories |
 | [deaf-scheduler-holds-creates](bug-deaf-scheduler-holds-creates.md) | A scheduler that is cut from all workers holds creates (open for plain callers) |
 | [flood-queues-accepted-creates](bug-flood-queues-accepted-creates.md) | In a flood, accepted sandboxes waited for seconds |
@@ -264,7 +262,6 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [spliced-pages-starve-neighbour](bug-spliced-pages-starve-neighbour.md) | A sandbox made its neighbour read `out_of_memory`, with `splice` |
 | [stale-view-gives-final-refusal](bug-stale-view-gives-final-refusal.md) | A scheduler with a stale view gave a final 400 |
 | [stalled-kernel](bug-stalled-kernel.md) | On a stalled kernel a restarted worker exited, and an accepted sandbox waited |
-| [stalled-kernel](bug-stalled-kernel.md) | On a stalled kernel a restarted worker exited, and an accepted sandbox waits |
 | [silent-witness-delays-a-restart](bug-silent-witness-delays-a-restart.md) | After a power loss, one silent witness kept its cell from taking keys for over 10 s |
 | [status-keeps-result-lost](bug-status-keeps-result-lost.md) | A status kept `result_lost` after a repair |
 | [stdin-dropped](bug-stdin-dropped.md) | Input was dropped or doubled |

@@ -21,5 +21,8 @@ The sandbox reads `lost` at once, and keeps its room until the start returns. Th
 
 **Left.** That wait (`stall_without_cgroups_keeps_sandbox_accepted`). The worker then knows no process of the sandbox to kill, and a silent init may already have started the program.
 
+So is any wait under 18 s (`stalled_host_delays_accepted_start`), which [the independent check](independent-check-7.md) met on a busy machine. A worker refuses once a start is late, but it cannot know that of the first.
+To answer a create only once its program runs would turn the wait into a 503, and add every start's time to every create.
+
 **A non-author** found that a request could get itself `lost`: with 10 millicores and 125,000 entries in `PATH`, the search for its command kept its init waiting for over 18 s. A program with a long `PATH` is now forked,
 as one with an image or files is, so its init answers at once (`TestARequestCannotMakeItsOwnStartLate`).
