@@ -17,3 +17,7 @@ To close them sooner would also let the flood buy a signature from the scheduler
 **Cost.** Under a `ulimit -n` of 1,024 a scheduler has 320 connections into sandboxes. While a port is full and stalled, a host with many handshakes under way has some closed, and must dial again. During a silent flood, so must a new address that is slow to send its first message, which may have only 20 ms.
 
 **Attacked by a non-author,** who broke it: an honest crowd behind one address, whose handshakes took over a second, had three quarters of its connections closed. E2B's SDKs open one for each call, and retry nothing. An address that has ever been admitted now has the whole grace of 5 s before it counts as flooding (`TestACrowdFromAnAddressThatHasBeenAdmittedIsNoFlood`). The cost above remains for an address that has not been, since nothing tells it from a flooder.
+
+**Another broke the mend for silent floods.** Whether a connection could be closed as silent was settled when its read began. So a new trainer's late handshakes had 1 s, or 20 ms, although its address had been admitted meanwhile.
+So did an authenticated connection without TLS, in the middle of its first call, if the HTTP server had begun to read on before the admission. The port now looks again before it closes one
+(`TestASilentFloodClosesNothingOfACallerThatWasAdmittedDuringARead`).

@@ -103,11 +103,24 @@ func (s *sources) beginSilence(c *Conn) (end func()) {
 	}
 }
 
+// longestSilent drops those whose address has been admitted since their read began. It is called with mu held.
+func (s *sources) longestSilent() *list.Element {
+	for s.silent.Len() > 0 {
+		entry := s.silent.Front()
+		c := entry.Value.(*Conn)
+		if !s.admitted[c.source] && !c.known.Load() {
+			return entry
+		}
+		s.silent.Remove(entry)
+	}
+	return nil
+}
+
 // silentToClose is for a flood from so many addresses that none stands out. A caller speaks as soon as it has connected,
 // however slow its link, so one that is silent for floodAfter shows a flood. While that goes on, the one that has been silent
 // longest makes way for each newcomer, or the kernel's queue would fill. It is called with mu held.
 func (s *sources) silentToClose(floodAfter time.Duration) net.Conn {
-	longest := s.silent.Front()
+	longest := s.longestSilent()
 	if longest == nil || floodAfter == 0 {
 		return nil
 	}

@@ -163,3 +163,38 @@ func TestASilentFloodFromAnyNumberOfAddressesKeepsNoOtherWaiting(t *testing.T) {
 		time.Sleep(StrangerTimeout)
 	})
 }
+
+// An HTTP server reads on while it handles a request, to see its caller hang up. That read can begin before the admission.
+func TestASilentFloodClosesNothingOfACallerThatWasAdmittedDuringARead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const places = 32
+		plain := backlog{queue: make(chan net.Conn, 1)}
+		guard := Guard(plain, Limits{Strangers: places, Known: 1, Grace: 5 * time.Second, FloodAfter: time.Second})
+		var closed sync.Map
+		accept := func(name string, source net.IP) *Conn {
+			_, server := net.Pipe()
+			plain.queue <- pipeFrom{server, source}
+			conn, err := guard.Accept()
+			require.NoError(t, err)
+			t.Cleanup(func() { conn.Close() })
+			go func() {
+				_, _ = conn.Read([]byte{0})
+				closed.Store(name, true)
+			}()
+			synctest.Wait()
+			return conn.(*Conn)
+		}
+		trainer := net.IPv4(10, 0, 0, 1)
+		first := accept("its call", trainer)
+		accept("its late handshake", trainer)
+		require.NoError(t, first.Admit())
+		first.SetBusy(true)
+		for i := range byte(2 * places) {
+			accept("a flooder", net.IPv4(10, 1, 0, i))
+		}
+		for name, want := range map[string]bool{"its call": false, "its late handshake": false, "a flooder": true} {
+			_, got := closed.Load(name)
+			assert.Equal(t, want, got, name)
+		}
+	})
+}
