@@ -18,3 +18,6 @@ Each earlier spell of HTTP 500 counts as one of the 10 minutes, so two short out
 - Only the first damaged record was checked. Now all are, or the first 8 if they fail slowly (`TestAnOldVerdictIsCheckedForEachOfItsRecords`).
 
 An object that failed slowly for long enough to be given up, and is then back but still that slow, gets its old verdict. That is a case of [a long outage of one object](bug-outage-of-one-object.md).
+
+**Another broke the first of those mends.** It timed all of an extent's errors together, so 80 records that each failed in 0.7 s passed for slow ones. Once their object was back, and took 3 s, they again read `result_lost`.
+Each error is now timed by itself (`TestManyRecordsThatEachFailQuicklyDoNotPassForSlowOnes`). Only the first 8 are still checked if all together took 2 s.

@@ -44,8 +44,8 @@ type failure struct {
 // A verdict has the records of an extent that were given up.
 type verdict struct {
 	damaged []extentKey
-	// failSlowly says that their errors took longer than recheckPatience.
-	failSlowly bool
+	// tookLong says that their errors together took recheckPatience or more, and failSlowly that one of them did.
+	tookLong, failSlowly bool
 }
 
 func (f failure) isOld() bool { return time.Since(f.last) > spellEndsAfter }

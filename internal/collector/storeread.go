@@ -235,10 +235,11 @@ func (c *collector) salvage(ctx context.Context, whole extentKey, lengths []uint
 		if !ctxtime.Sleep(ctx, retryDamagedAfter) {
 			return nil, ctx.Err()
 		}
+		var slowest time.Duration
 		var err error
 		began := time.Now()
-		failing, err = c.readRecords(ctx, failing, data, whole.offset)
-		failSlowly := time.Since(began) >= recheckPatience
+		failing, slowest, err = c.readRecords(ctx, failing, data, whole.offset)
+		tookLong := time.Since(began) >= recheckPatience
 		switch {
 		case err != nil:
 			return nil, err
@@ -251,7 +252,7 @@ func (c *collector) salvage(ctx context.Context, whole extentKey, lengths []uint
 				return nil, err
 			}
 			c.Logger.Error("the store is up, and keeps failing to read part of an object", "object", whole.name, "records", len(failing))
-			c.reads.failing.keepVerdict(whole, &verdict{failing, failSlowly})
+			c.reads.failing.keepVerdict(whole, &verdict{damaged: failing, tookLong: tookLong, failSlowly: slowest >= recheckPatience})
 			return data, nil
 		}
 	}
@@ -267,7 +268,7 @@ func (c *collector) recheck(ctx context.Context, whole extentKey, lengths []uint
 	}
 	data = make([]byte, whole.length)
 	sound := slices.DeleteFunc(recordsOf(whole, lengths), func(record extentKey) bool { return slices.Contains(v.damaged, record) })
-	failing, err := c.readRecords(ctx, sound, data, whole.offset)
+	failing, _, err := c.readRecords(ctx, sound, data, whole.offset)
 	if err != nil || len(failing) > 0 || c.ruleOutOutage(ctx, whole.name) != nil || c.probeWithin(recheckTimeout) != nil {
 		return nil, false
 	}
@@ -277,7 +278,7 @@ func (c *collector) recheck(ctx context.Context, whole extentKey, lengths []uint
 // stillFail reports whether a verdict's records fail as they did. If that is slow, there is time for only as many as can be read at once.
 func (c *collector) stillFail(ctx context.Context, v *verdict) bool {
 	records := v.damaged
-	if v.failSlowly {
+	if v.tookLong {
 		records = records[:min(len(records), maxReadsOfObject)]
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -308,13 +309,15 @@ func recordsOf(whole extentKey, lengths []uint32) (records []extentKey) {
 }
 
 // readRecords reads records into data, which begins at an offset of their object. It returns those that may be damaged, and leaves them zero.
-func (c *collector) readRecords(ctx context.Context, records []extentKey, data []byte, offset uint32) (failing []extentKey, err error) {
+// It also returns the longest that one of those took to fail.
+func (c *collector) readRecords(ctx context.Context, records []extentKey, data []byte, offset uint32) (failing []extentKey, slowest time.Duration, err error) {
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxReadsOfObject)
 	for _, record := range records {
 		group.Go(func() error {
 			into := data[record.offset-offset:][:record.length]
+			began := time.Now()
 			got, err := c.getInTime(ctx, record, into)
 			if err == nil && len(got) < len(into) {
 				err = errors.New("the object has gone or shrunk meanwhile")
@@ -325,10 +328,10 @@ func (c *collector) readRecords(ctx context.Context, records []extentKey, data [
 			clear(into)
 			mu.Lock()
 			defer mu.Unlock()
-			failing = append(failing, record)
+			failing, slowest = append(failing, record), max(slowest, time.Since(began))
 			return nil
 		})
 	}
 	err = group.Wait()
-	return failing, err
+	return failing, slowest, err
 }

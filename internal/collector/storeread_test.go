@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -352,6 +353,39 @@ func TestAnOldVerdictIsNotRepeatedOfARecordThatIsBackAndSlow(t *testing.T) {
 		s.err, s.takes = nil, recheckPatience+time.Second
 		require.Equal(t, []byte{1, 1, 1, 1, 1, 1}, keepReading(c, ailing))
 	})
+}
+
+// A widelyAilingStore treats so many of its object's first bytes as it does the one at offset 12, and no others.
+type widelyAilingStore struct {
+	*ailingStore
+	bytes int64
+}
+
+func (s widelyAilingStore) Get(ctx context.Context, folder, name string, offset int64, into []byte) error {
+	if offset < s.bytes {
+		return s.ailingStore.Get(ctx, folder, name, 12, into)
+	}
+	return s.ailingStore.Get(ctx, folder, name, 13, into)
+}
+
+func TestManyRecordsThatEachFailQuicklyDoNotPassForSlowOnes(t *testing.T) {
+	const records = 10 * maxReadsOfObject
+	extent := &nodev1.Extent{Segment: ailing.Segment, Length: records, Lengths: slices.Repeat([]uint32{1}, records)}
+	for isBack, want := range map[bool]byte{false: 0, true: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &ailingStore{err: syscall.EIO, takes: recheckPatience / 3, others: otherSegments(20, 0)}
+			c := readerOf(t, widelyAilingStore{s, records})
+			_, err := readOnce(c, extent)
+			require.Error(t, err)
+			time.Sleep(time.Hour)
+			synctest.Wait()
+			if isBack {
+				s.err, s.takes = nil, recheckPatience+time.Second
+			}
+			data, _ := readOnce(c, extent)
+			require.Equal(t, slices.Repeat([]byte{want}, records), data)
+		})
+	}
 }
 
 // A twiceAilingStore also fails the byte at offset 14, until it is healed.
