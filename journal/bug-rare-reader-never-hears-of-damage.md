@@ -20,4 +20,7 @@ Each earlier spell of HTTP 500 counts as one of the 10 minutes, so two short out
 An object that failed slowly for long enough to be given up, and is then back but still that slow, gets its old verdict. That is a case of [a long outage of one object](bug-outage-of-one-object.md).
 
 **Another broke the first of those mends.** It timed all of an extent's errors together, so 80 records that each failed in 0.7 s passed for slow ones. Once their object was back, and took 3 s, they again read `result_lost`.
-Each error is now timed by itself (`TestManyRecordsThatEachFailQuicklyDoNotPassForSlowOnes`). Only the first 8 are still checked if all together took 2 s.
+Each error is now timed by itself (`TestManyRecordsThatEachFailQuicklyDoNotPassForSlowOnes`).
+
+The second mend brought the bug back for a file with 8 records or more that fail slowly. Their checks hung, and 8 hung reads stop all others of that object, so the sound records could not be read in time.
+Now 7 are checked, if all together took 2 s to fail (`TestAReaderThatComesSeldomHearsOfManyRecordsThatFailSlowly`).

@@ -279,7 +279,7 @@ func (c *collector) recheck(ctx context.Context, whole extentKey, lengths []uint
 func (c *collector) stillFail(ctx context.Context, v *verdict) bool {
 	records := v.damaged
 	if v.tookLong {
-		records = records[:min(len(records), maxReadsOfObject)]
+		records = records[:min(len(records), maxReadsOfObject-1)] // one more hung read would keep the sound records waiting
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxReadsOfObject)

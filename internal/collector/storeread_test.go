@@ -249,10 +249,10 @@ func TestOnlyAnExtentsOwnServerErrorsCountTowardsDamage(t *testing.T) {
 }
 
 // A deafStore is like a filesystem, in that no context ends its reads.
-type deafStore struct{ *ailingStore }
+type deafStore struct{ store.Store }
 
 func (s deafStore) Get(ctx context.Context, folder, name string, offset int64, into []byte) error {
-	return s.ailingStore.Get(context.WithoutCancel(ctx), folder, name, offset, into)
+	return s.Store.Get(context.WithoutCancel(ctx), folder, name, offset, into)
 }
 
 func readOnce(c *collector, extent *nodev1.Extent) ([]byte, error) {
@@ -386,6 +386,22 @@ func TestManyRecordsThatEachFailQuicklyDoNotPassForSlowOnes(t *testing.T) {
 			require.Equal(t, slices.Repeat([]byte{want}, records), data)
 		})
 	}
+}
+
+// One bad sector can hold many small results, and a read of a file cannot be cancelled.
+func TestAReaderThatComesSeldomHearsOfManyRecordsThatFailSlowly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const damaged = maxReadsOfObject
+		extent := &nodev1.Extent{Segment: ailing.Segment, Length: damaged + 1, Lengths: slices.Repeat([]uint32{1}, damaged+1)}
+		s := &ailingStore{err: syscall.EIO, takes: 13 * time.Second, others: otherSegments(20, 0)}
+		c := readerOf(t, deafStore{widelyAilingStore{s, damaged}})
+		_, err := readOnce(c, extent)
+		require.Error(t, err)
+		time.Sleep(time.Hour)
+		data, _ := readOnce(c, extent)
+		time.Sleep(time.Hour) // for the reads that were left behind
+		require.Equal(t, append(make([]byte, damaged), 1), data)
+	})
 }
 
 // A twiceAilingStore also fails the byte at offset 14, until it is healed.
