@@ -462,7 +462,7 @@ Someone who wrote none of them read every change to `test/faults/faults_test.go`
 | The proofs of *ledger-rolled-back* and *store-comes-back-empty*; the effects of `roll_back` and `empty_store` | Only additions. Those faults excuse what an accepted loss and a dead store do. |
 | `forgotten`, `outlivesRepair` and `recovering` | Much stricter, as said above. **Looser** in one way: a sandbox that the kept disk had may now also get 503 for 20 s after an accepted loss, since a new life must first ask. |
 | `mayHaveAbandoned`, `execAnswer` | As said above. The first is an excuse that the mend needs, and stories test its bounds. |
-| `mayHaveOrphaned`, which its author did not note | **Looser**, for the same mend. An ID that no client was given may be lost from 13 s into an outage of the witnesses, a split or a new life, until 60 s after it. No story tests those bounds. It excuses nothing about a sandbox that a client knows of. |
+| `mayHaveOrphaned`, which its author did not note | **Looser**, for the same mend. An ID that no client was given may be lost from 13 s into an outage of the witnesses, a split or a new life, until 60 s after it. `TestOnlyALongOutageOfTheWitnessesExplainsTheLossOfAnUnknownID` tests those bounds for the first two. It excuses nothing about a sandbox that a client knows of. |
 | *store-comes-back-empty* must exercise `P11.store-down`, not `P12.no-stall` | Changed after its first run failed, and that test was wrong: the rule has no cases without `worst_second_fraction`. The same rules judge it. So it forbids refusals, but does not time each second's starts. |
 | *long-labels-short-cuts* had its load, labels and faults changed twice on its first day | The changes were to make it show its bug, and its limit stayed. |
 | The same declares its two bursts as floods | **Looser** than its first form: `P5.room` is not judged in 8 of its 24 seconds. No failure is recorded, and what it is for, that nothing is lost, is judged as before. *ledger-short-cuts* judges refusals under such cuts. |

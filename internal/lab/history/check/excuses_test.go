@@ -302,3 +302,34 @@ func TestALaterOutageOfTheWitnessesDoesNotExplainASandboxThatNeverStarted(t *tes
 	a.lost(62)
 	require.Subset(t, s.judge(t).Broken(), []string{"P9.explained", "P5.not-queued"})
 }
+
+// None of these faults can fence a worker, which would be an excuse of its own. One of over 5 s is felt for 10 s more.
+func TestOnlyALongOutageOfTheWitnessesExplainsTheLossOfAnUnknownID(t *testing.T) {
+	for _, fault := range []struct {
+		do       string
+		nodes    []string
+		isOutage bool
+	}{
+		{"delay", []string{"w1", "w2", "w3"}, true},
+		{"split", []string{"s1"}, true},
+		{"delay", []string{"w2", "w3"}, false},
+	} {
+		for name, c := range map[string]struct {
+			until, lostAt float64
+			explained     bool
+		}{
+			"lost too soon":           {until: 40, lostAt: 32},
+			"lost as soon as can be":  {until: 40, lostAt: 34, explained: true},
+			"lost as late as can be":  {until: 40, lostAt: 109, explained: true},
+			"lost too late":           {until: 40, lostAt: 111},
+			"a short outage":          {until: 25, lostAt: 42},
+			"one that is long enough": {until: 26, lostAt: 42, explained: true},
+		} {
+			s := newStory()
+			s.fault(fault.do, 20, c.until, fault.nodes...).Amount = 1000
+			add(s, &history.Loss{Run: "r", ID: "x", At: at(c.lostAt)})
+			explained := !slices.Contains(s.judge(t).Broken(), "P9.explained")
+			require.Equal(t, fault.isOutage && c.explained, explained, "%s: %v", name, fault)
+		}
+	}
+}
