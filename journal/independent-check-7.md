@@ -64,3 +64,5 @@ All 29 plans ran once more, at `e9e7abe` with seed 2, eight at a time on all 32 
 
 Which wait it is in 6 and 7 is not shown. A worker keeps only 16 network namespaces ready, which is about as many as started at once, and samples later in the run found processes waiting for the kernel's RCU (`exp_funnel_lock`), once 46 of them.
 So the workers' own bursts may cause the stall, which the known issue does not say. These clusters put 96 workers on one kernel.
+
+The five plans with late starts had none with the same seed at `0a4c639`, in [the last check](independent-check-6.md#after-the-last-mends). So a mend since then may have made those waits longer. None has been shown to.
