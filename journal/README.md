@@ -130,6 +130,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [command-blamed-for-host](bug-command-blamed-for-host.md) | Commands and file calls were blamed for the host |
 | [copy-of-a-workers-disk](bug-copy-of-a-workers-disk.md) | A copy of a worker's directory made live sandboxes read lost |
 | [costly-death-test-fails-by-chance](bug-costly-death-test-fails-by-chance.md) | `TestAVerdictDoesNotWaitForACostlyDeath` failed by chance |
+| [creates-that-need-the-store](bug-creates-that-need-the-store.md) | Some creates need the store (open) |
 | [creates-time-out-as-links-turn-slow](bug-creates-time-out-as-links-turn-slow.md) | Creates timed out in the first seconds after links turned slow |
 | [cursor-skips-after-rollback](bug-cursor-skips-after-rollback.md) | A cursor skipped results after a rollback that no receipt showed |
 | [cut-output-succeeds](bug-cut-output-succeeds.md) | Output that was cut or unread passed for a success |
@@ -200,6 +201,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [new-life-refuses-spooled-results](bug-new-life-refuses-spooled-results.md) | A new life refused the results in workers' spools |
 | [new-life-strands-stored-results](bug-new-life-strands-stored-results.md) | A new life stranded stored results, and then deleted them |
 | [new-life-turns-exited-into-lost](bug-new-life-turns-exited-into-lost.md) | A new life turned `exited` into `lost` |
+| [no-quorum-delays-lost](bug-no-quorum-delays-lost.md) | Without a quorum, nothing reads `lost` (open) |
 | [old-copy-of-store](bug-old-copy-of-store.md) | An old copy of a store, or a balancer, made results read `result_lost` |
 | [old-witness-disks-forget-published-keys](bug-old-witness-disks-forget-published-keys.md) | Old witness disks forgot published keys |
 | [old-witness-disks-forget-unpublished-keys](bug-old-witness-disks-forget-unpublished-keys.md) | Old witness disks forgot keys that were never published |
@@ -231,11 +233,13 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [repair-changes-statuses](bug-repair-changes-statuses.md) | A repair changed statuses that had been read |
 | [repair-fills-ledger](bug-repair-fills-ledger.md) | Indexing a large store again filled the ledger's memory |
 | [replica-trims-its-checkpoint-record](bug-replica-trims-its-checkpoint-record.md) | A replica trimmed the record of its checkpoint |
+| [result-after-seven-days](bug-result-after-seven-days.md) | A result that comes after 7 days is not stored (open) |
 | [resume-misses-a-try](bug-resume-misses-a-try.md) | A trainer that resumed missed a job's later try, or believed a false `result_lost` |
 | [resume-runs-job-twice](bug-resume-runs-job-twice.md) | A resume ran a job twice |
 | [resume-with-new-token](bug-resume-with-new-token.md) | A trainer that resumed with another token ran finished jobs again |
 | [resumed-ledger-machine-forgets](bug-resumed-ledger-machine-forgets.md) | A ledger machine that was resumed from a snapshot forgot what it had confirmed |
 | [reused-key-gets-expired-id](bug-reused-key-gets-expired-id.md) | A reused key got its expired ID |
+| [rollback-that-nothing-shows](bug-rollback-that-nothing-shows.md) | A rollback that nothing shows forgets sandboxes (open) |
 | [rootless-worker-loses-last-output](bug-rootless-worker-loses-last-output.md) | Without root, a command's last output was dropped |
 | [run-code-overload](bug-run-code-overload.md) | `/run_code` gave 503 |
 | [run-code-runs-twice](bug-run-code-runs-twice.md) | `/run_code` ran a program twice |
