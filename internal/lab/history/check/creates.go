@@ -52,10 +52,7 @@ func (j *judge) ids(b *bucket) {
 // mayHaveOrphaned says whether some worker may lately have given up on a candidate that no client
 // heard of, so that it is reported lost at t.
 func (j *judge) mayHaveOrphaned(t history.Time) bool {
-	abandoned := slices.ContainsFunc(j.storms(), func(i interval) bool {
-		return i.from.Add(decideWithin-observeWithin) <= min(i.until, t) && t.Add(-resultWithin) <= i.until
-	})
-	return abandoned || slices.ContainsFunc(slices.Concat(j.anywhere.crashes, j.anywhere.fences), func(f interval) bool {
+	return slices.ContainsFunc(slices.Concat(j.anywhere.crashes, j.anywhere.fences), func(f interval) bool {
 		return f.from <= t.Add(j.e) && t <= j.lossDue(j.anywhere, lastDeath(f), false)
 	})
 }
@@ -111,15 +108,28 @@ func (j *judge) acceptance(s *sandbox) {
 	if p == nil {
 		ended := len(s.losses) > 0 || s.resultWith(apiv1.Reason_killed, apiv1.Reason_failed_to_start)
 		j.require(acceptedRuns, ended || s.blind, "an accepted sandbox neither started nor visibly ended", c, first(s.delivered))
-		abandoned := len(s.losses) > 0 && j.mayHaveAbandoned(s, first(s.losses).At)
-		if ended && !s.blind && !j.mayHaveTaken(s, startBy) && !abandoned {
-			waited := len(s.losses) > 0 || s.resultWith(apiv1.Reason_killed) && !s.killedBy(startBy)
-			j.require(notQueued, !waited, "an accepted sandbox was still waiting to start when it was lost or killed", c, first(s.delivered), first(s.losses))
+		if !ended || s.blind || j.mayHaveTaken(s, startBy) {
+			return
 		}
+		if len(s.losses) > 0 && j.mayHaveAbandoned(s, first(s.losses).At) {
+			j.abandonedInTime(s)
+			return
+		}
+		waited := len(s.losses) > 0 || s.resultWith(apiv1.Reason_killed) && !s.killedBy(startBy)
+		j.require(notQueued, !waited, "an accepted sandbox was still waiting to start when it was lost or killed", c, first(s.delivered), first(s.losses))
 		return
 	}
 	j.require(acceptedRuns, p.Worker == c.Worker, "a sandbox ran on another worker than its reply gave", c, p)
 	j.require(notQueued, p.Started <= startBy, "an accepted sandbox waited to start", s.fault(), c, p)
+}
+
+// abandonedInTime bounds the wait of a sandbox whose worker could not learn that it had won its key.
+func (j *judge) abandonedInTime(s *sandbox) {
+	due := j.knownBy(s.worker, s.bound.Add(decideWithin))
+	for _, r := range s.reads {
+		waits := r.Code == history.OK && r.State != apiv1.State_lost
+		j.require(notQueued, r.Sent <= due || !waits, "an undecided sandbox was not given up after 15 s", s.accepted, r)
+	}
 }
 
 // outcome returns the last try of the offer and its failovers, or the one that succeeded.

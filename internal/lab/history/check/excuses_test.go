@@ -303,33 +303,33 @@ func TestALaterOutageOfTheWitnessesDoesNotExplainASandboxThatNeverStarted(t *tes
 	require.Subset(t, s.judge(t).Broken(), []string{"P9.explained", "P5.not-queued"})
 }
 
-// None of these faults can fence a worker, which would be an excuse of its own. One of over 5 s is felt for 10 s more.
-func TestOnlyALongOutageOfTheWitnessesExplainsTheLossOfAnUnknownID(t *testing.T) {
-	for _, fault := range []struct {
-		do       string
-		nodes    []string
-		isOutage bool
-	}{
-		{"delay", []string{"w1", "w2", "w3"}, true},
-		{"split", []string{"s1"}, true},
-		{"delay", []string{"w2", "w3"}, false},
-	} {
-		for name, c := range map[string]struct {
-			until, lostAt float64
-			explained     bool
-		}{
-			"lost too soon":           {until: 40, lostAt: 32},
-			"lost as soon as can be":  {until: 40, lostAt: 34, explained: true},
-			"lost as late as can be":  {until: 40, lostAt: 109, explained: true},
-			"lost too late":           {until: 40, lostAt: 111},
-			"a short outage":          {until: 25, lostAt: 42},
-			"one that is long enough": {until: 26, lostAt: 42, explained: true},
-		} {
-			s := newStory()
-			s.fault(fault.do, 20, c.until, fault.nodes...).Amount = 1000
-			add(s, &history.Loss{Run: "r", ID: "x", At: at(c.lostAt)})
-			explained := !slices.Contains(s.judge(t).Broken(), "P9.explained")
-			require.Equal(t, fault.isOutage && c.explained, explained, "%s: %v", name, fault)
-		}
+func TestSlowLinksDoNotExplainAnAbandonedSandbox(t *testing.T) {
+	s := newStory()
+	s.fault("delay", 20, 40, "w1", "w2", "w3").Amount = 1000
+	a := s.run("w0", 20, 100)
+	s.drop(a.proc)
+	a.lost(42)
+	require.Subset(t, s.judge(t).Broken(), []string{"P9.explained", "P5.not-queued"})
+}
+
+func TestAnUndecidedSandboxMustBeGivenUpInTime(t *testing.T) {
+	for readAt, late := range map[float64]bool{39: false, 41: true} {
+		s := newStory()
+		s.fault("pause", 20, 50, "w1", "w2", "w3")
+		a := s.run("w0", 20, 100)
+		s.drop(a.proc)
+		a.read(readAt, apiv1.State_accepted)
+		a.lost(52)
+		require.Equal(t, late, slices.Contains(s.judge(t).Broken(), "P5.not-queued"), readAt)
+	}
+}
+
+// Neither fault can fence a worker. The load sends each create until it is answered, so it knows every ID that has won.
+func TestAnOutageOfTheWitnessesDoesNotExplainTheLossOfAnUnknownID(t *testing.T) {
+	for do, nodes := range map[string][]string{"delay": {"w1", "w2", "w3"}, "split": {"s1"}} {
+		s := newStory()
+		s.fault(do, 20, 40, nodes...).Amount = 1000
+		add(s, &history.Loss{Run: "r", ID: "x", At: at(42)})
+		require.Contains(t, s.judge(t).Broken(), "P9.explained", do)
 	}
 }

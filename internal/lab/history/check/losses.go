@@ -48,22 +48,38 @@ func (j *judge) forgotten(key *sandbox) bool {
 	})
 }
 
-// recovering says when a new life of a sandbox's cell may not yet have known what became of it.
-func (j *judge) recovering(s *sandbox) (is intervals) {
+// repairsAfter returns the repairs of a sandbox's ledger that ended the life which had accepted it.
+func (j *judge) repairsAfter(s *sandbox) (repairs faults) {
 	if s.worker.Node == nil {
 		return nil
 	}
-	for _, repair := range union(j.each(cellRole{s.worker.Cell, history.Ledger}, forgets)...) {
-		if s.sent < repair.until.Add(ledgerRecovery) { // a worker accepts more until it hears from the new ledger
-			is = append(is, repair)
+	for _, f := range j.faults {
+		if effectOf(f)&forgets == 0 || len(f.Nodes) == 0 {
+			continue
+		}
+		n := j.nodes[f.Nodes[0]]
+		// A worker accepts more until it hears from the new ledger.
+		if n.Role == history.Ledger && n.Cell == s.worker.Cell && s.sent < orForever(f.Until).Add(ledgerRecovery) {
+			repairs = append(repairs, f)
 		}
 	}
-	return is.lingering(func(interval) time.Duration { return newLifeWithin })
+	return repairs
+}
+
+// recovering says when a new life may not yet have known what became of a sandbox. It has no such time for one whose
+// result was on the disk that was kept.
+func (j *judge) recovering(s *sandbox) intervals {
+	r := first(s.delivered)
+	unknown := slices.DeleteFunc(j.repairsAfter(s), func(f *history.Fault) bool {
+		copied := f.From.Add(-time.Duration(f.Amount * float64(time.Second)))
+		return f.Do != "rebuild" && r != nil && r.At.Add(recordWithin+j.e) <= copied
+	})
+	return unknown.maybe(forgets).lingering(func(interval) time.Duration { return newLifeWithin })
 }
 
 // outlivesRepair requires that a new life knows a sandbox of the last one. The other rules say what it may answer.
 func (j *judge) outlivesRepair(s *sandbox) {
-	if is := j.recovering(s); len(is) > 0 {
+	if is := j.repairsAfter(s).maybe(forgets); len(is) > 0 {
 		for _, r := range s.reads {
 			j.require(afterLoss, r.Sent < is[0].from || r.Code != apiv1.Error_not_found, "a new life forgot a sandbox", s.accepted, r)
 		}

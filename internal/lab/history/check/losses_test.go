@@ -12,6 +12,7 @@ func acceptedLoss(s *story) bugs {
 	loss := add(s, &history.Loss{Run: "r", ID: fenced.create.ID, At: at(63)})
 	waits := fenced.read(60, 0)
 	waits.Code = apiv1.Error_unavailable
+	unknown.read(70, 0).Code = apiv1.Error_unavailable
 	exit := unknown.read(48, apiv1.State_exited)
 	refusal := add(s, &history.Visit{Run: "r", CaughtUp: at(49), At: at(54), Code: apiv1.Error_bad_request})
 	reread := again(s, kept.result)
@@ -30,6 +31,8 @@ func acceptedLoss(s *story) bugs {
 		"P10.reaches-feed: its loss is forgotten":  func() { s.drop(loss) },
 		"P6.forward: the new life forgets too":     func() { later.read(90, 0).Code = apiv1.Error_not_found },
 		"P10.once: it came twice before the loss":  func() { again(s, s.run("w0", 41, 43).result).At = at(48) },
+		"P7.answered: the kept disk had its result": func() { kept.read(63, 0).Code = apiv1.Error_unavailable },
+		"P7.answered: it has had 20 s to ask": func() { unknown.read(73, 0).Code = apiv1.Error_unavailable },
 		"P10.once: the reader was not told":        func() { s.drop(refusal) },
 		"P10.once: it is another result":           func() { reread.Nonce++ },
 		"expiry.cursor: long after the loss":       func() { add(s, &history.Visit{Run: "r", CaughtUp: at(90), At: at(91), Code: refusal.Code}) },

@@ -25,6 +25,8 @@ type paths struct {
 	toWorker intervals
 	// noWitness is when all of some cell's witnesses may have been down.
 	noWitness intervals
+	// noVotes leaves out the slow links and disks that witnesses must work through.
+	noVotes intervals
 	// newLife is when some cell was beginning a new life, and had no witnesses yet.
 	newLife intervals
 	// keysErased is when they may all have lost their disks.
@@ -46,7 +48,8 @@ func (s *setting) findPaths() paths {
 		if group.role == history.Ledger {
 			cells = append(cells, group.cell)
 		} else if group.role == history.Worker {
-			p.noWitness = union(p.noWitness, s.allWitnessesDown(group))
+			p.noWitness = union(p.noWitness, s.allWitnessesDown(group, hinders|splits))
+			p.noVotes = union(p.noVotes, s.allWitnessesDown(group, silences|splits|chokes|jams))
 			p.keysErased = union(p.keysErased, atLeast(min(witnesses, len(s.members[group])), s.each(group, erases)))
 		}
 	}
@@ -80,8 +83,8 @@ func (s *setting) troubleBetween(scheduler *history.Node, cell int) intervals {
 
 // allWitnessesDown returns when so many of a cell's workers were impaired that all its witnesses may have
 // been among them. Who they are is the system's word, so it is not used. After a crash it takes two to resume.
-func (s *setting) allWitnessesDown(workers cellRole) intervals {
-	hit, all := s.each(workers, hinders|splits), min(witnesses, len(s.members[workers]))
+func (s *setting) allWitnessesDown(workers cellRole, by effect) intervals {
+	hit, all := s.each(workers, by), min(witnesses, len(s.members[workers]))
 	down, allButOne := atLeast(all, hit), atLeast(max(all-1, 1), hit)
 	for n, i := range down {
 		if longer, _ := allButOne.find(i.until, i.until); i.crash {
@@ -130,12 +133,15 @@ func (s *setting) keysInDoubt(erased interval) interval {
 
 // storms returns when a create may be refused though there is room: the workers that have it are
 // out of a scheduler's reach, or it is held by keys that no witness can decide.
-func (s *setting) storms() intervals {
-	storms := union(s.noWitness, s.split, s.newLife)
+func (s *setting) storms() intervals { return union(s.noWitness, s.undecided()) }
+
+// undecided returns when a worker may have had no way to learn whether it had won a key.
+func (s *setting) undecided() intervals {
+	is := union(s.noVotes, s.split, s.newLife)
 	for _, erased := range s.keysErased {
-		storms = union(storms, intervals{s.keysInDoubt(erased)})
+		is = union(is, intervals{s.keysInDoubt(erased)})
 	}
-	return storms
+	return is
 }
 
 // touches is touch with room for the clocks' error.

@@ -150,7 +150,7 @@ func (j *judge) mayHaveTaken(s *sandbox, by history.Time) bool {
 // hearing its witnesses for all of decideWithin. Such a sandbox never has a process. A fault that began
 // well after the key was bound does not explain why it had not started by then.
 func (j *judge) mayHaveAbandoned(s *sandbox, by history.Time) bool {
-	return s.proc == nil && slices.ContainsFunc(j.storms(), func(i interval) bool {
+	return s.proc == nil && slices.ContainsFunc(j.undecided(), func(i interval) bool {
 		givenUp := max(i.from.Add(-observeWithin), s.sent).Add(decideWithin - j.e)
 		return i.from.Add(-maxStatusLag) <= s.bound && givenUp <= min(i.until, by)
 	})
