@@ -202,6 +202,9 @@ func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
 	req.Changes = nil
 	inc.Last = req.CloneVT()
 	req.Changes = changes
+	if !req.Started.Valid() || len(req.Started.GetWords()) > nodev1.MaxStartedWords {
+		inc.Last.Started = nil
+	}
 	// These fields describe the sandboxes, so they are taken only with the changes.
 	inc.Last.Settled, inc.Last.Voided, inc.Last.Cancels, inc.Last.KillingRuns = taken.Settled, taken.Voided, taken.Cancels, taken.KillingRuns
 	inc.Last.Stalled, inc.Last.StartsLate = req.Stalled || p.ChangesDeferred, req.StartsLate || p.ChangesDeferred

@@ -218,14 +218,69 @@ func TestRenewalsOvertakeALargePublishWhoseChangesStillCount(t *testing.T) {
 	bulk := l.NextOrBare(c.now)
 	require.True(t, bulk.Bulk)
 	c.renewFor(t, l, 2*timing.Lease)
-	require.Equal(t, apiv1.State_accepted, w.status(100).Sandbox.GetState())
+	require.Empty(t, w.status(100).Sandbox.Labels)
 	require.True(t, w.status(100).Sandbox.Stale)
 
 	c.exchange(t, l, bulk)
 	require.True(t, l.AllTaken())
 	c.renewFor(t, l, time.Second)
 	require.Equal(t, apiv1.State_running, w.status(100).Sandbox.GetState())
+	require.NotEmpty(t, w.status(100).Sandbox.Labels)
 	require.False(t, w.status(100).Sandbox.Stale)
+}
+
+func TestStartsOvertakeALargePublishAndNeverGoBack(t *testing.T) {
+	const count = 2 * 64 * nodev1.MaxStartedWords
+	c := newCell()
+	w := c.join("a")
+	l := w.leased()
+	slow, waiting := l.Mint(), l.Mint()
+	l.Note(change(slow, apiv1.State_accepted))
+	l.Note(change(waiting, apiv1.State_accepted))
+	for range count - 2 {
+		l.Note(change(l.Mint(), apiv1.State_running))
+	}
+	states := make([]apiv1.State, count+1)
+	look := func() {
+		for seq := uint64(1); seq <= count; seq++ {
+			state := w.status(seq).Sandbox.GetState()
+			require.GreaterOrEqual(t, state, states[seq], seq)
+			states[seq] = state
+		}
+	}
+	bulk := l.NextOrBare(c.now)
+	l.Note(change(slow, apiv1.State_running))
+	l.Note(change(3, apiv1.State_exited))
+	c.renewFor(t, l, time.Second)
+	look()
+	running := apiv1.State_running
+	require.Equal(t, []apiv1.State{running, apiv1.State_accepted, running, running}, states[1:5])
+	require.Equal(t, running, states[4000])
+
+	for c.exchange(t, l, bulk); !l.AllTaken(); c.exchange(t, l, bulk) {
+		look()
+		bulk = l.NextOrBare(c.now)
+		c.renewFor(t, l, time.Second)
+		c.restart(t)
+		look()
+	}
+	look()
+	require.Equal(t, []apiv1.State{running, apiv1.State_accepted, apiv1.State_exited, running}, states[1:5])
+	require.Equal(t, running, states[count])
+	require.Nil(t, l.NextOrBare(c.now).Started)
+}
+
+func TestAWorkersBadSetOfStartsIsIgnored(t *testing.T) {
+	var large *nodev1.SeqSet
+	for word := range uint64(nodev1.MaxStartedWords + 1) {
+		large = large.With(64*word + 1)
+	}
+	for _, bad := range []*nodev1.SeqSet{{Words: []uint64{0}}, large} {
+		w := newCell().join("a")
+		w.next.Started = bad
+		w.publish()
+		require.Equal(t, apiv1.State_accepted, w.status(1).Sandbox.GetState())
+	}
 }
 
 func TestManyCancellationsComeInBulkAndEachOnce(t *testing.T) {

@@ -217,7 +217,7 @@ func validNote(note *nodev1.Notes_Incarnation) bool {
 
 func validSets(inc *ledgerv1.Incarnation) bool {
 	return inc.Counted.Valid() && inc.Expired.Valid() && inc.UnnotedLosses.Valid() && inc.UnnotedExpiries.Valid() &&
-		inc.Unexpired.Valid() && inc.Exited.Valid() && inc.UnnotedExits.Valid()
+		inc.Unexpired.Valid() && inc.Exited.Valid() && inc.UnnotedExits.Valid() && inc.Last.GetStarted().Valid()
 }
 
 // readNotes takes those of an earlier life, in any order.

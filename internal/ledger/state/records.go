@@ -323,6 +323,14 @@ func (s *State) Statuses(req *nodev1.StatusRequest, now time.Time) *nodev1.Statu
 	return resp
 }
 
+// stateOf is a record's state, unless the news of its start has overtaken the change that will bring that.
+func (inc *incarnation) stateOf(r *record) apiv1.State {
+	if r.state() == apiv1.State_accepted && inc.Last.Started.Has(r.seq) {
+		return apiv1.State_running
+	}
+	return r.state()
+}
+
 func (s *State) describe(inc *incarnation, r *record, now time.Time) *apiv1.Sandbox {
 	var exitCode *int32
 	if r.state() == apiv1.State_exited {
@@ -331,7 +339,7 @@ func (s *State) describe(inc *incarnation, r *record, now time.Time) *apiv1.Sand
 	return &apiv1.Sandbox{
 		Id:           s.id(inc, r).String(),
 		Worker:       inc.Worker.Name,
-		State:        r.state(),
+		State:        inc.stateOf(r),
 		Stale:        r.state() < apiv1.State_exited && s.stale(inc, now),
 		Run:          s.runName(r.run),
 		ExitCode:     exitCode,

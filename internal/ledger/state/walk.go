@@ -84,7 +84,7 @@ func (s *State) List(req *nodev1.ListRequest, w *Walk, now time.Time) (found []*
 			w.Overdue = true
 			return false
 		}
-		return req.State == apiv1.State_unknown || req.State == r.state()
+		return req.State == apiv1.State_unknown || req.State == inc.stateOf(r)
 	}
 	for inc, r := range s.walk(w, wanted) {
 		found = append(found, s.describe(inc, r, now))

@@ -61,6 +61,8 @@ type Lease struct {
 	unsent int
 	// recorded has the live sandboxes of which the ledger has taken a step. It needs their keys, runs and labels no more.
 	recorded map[uint64]bool
+	// started has the sandboxes that a bare publish has said are running, until the ledger has taken their news.
+	started *nodev1.SeqSet
 	// The latest publish that was not bare, and how long the news that it left out had waited.
 	lastNextAt time.Time
 	backlog    time.Duration
@@ -96,6 +98,7 @@ type news struct {
 	// pinned is set once a publish has had any step of the sandbox. The settled mark may have passed it then, and that
 	// publish may never arrive, so every later one must have the sandbox too.
 	pinned bool
+	ran    bool // this step says running, or one that it replaced did
 	// The sandbox has had news waiting since no earlier than this.
 	since time.Time
 }
@@ -171,7 +174,7 @@ func (l *Lease) Note(change *nodev1.Change) {
 	if !queued || old.firstIn != 0 {
 		l.unsent++
 	}
-	l.news[change.Seq] = news{change: change, pinned: old.pinned, since: old.since}
+	l.news[change.Seq] = news{change: change, pinned: old.pinned, ran: old.ran || change.State == apiv1.State_running, since: old.since}
 }
 
 // Waiting reports whether a publish could now carry changes that none has had, or fetch cancellations.
@@ -222,6 +225,7 @@ func (l *Lease) Next(now time.Time) *nodev1.PublishRequest {
 // NextOrBare is Next, unless a bulk publish is on its way. It then returns one that only renews the lease.
 func (l *Lease) NextOrBare(now time.Time) *nodev1.PublishRequest {
 	if l.BulkOnItsWay() {
+		l.noteStarted()
 		req := l.begin(now)
 		req.Bare = true
 		return req
@@ -234,13 +238,26 @@ func (l *Lease) NextOrBare(now time.Time) *nodev1.PublishRequest {
 	return req
 }
 
+// noteStarted lets starts go ahead of a bulk publish, at a bit each. Exits cannot: the feed needs their runs.
+func (l *Lease) noteStarted() {
+	for _, seq := range l.order {
+		if l.news[seq].ran && len(l.started.GetWords()) < nodev1.MaxStartedWords {
+			l.started = l.started.With(seq)
+		}
+	}
+}
+
 func (l *Lease) begin(now time.Time) *nodev1.PublishRequest {
 	l.number, l.due = l.number+1, now.Add(timing.PublishEvery)
 	l.sent = append(l.sent, sent{l.number, now, l.cancels})
 	for now.Sub(l.sent[0].at) > timing.EchoAge+timing.Lease {
 		l.sent = l.sent[1:]
 	}
-	return &nodev1.PublishRequest{Incarnation: l.incarnation, Name: l.name, Number: l.number, Echo: l.echo, Cancels: l.cancels}
+	req := &nodev1.PublishRequest{Incarnation: l.incarnation, Name: l.name, Number: l.number, Echo: l.echo, Cancels: l.cancels}
+	if !l.started.Empty() {
+		req.Started = l.started.CloneVT()
+	}
+	return req
 }
 
 // Backlogged reports whether news has long been coming faster than publishes carry it, so that no sandbox should be added.
@@ -312,6 +329,7 @@ func (l *Lease) dropNews(taken uint64) {
 			l.recorded[seq] = true
 		}
 		delete(l.news, seq)
+		l.started.Remove(seq)
 		return true
 	})
 }

@@ -8,6 +8,9 @@ import (
 
 const seqsPerWord, maxWordsMoved = 64, 16 << 10
 
+// MaxStartedWords bounds a publish's Started to about 1 KB, or 4,096 sandboxes.
+const MaxStartedWords = 64
+
 // Valid reports whether the other methods can be used on a set. A nil set is an empty one.
 func (s *SeqSet) Valid() bool { return len(s.GetWords()) == len(s.GetBits()) }
 

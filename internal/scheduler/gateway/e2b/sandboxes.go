@@ -124,7 +124,10 @@ func (s server) create(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	// E2B's users expect to find a new sandbox in a list, which only has those that have been published.
-	for pause := firstStatusPause; box.State == apiv1.State_accepted && pause <= lastStatusPause && ctxtime.Sleep(r.Context(), pause); pause *= 2 {
+	unpublished := func() bool {
+		return box.State == apiv1.State_accepted || box.State == apiv1.State_running && box.Stale && box.Run == ""
+	}
+	for pause := firstStatusPause; unpublished() && pause <= lastStatusPause && ctxtime.Sleep(r.Context(), pause); pause *= 2 {
 		later, _ := s.api.Get(r.Context(), &apiv1.SandboxRequest{Id: box.Id})
 		box = cmp.Or(later, box)
 	}
