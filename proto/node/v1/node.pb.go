@@ -1943,9 +1943,11 @@ type PublishRequest struct {
 	BacklogMs uint32 `protobuf:"varint,71,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
 	// It is large, or its answer may be. It comes on a connection of its own, and later publishes may overtake it.
 	Bulk bool `protobuf:"varint,72,opt,name=bulk,proto3" json:"bulk,omitempty"`
-	// It only renews the lease, while a bulk one is on its way. It says nothing of sandboxes or of killing.
-	Bare bool          `protobuf:"varint,73,opt,name=bare,proto3" json:"bare,omitempty"`
-	Free *v1.Resources `protobuf:"bytes,7,opt,name=free,proto3" json:"free,omitempty"`
+	// It only renews the lease, while a bulk one is on its way. It has no changes, and says nothing of killing.
+	Bare bool `protobuf:"varint,73,opt,name=bare,proto3" json:"bare,omitempty"`
+	// Sandboxes that have started, and whose changes are held up. One stays in every publish until its changes are acknowledged.
+	Started *SeqSet       `protobuf:"bytes,74,opt,name=started,proto3" json:"started,omitempty"`
+	Free    *v1.Resources `protobuf:"bytes,7,opt,name=free,proto3" json:"free,omitempty"`
 	// Its disk has stalled, it lacks the CPU, or it has just woken from a pause, so its exits are late.
 	Stalled bool `protobuf:"varint,8,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// It is stalled, and its news of new or lost sandboxes may be late too.
@@ -2086,6 +2088,13 @@ func (x *PublishRequest) GetBare() bool {
 		return x.Bare
 	}
 	return false
+}
+
+func (x *PublishRequest) GetStarted() *SeqSet {
+	if x != nil {
+		return x.Started
+	}
+	return nil
 }
 
 func (x *PublishRequest) GetFree() *v1.Resources {
@@ -6164,7 +6173,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\tabandoned\x18P \x01(\bR\tabandoned\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xde\x06\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\a\n" +
 	"\x0ePublishRequest\x12\x18\n" +
 	"\areceipt\x182 \x01(\fR\areceipt\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x12\n" +
@@ -6178,7 +6187,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"backlog_ms\x18G \x01(\rR\tbacklogMs\x12\x12\n" +
 	"\x04bulk\x18H \x01(\bR\x04bulk\x12\x12\n" +
-	"\x04bare\x18I \x01(\bR\x04bare\x12*\n" +
+	"\x04bare\x18I \x01(\bR\x04bare\x122\n" +
+	"\astarted\x18J \x01(\v2\x18.swarmbox.node.v1.SeqSetR\astarted\x12*\n" +
 	"\x04free\x18\a \x01(\v2\x16.swarmbox.v1.ResourcesR\x04free\x12\x18\n" +
 	"\astalled\x18\b \x01(\bR\astalled\x12 \n" +
 	"\vstarts_late\x18\xe7\x01 \x01(\bR\n" +
@@ -6707,169 +6717,170 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	81,  // 26: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
 	71,  // 27: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
 	22,  // 28: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	79,  // 29: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	79,  // 30: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
-	11,  // 31: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
-	19,  // 32: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	72,  // 33: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	72,  // 34: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	72,  // 35: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
-	11,  // 36: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	82,  // 37: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	73,  // 38: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
-	19,  // 39: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
-	3,   // 40: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	83,  // 41: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	78,  // 42: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	48,  // 43: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
-	28,  // 44: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	80,  // 45: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	3,   // 46: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	83,  // 47: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	32,  // 48: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
-	9,   // 49: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	9,   // 50: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	11,  // 51: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	3,   // 52: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
-	2,   // 53: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	9,   // 54: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	22,  // 55: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
-	40,  // 56: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
-	74,  // 57: swarmbox.node.v1.Notes.incarnations:type_name -> swarmbox.node.v1.Notes.Incarnation
-	11,  // 58: swarmbox.node.v1.Notes.panel:type_name -> swarmbox.node.v1.Panel
-	43,  // 59: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
-	43,  // 60: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
-	43,  // 61: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
-	48,  // 62: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
-	3,   // 63: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	3,   // 64: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
-	43,  // 65: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	75,  // 66: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	44,  // 67: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
-	48,  // 68: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	3,   // 69: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	3,   // 70: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	59,  // 71: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	76,  // 72: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	43,  // 73: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
-	84,  // 74: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
-	63,  // 75: swarmbox.node.v1.Image.file:type_name -> swarmbox.node.v1.ImageFile
-	85,  // 76: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	62,  // 77: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
-	86,  // 78: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
-	62,  // 79: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
-	78,  // 80: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
-	68,  // 81: swarmbox.node.v1.FindImageRequest.holder:type_name -> swarmbox.node.v1.Peer
-	68,  // 82: swarmbox.node.v1.FindImageResponse.holders:type_name -> swarmbox.node.v1.Peer
-	63,  // 83: swarmbox.node.v1.ReadImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
-	62,  // 84: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
-	79,  // 85: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	22,  // 86: swarmbox.node.v1.Notes.Incarnation.losses:type_name -> swarmbox.node.v1.Change
-	45,  // 87: swarmbox.node.v1.Notes.Incarnation.guessed:type_name -> swarmbox.node.v1.SeqSet
-	45,  // 88: swarmbox.node.v1.Notes.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
-	45,  // 89: swarmbox.node.v1.Notes.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
-	45,  // 90: swarmbox.node.v1.Notes.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
-	22,  // 91: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	48,  // 92: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	4,   // 93: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
-	87,  // 94: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	88,  // 95: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	89,  // 96: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	90,  // 97: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	91,  // 98: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	92,  // 99: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	93,  // 100: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	87,  // 101: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	94,  // 102: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	95,  // 103: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	96,  // 104: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	7,   // 105: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
-	97,  // 106: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	69,  // 107: swarmbox.node.v1.Worker.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	12,  // 108: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
-	15,  // 109: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
-	17,  // 110: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
-	20,  // 111: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	23,  // 112: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	98,  // 113: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	25,  // 114: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	27,  // 115: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	30,  // 116: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	99,  // 117: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	98,  // 118: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	33,  // 119: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	34,  // 120: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	36,  // 121: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	37,  // 122: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	39,  // 123: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	98,  // 124: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	53,  // 125: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	55,  // 126: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	57,  // 127: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	58,  // 128: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	61,  // 129: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	52,  // 130: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	46,  // 131: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	47,  // 132: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	98,  // 133: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	41,  // 134: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	48,  // 135: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	50,  // 136: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
-	64,  // 137: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
-	66,  // 138: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
-	69,  // 139: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	6,   // 140: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	98,  // 141: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	100, // 142: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	100, // 143: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	101, // 144: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	98,  // 145: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
-	98,  // 146: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	98,  // 147: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
-	102, // 148: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
-	102, // 149: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
-	8,   // 150: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
-	98,  // 151: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	7,   // 152: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
-	98,  // 153: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	49,  // 154: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	14,  // 155: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
-	16,  // 156: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	18,  // 157: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	21,  // 158: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	24,  // 159: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	32,  // 160: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	26,  // 161: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	29,  // 162: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	31,  // 163: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	103, // 164: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	32,  // 165: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	98,  // 166: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	35,  // 167: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	18,  // 168: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	38,  // 169: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	98,  // 170: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	98,  // 171: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	54,  // 172: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	56,  // 173: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	60,  // 174: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	60,  // 175: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	98,  // 176: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	98,  // 177: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	46,  // 178: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	46,  // 179: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	44,  // 180: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	42,  // 181: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
-	49,  // 182: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	51,  // 183: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
-	65,  // 184: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
-	67,  // 185: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
-	49,  // 186: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	140, // [140:187] is the sub-list for method output_type
-	93,  // [93:140] is the sub-list for method input_type
-	93,  // [93:93] is the sub-list for extension type_name
-	93,  // [93:93] is the sub-list for extension extendee
-	0,   // [0:93] is the sub-list for field type_name
+	45,  // 29: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
+	79,  // 30: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	79,  // 31: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	11,  // 32: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
+	19,  // 33: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
+	72,  // 34: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	72,  // 35: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	72,  // 36: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	11,  // 37: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
+	82,  // 38: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	73,  // 39: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	19,  // 40: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
+	3,   // 41: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	83,  // 42: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	78,  // 43: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	48,  // 44: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	28,  // 45: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
+	80,  // 46: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	3,   // 47: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	83,  // 48: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	32,  // 49: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
+	9,   // 50: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	9,   // 51: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	11,  // 52: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	3,   // 53: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	2,   // 54: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
+	9,   // 55: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	22,  // 56: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
+	40,  // 57: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
+	74,  // 58: swarmbox.node.v1.Notes.incarnations:type_name -> swarmbox.node.v1.Notes.Incarnation
+	11,  // 59: swarmbox.node.v1.Notes.panel:type_name -> swarmbox.node.v1.Panel
+	43,  // 60: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
+	43,  // 61: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
+	43,  // 62: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
+	48,  // 63: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
+	3,   // 64: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
+	3,   // 65: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
+	43,  // 66: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	75,  // 67: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	44,  // 68: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
+	48,  // 69: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	3,   // 70: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	3,   // 71: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	59,  // 72: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	76,  // 73: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	43,  // 74: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
+	84,  // 75: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
+	63,  // 76: swarmbox.node.v1.Image.file:type_name -> swarmbox.node.v1.ImageFile
+	85,  // 77: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	62,  // 78: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
+	86,  // 79: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
+	62,  // 80: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
+	78,  // 81: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
+	68,  // 82: swarmbox.node.v1.FindImageRequest.holder:type_name -> swarmbox.node.v1.Peer
+	68,  // 83: swarmbox.node.v1.FindImageResponse.holders:type_name -> swarmbox.node.v1.Peer
+	63,  // 84: swarmbox.node.v1.ReadImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
+	62,  // 85: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
+	79,  // 86: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	22,  // 87: swarmbox.node.v1.Notes.Incarnation.losses:type_name -> swarmbox.node.v1.Change
+	45,  // 88: swarmbox.node.v1.Notes.Incarnation.guessed:type_name -> swarmbox.node.v1.SeqSet
+	45,  // 89: swarmbox.node.v1.Notes.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
+	45,  // 90: swarmbox.node.v1.Notes.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
+	45,  // 91: swarmbox.node.v1.Notes.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
+	22,  // 92: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	48,  // 93: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	4,   // 94: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
+	87,  // 95: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
+	88,  // 96: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	89,  // 97: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	90,  // 98: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	91,  // 99: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	92,  // 100: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	93,  // 101: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	87,  // 102: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	94,  // 103: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	95,  // 104: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	96,  // 105: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	7,   // 106: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
+	97,  // 107: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	69,  // 108: swarmbox.node.v1.Worker.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	12,  // 109: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
+	15,  // 110: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
+	17,  // 111: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
+	20,  // 112: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	23,  // 113: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	98,  // 114: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	25,  // 115: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	27,  // 116: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	30,  // 117: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	99,  // 118: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	98,  // 119: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	33,  // 120: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	34,  // 121: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	36,  // 122: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	37,  // 123: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	39,  // 124: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	98,  // 125: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	53,  // 126: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	55,  // 127: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	57,  // 128: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	58,  // 129: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	61,  // 130: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	52,  // 131: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	46,  // 132: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	47,  // 133: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	98,  // 134: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	41,  // 135: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	48,  // 136: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	50,  // 137: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
+	64,  // 138: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
+	66,  // 139: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
+	69,  // 140: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	6,   // 141: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	98,  // 142: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	100, // 143: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	100, // 144: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	101, // 145: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	98,  // 146: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
+	98,  // 147: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	98,  // 148: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
+	102, // 149: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
+	102, // 150: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
+	8,   // 151: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
+	98,  // 152: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	7,   // 153: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
+	98,  // 154: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	49,  // 155: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	14,  // 156: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
+	16,  // 157: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	18,  // 158: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	21,  // 159: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	24,  // 160: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	32,  // 161: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	26,  // 162: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	29,  // 163: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	31,  // 164: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	103, // 165: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	32,  // 166: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	98,  // 167: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	35,  // 168: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	18,  // 169: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	38,  // 170: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	98,  // 171: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	98,  // 172: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	54,  // 173: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	56,  // 174: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	60,  // 175: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	60,  // 176: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	98,  // 177: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	98,  // 178: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	46,  // 179: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	46,  // 180: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	44,  // 181: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	42,  // 182: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	49,  // 183: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	51,  // 184: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	65,  // 185: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
+	67,  // 186: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
+	49,  // 187: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	141, // [141:188] is the sub-list for method output_type
+	94,  // [94:141] is the sub-list for method input_type
+	94,  // [94:94] is the sub-list for extension type_name
+	94,  // [94:94] is the sub-list for extension extendee
+	0,   // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_node_proto_init() }

@@ -72,3 +72,11 @@ func TestAHostsWorkersShareTheProgramsThatLimitMemory(t *testing.T) {
 	require.NoError(t, third.Close())
 	require.NoError(t, join().Close(), "once the last has gone")
 }
+
+// Callers close what they were given before they look at the error, and 0 would be some other file.
+func TestAFailedCallGivesNoDescriptor(t *testing.T) {
+	const noSuchType = 1 << 30
+	descriptor, err := newMap(noSuchType, countBytes, 1, 0)
+	require.Error(t, err)
+	require.Equal(t, -1, descriptor)
+}
