@@ -14,6 +14,6 @@ The ledger ignores such a step if it has no record of the sandbox.
 **What is left.** `burst_of_starts_is_late_on_slow_link`: a sandbox's first step must carry its labels, so 400 *starts* are as late as those exits were. So are thousands of exits.
 Letting small news overtake a bulk publish would not help the sandboxes that are in it. Nor would sharing, compressing or putting off their labels.
 That was tried at its best, by taking the labels' 700 bytes out: the last of 400 starts was then read after 7.7 s, where it had been 15.6 s, and the last of 2,000 after 11 s. Their keys alone outgrow what a connection sends in its first trip.
-So states would have to go ahead of keys and runs too, and a sandbox would read `exited` before any ledger could tell its feed. That was not built, since these statuses do say `stale`.
+So states would have to go ahead of keys and runs too, and a sandbox would read `exited` before any ledger could tell its feed. That was [built later for starts](bug-starts-wait-behind-their-keys.md), and is not safe for exits.
 
 **A non-author** read what a lost, deferred, overtaken or rolled-back publish does to such a step, and found no fault. A step is cut short only after an answer has said that an earlier one was taken.
