@@ -24,3 +24,7 @@ Each error is now timed by itself (`TestManyRecordsThatEachFailQuicklyDoNotPassF
 
 The second mend brought the bug back for a file with 8 records or more that fail slowly. Their checks hung, and 8 hung reads stop all others of that object, so the sound records could not be read in time.
 Now 7 are checked, if all together took 2 s to fail (`TestAReaderThatComesSeldomHearsOfManyRecordsThatFailSlowly`).
+
+**A third** tried 504 cases: 1 to 80 damaged records, errors that take 0 to 13 s, and an object that then stays damaged, comes back, or comes half back. The reader always got an answer.
+But if the first 7 records stayed damaged, later ones that were back read `result_lost`. The 7 are now spread from the first to the last (`TestAnOldVerdictIsNotRepeatedOfAStretchOfRecordsThatIsBack`).
+A few that come back between two of those still get the old verdict. To check all would outlast the reader, which is the first bug again.

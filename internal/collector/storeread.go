@@ -279,7 +279,7 @@ func (c *collector) recheck(ctx context.Context, whole extentKey, lengths []uint
 func (c *collector) stillFail(ctx context.Context, v *verdict) bool {
 	records := v.damaged
 	if v.tookLong {
-		records = records[:min(len(records), maxReadsOfObject-1)] // one more hung read would keep the sound records waiting
+		records = spread(records, maxReadsOfObject-1) // one more hung read would keep the sound records waiting
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxReadsOfObject)
@@ -293,6 +293,18 @@ func (c *collector) stillFail(ctx context.Context, v *verdict) bool {
 		})
 	}
 	return group.Wait() == nil
+}
+
+// spread picks at most count records, evenly from the first to the last, since a disk fails and heals in stretches.
+func spread(records []extentKey, count int) []extentKey {
+	if len(records) <= count {
+		return records
+	}
+	picked := make([]extentKey, count)
+	for i := range picked {
+		picked[i] = records[i*(len(records)-1)/(count-1)]
+	}
+	return picked
 }
 
 // recordsOf divides an extent. One with no valid lengths, as an index's is, stays whole.

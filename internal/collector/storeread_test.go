@@ -388,6 +388,21 @@ func TestManyRecordsThatEachFailQuicklyDoNotPassForSlowOnes(t *testing.T) {
 	}
 }
 
+func TestAnOldVerdictIsNotRepeatedOfAStretchOfRecordsThatIsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const records = 10 * maxReadsOfObject
+		extent := &nodev1.Extent{Segment: ailing.Segment, Length: records, Lengths: slices.Repeat([]uint32{1}, records)}
+		s := &widelyAilingStore{&ailingStore{err: syscall.EIO, takes: recheckPatience / 3, others: otherSegments(20, 0)}, records}
+		c := readerOf(t, s)
+		_, err := readOnce(c, extent)
+		require.Error(t, err)
+		time.Sleep(time.Hour)
+		synctest.Wait()
+		s.bytes = records / 2
+		require.Equal(t, append(make([]byte, records/2), slices.Repeat([]byte{1}, records/2)...), keepReading(c, extent))
+	})
+}
+
 // One bad sector can hold many small results, and a read of a file cannot be cancelled.
 func TestAReaderThatComesSeldomHearsOfManyRecordsThatFailSlowly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
