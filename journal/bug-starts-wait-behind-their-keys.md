@@ -11,5 +11,5 @@ The worker repeats a bit in every publish until that sandbox's steps are acknowl
 
 **Cost.** A publish has a new field, of up to 1 KB. It is empty unless a bulk publish goes unanswered until the next renewal. Such a sandbox reads `running` with no run or labels, as it read `accepted` with none.
 
-**Still open** (`exits_in_a_burst_are_late_on_slow_link`). Exits, lists and counts still wait for the bulk publish, and so do starts beyond 4,000 or so.
+**Still open** (`exits_in_a_burst_are_late_on_slow_link`). Lists and counts still wait for the bulk publish. So do starts beyond 4,000 or so, and exits unless their results are stored first.
 An exit cannot go ahead in the same way. If the worker then died, the ledger would have no run whose feed to tell, and the witnesses would report as `lost` a sandbox that had read `exited`.

@@ -8,6 +8,7 @@ from _slow import *
 cell = Cell(workers=1, slots=500)
 cell.worker("w0", on="m1")
 cell.up()
+stop("collector")  # or the results would bring the exits
 slow_links(["m1"], cell.ledgers, 0.95)
 time.sleep(4)
 count = 400 if FAULT else 5
