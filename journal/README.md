@@ -252,6 +252,8 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [same-uid-elsewhere-fails-forks](bug-same-uid-elsewhere-fails-forks.md) | Other processes with a sandbox's uid fail its forks (mended between workers) |
 | [slow-disk-reads-timeout](bug-slow-disk-reads-timeout.md) | A slow disk read as a program's timeout |
 | [starts-wait-behind-their-keys](bug-starts-wait-behind-their-keys.md) | On a slow link, a burst of starts read `accepted` for seconds (its exits are still late) |
+| [signal-stops-a-worker-from-opening](bug-signal-stops-a-worker-from-opening.md) | A signal stopped a worker from opening its runtime |
+| [failed-bpf-call-closes-a-file](bug-failed-bpf-call-closes-a-file.md) | A failed `bpf` call closed another file |
 | [tiny-disk-refuses-creates](bug-tiny-disk-refuses-creates.md) | A quota that no disk could hold was refused for ever, as if for a moment (a program can still fill a tiny disk) |
 | [workers-share-one-disk](bug-workers-share-one-disk.md) | Workers that shared a disk each promised all of it (mended within a cluster and a container) |
 | [workers-share-cgroups](bug-workers-share-cgroups.md) | Two workers took the same cgroups, and one killed the other's programs |

@@ -11,4 +11,4 @@
 **Cost.** Each call reserves 16 MiB, so the default spool holds about 260 calls, and has less room for a backlog. The default worker has 70 slots.
 
 **Attacked by a non-author**, by reading. A worker whose `--spool-mib` is under 16 then refused every such call, as if its spool were full.
-It now does not start, and says why (`TestAWorkerNeedsASpoolThatHoldsTheLargestResult`).
+It now does not start, and says why (`TestAWorkerNeedsASpoolThatHoldsTheLargestResult`, which fails without that check).

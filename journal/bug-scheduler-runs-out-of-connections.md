@@ -21,3 +21,5 @@ To close them sooner would also let the flood buy a signature from the scheduler
 **Another broke the mend for silent floods.** Whether a connection could be closed as silent was settled when its read began. So a new trainer's late handshakes had 1 s, or 20 ms, although its address had been admitted meanwhile.
 So did an authenticated connection without TLS, in the middle of its first call, if the HTTP server had begun to read on before the admission. The port now looks again before it closes one
 (`TestASilentFloodClosesNothingOfACallerThatWasAdmittedDuringARead`).
+
+A third read that mend, for a connection that leaves the list twice, an address that is forgotten, and a silent one that is passed over. It found only that a caller can still be admitted in the instant between that look and the close, and must then dial again.

@@ -12,7 +12,7 @@ If no worker could give 4,096 MiB, a create that names no quota still gets that,
 A `--scratch-mib` under 4,096 now gives 400 for the default, since the operator has asked for that bound.
 
 **Test.** `TestAQuotaGoesOnlyToADiskThatCouldHoldIt`, `TestOnlyADiskThatCouldNeverHoldTheDefaultQuotaPromisesLess`, `TestATinyDiskPromisesAShareOnlyForTheDefaultQuota` and `TestTheDefaultQuotaIsRefusedAndNotLowered`.
-The four reproductions say ok unchanged, and `neighbour_fills_disk_and_spoils_output` now runs its four programs.
+Each was seen to fail with its part of the mend taken out. The four reproductions say ok unchanged, and `neighbour_fills_disk_and_spoils_output` now runs its four programs.
 
 **Cost.** `WorkerInfo` has two new fields. A worker must be restarted to learn that its disk has grown.
 

@@ -19,3 +19,4 @@ Nor is a limit counted that is shared but is not a worker's lowest.
 **A non-author** ran `swarmbox demo` on a small machine. With 8 GiB it took 71 s, since only 15 of its sandboxes now fitted. Under a `pids` limit of 10,813 it failed with "no worker has room".
 Its sandboxes now ask for 16 MiB, and it waits longer for room. A worker also offered no slots while others held the processes, and was not told when they let go. It now offers what its own promises leave, and checks the rest at each create
 (`TestWorkersDoNotPromiseTheSameSupplyTwice`). On a busy machine, 1,000 sandboxes then took 1.4 s with 8 GiB, and 12 to 30 s under that limit, where only 20 fit.
+`TestDemoFitsASmallMachineAndWaitsForRoom` runs the demo on one slot and 64 MiB. It fails without the 16 MiB, and without the longer wait. The test before it fails if others' promises are counted in the offer.

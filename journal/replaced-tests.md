@@ -474,3 +474,16 @@ That would need 41 s, and its 6 s lie between faults of workers that are 24 s ap
 
 **Skips.** Every test that has gained a `t.Skip` was run with `-v` at `262f9ad`, as root, under cgroup v1. All passed but `TestRunsWithoutLimitsOnlyIfAllowed`, which skips for root.
 It passed as nobody, and `TestWithoutRoot` demands that it does.
+
+## Session 4: the looser rules are taken back
+
+| rule or test | what it demands now | a non-author's verdict |
+|---|---|---|
+| `recovering` | No 503 is excused for a sandbox whose result was on the disk that was kept, beyond the ledger's own fault. That is the rule of `8b3fe9f`. Any other gets 20 s, where `8b3fe9f` did not judge its reads at all. | Not yet checked. |
+| `mayHaveOrphaned` | It is as it was at `8b3fe9f`. The load sends each create until it is answered, so it knows the ID of an abandoned winner. | Not yet checked. |
+| `mayHaveAbandoned` | The one new excuse that stays, since an undecided candidate must now be given up and read `lost`. A delay of up to 1 s, a loss of up to 10% and a slightly slow disk no longer count as an outage. In place of the time to start, `abandonedInTime` demands `lost` once its 15 s and a status's 5 s are over. | Not yet checked. |
+| *long-labels-short-cuts* | Its bursts are no floods, so `P5.room` is judged in every second. | Not yet checked. |
+| `TestRenewalsOvertakeALargePublishWhoseChangesStillCount` | It told by `accepted` that the changes had yet to come, which was [the bug](bug-starts-wait-behind-their-keys.md). It now tells by the labels. | Not yet checked. |
+
+The rest of the checker's and the simulation's changes since `8b3fe9f` were read again. `lost` may not become `exited`, across a repair or otherwise. `execAnswer` takes `lost` for `conflict`, and only of a sandbox that may be lost.
+The simulation's `undelivered` excuses a loss that had expired before a repair. At `8b3fe9f` it excused every key of a repaired cell, and every result that was set aside.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -44,8 +43,7 @@ func runDemo(ctx context.Context, count int, out io.Writer) error {
 		return err
 	}
 	defer local.Close()
-	// The demo keeps a small machine full, so one create can be refused many times. It gives up sooner if results stop coming.
-	c, err := client.New(client.Config{URLs: local.URLs(), RetryRefusedFor: 10 * time.Minute})
+	c, err := client.New(client.Config{URLs: local.URLs()})
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,8 +15,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/client"
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	"github.com/swarmbox/swarmbox/internal/cli/cluster/clustertest"
+	"github.com/swarmbox/swarmbox/internal/cli/demo"
 )
 
 // output can be read while a command writes it.
@@ -272,4 +275,12 @@ func TestDemoVerifiesAndCleansUp(t *testing.T) {
 	left, err := os.ReadDir(temp)
 	require.NoError(t, err)
 	require.Empty(t, left)
+}
+
+func TestDemoFitsASmallMachineAndWaitsForRoom(t *testing.T) {
+	small, _ := start(t, cluster.Plan{Workers: []cluster.Workers{{Count: 1, Slots: 1, MemoryMiB: 64}}})
+	impatient, err := client.New(client.Config{URLs: small.URLs(), RetryRefusedFor: -1})
+	require.NoError(t, err)
+	defer impatient.Close()
+	require.NoError(t, demo.Run(t.Context(), impatient, 3, io.Discard))
 }

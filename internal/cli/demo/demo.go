@@ -33,6 +33,8 @@ const (
 	resendEvery = 10
 	// stallLimit is the longest that a result may take to be stored.
 	stallLimit = time.Minute
+	// The demo keeps a small machine full, so one create can be refused many times. It gives up sooner if results stop coming.
+	retryRefusedFor = 10 * time.Minute
 )
 
 // A job is one sandbox. Its sender and the reader write to different fields.
@@ -58,7 +60,7 @@ func Run(ctx context.Context, c *client.Client, count int, out io.Writer) error 
 
 	began := time.Now()
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() error { return sendAll(groupCtx, c, jobs) })
+	group.Go(func() error { return sendAll(groupCtx, c.WithPatience(0, retryRefusedFor), jobs) })
 	group.Go(func() error { return readAll(groupCtx, c, jobs, bar) })
 	err := group.Wait()
 	took := time.Since(began)

@@ -51,6 +51,9 @@ func openStarts(hostDir string) (admission.Host, error) {
 	return admission.Host{Starts: starts, Cores: goruntime.NumCPU(), Boot: boot}, err
 }
 
+// fallocate is a variable so that a test can interrupt it, which newer kernels never do.
+var fallocate = unix.Fallocate
+
 // mapShared maps a file for good, since a start that is still returning may touch it after the
 // runtime has been closed.
 func mapShared[T any](path string) (*T, error) {
@@ -61,7 +64,7 @@ func mapShared[T any](path string) (*T, error) {
 	defer file.Close()
 	size := int(unsafe.Sizeof(*new(T)))
 	// On Linux 6.1, any signal interrupts this, even the one by which Go preempts a goroutine.
-	err = retryWhile(unix.EINTR, func() error { return unix.Fallocate(int(file.Fd()), 0, 0, int64(size)) })
+	err = retryWhile(unix.EINTR, func() error { return fallocate(int(file.Fd()), 0, 0, int64(size)) })
 	if err != nil {
 		return nil, os.NewSyscallError("fallocate", err)
 	}
