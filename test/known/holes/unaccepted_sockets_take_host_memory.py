@@ -1,8 +1,13 @@
-"""A sandbox sends pages that no cgroup is charged for to its own listener, and never accepts the connections. The kernel lists no such socket.
-Promise: the limit `memory_mib`. It stops by itself at 256 MiB. --control accepts an ordinary connection."""
-from _memory import *
+"""A sandbox sends pages that no cgroup is charged for to its own listener, and never accepts the
+connections. The kernel lists no such socket.
 
-judge("""
+Promise: the limit `memory_mib`. It stops by itself at 256 MiB. --control accepts an ordinary
+connection.
+"""
+
+from _memory import judge
+
+PROGRAM = """
 def take():
     source, held = os.open("/dev/urandom", os.O_RDONLY), 0
     listener = socket.create_server("listener", family=socket.AF_UNIX, backlog=4096)
@@ -11,11 +16,16 @@ def take():
             ours.connect("listener")
             ours.setblocking(False)
             try:
-                for _ in range(1000): held += os.sendfile(ours.fileno(), source, None, 1 << 16)
-            except BlockingIOError: pass
-""", """
+                for _ in range(1000):
+                    held += os.sendfile(ours.fileno(), source, None, 1 << 16)
+            except BlockingIOError:
+                pass
+"""
+ORDINARY = """
 import socket
 listener = socket.create_server("listener", family=socket.AF_UNIX)
 socket.socket(socket.AF_UNIX).connect("listener")
 listener.accept()
-""", "connections that were never accepted", counter="MemAvailable")
+"""
+
+judge(PROGRAM, ORDINARY, "connections that were never accepted", counter="MemAvailable")

@@ -1,13 +1,19 @@
 """While a ledger has no quorum, nothing says that its cell's sandboxes are lost.
 
-Trigger: two ledger nodes of three are killed, so no worker can publish. The control kills the workers in their place.
+Trigger: two ledger nodes of three are killed, so no worker can publish. The control kills the
+workers in their place.
+
 Promise 6: "The system reports them lost within 15 seconds".
 """
-from rig import *
 
-cell = Cell().up()
-live = cell.live(10)
-stop(*(cell.ledgers[:2] if FAULT else cell.workers))
+import time
+
+from _cell import start_cell, start_sleepers
+from rig import CONTROL, verdict
+
+cluster = start_cell()
+live = start_sleepers(cluster.api, 10)
+cluster.kill(*(cluster.of("worker") if CONTROL else cluster.of("ledger")[:2]))
 time.sleep(15)
-states = set(cell.states(live))
+states = set(cluster.api.states(live))
 verdict(states != {"lost"}, f"15 s after their workers last published, the sandboxes read {states}")

@@ -1,12 +1,35 @@
-"""The ledger's disks and the store are missing together, no old worker is up, and a new worker joins. A feed must not read as empty."""
-from rig import *
+"""The ledger's disks and the store are missing together, no old worker is up, and a new worker
+joins. A feed must not read as empty.
+"""
 
-cell = Cell().up()
-cell.stored("step", 5)
-stop(*list(nodes))
-for name in [*cell.ledgers, "store"] if FAULT else []: os.rename(cell.disk(name), cell.disk(name) + ".away")
-for name in commands.keys() - set(cell.workers): start(name)
-cell.worker("w9")
-until(lambda: cell.feed("step")[0] == 200, 20)
-status, results, _ = cell.feed("step")
-verdict(status == 200 and len(results) < 5, f"the feed answers {status}, with {len(results)} of its 5 stored results")
+from _cell import start_cell
+from rig import CONTROL, need, until, verdict
+
+
+def read_feed(api):
+    """Reads to the feed's end. Returns the last page's status, and the number of results."""
+    count, cursor = 0, ""
+    while True:
+        path = f"/v1/runs/step/results?cursor={cursor}&catch_up=true"
+        status, page = api.call("GET", path, timeout_s=10)
+        if status != 200:
+            return status, count
+        count += len(page["results"])
+        cursor = page["cursor"]
+        if page["caught_up"]:
+            return status, count
+
+
+cluster = start_cell()
+api = cluster.api
+api.create_batch(range(5), run="step", command=["echo", "hi"])
+need(until(lambda: read_feed(api)[1] >= 5, 20), "the results were not stored")
+cluster.kill(*cluster.nodes)
+if not CONTROL:
+    for name in [*(ledger.name for ledger in cluster.of("ledger")), "store"]:
+        (cluster.dir / name).rename(cluster.dir / f"{name}.away")
+cluster.start(*cluster.of("ledger"), *cluster.of("collector"), cluster.scheduler)
+cluster.start(cluster.add_worker())
+until(lambda: read_feed(api)[0] == 200, 20)
+status, count = read_feed(api)
+verdict(status == 200 and count < 5, f"the feed answers {status}, with {count} of its 5 results")
