@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import json
+import math
 import signal
 import subprocess
 import time
@@ -22,6 +23,7 @@ from swarmbox._request import RequestMaker
 from swarmbox._transport import Transport
 
 from .cluster import REPOSITORY, Cluster, eventually, up
+from .proxy import proxy_to
 from .test_run import counts, echoes, outputs
 
 
@@ -252,3 +254,37 @@ def test_a_resumed_job_finds_a_try_that_has_full_labels_and_is_not_stored_yet(
             for index in collectors:
                 cluster.signal("collector", index, signal.SIGCONT)
         assert [(o.id, o.labels) for o in run.results()] == [(box.id, job.labels)]
+
+
+@pytest.mark.anyio
+async def test_a_later_try_that_arrives_after_its_trainer_has_died_is_the_resumed_jobs_own(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The run seems old, and its first key to have gone."""
+    job, call = Job(["sleep", "600.25"], key="k"), Transport.call
+
+    async def call_old_run(transport: Transport, method: str, *args: Any) -> Any:
+        if method == "ListRuns":
+            return pb.ListRunsResponse(runs=[pb.Run(name="held")], keys_kept_s=0)
+        return await call(transport, method, *args)
+
+    monkeypatch.setattr(Transport, "call", call_old_run)
+    async with (
+        proxy_to(cluster.urls[0]) as proxy,
+        swarmbox.AsyncClient(proxy.url) as dying,
+        swarmbox.AsyncClient(cluster.urls) as client,
+    ):
+        proxy.marker = b"600.25"
+        first = dying.run("held")
+        second_try = first._maker.make(job).as_try("k", 1)
+        await first._add([second_try])
+        await proxy.holding.wait()
+        first._driver.stop()
+
+        async with client.run("held") as run:
+            await run.submit([job])
+            await run.flush()
+            [resumed] = run._state.jobs.by_id
+            late = await client._transport.call("Create", b"".join(second_try.pieces()), pb.Sandbox)
+            assert late.id == resumed
+            assert run._state._tries_good_until < math.inf, "a try may yet come after this list"

@@ -349,3 +349,25 @@ def test_a_list_that_may_lack_tries_is_made_again_before_keys_can_expire() -> No
     story.wait(0)
     story.page(caught_up=True)
     assert story.keys_sent == "k~rerun2"
+
+
+def test_a_try_that_waits_for_room_is_announced_again_before_its_announcement_expires() -> None:
+    story = Story("k", max_reruns=1, named=True)
+    story.state.on_run_counted(900, story.now)
+    story.accept("k", "a")
+    story.page(lost=["a"])
+    assert story.keys_sent == "k k~rerun1", "in a young run, the first key leads to it"
+    for number in range(2):
+        story.sent.clear()
+        story.answer("k~rerun1", REFUSED)
+        story.wait(301)
+        story.state.offers.grant_token()
+        story.wait(0)
+        [announcement] = story.sent
+        assert announcement.idle and "swarmbox.try" in announcement.labels
+        story.accept(announcement.key, f"void{number}")
+        story.page(pb.Result(id=f"void{number}", key=announcement.key, reason=pb.killed))
+        assert story.keys_sent == f"{announcement.key} k~rerun1"
+    story.accept("k~rerun1", "b")
+    story.page(completed("b", "k~rerun1"))
+    assert story.outcomes() == "Result b"

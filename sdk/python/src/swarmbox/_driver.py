@@ -47,7 +47,7 @@ class Driver:
         self._run = run
         self._may_glance = True
         self._opened_at = time.monotonic()
-        state.tries_listed_at = math.inf
+        state.tries_listed_at, state.young_until = math.inf, -math.inf
         self._tasks: dict[object, asyncio.Task[None]] = {}  # by what each does
         self._fetching = 0
         self._changed = asyncio.Event()
@@ -161,21 +161,28 @@ class Driver:
             state.on_keys_kept(reply.keys_kept_s, asked_at)
 
     async def _count_run(self) -> pb.ListRunsResponse:
-        request = pb.ListRunsRequest(run=self._run, with_keys_kept=True)
-        return await self._transport.call("ListRuns", request, pb.ListRunsResponse)
+        asked_at, request = time.monotonic(), pb.ListRunsRequest(run=self._run, with_keys_kept=True)
+        reply = await self._transport.call("ListRuns", request, pb.ListRunsResponse)
+        self._state.on_run_counted(reply.keys_kept_s, asked_at)
+        return reply
 
     async def _find_live_tries(self) -> None:
         """Wait for a whole list, unless the cluster keeps all the run's keys."""
         give_up_at = time.monotonic() + _LIST_LAG_S + self._transport.patience_s
         while (asked_at := time.monotonic()) < give_up_at:
             tries, lag_s = await self._list_tries()
-            good_until = math.inf
-            if asked_at - lag_s < self._opened_at:
-                counted = await self._count_run()
-                if counted.runs or not counted.keys_kept_s:  # or else the run has no past
-                    good_until = trusted_until(counted.keys_kept_s, asked_at)
-            if good_until > time.monotonic() + _LEAST_GOOD_S:
-                self._state.on_live_tries(tries, good_until, time.monotonic())
+            counted = await self._count_run()
+            now, trusted_s = time.monotonic(), self._state.key_trusted_s
+            has_past = counted.runs or not counted.keys_kept_s
+            whole_for_s = asked_at - lag_s - self._opened_at
+            if not has_past or whole_for_s >= trusted_s:
+                good_until = math.inf
+            elif whole_for_s >= 0:  # a try that is held up may yet arrive
+                good_until = now + max(trusted_s, _LEAST_GOOD_S)
+            else:
+                good_until = trusted_until(counted.keys_kept_s, asked_at)
+            if good_until >= now + _LEAST_GOOD_S:
+                self._state.on_live_tries(tries, good_until, now)
                 return
             await asyncio.sleep(_RELIST_S)
         raise Unavailable(f"the list of run {self._run} is stale, so a job could run twice")

@@ -29,6 +29,8 @@ class Batch:
     """By index in `encoded`, which is a CreateBatchRequest."""
     encoded: bytes
     sent_at: float
+    announces: bool = False
+    """It has the announcements of these requests, which are yet to be sent themselves."""
     any_failed: bool = False
 
 
@@ -72,9 +74,13 @@ class Offers:
             return []
         return list(itertools.islice(self._queue, count))
 
-    def take(self, count: int, now: float, *, void: bool) -> Batch:
-        """Take up to so many of the upcoming requests. The batch may be empty."""
+    def take(self, count: int, now: float, *, void: bool, announce: bool) -> Batch:
+        """Take up to so many of the upcoming requests. The batch may be empty.
+
+        With `announce`, it has only the announcements of those that need one.
+        """
         requests: list[Request] = []
+        passed: list[Request] = []
         fields: list[bytes] = []
         size_bytes, limit = 0, math.inf
         for _ in range(count):
@@ -82,20 +88,25 @@ class Offers:
                 self._queue.popleft()
                 self.unanswered -= 1
                 continue
-            pieces = self._queue[0].pieces()
+            if announce and now < self._queue[0].announced_until:
+                passed.append(self._queue.popleft())
+                continue
+            pieces = self._queue[0].announcement() if announce else self._queue[0].pieces()
             length = sum(map(len, pieces))
             size_bytes += length
             limit = min(limit, self._queue[0].batch_limit)
             if requests and (size_bytes > _MAX_BATCH_BYTES or len(requests) >= limit):
                 break
             request = self._queue.popleft()
-            request.first_attempt, request.sent = False, True
+            if not announce:
+                request.first_attempt, request.sent = False, True
             requests.append(request)
             fields.append(field_head(pb.CreateBatchRequest.REQUESTS_FIELD_NUMBER, length))
             fields += pieces
-        if void:
+        self._queue.extendleft(reversed(passed))
+        if void or announce:
             fields.append(VOID)
-        batch = Batch(dict(enumerate(requests)), b"".join(fields), now)
+        batch = Batch(dict(enumerate(requests)), b"".join(fields), now, announce)
         self._in_flight += len(requests)
         self._bytes_in_flight += len(batch.encoded)
         return batch
@@ -119,7 +130,7 @@ class Offers:
         heapq.heappush(self._delayed, (retry_at, next(self._tie_breaks), requests))
 
     def moved(self, requests: list[Request]) -> None:
-        """Send requests again at once, since only their scheduler or their call has failed."""
+        """Send requests again at once, since the cluster has not refused them."""
         self._in_flight -= len(requests)
         self._queue.extendleft(requests)
 

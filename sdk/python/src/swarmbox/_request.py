@@ -49,6 +49,7 @@ class Request:
         "_credentials",
         "_pieces",
         "_try_label",
+        "announced_until",
         "batch_limit",
         "doubtful_since",
         "fingerprint",
@@ -71,6 +72,8 @@ class Request:
         """Its key is known never to have been sent."""
         self.doubtful_since = math.inf
         """When it was first sent with no word of whether it started."""
+        self.announced_until = math.inf
+        """Until then, the next trainer would know of this try although it has not arrived."""
         self.sent = False
         self.batch_limit = math.inf
         """How many requests its call may have, since a larger one was rejected as a whole."""
@@ -110,11 +113,19 @@ class Request:
         if self.fingerprint:
             labels = {TRY_LABEL: f"{self.fingerprint.hex()} {number}"}
             again._try_label = pb.CreateRequest(labels=labels).SerializeToString()
+            again.announced_until = -math.inf
         return again
 
     def pieces(self) -> tuple[bytes, ...]:
         pieces = (*self._asked(), *self._credentials, field_head(_TAG, len(self.tag)), self.tag)
         return (*pieces, _FIRST_ATTEMPT) if self.first_attempt else pieces
+
+    def announcement(self) -> tuple[bytes, ...]:
+        """Return a request to void, which puts this try's label in the run's list."""
+        settings = pb.CreateRequest.FromString(self._pieces[0])
+        key = key_of_try(self.key, secrets.randbits(64))
+        request = pb.CreateRequest(run=settings.run, key=key, labels=settings.labels, idle=True)
+        return request.SerializeToString(), self._try_label
 
     def as_void_batch(self) -> bytes:
         encoded = b"".join(self.pieces())

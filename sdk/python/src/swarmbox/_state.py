@@ -6,6 +6,10 @@ tests/test_model.py does the same with a model of a cluster.
 Outcomes normally come from the run's feed. A sandbox that the feed says nothing about is looked up
 by ID. One rule keeps a finished job from running twice: the feed keeps results for longer than the
 cluster keeps IDs and keys, so before acting on an old ID or key, read the feed to its end.
+
+A job's later try can be held up, and arrive after this trainer has died and the next has listed the
+run. While the run is young, the job's earlier keys lead that trainer to the same try. In an older
+run they may have expired, so a later try is first announced, by a void that has its label.
 """
 
 import copy
@@ -78,6 +82,9 @@ class RunState:
         """An earlier trainer may have run some of the jobs."""
         self.tries_listed_at = -math.inf
         """When an earlier trainer's tries were listed. While infinite, creates wait for that."""
+        self.young_until = math.inf
+        """Until then, all the run's keys will be kept for long after a try that is sent."""
+        self.key_trusted_s = limits.key_retention_s / _KEY_MARGIN
         self.unsettled: list[Request] = []
         """After a cancel, the creates that could still start, since their keys were not voided."""
         self.image_progress = ""
@@ -96,7 +103,6 @@ class RunState:
         self._cancelled_at = math.inf
         self._any_doubt = False
         self._patience = Patience(limits.patience_s)
-        self._key_trusted_s = limits.key_retention_s / _KEY_MARGIN
         self._create_error: SwarmboxError | None = None
 
     # The trainer's side.
@@ -164,7 +170,9 @@ class RunState:
                 return None
             if self._any_doubt:
                 self._trust_feed_for_old_doubts(upcoming, now)
-            batch = self.offers.take(len(upcoming), now, void=self.cancelled)
+            is_old = now >= self.young_until and not self.cancelled
+            announce = is_old and any(now >= r.announced_until for r in upcoming)
+            batch = self.offers.take(len(upcoming), now, void=self.cancelled, announce=announce)
             if batch.unanswered:
                 return batch
         return None
@@ -178,6 +186,10 @@ class RunState:
             request = batch.unanswered.pop(index)
             sandbox = answer.sandbox
             sandbox_id = sandbox.id
+            if sandbox_id and batch.announces:
+                request.announced_until = now + self.key_trusted_s
+                self.offers.moved([request])
+                continue
             if sandbox_id:
                 self.jobs.accepted(request, sandbox_id)
                 # If it has ended, then the feed may have said so before the cursor.
@@ -260,7 +272,7 @@ class RunState:
 
     def _any_key_may_be_forgotten(self, requests: list[Request], now: float) -> bool:
         """Whether one may have had a sandbox that ended so long ago that it would get another."""
-        horizon = now - self._key_trusted_s
+        horizon = now - self.key_trusted_s
         feed_is_old = self._caught_up_at <= horizon
         past_is_unread = feed_is_old or self._caught_up_at <= self.tries_listed_at
         if not past_is_unread or self.cancelled:  # then nothing is started
@@ -275,7 +287,7 @@ class RunState:
     def _trust_feed_for_old_doubts(self, requests: list[Request], now: float) -> None:
         for request in requests:
             job = self.jobs.of_request(request)
-            if job and request.doubtful_since <= now - self._key_trusted_s:
+            if job and request.doubtful_since <= now - self.key_trusted_s:
                 self.jobs.key_may_be_gone(job)
 
     # The feed.
@@ -341,6 +353,10 @@ class RunState:
     def on_keys_kept(self, kept_s: float, asked_at: float) -> None:
         """While the cluster keeps all the run's keys, creates need not wait for the feed."""
         self._keys_kept_until = trusted_until(kept_s, asked_at)
+
+    def on_run_counted(self, kept_s: float, asked_at: float) -> None:
+        # A try may be held up for one period of trust, and a list that missed it used for another.
+        self.young_until = asked_at + kept_s - 2 * self.key_trusted_s
 
     def on_live_tries(self, tries: dict[bytes, int], good_until: float, now: float) -> None:
         """The feed is then read once more, for those that expired while they were being listed.
