@@ -83,3 +83,21 @@ func TestACommandThatIsRefusedLateIsNotAttachedAgain(t *testing.T) {
 	_, err := connectTo(t, lateRefuser{}).Exec(t.Context(), &apiv1.ExecRequest{Id: "box", Command: []string{"true"}}, io.Discard, io.Discard)
 	require.ErrorIs(t, err, client.ErrRefused)
 }
+
+// A twoStreams command prints to both streams in one event.
+type twoStreams struct {
+	apiv1.UnimplementedSwarmboxServer
+}
+
+func (twoStreams) AttachExec(_ *apiv1.AttachExecRequest, events grpc.ServerStreamingServer[apiv1.ExecEvent]) error {
+	return events.Send(&apiv1.ExecEvent{Stdout: []byte("out"), Stderr: []byte("err")})
+}
+
+func TestOffsetStaysBeforeOutputThatCouldNotBeWritten(t *testing.T) {
+	_, closed := io.Pipe()
+	require.NoError(t, closed.Close())
+	command := connectTo(t, twoStreams{}).Command("box", "key")
+	_, err := command.Follow(t.Context(), closed, io.Discard)
+	require.ErrorIs(t, err, io.ErrClosedPipe)
+	require.Zero(t, command.Offset)
+}

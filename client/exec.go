@@ -155,7 +155,11 @@ func (c *Command) followOnce(ctx context.Context, stdout, stderr io.Writer) (*ap
 		return nil, err
 	}
 	for event := a.first; ; {
-		if err := errors.Join(c.copy(stdout, event.Stdout), c.copy(stderr, event.Stderr)); err != nil {
+		// Offset counts both streams, so nothing may be copied after a gap.
+		if err := c.copy(stdout, event.Stdout); err != nil {
+			return nil, err
+		}
+		if err := c.copy(stderr, event.Stderr); err != nil {
 			return nil, err
 		}
 		if event.Exit != nil {

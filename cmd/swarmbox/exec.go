@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,7 +29,7 @@ func execCommand() *cobra.Command {
 		Short: "Run one more command in a live sandbox",
 		Long: `Run one more command in a live sandbox, print its output as it comes and exit with its code.
 
-The command runs once, whichever schedulers fail meanwhile. Ctrl-C kills it, unless it has a --key.
+The command runs once, whichever schedulers fail meanwhile. Ctrl-C or a failure kills it, unless it has a --key.
 The code is 125 if the sandbox has ended, was lost or cannot be reached. With -i or -t, a second
 exec with the same --key fails if the command has had input: use attach to add more.`,
 		Example: `  id=$(swarmbox run --idle)
@@ -58,16 +59,23 @@ func (e *execFlags) run(ctx context.Context, s session, args []string) (err erro
 	if e.terminal {
 		req.Terminal = console.DescribeTerminal(req.Env)
 	}
-	killIfInterrupted := req.Key == ""
+	findable := req.Key != ""
 	req.Key = cmp.Or(req.Key, rand.Text())
 	err = e.startAndFollow(ctx, s)
-	if ctx.Err() != nil && killIfInterrupted {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), client.DefaultAttemptTimeout)
-		defer cancel()
-		return cmp.Or(s.Command(req.Id, req.Key).Kill(ctx), errors.New("interrupted, and killed"))
+	_, exited := errors.AsType[exitError](err)
+	if findable || exited || errors.Is(err, client.ErrLost) || err == nil && ctx.Err() == nil {
+		return err
 	}
-	if errors.Is(err, client.ErrExpired) && killIfInterrupted { // nobody has its key
-		return errors.Join(err, s.Command(req.Id, req.Key).Kill(ctx))
+	// Nobody has its key, so it must not run on.
+	interrupted := ctx.Err() != nil
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), client.DefaultAttemptTimeout)
+	defer cancel()
+	killErr := s.Command(req.Id, req.Key).Kill(ctx)
+	switch {
+	case interrupted:
+		return cmp.Or(killErr, errors.New("interrupted, and killed"))
+	case errors.Is(killErr, client.ErrUnavailable):
+		return fmt.Errorf("%w; the command may still be running, under the key %s", err, req.Key)
 	}
 	return err
 }

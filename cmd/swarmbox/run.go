@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -56,10 +58,17 @@ func namedValues(flag string, pairs []string) (map[string]string, error) {
 	return values, nil
 }
 
-// passExitCode makes a command's own failures tell apart from those of the program that it runs.
+// passExitCode makes a command's own failures tell apart from those of the program that it runs. A closed pipe or a lost
+// terminal is one of those failures, and must not end this process before it has killed the program.
 func passExitCode(cmd *cobra.Command) *cobra.Command {
 	run := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		signal.Ignore(syscall.SIGPIPE)
+		if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP)
+			defer stop()
+			cmd.SetContext(ctx)
+		}
 		err := run(cmd, args)
 		if _, chosen := errors.AsType[exitError](err); chosen || err == nil {
 			return err
@@ -145,14 +154,16 @@ func (r *runFlags) run(ctx context.Context, s session, command []string) error {
 	if findable {
 		sb, err = s.Create(ctx, req)
 	} else {
-		sb, err = createDespiteInterrupt(ctx, s, req)
+		sb, err = createOrUndo(ctx, s, req)
 	}
 	s.progress.End()
 	if err != nil {
 		return err
 	}
 	if findable || detach && ctx.Err() == nil {
-		s.show.Created(sb)
+		s.show.Created(sb) // if that fails, ctx ends
+	}
+	if findable || detach && ctx.Err() == nil {
 		return nil
 	}
 	result, err := s.WaitResult(ctx, sb.Id)
@@ -171,16 +182,27 @@ func (r *runFlags) run(ctx context.Context, s session, command []string) error {
 	return exitError{code: int(result.ExitCode)}
 }
 
-// createDespiteInterrupt voids the key if ctx ends while the outcome is unknown. The sandbox may have
-// started by then, and cannot be killed without its ID. Or the create may still be on its way.
-func createDespiteInterrupt(ctx context.Context, s session, req *apiv1.CreateRequest) (*apiv1.Sandbox, error) {
+// createOrUndo voids the key if the outcome stays unknown, and kills its sandbox. That may have started, or the create may
+// still be on its way. A caller that has a key is to send it again, unless it has interrupted this.
+func createOrUndo(ctx context.Context, s session, req *apiv1.CreateRequest) (*apiv1.Sandbox, error) {
 	sb, err := s.Create(ctx, req)
 	failure, failed := errors.AsType[*client.Error](err)
-	if !failed || ctx.Err() == nil || failure.Kind != client.ErrUnavailable {
+	interrupted := ctx.Err() != nil
+	if !failed || failure.Kind != client.ErrUnavailable || req.Key != "" && !interrupted {
 		return sb, err
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), client.DefaultAttemptTimeout)
 	defer cancel()
 	req.Key = failure.Key
-	return s.Void(ctx, req)
+	sb, voidErr := s.Void(ctx, req)
+	if interrupted {
+		return sb, voidErr // which the caller kills
+	}
+	if voidErr == nil {
+		_, voidErr = s.Kill(ctx, sb.Id)
+	}
+	if voidErr != nil {
+		return nil, fmt.Errorf("%w; the sandbox may yet run, under the key %s", err, req.Key)
+	}
+	return nil, err
 }

@@ -133,6 +133,7 @@ func TestCommands(t *testing.T) {
 	}
 	a.subtest("run", func(t *testing.T, _ api) { testRun(t, cli) })
 	a.subtest("interrupt", func(t *testing.T, _ api) { testInterrupt(t, cli) })
+	a.subtest("no owner", func(t *testing.T, _ api) { testNothingRunsOnWithNoOwner(t, cli) })
 	a.subtest("agent", func(t *testing.T, _ api) { testAgentCommands(t, cli) })
 	a.subtest("a sandbox's life", func(t *testing.T, a api) { testLife(t, a, cli) })
 	a.subtest("feed", func(t *testing.T, a api) { testFeedCommand(t, a, cli) })
@@ -180,6 +181,34 @@ func testInterrupt(t *testing.T, cli cli) {
 	s.waitFor(t, 1)
 	run.signal(syscall.SIGINT).failsWith(125, "killed")
 	s.waitFor(t, 0)
+}
+
+func testNothingRunsOnWithNoOwner(t *testing.T, cli cli) {
+	unread, closedPipe, err := os.Pipe()
+	require.NoError(t, err)
+	defer closedPipe.Close()
+	require.NoError(t, unread.Close())
+	directory, err := os.Open("/") // which cannot be read
+	require.NoError(t, err)
+	defer directory.Close()
+
+	id := strings.TrimSpace(cli(t, "run", "--idle").succeeds())
+	for _, spoil := range []func(*command){
+		func(c *command) { c.Stdout = closedPipe },
+		func(c *command) { c.Stderr = closedPipe },
+		func(c *command) { c.Stdin = directory },
+	} {
+		exec := cli(t, "exec", "-i", id, "--", "sh", "-c", "echo out; echo err >&2; sleep 600")
+		spoil(exec)
+		exec.exits(125)
+	}
+	within(t, patience, "the commands to end", func() bool { return !strings.Contains(cli(t, "inspect", id).succeeds(), "sleep") })
+	cli(t, "kill", id).succeeds()
+
+	detached := cli(t, "run", "--idle", "--run", "unowned")
+	detached.Stdout = closedPipe
+	detached.failsWith(125, "broken pipe")
+	within(t, patience, "the sandbox to end", func() bool { return strings.Contains(cli(t, "ls", "--run", "unowned").succeeds(), "killed") })
 }
 
 func testLife(t *testing.T, a api, cli cli) {
