@@ -4,7 +4,7 @@
 
 **Cause.** E2B's SDKs give a call no ID and no time.
 
-**Mend.** Each of E2B's answers closes its connection, so a call's connection is opened when the call is sent. The gateway tells the worker how long ago that was. The worker refuses a write if the same path has had one that was sent later (`execs/writes.go`). It needs no common clock, and works across schedulers.
+**Mend.** Each of E2B's answers closes its connection, so a call's connection is opened when the call is sent. The gateway tells the worker when that was, [by the worker's clock](bug-e2b-call-held-before-worker.md). The worker refuses a write if the same path has had one that was sent later (`execs/writes.go`). It needs no common clock, and works across schedulers.
 
 **Two more ways were mended later.**
 
@@ -14,7 +14,7 @@
   but for a kill, whose caller has closed its connection. None of 40 then did.
 
 **Open.** Behind a proxy that keeps a connection open after its caller has gone, a held command can start late, and a held write can undo a removal or a rename (`sdk_e2b_late_write_undoes_removal`).
-A file that is gone has no `ctime`, and its directory's changes with every neighbour. The worker also dates a write late by the time that it takes from the scheduler, so calls that are closer than that can be misordered. A call's head must now come within the 10 s that a new connection has.
+A file that is gone has no `ctime`, and its directory's changes with every neighbour. A write's date is also late by a call's trip from the scheduler, so calls that are closer than that can be misordered. A call's head must now come within the 10 s that a new connection has.
 
 | considered | why not |
 |---|---|

@@ -451,6 +451,12 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 | The known issues `containers_share_one_disk` (which was `workers_share_one_disk`), `kill_reads_137_where_nothing_traces` and `worker_with_many_cgroups_is_slow_to_stop` | Their old cases are mended, so each now shows what is left: a second `/dev/shm`, no BPF, and a busy neighbour. | Each keeps its promise and its limit, and its README entry says what it now shows. |
 | `TestOnlyADiskThatCouldNeverHoldTheDefaultQuotaLowersIt`, which was new in this session | It tested [a mend that was undone](bug-tiny-disk-refuses-creates.md). As `...PromisesLess` it has the same cases, for the share that is set aside, and two more. | As strict: the same seven cases and figures. The old test pinned a quota that gave wrong answers. |
 
+## Session 4: clients
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| `test_a_write_that_was_held_up_does_not_undo_a_later_one` | Its two writes were 50 ms apart, so a scheduler that was that late to accept a connection failed it. They are now 2 s apart. `TestAChangeIsDatedByItsSendingHoweverLateItReachesTheWorker` holds the date to the millisecond, in simulated time. | |
+
 ## The fault suite and its checker since `8b3fe9f`
 
 Someone who wrote none of them read every change to `test/faults/faults_test.go`, `test/faults/scenarios` and `internal/lab/history/check`. No fault scenario was run for these verdicts.

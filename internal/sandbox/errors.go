@@ -41,3 +41,6 @@ func Refused(format string, args ...any) *apiv1.Error {
 func Unavailable(format string, args ...any) *apiv1.Error {
 	return apiv1.Errorf(apiv1.Error_unavailable, format, args...)
 }
+
+// ErrLate answers a call that has reached its worker after its ArriveByUs. Unlike other such errors, it is safe to retry with no key.
+var ErrLate = Unavailable("the call was held up on its way to the worker, and has done nothing")

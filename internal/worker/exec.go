@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -14,9 +15,10 @@ import (
 type eventStream = grpc.ServerStreamingServer[apiv1.ExecEvent]
 
 func (w *worker) Exec(req *apiv1.ExecRequest, stream eventStream) error {
-	if err := sandbox.CheckExec(req); err != nil {
+	if err := cmp.Or(sandbox.CheckExec(req), checkArrival(req.ArriveByUs)); err != nil {
 		return err
 	}
+	req.ArriveByUs = nil // it is not part of what is asked for
 	ctx, emit := stream.Context(), w.unlessFenced(req.Id, stream)
 	if req.Key != "" {
 		table, err := w.table(ctx, req.Id)

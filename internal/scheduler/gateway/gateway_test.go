@@ -187,6 +187,10 @@ type countedWrites struct {
 	count *atomic.Int64
 }
 
+func (countedWrites) Inspect(context.Context, *apiv1.SandboxRequest) (*apiv1.Details, error) {
+	return &apiv1.Details{}, nil
+}
+
 func (c countedWrites) WriteFile(context.Context, *apiv1.WriteFileRequest) (*apiv1.Empty, error) {
 	c.count.Add(1)
 	return &apiv1.Empty{}, nil

@@ -97,13 +97,15 @@ type Process interface {
 	Kill()
 	// Lifetime returns when it started and when its time is up, in microseconds since 1970.
 	Lifetime() (startedUs, deadlineUs int64)
+	// LastPause returns when the worker's last long pause ended, or zero.
+	LastPause() time.Time
 	// SetTimeout moves the deadline to so long from now.
 	SetTimeout(timeout time.Duration) error
 	// Exec starts a command inside the sandbox, which is killed if ctx ends. An error means that nothing
 	// was started. Otherwise the caller must call Follow. The request's key and offset are not looked at.
 	Exec(ctx context.Context, req *apiv1.ExecRequest) (Command, error)
 	// ReadFile and WriteFile see what the sandbox sees, with its permissions and limits. Neither holds
-	// a copy of the file. A write that has AgeS gives conflict if the file was changed less than that long ago.
+	// a copy of the file. A write that has SentUs, here by the wall clock, gives conflict if the file has been changed since.
 	ReadFile(ctx context.Context, req *apiv1.ReadFileRequest, emit func(*nodev1.FilePiece) error) error
 	WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) error
 	// Dial connects to a port on the sandbox's loopback. The connection outlives ctx. It outlives the sandbox's own end

@@ -1727,7 +1727,7 @@ type ExecRequest struct {
 	// Default: until the sandbox ends.
 	TimeoutS float64 `protobuf:"fixed64,6,opt,name=timeout_s,json=timeoutS,proto3" json:"timeout_s,omitempty"`
 	// Names the command within its sandbox, for as long as that lives. The same key gives the same
-	// execution. With a request that differs in anything but offset and call, it gives conflict.
+	// execution. With a request that differs in anything but offset, call and arrive_by_us, it gives conflict.
 	Key string `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
 	// How much of the output to skip: see ExecEvent. It needs a key.
 	Offset uint64 `protobuf:"varint,8,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -1739,6 +1739,8 @@ type ExecRequest struct {
 	DropUnread bool `protobuf:"varint,12,opt,name=drop_unread,json=dropUnread,proto3" json:"drop_unread,omitempty"`
 	// For a caller that may give up on starting a key, and yet not want to kill it. It needs a key, and a retry may carry another.
 	Call *CallID `protobuf:"bytes,13,opt,name=call,proto3" json:"call,omitempty"`
+	// If the call reaches the worker after this time, by Details.clock_us, it does nothing and gives unavailable. A retry may carry another.
+	ArriveByUs *int64 `protobuf:"varint,14,opt,name=arrive_by_us,json=arriveByUs,proto3,oneof" json:"arrive_by_us,omitempty"`
 	// In a sandbox with an image, whom to act as: see CreateRequest. Default: the sandbox's user.
 	User          string `protobuf:"bytes,30,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1857,6 +1859,13 @@ func (x *ExecRequest) GetCall() *CallID {
 		return x.Call
 	}
 	return nil
+}
+
+func (x *ExecRequest) GetArriveByUs() int64 {
+	if x != nil && x.ArriveByUs != nil {
+		return *x.ArriveByUs
+	}
+	return 0
 }
 
 func (x *ExecRequest) GetUser() string {
@@ -2544,7 +2553,11 @@ type Details struct {
 	// In order of start.
 	Commands []*Details_Command `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
 	// Of the request that made the sandbox.
-	Tag           []byte `protobuf:"bytes,120,opt,name=tag,proto3" json:"tag,omitempty"`
+	Tag []byte `protobuf:"bytes,120,opt,name=tag,proto3" json:"tag,omitempty"`
+	// A reading of the worker's steady clock, by which several clients can order their calls.
+	ClockUs int64 `protobuf:"varint,121,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	// How long ago the worker's last pause ended, if it has had one. A pause holds up commands' input, output and network.
+	SincePauseS   *float64 `protobuf:"fixed64,122,opt,name=since_pause_s,json=sincePauseS,proto3,oneof" json:"since_pause_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2619,6 +2632,20 @@ func (x *Details) GetTag() []byte {
 		return x.Tag
 	}
 	return nil
+}
+
+func (x *Details) GetClockUs() int64 {
+	if x != nil {
+		return x.ClockUs
+	}
+	return 0
+}
+
+func (x *Details) GetSincePauseS() float64 {
+	if x != nil && x.SincePauseS != nil {
+		return *x.SincePauseS
+	}
+	return 0
 }
 
 type ExecBatchRequest struct {
@@ -2775,10 +2802,12 @@ type WriteFileRequest struct {
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	File  *File                  `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	Call  *CallID                `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
-	// For a relay whose own callers cannot number their calls: how long ago this write was sent to it. It gives conflict
+	// For a relay whose own callers cannot number their calls: when this write was sent to it, by Details.clock_us. It gives conflict
 	// if such a write to the same path, which was sent later, has been done. So it does if, since it was sent, a command with a
 	// key has been started and the file has been changed.
-	AgeS *float64 `protobuf:"fixed64,120,opt,name=age_s,json=ageS,proto3,oneof" json:"age_s,omitempty"`
+	SentUs *int64 `protobuf:"varint,121,opt,name=sent_us,json=sentUs,proto3,oneof" json:"sent_us,omitempty"`
+	// As in ExecRequest.
+	ArriveByUs *int64 `protobuf:"varint,122,opt,name=arrive_by_us,json=arriveByUs,proto3,oneof" json:"arrive_by_us,omitempty"`
 	// As in ExecRequest.
 	User          string `protobuf:"bytes,30,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2836,9 +2865,16 @@ func (x *WriteFileRequest) GetCall() *CallID {
 	return nil
 }
 
-func (x *WriteFileRequest) GetAgeS() float64 {
-	if x != nil && x.AgeS != nil {
-		return *x.AgeS
+func (x *WriteFileRequest) GetSentUs() int64 {
+	if x != nil && x.SentUs != nil {
+		return *x.SentUs
+	}
+	return 0
+}
+
+func (x *WriteFileRequest) GetArriveByUs() int64 {
+	if x != nil && x.ArriveByUs != nil {
+		return *x.ArriveByUs
 	}
 	return 0
 }
@@ -4429,7 +4465,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"UnreadFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"\xc3\x03\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"\xfb\x03\n" +
 	"\vExecRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x123\n" +
@@ -4445,11 +4481,14 @@ const file_api_v1_api_proto_rawDesc = "" +
 	" \x01(\v2\x15.swarmbox.v1.TerminalR\bterminal\x12\x1f\n" +
 	"\vdrop_unread\x18\f \x01(\bR\n" +
 	"dropUnread\x12'\n" +
-	"\x04call\x18\r \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\x12\x12\n" +
+	"\x04call\x18\r \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\x12%\n" +
+	"\farrive_by_us\x18\x0e \x01(\x03H\x00R\n" +
+	"arriveByUs\x88\x01\x01\x12\x12\n" +
 	"\x04user\x18\x1e \x01(\tR\x04user\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"8\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0f\n" +
+	"\r_arrive_by_us\"8\n" +
 	"\bTerminal\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\rR\x04rows\x12\x18\n" +
 	"\acolumns\x18\x02 \x01(\rR\acolumns\"\xb1\x02\n" +
@@ -4500,7 +4539,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x11SetTimeoutRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\ttimeout_s\x18\x02 \x01(\x01R\btimeoutS\x12'\n" +
-	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\xca\x02\n" +
+	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\xa0\x03\n" +
 	"\aDetails\x12\x1d\n" +
 	"\n" +
 	"started_us\x18\x01 \x01(\x03R\tstartedUs\x12\x1f\n" +
@@ -4511,13 +4550,16 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"memory_mib\x18\x04 \x01(\rR\tmemoryMib\x128\n" +
 	"\bcommands\x18\x05 \x03(\v2\x1c.swarmbox.v1.Details.CommandR\bcommands\x12\x10\n" +
-	"\x03tag\x18x \x01(\fR\x03tag\x1au\n" +
+	"\x03tag\x18x \x01(\fR\x03tag\x12\x19\n" +
+	"\bclock_us\x18y \x01(\x03R\aclockUs\x12'\n" +
+	"\rsince_pause_s\x18z \x01(\x01H\x00R\vsincePauseS\x88\x01\x01\x1au\n" +
 	"\aCommand\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\rR\x03pid\x12\x18\n" +
 	"\acommand\x18\x03 \x03(\tR\acommand\x12\x10\n" +
 	"\x03cwd\x18\x04 \x01(\tR\x03cwd\x12\x1a\n" +
-	"\bterminal\x18\x05 \x01(\bR\bterminal\"N\n" +
+	"\bterminal\x18\x05 \x01(\bR\bterminalB\x10\n" +
+	"\x0e_since_pause_s\"N\n" +
 	"\x10ExecBatchRequest\x124\n" +
 	"\brequests\x18\x02 \x03(\v2\x18.swarmbox.v1.ExecRequestR\brequestsJ\x04\b\x01\x10\x02\"\xc2\x01\n" +
 	"\x0fExecBatchEvents\x129\n" +
@@ -4529,14 +4571,18 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x0fReadFileRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
-	"\x04user\x18\x1e \x01(\tR\x04user\"\xaa\x01\n" +
+	"\x04user\x18\x1e \x01(\tR\x04user\"\xe8\x01\n" +
 	"\x10WriteFileRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x04file\x18\x02 \x01(\v2\x11.swarmbox.v1.FileR\x04file\x12'\n" +
-	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\x12\x18\n" +
-	"\x05age_s\x18x \x01(\x01H\x00R\x04ageS\x88\x01\x01\x12\x12\n" +
-	"\x04user\x18\x1e \x01(\tR\x04userB\b\n" +
-	"\x06_age_s\"f\n" +
+	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\x12\x1c\n" +
+	"\asent_us\x18y \x01(\x03H\x00R\x06sentUs\x88\x01\x01\x12%\n" +
+	"\farrive_by_us\x18z \x01(\x03H\x01R\n" +
+	"arriveByUs\x88\x01\x01\x12\x12\n" +
+	"\x04user\x18\x1e \x01(\tR\x04userB\n" +
+	"\n" +
+	"\b_sent_usB\x0f\n" +
+	"\r_arrive_by_us\"f\n" +
 	"\x06Counts\x12\x18\n" +
 	"\arunning\x18\x01 \x01(\x04R\arunning\x12\x16\n" +
 	"\x06exited\x18\x02 \x01(\x04R\x06exited\x12\x12\n" +
@@ -4890,7 +4936,9 @@ func file_api_v1_api_proto_init() {
 	file_api_v1_api_proto_msgTypes[5].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[8].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[11].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[18].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[24].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[29].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[33].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[37].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[39].OneofWrappers = []any{}

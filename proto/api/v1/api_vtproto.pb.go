@@ -572,6 +572,10 @@ func (m *ExecRequest) CloneVT() *ExecRequest {
 		copy(tmpBytes, rhs)
 		r.Stdin = tmpBytes
 	}
+	if rhs := m.ArriveByUs; rhs != nil {
+		tmpVal := *rhs
+		r.ArriveByUs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -862,6 +866,7 @@ func (m *Details) CloneVT() *Details {
 	r.DeadlineUs = m.DeadlineUs
 	r.CpuMillis = m.CpuMillis
 	r.MemoryMib = m.MemoryMib
+	r.ClockUs = m.ClockUs
 	if rhs := m.Commands; rhs != nil {
 		tmpContainer := make([]*Details_Command, len(rhs))
 		for k, v := range rhs {
@@ -873,6 +878,10 @@ func (m *Details) CloneVT() *Details {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Tag = tmpBytes
+	}
+	if rhs := m.SincePauseS; rhs != nil {
+		tmpVal := *rhs
+		r.SincePauseS = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -978,9 +987,13 @@ func (m *WriteFileRequest) CloneVT() *WriteFileRequest {
 	r.File = m.File.CloneVT()
 	r.Call = m.Call.CloneVT()
 	r.User = m.User
-	if rhs := m.AgeS; rhs != nil {
+	if rhs := m.SentUs; rhs != nil {
 		tmpVal := *rhs
-		r.AgeS = &tmpVal
+		r.SentUs = &tmpVal
+	}
+	if rhs := m.ArriveByUs; rhs != nil {
+		tmpVal := *rhs
+		r.ArriveByUs = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2859,6 +2872,11 @@ func (m *ExecRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.ArriveByUs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ArriveByUs))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.Call != nil {
 		size, err := m.Call.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3737,6 +3755,21 @@ func (m *Details) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SincePauseS != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(*m.SincePauseS))))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd1
+	}
+	if m.ClockUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockUs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.Tag) > 0 {
 		i -= len(m.Tag)
 		copy(dAtA[i:], m.Tag)
@@ -4015,13 +4048,19 @@ func (m *WriteFileRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AgeS != nil {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(*m.AgeS))))
+	if m.ArriveByUs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ArriveByUs))
 		i--
 		dAtA[i] = 0x7
 		i--
-		dAtA[i] = 0xc1
+		dAtA[i] = 0xd0
+	}
+	if m.SentUs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SentUs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.User) > 0 {
 		i -= len(m.User)
@@ -5756,6 +5795,9 @@ func (m *ExecRequest) SizeVT() (n int) {
 		l = m.Call.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ArriveByUs != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ArriveByUs))
+	}
 	l = len(m.User)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6079,6 +6121,12 @@ func (m *Details) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ClockUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockUs))
+	}
+	if m.SincePauseS != nil {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6180,8 +6228,11 @@ func (m *WriteFileRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.AgeS != nil {
-		n += 10
+	if m.SentUs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SentUs))
+	}
+	if m.ArriveByUs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ArriveByUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11120,6 +11171,26 @@ func (m *ExecRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArriveByUs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ArriveByUs = &v
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field User", wireType)
@@ -13199,6 +13270,37 @@ func (m *Details) UnmarshalVT(dAtA []byte) error {
 				m.Tag = []byte{}
 			}
 			iNdEx = postIndex
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockUs", wireType)
+			}
+			m.ClockUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 122:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SincePauseS", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			v2 := float64(math.Float64frombits(v))
+			m.SincePauseS = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13845,18 +13947,46 @@ func (m *WriteFileRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.User = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 120:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AgeS", wireType)
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentUs", wireType)
 			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			v2 := float64(math.Float64frombits(v))
-			m.AgeS = &v2
+			m.SentUs = &v
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArriveByUs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ArriveByUs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21183,6 +21313,26 @@ func (m *ExecRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArriveByUs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ArriveByUs = &v
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field User", wireType)
@@ -23314,6 +23464,37 @@ func (m *Details) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Tag = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockUs", wireType)
+			}
+			m.ClockUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 122:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SincePauseS", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			v2 := float64(math.Float64frombits(v))
+			m.SincePauseS = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23980,18 +24161,46 @@ func (m *WriteFileRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.User = stringValue
 			iNdEx = postIndex
-		case 120:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AgeS", wireType)
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentUs", wireType)
 			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			v2 := float64(math.Float64frombits(v))
-			m.AgeS = &v2
+			m.SentUs = &v
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArriveByUs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ArriveByUs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

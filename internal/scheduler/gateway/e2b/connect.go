@@ -36,13 +36,18 @@ var handlerOptions = connect.WithHandlerOptions(connect.WithCodec(jsonCodec{}), 
 
 type empty struct{}
 
-func unary[Request, Response any](path string, handle func(context.Context, target, *Request) (*Response, error)) Route {
+func unary[Request, Response any](s server, path string, handle func(context.Context, target, *Request) (*Response, error)) Route {
 	call := func(ctx context.Context, request *connect.Request[Request]) (*connect.Response[Response], error) {
 		to, err := targetOf(request.Header())
 		if err != nil {
 			return nil, connectError(ctx, err)
 		}
-		response, err := handle(ctx, to, request.Msg)
+		watched, stop := s.watchDeadline(ctx, to.id, "", nil)
+		defer stop()
+		response, err := handle(watched, to, request.Msg)
+		if err != nil && context.Cause(watched) == errUnconfirmed {
+			err = errUnconfirmed
+		}
 		if err != nil {
 			return nil, connectError(ctx, err)
 		}

@@ -67,17 +67,17 @@ func Routes(api apiv1.SwarmboxServer, baseImage string) []Route {
 
 		streaming("/process.Process/Start", s.start),
 		streaming("/process.Process/Connect", s.attach),
-		unary("/process.Process/List", s.listProcesses),
-		unary("/process.Process/SendInput", s.sendInput),
-		unary("/process.Process/CloseStdin", s.closeStdin),
-		unary("/process.Process/SendSignal", s.sendSignal),
-		unary("/process.Process/Update", s.resize),
+		unary(s, "/process.Process/List", s.listProcesses),
+		unary(s, "/process.Process/SendInput", s.sendInput),
+		unary(s, "/process.Process/CloseStdin", s.closeStdin),
+		unary(s, "/process.Process/SendSignal", s.sendSignal),
+		unary(s, "/process.Process/Update", s.resize),
 
-		unary("/filesystem.Filesystem/Stat", s.stat),
-		unary("/filesystem.Filesystem/ListDir", s.listDir),
-		unary("/filesystem.Filesystem/MakeDir", s.makeDir),
-		unary("/filesystem.Filesystem/Move", s.move),
-		unary("/filesystem.Filesystem/Remove", s.remove),
+		unary(s, "/filesystem.Filesystem/Stat", s.stat),
+		unary(s, "/filesystem.Filesystem/ListDir", s.listDir),
+		unary(s, "/filesystem.Filesystem/MakeDir", s.makeDir),
+		unary(s, "/filesystem.Filesystem/Move", s.move),
+		unary(s, "/filesystem.Filesystem/Remove", s.remove),
 	}
 	for _, pattern := range []string{
 		"/sandboxes/", "/v2/", "/v3/", "/templates", "/templates/", "/snapshots", "/volumes", "/volumes/", "/secrets", "/secrets/",

@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"path"
 	"strconv"
-	"time"
 
 	"github.com/swarmbox/swarmbox/internal/memory/budget"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -20,30 +19,6 @@ import (
 
 // An upload is read in pieces, each paid for first, since it may be compressed. A buffer that grows holds two copies.
 const uploadPieceBytes, uploadCopies = 256 << 10, 2
-
-// E2B's SDKs give their calls no ID, so a write that was held up looks like any other. But each call is made to open its
-// own connection, and the time of that opening orders the writes.
-type sentKey struct{}
-
-// WithOpening notes when a connection was opened, for the first request that it carries.
-func WithOpening(r *http.Request, opened time.Time) *http.Request {
-	return r.WithContext(context.WithValue(r.Context(), sentKey{}, opened))
-}
-
-func sentAt(r *http.Request) time.Time {
-	if opened, first := r.Context().Value(sentKey{}).(time.Time); first {
-		return opened
-	}
-	return time.Now()
-}
-
-// OnePerConnection has a handler close its connection after its answer.
-func OnePerConnection(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Connection", "close")
-		next.ServeHTTP(w, r)
-	})
-}
 
 func fileTarget(r *http.Request) (target, error) {
 	to, err := targetOf(r.Header)
@@ -82,14 +57,18 @@ func (s server) upload(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	written, sent := []writtenFile{}, sentAt(r)
+	sentUs, err := s.sentUs(r.Context(), to.id)
+	if err != nil {
+		return err
+	}
+	written := []writtenFile{}
 	err = eachUpload(r, func(name string, body io.Reader) error {
 		name, err := s.absolute(r.Context(), to, name)
 		if err != nil {
 			return err
 		}
 		written = append(written, writtenFile{path.Base(name), "file", name})
-		return s.write(r.Context(), to, name, body, sent)
+		return s.write(r.Context(), to, name, body, sentUs)
 	})
 	if err != nil {
 		return err
@@ -130,7 +109,7 @@ func eachUpload(r *http.Request, write func(name string, body io.Reader) error) 
 	}
 }
 
-func (s server) write(ctx context.Context, to target, name string, body io.Reader, sent time.Time) error {
+func (s server) write(ctx context.Context, to target, name string, body io.Reader, sentUs int64) error {
 	var content bytes.Buffer
 	for content.Len() <= sandbox.MaxFileBytes { // WriteFile refuses more
 		give, err := budget.Take(ctx, uploadCopies*uploadPieceBytes)
@@ -147,12 +126,15 @@ func (s server) write(ctx context.Context, to target, name string, body io.Reade
 		}
 	}
 	file := &apiv1.File{Path: name, Content: content.Bytes()}
-	writeDated := func(ctx context.Context, req *apiv1.WriteFileRequest) (*apiv1.Empty, error) {
-		req.AgeS = new(max(time.Since(sent).Seconds(), 0))
+	writePromptly := func(ctx context.Context, req *apiv1.WriteFileRequest) (_ *apiv1.Empty, err error) {
+		req.ArriveByUs, err = s.arriveByUs(ctx, to.id, len(file.Content))
+		if err != nil {
+			return nil, err
+		}
 		return s.api.WriteFile(ctx, req)
 	}
 	return s.change(ctx, to.id, func(call *apiv1.CallID) error {
-		_, err := retry(ctx, writeDated, &apiv1.WriteFileRequest{Id: to.id, User: to.user, File: file, Call: call})
+		_, err := retry(ctx, writePromptly, &apiv1.WriteFileRequest{Id: to.id, User: to.user, File: file, Call: call, SentUs: &sentUs})
 		return err
 	})
 }

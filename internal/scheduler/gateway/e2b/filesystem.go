@@ -142,7 +142,7 @@ func (s server) runScript(ctx context.Context, to target, args ...string) ([]str
 	var stdout, stderr bytes.Buffer
 	var exit *apiv1.ExecEvent_Exit
 	request := &apiv1.ExecRequest{Id: to.id, User: to.user, TimeoutS: scriptTimeoutS, Command: append([]string{"sh", "-c", script, "sh"}, args...)}
-	err := s.api.Exec(request, execStream{ctx: ctx, send: func(event *apiv1.ExecEvent) error {
+	err := s.execPromptly(request, execStream{ctx: ctx, send: func(event *apiv1.ExecEvent) error {
 		exit = event.Exit
 		stdout.Write(event.Stdout)
 		stderr.Write(event.Stderr)
@@ -168,6 +168,22 @@ func (s server) runScript(ctx context.Context, to target, args ...string) ([]str
 	}
 	records := strings.Split(stdout.String(), recordEnd)
 	return records[:len(records)-1], nil
+}
+
+// execPromptly runs a command that has no key. It tries again only where that is known not to have started.
+func (s server) execPromptly(req *apiv1.ExecRequest, events execStream) (err error) {
+	for p := (patience{}); ; {
+		req.ArriveByUs, err = s.arriveByUs(events.ctx, req.Id, 0)
+		if err == nil {
+			err = s.api.Exec(req, events)
+			if apiv1.ErrorOf(err).GetMessage() != sandbox.ErrLate.Message {
+				return err
+			}
+		}
+		if !p.again(events.ctx, err) {
+			return err
+		}
+	}
 }
 
 // The script runs the sandbox's own programs, so it may print anything.

@@ -20,6 +20,9 @@ import (
 // keepaliveEvery is less than the minute after which the SDKs give up on a silent stream.
 const keepaliveEvery = 30 * time.Second
 
+// A command with so short a timeout is sent at once, since it has no time to spare for a reading of its worker's clock.
+const briefTimeoutS = 1
+
 type processConfig struct {
 	Cmd  string            `json:"cmd"`
 	Args []string          `json:"args"`
@@ -93,7 +96,15 @@ func (s server) start(ctx context.Context, to target, request *startRequest, sen
 	if deadline, has := ctx.Deadline(); has {
 		exec.TimeoutS = max(time.Until(deadline), time.Millisecond).Seconds()
 	}
-	return s.relay(ctx, to, exec.Key, request.Pty != nil, send, func(events execStream) error { return s.api.Exec(exec, events) })
+	return s.relay(ctx, to, exec.Key, request.Pty != nil, send, func(events execStream) (err error) {
+		if exec.TimeoutS == 0 || exec.TimeoutS > briefTimeoutS {
+			exec.ArriveByUs, err = s.arriveByUs(events.ctx, to.id, 0)
+			if err != nil {
+				return err
+			}
+		}
+		return s.api.Exec(exec, events)
+	})
 }
 
 // attach follows what a command prints from now on.
@@ -116,14 +127,9 @@ func (s server) relay(ctx context.Context, to target, key string, terminal bool,
 	}
 	var background sync.WaitGroup
 	defer background.Wait()
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
 	attached := make(chan struct{})
-	background.Go(func() {
-		if err := s.overrunning(ctx, to.id, key, attached); err != nil {
-			cancel(err)
-		}
-	})
+	ctx, stop := s.watchDeadline(ctx, to.id, key, attached)
+	defer stop()
 	background.Go(func() {
 		for ctxtime.Sleep(ctx, keepaliveEvery) {
 			_ = sendEvent(processEvent{Keepalive: &empty{}}) // the next event fails too

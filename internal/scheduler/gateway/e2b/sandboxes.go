@@ -30,6 +30,7 @@ const (
 	daemonVersion   = "0.6.1"
 	defaultTimeoutS = 300
 	killWaitS       = 2
+	timeoutSession  = "e2b.timeout"
 	// imageWait is less than the minute for which the SDKs wait for an answer.
 	imageWait, minImagePause = 45 * time.Second, 100 * time.Millisecond
 	// A new sandbox's status is read after this long, then twice as long, and so on up to the last.
@@ -199,11 +200,20 @@ func (s server) setTimeout(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+// moveDeadline numbers its call by its date, in a session that all schedulers share, so that it cannot undo a later one.
+// It is never abandoned, since that would also bar the earlier calls of callers who are still waiting.
 func (s server) moveDeadline(ctx context.Context, id string, timeoutS float64) error {
-	return s.change(ctx, id, func(call *apiv1.CallID) error {
-		_, err := retry(ctx, s.api.SetTimeout, &apiv1.SetTimeoutRequest{Id: id, TimeoutS: timeoutS, Call: call})
+	sentUs, err := s.sentUs(ctx, id)
+	if err != nil {
 		return err
-	})
+	}
+	call := &apiv1.CallID{Session: timeoutSession, Number: uint64(sentUs)}
+	_, err = retry(ctx, s.api.SetTimeout, &apiv1.SetTimeoutRequest{Id: id, TimeoutS: timeoutS, Call: call})
+	err = s.blame(ctx, id, err)
+	if apiv1.ErrorOf(err).GetCode() == apiv1.Error_conflict {
+		return nil // a later call has replaced it
+	}
+	return err
 }
 
 func (s server) kill(w http.ResponseWriter, r *http.Request) error {

@@ -19,7 +19,8 @@ type awakeClock struct {
 	mu       sync.Mutex
 	lookedAt time.Time
 	awake    time.Duration
-	pauses   int64 // long ones
+	pauses   int64     // long ones
+	wokeAt   time.Time // from the last of those
 }
 
 func (c *awakeClock) run(ctx context.Context) {
@@ -34,6 +35,7 @@ func (c *awakeClock) now() time.Duration {
 	now := time.Now()
 	if now.Sub(c.lookedAt) > longPause {
 		c.pauses++
+		c.wokeAt = now
 	}
 	c.awake += min(now.Sub(c.lookedAt), lateTick)
 	c.lookedAt = now
@@ -46,6 +48,14 @@ func (c *awakeClock) longPauses() int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.pauses
+}
+
+func (p *process) LastPause() time.Time {
+	c := &p.enclosure.awake
+	c.now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.wokeAt
 }
 
 // sleep reports whether the worker has been awake for so long before ctx ended.

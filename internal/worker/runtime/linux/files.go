@@ -42,10 +42,7 @@ func (p *process) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) er
 	if err := p.container.checkUser(req.User); err != nil {
 		return err
 	}
-	var unchangedSinceUs int64
-	if req.AgeS != nil {
-		unchangedSinceUs = time.Now().Add(-sandbox.Seconds(*req.AgeS)).UnixMicro()
-	}
+	unchangedSinceUs := req.GetSentUs()
 	q := newRequest()
 	defer q.close()
 	q.number(visitWriteFile)

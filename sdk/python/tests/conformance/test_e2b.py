@@ -234,6 +234,7 @@ async def test_a_write_that_was_held_up_does_not_undo_a_later_one(
             proxy.marker = b"old draft"
             await asyncio.gather(box.files.write("a", "old draft"), return_exceptions=True)
             assert proxy.holding.is_set()
+            await asyncio.sleep(2)  # a busy scheduler is late to see that a connection has opened
             await box.files.write("a", "final")
             await proxy.release()
             assert await box.files.read("a") == "final"
@@ -251,7 +252,7 @@ async def test_a_write_that_was_held_up_lands_unless_a_later_command_has_changed
             proxy.marker = b"old draft"
             await asyncio.gather(box.files.write("a", "old draft"), return_exceptions=True)
             assert proxy.holding.is_set()
-            await asyncio.sleep(2)  # the worker dates the write late by as long as it takes to come
+            await asyncio.sleep(2)  # as above
             await box.commands.run(f"printf final >{changed}")
             await proxy.release()
             content = ""

@@ -358,7 +358,7 @@ class UnreadFile(_message.Message):
     def __init__(self, path: _Optional[str] = ..., error: _Optional[str] = ...) -> None: ...
 
 class ExecRequest(_message.Message):
-    __slots__ = ("id", "command", "env", "stdin", "cwd", "timeout_s", "key", "offset", "open_stdin", "terminal", "drop_unread", "call", "user")
+    __slots__ = ("id", "command", "env", "stdin", "cwd", "timeout_s", "key", "offset", "open_stdin", "terminal", "drop_unread", "call", "arrive_by_us", "user")
     class EnvEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -378,6 +378,7 @@ class ExecRequest(_message.Message):
     TERMINAL_FIELD_NUMBER: _ClassVar[int]
     DROP_UNREAD_FIELD_NUMBER: _ClassVar[int]
     CALL_FIELD_NUMBER: _ClassVar[int]
+    ARRIVE_BY_US_FIELD_NUMBER: _ClassVar[int]
     USER_FIELD_NUMBER: _ClassVar[int]
     id: str
     command: _containers.RepeatedScalarFieldContainer[str]
@@ -391,8 +392,9 @@ class ExecRequest(_message.Message):
     terminal: Terminal
     drop_unread: bool
     call: CallID
+    arrive_by_us: int
     user: str
-    def __init__(self, id: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., cwd: _Optional[str] = ..., timeout_s: _Optional[float] = ..., key: _Optional[str] = ..., offset: _Optional[int] = ..., open_stdin: bool = ..., terminal: _Optional[_Union[Terminal, _Mapping]] = ..., drop_unread: bool = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., user: _Optional[str] = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., cwd: _Optional[str] = ..., timeout_s: _Optional[float] = ..., key: _Optional[str] = ..., offset: _Optional[int] = ..., open_stdin: bool = ..., terminal: _Optional[_Union[Terminal, _Mapping]] = ..., drop_unread: bool = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., arrive_by_us: _Optional[int] = ..., user: _Optional[str] = ...) -> None: ...
 
 class Terminal(_message.Message):
     __slots__ = ("rows", "columns")
@@ -517,7 +519,7 @@ class SetTimeoutRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ..., timeout_s: _Optional[float] = ..., call: _Optional[_Union[CallID, _Mapping]] = ...) -> None: ...
 
 class Details(_message.Message):
-    __slots__ = ("started_us", "deadline_us", "cpu_millis", "memory_mib", "commands", "tag")
+    __slots__ = ("started_us", "deadline_us", "cpu_millis", "memory_mib", "commands", "tag", "clock_us", "since_pause_s")
     class Command(_message.Message):
         __slots__ = ("key", "pid", "command", "cwd", "terminal")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -537,13 +539,17 @@ class Details(_message.Message):
     MEMORY_MIB_FIELD_NUMBER: _ClassVar[int]
     COMMANDS_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
+    CLOCK_US_FIELD_NUMBER: _ClassVar[int]
+    SINCE_PAUSE_S_FIELD_NUMBER: _ClassVar[int]
     started_us: int
     deadline_us: int
     cpu_millis: int
     memory_mib: int
     commands: _containers.RepeatedCompositeFieldContainer[Details.Command]
     tag: bytes
-    def __init__(self, started_us: _Optional[int] = ..., deadline_us: _Optional[int] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., commands: _Optional[_Iterable[_Union[Details.Command, _Mapping]]] = ..., tag: _Optional[bytes] = ...) -> None: ...
+    clock_us: int
+    since_pause_s: float
+    def __init__(self, started_us: _Optional[int] = ..., deadline_us: _Optional[int] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., commands: _Optional[_Iterable[_Union[Details.Command, _Mapping]]] = ..., tag: _Optional[bytes] = ..., clock_us: _Optional[int] = ..., since_pause_s: _Optional[float] = ...) -> None: ...
 
 class ExecBatchRequest(_message.Message):
     __slots__ = ("requests",)
@@ -577,18 +583,20 @@ class ReadFileRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ..., path: _Optional[str] = ..., user: _Optional[str] = ...) -> None: ...
 
 class WriteFileRequest(_message.Message):
-    __slots__ = ("id", "file", "call", "age_s", "user")
+    __slots__ = ("id", "file", "call", "sent_us", "arrive_by_us", "user")
     ID_FIELD_NUMBER: _ClassVar[int]
     FILE_FIELD_NUMBER: _ClassVar[int]
     CALL_FIELD_NUMBER: _ClassVar[int]
-    AGE_S_FIELD_NUMBER: _ClassVar[int]
+    SENT_US_FIELD_NUMBER: _ClassVar[int]
+    ARRIVE_BY_US_FIELD_NUMBER: _ClassVar[int]
     USER_FIELD_NUMBER: _ClassVar[int]
     id: str
     file: File
     call: CallID
-    age_s: float
+    sent_us: int
+    arrive_by_us: int
     user: str
-    def __init__(self, id: _Optional[str] = ..., file: _Optional[_Union[File, _Mapping]] = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., age_s: _Optional[float] = ..., user: _Optional[str] = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., file: _Optional[_Union[File, _Mapping]] = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., sent_us: _Optional[int] = ..., arrive_by_us: _Optional[int] = ..., user: _Optional[str] = ...) -> None: ...
 
 class Counts(_message.Message):
     __slots__ = ("running", "exited", "lost", "stored")
