@@ -192,7 +192,7 @@ func (c *cgroups) reusable() bool {
 
 // members returns the processes of a berth.
 func (c *cgroups) members() (pids []int, err error) {
-	list, err := os.ReadFile(c.memoryDir() + "/cgroup.procs")
+	list, err := readAll(c.memoryDir() + "/cgroup.procs")
 	for text := range strings.FieldsSeq(string(list)) {
 		if pid, _ := strconv.Atoi(text); pid > 0 {
 			pids = append(pids, pid)
@@ -309,9 +309,9 @@ func (c *cgroups) openEntrance(dir string) (*os.File, error) {
 	if c.v2 {
 		path, mode = dir, unix.O_RDONLY
 	}
-	fd, err := unix.Open(path, mode|unix.O_CLOEXEC, 0)
+	fd, err := openRaw(path, mode)
 	if err != nil {
-		return nil, &os.PathError{Op: "open", Path: path, Err: err}
+		return nil, err
 	}
 	return os.NewFile(uintptr(fd), path), nil
 }

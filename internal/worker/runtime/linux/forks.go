@@ -94,9 +94,9 @@ func (f *forkRefusals) locateKernelLimitLocked() {
 func pidsEventFiles(dir string) (paths []string) {
 	for _, dir := range withAncestors(dir) {
 		switch {
-		case unix.Access(dir+"/pids.events.local", unix.F_OK) == nil:
+		case exists(dir + "/pids.events.local"):
 			paths = append(paths, dir+"/pids.events.local")
-		case unix.Access(dir+"/pids.events", unix.F_OK) == nil:
+		case exists(dir + "/pids.events"):
 			return []string{dir + "/pids.events"}
 		}
 	}

@@ -63,9 +63,9 @@ func newMemoryAlarm(c *cgroups) (*memoryAlarm, error) {
 		return nil, nil
 	}
 	path := c.memoryDir() + "/memory.oom_control"
-	control, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	control, err := openRaw(path, unix.O_RDONLY)
 	if err != nil {
-		return nil, &os.PathError{Op: "open", Path: path, Err: err}
+		return nil, err
 	}
 	defer unix.Close(control)
 	eventfd, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)

@@ -2,7 +2,6 @@ package linux
 
 import (
 	"errors"
-	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -100,7 +99,7 @@ func collectSockets() {
 
 func (c *cgroups) cleanCacheBytes() (bytes int64) {
 	signs := map[string]int64{"active_file": 1, "inactive_file": 1, "dirty": -1, "writeback": -1, "file_dirty": -1, "file_writeback": -1}
-	stat, _ := os.ReadFile(c.memoryDir() + "/memory.stat")
+	stat, _ := readAll(c.memoryDir() + "/memory.stat")
 	for line := range strings.Lines(string(stat)) {
 		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
 		size, _ := strconv.ParseInt(value, 10, 64)

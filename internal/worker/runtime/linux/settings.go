@@ -33,17 +33,16 @@ func apply(dir string, settings ...setting) error {
 	return nil
 }
 
-// writeValue and readStart avoid package os, which would try to poll each file: they are on the
-// path of every sandbox.
 func writeValue(path string, value any) error {
-	fd, err := unix.Open(path, unix.O_WRONLY|unix.O_CLOEXEC, 0)
-	if err == nil {
-		defer unix.Close(fd)
-		err = ignoreInterrupts(func() error {
-			_, err := unix.Write(fd, fmt.Append(nil, value))
-			return err
-		})
+	fd, err := openRaw(path, unix.O_WRONLY)
+	if err != nil {
+		return err
 	}
+	defer unix.Close(fd)
+	err = ignoreInterrupts(func() error {
+		_, err := unix.Write(fd, fmt.Append(nil, value))
+		return err
+	})
 	if err != nil {
 		return fmt.Errorf("write %v to %s: %w", value, path, err)
 	}
@@ -52,9 +51,9 @@ func writeValue(path string, value any) error {
 
 // readStart returns the start of a file, which is all of a small one.
 func readStart(path string) (string, error) {
-	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	fd, err := openRaw(path, unix.O_RDONLY)
 	if err != nil {
-		return "", &os.PathError{Op: "open", Path: path, Err: err}
+		return "", err
 	}
 	defer unix.Close(fd)
 	var buffer [256]byte

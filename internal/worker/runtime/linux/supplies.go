@@ -177,7 +177,7 @@ func lowestLimit(dir, file string) (lowest int64, cgroup string) {
 
 // withAncestors returns a cgroup, and then those above it that this process can see.
 func withAncestors(dir string) (dirs []string) {
-	for ; dir != "" && unix.Access(dir+"/cgroup.procs", unix.F_OK) == nil; dir = filepath.Dir(dir) {
+	for ; dir != "" && exists(dir+"/cgroup.procs"); dir = filepath.Dir(dir) {
 		dirs = append(dirs, dir)
 	}
 	return dirs

@@ -1,0 +1,45 @@
+package linux
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// A copy of this test does what a worker does for each sandbox, under a root that has no /sys.
+func TestABerthIsUsedWithoutGoingThroughSys(t *testing.T) {
+	const berthEnv = "SWARMBOX_TEST_BERTH"
+	if dirs := filepath.SplitList(os.Getenv(berthEnv)); len(dirs) > 0 {
+		require.NoError(t, unix.Chroot("."))
+		useBerth(t, &cgroups{v2: exists(dirs[0] + "/cgroup.controllers"), dirs: dirs})
+		return
+	}
+	_, b := newTestHost(t).join("worker")
+	self, err := os.Executable()
+	require.NoError(t, err)
+	child := exec.Command(self, "-test.run=^"+t.Name()+"$")
+	child.Dir, child.Env = t.TempDir(), []string{berthEnv + "=" + strings.Join(b.cgroups.dirs, ":")}
+	output, err := child.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+func useBerth(t *testing.T, c *cgroups) {
+	require.True(t, c.reusable())
+	require.NoError(t, c.limit(defaultLimits))
+	alarm, err := newMemoryAlarm(c)
+	require.NoError(t, err)
+	alarm.close()
+	q := newRequest()
+	defer q.close()
+	require.NoError(t, q.cgroups(c))
+	_, err = c.members()
+	require.NoError(t, err)
+	_, err = c.timesThrottled()
+	require.NoError(t, err)
+	require.NotEmpty(t, withAncestors(c.memoryDir()))
+}
