@@ -1,5 +1,6 @@
 // Package images is a worker's cache of images: a bounded set of EROFS files, each mounted once. An image that
 // is asked for and missing is fetched in the background, from another worker or from a collector (fetch.go).
+// Those in use are watched for writes (mounted.go), and for damage by the disk (scrub.go).
 package images
 
 import (
@@ -84,6 +85,7 @@ type entry struct {
 	state   state
 	bytes   int64 // on the disk, or set aside there
 	users   int   // sandboxes
+	used    bool  // since it was last scrubbed
 	unmount func()
 	file    *mountedFile
 
@@ -112,6 +114,7 @@ func Open(config Config) (*Cache, error) {
 		e.state, e.bytes = unchecked, info.Size()
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
+	go c.keepScrubbing()
 	return c, nil
 }
 
@@ -192,6 +195,7 @@ func (c *Cache) release(e *entry) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e.users--
+	e.used = true
 	c.order.MoveToBack(e.place)
 }
 
@@ -231,7 +235,7 @@ func (c *Cache) fetchAndMount(e *entry, image *nodev1.Image) (func(), error) {
 			return nil, err
 		}
 	}
-	file, err := os.Open(c.path(e))
+	file, err := openImage(c.path(e))
 	if err != nil {
 		return nil, err
 	}

@@ -164,8 +164,13 @@ func (d *download) write(data []byte) error {
 	return nil
 }
 
+// openImage leaves the file's time of access alone, since that tells a touch from a write.
+func openImage(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_RDONLY|unix.O_NOATIME, 0)
+}
+
 func isIntact(path string, wanted *nodev1.ImageFile) bool {
-	file, err := os.Open(path)
+	file, err := openImage(path)
 	if err != nil {
 		return false
 	}
@@ -175,8 +180,20 @@ func isIntact(path string, wanted *nodev1.ImageFile) bool {
 
 func hasChecksum(file *os.File, wanted *nodev1.ImageFile) bool {
 	hash := sha256.New()
-	_, err := io.Copy(hash, io.NewSectionReader(file, 0, math.MaxInt64))
-	return err == nil && bytes.Equal(hash.Sum(nil), wanted.Sha256)
+	return copyFromDisk(hash, file) == nil && bytes.Equal(hash.Sum(nil), wanted.Sha256)
+}
+
+// copyFromDisk gives what sandboxes would read. They bypass the file's page cache, which can be right while the disk is wrong.
+func copyFromDisk(to io.Writer, file *os.File) error {
+	raw, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	dropCache := func() { _ = raw.Control(func(fd uintptr) { _ = unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED) }) }
+	dropCache()
+	defer dropCache()
+	_, err = io.CopyBuffer(to, io.NewSectionReader(file, 0, math.MaxInt64), make([]byte, readBytes))
+	return err
 }
 
 // Send passes an image to another worker, unless too many are being sent.
@@ -188,7 +205,7 @@ func (c *Cache) Send(req *nodev1.ReadImageRequest, send func(*nodev1.ReadRespons
 	if !has {
 		return sandbox.NotFound("the worker no longer has the image")
 	}
-	file, err := os.Open(c.path(e))
+	file, err := openImage(c.path(e))
 	if err != nil {
 		return sandbox.NotFound("%v", err)
 	}
