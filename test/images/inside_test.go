@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/client"
@@ -281,6 +282,18 @@ func TestAWorkingDirectoryIsEnteredAsDockerDoes(t *testing.T) {
 		s := l.open(t, &apiv1.CreateRequest{Image: image})
 		require.NoError(t, s.WriteFile(t.Context(), s.id, &apiv1.File{Path: "later/file", Content: []byte("y")}))
 		require.Equal(t, "y", s.sh("cat later/file"))
+	}
+}
+
+func TestOddWorkingDirectoriesAndUsersRunAsInDocker(t *testing.T) {
+	l := start(t, workers(1, 4))
+	layer := imagetest.Layer(imagetest.Dir("root", 0o700), imagetest.Dir("root/app", 0o755),
+		imagetest.Symlink("app", "root/app"), imagetest.Symlink("run/shm", "/dev/shm"))
+	for i, c := range []struct{ named, user, real string }{
+		{"/root", "1000", "/root"}, {"/app", "1000", "/root/app"}, {"/run/shm/work", "", "/dev/shm/work"}, {"/", "1000:", "/"},
+	} {
+		image := l.push(t, fmt.Sprint("task:v", i), v1.Config{WorkingDir: c.named, User: c.user}, busybox(t), layer)
+		assert.Equal(t, c.real+"\n", string(l.run(t, shell(image, "pwd -P")).Stdout), c)
 	}
 }
 

@@ -154,6 +154,7 @@ func (l *Library) convert(ctx context.Context, source *registry.Source, p *pull,
 	if err := tree.Finish(remote.Config.WorkingDir); err != nil {
 		return nil, err
 	}
+	remote.Config.WorkingDir = tree.WorkingDir(remote.Config.WorkingDir)
 	filesystem, err := tree.Lay()
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/sys/unix"
 )
@@ -57,4 +58,33 @@ func (t *Tree) Finish(workingDir string) error {
 		}
 	}
 	return nil
+}
+
+// WorkingDir returns the path by which a sandbox is to enter its working directory. It is called after Finish.
+// A start follows no link while it is root. So links are resolved here if only root could make the directory, in /dev, or reach it.
+func (t *Tree) WorkingDir(named string) string {
+	const searchableByAll = 0o111
+	dir, err := t.directory(named, false)
+	if err != nil {
+		return named
+	}
+	resolved, needsRoot := "", false
+	for ; dir != t.root; dir = dir.parent {
+		resolved = "/" + dir.name() + resolved
+		needsRoot = needsRoot || dir.mode&searchableByAll != searchableByAll || dir == t.root.entries["dev"].inode
+	}
+	if !needsRoot || len(resolved) > maxPathBytes || !utf8.ValidString(resolved) {
+		return named
+	}
+	return resolved
+}
+
+// name is for a directory, which has only one.
+func (n *inode) name() string {
+	for name, entry := range n.parent.entries {
+		if entry.inode == n {
+			return name
+		}
+	}
+	return ""
 }

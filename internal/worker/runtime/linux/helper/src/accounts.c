@@ -57,6 +57,7 @@ void find_account(char *user, enum if_unknown what, struct account *account) {
     char *group = user, *fields[FIELDS], name[256] = "";
     user = strsep(&group, ":");
     if (!*user) user = "0";
+    if (group && !*group) group = NULL;
     int uid = id_of(user), gid = 0;
     *account = (struct account){.home = "/"};
     for (char *table = read_table("/etc/passwd"); next_line(&table, fields);) {

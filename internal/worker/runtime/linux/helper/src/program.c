@@ -31,7 +31,9 @@ static void execute(struct request *request) {
     const char *home = become_program(take_string(request));
     for (int64_t files = take_number(request); files > 0; files--) write_file(request);
     const char *directory = take_string(request);
-    must(chdir(from_working_dir(directory)), directory);
+    // As in Docker, the user needs no right to a container's working directory, which we are in already.
+    const char *way = from_working_dir(directory);
+    if (strcmp(way, ".")) must(chdir(way), directory);
     char **command = take_strings(request);
     if (!command[0]) return; // an idle sandbox has only files
     environ = take_strings(request);
