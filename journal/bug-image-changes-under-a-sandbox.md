@@ -11,14 +11,25 @@
 **Cost.** One `stat` each time.
 
 **A bug of this mend.** A `chmod`, a `chown` or a backup's hard link moves a file's time of change, and so lost all its sandboxes. Now, if only that time has moved, the file is hashed once, and the checksum decides.
-That also finds a write whose time was set back before the file was deleted. `TestAChmodOfACachedImageLosesNothingAndHidesNothing` has both. The image's results wait for the hash, about a second for each GiB. A `touch` still counts as a write.
+That also finds a write whose time was set back before the file was deleted. `TestAChmodOfACachedImageLosesNothingAndHidesNothing` has both. The image's results wait for the hash, about a second for each GiB.
+
+**A `touch` lost them too**, since it moves the time of modification. It gives the file that same time of access, and a write does not, so now the checksum decides there as well. The worker opens its images with `O_NOATIME` to keep that sign.
+To let the checksum decide after every change would pass a file that was damaged, read and written right again. `TestATouchOfAMountedImageLosesNothingAndHidesNothing` and `TestAWriteThatIsPutRightIsNotTakenForATouch` have both sides.
+`touch -m`, or a backup that reads the file between a `touch` and the worker's next look, still counts as a write, which is the safe side.
 
 **Still open.** A disk that gives wrong bytes with no error changes nothing that `stat` shows (`disk_gives_wrong_bytes_of_image`).
 Only a checksum of each block as it is read would do. The kernel has two ways, dm-verity and fs-verity, and the kernel that the tests run on has neither, so no mend could be seen to work.
 Hashing the image again before each result would take seconds, and still miss bytes that were wrong only once. The same disk would spoil a scratch disk, the worker's own program and the host's `/usr`.
 
 Looked at again: EROFS checks no checksum of a file's data, even if it is compressed. Squashfs does, but only for the blocks that it compresses, and Btrfs would need its own tools on every worker.
-Hashing the cache in the background would shorten the time of the wrong answers, and prevent none.
+
+**Two mends were then built.**
+
+- *Hashing the file from the disk before each result or command's exit.* The known issue's test then read `lost`, as it should. But `true` took 1.9 to 4.0 s in an image of 1 GiB, on a busy machine, where a command takes about 2 ms. It was not kept.
+- *A scrub in the background* (`scrub.go`) was kept. It prevents no wrong answer at first, but it ends them: with the test's damage, a sandbox that was started 310 s later read the right bytes, from a copy that had been fetched again.
+  It costs at most a twentieth of a core, and of the disk's time, for each worker with images in use. `TestAScrubFindsDamageThatTheFilesTimesDoNotShow` has it.
+
+Every check now drops the file's page cache first. Sandboxes bypass that cache, so it could be right while they read wrong bytes, even after a restart.
 
 **Attacked by a non-author**, by reading. A file that was changed and then deleted passed as whole. The cache now keeps it open, which takes one more descriptor for each image (`TestDeletingAnImageThatHasChangedHidesNothing`).
 

@@ -23,6 +23,7 @@ The test has that case, and three in which a command pins the pages itself and i
 **Can the neighbour be spared?** No way was found that keeps `sendfile`, which ordinary programs need.
 
 - Refusing only `splice` would pass the reproduction and close nothing, since `sendfile` puts the same pages in a pipe or a socket.
+  That was built: the reproduction said ok, and with its one `splice` changed to `sendfile` the victim was `lost` as before. It would only have broken programs that use `splice`, so it was not kept.
 - A limit on what one sandbox pins does not help. The kernel does not say which of a pipe's pages are cached ones, and a large sandbox's fair share is all of a small one's memory.
 - To lend the victim memory, the worker would have to hold it at its limit. Under cgroup v1 that fails its reads with `ENOMEM`, and a program could borrow by pinning its own pages.
 - Copying in place of `sendfile` [is not safe with signals](bug-uncharged-memory.md).

@@ -19,3 +19,6 @@ Their copies give the worker a large `--scratch-mib`, which makes the same case 
 
 **A non-author** found that a worker under a `pids` limit offered schedulers slots that it would refuse, and logged nothing. It now offers only those that it has the processes for (`TestAWorkerOffersNoSlotThatItHasNoProcessesFor`), and warns when it joins.
 The four adapted copies differ from their originals only by that flag, so they are as strict. `TestAFullDiskLosesTheSandboxesThatWriteAndNoLaterOne` still covers a full disk.
+
+At that lowest limit `destinations_use_up_descriptors` has all its creates refused, with a message that names `ulimit -n`. Its 64 sandboxes' listeners alone would need 1,024 descriptors, of a limit of 648.
+With a limit of 20,000 the same script runs 33 of them and loses none.

@@ -11,3 +11,12 @@
 **Cost.** An image's record has the list, of up to 16 KiB. Beyond that, such a name reads as an unknown user, unless it is the image's own.
 
 **Attacked by a non-author.** Only by reading, which found nothing.
+
+**Another ran 68 odd images**, and four of the kinds that Docker runs read `failed_to_start`:
+
+- `WORKDIR /root` with another `USER`. The start was in the directory already, and entered it once more as the user. It now does not.
+- A working directory that is a link into a closed directory, or into `/dev/shm`, as `/run/shm` is. The converter now resolves the links of those two kinds.
+- `USER app:`, whose empty group now means none.
+
+`TestOddWorkingDirectoriesAndUsersRunAsInDocker` failed for all four without that. It costs nothing.
+Left alone: a name that is past the first MiB of `/etc/passwd`, has spaces before it, or has too high a number in a `/etc/passwd` that is a link, reads as an unknown user.
