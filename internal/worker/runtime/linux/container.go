@@ -123,7 +123,7 @@ func (c *container) checkDisk() error {
 		return nil
 	}
 	if c.image.changed() {
-		return errors.New("something has written to its worker's copy of its image")
+		return errors.New("its worker's copy of its image has been written to or damaged")
 	}
 	if err := cmp.Or(c.overlay.Sync(), c.disk.checkMetadata()); err != nil {
 		return fmt.Errorf("a write to its scratch disk failed, perhaps because the worker's disk was full: %w", err)
