@@ -168,3 +168,24 @@ def test_only_named_destinations_are_reached() -> None:
             with pytest.raises(swarmbox.Forbidden):
                 client.start(Job(fetch, allow_network=["localhost:1"]))
         model.shutdown()
+
+
+@pytest.mark.anyio
+async def test_closing_a_client_kills_its_commands_in_a_sandbox_that_runs_on(
+    cluster: Cluster,
+) -> None:
+    async with swarmbox.AsyncClient(cluster.urls) as owner, await owner.start() as box:
+        async with swarmbox.AsyncClient(cluster.urls) as closing:
+            guest = closing.attach(box.id)
+            calls = asyncio.gather(
+                guest.exec(["sleep", "600"]),
+                anext(guest.stream(["sleep", "600"])),
+                guest.exec(["sleep", "600"], key="kept"),
+                return_exceptions=True,
+            )
+            while len((await box._inspect()).commands) < 3:
+                pass
+        assert [type(outcome) for outcome in await calls] == [swarmbox.Unavailable] * 3
+        async with asyncio.timeout(60):
+            while [command.key for command in (await box._inspect()).commands] != ["kept"]:
+                pass

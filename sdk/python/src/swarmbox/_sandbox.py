@@ -1,14 +1,25 @@
 """One live sandbox, for multi-turn rollouts."""
 
+import asyncio
 import contextlib
 import math
 import secrets
+import signal
 import time
 from collections.abc import AsyncGenerator, Iterator, Mapping, Sequence
 from typing import TypedDict, Unpack
 
 from ._command import MAX_OUTPUT_BYTES, AsyncCommand, as_output, follow
-from ._errors import BadRequest, Conflict, Expired, Forbidden, NotFound, SandboxLost, Unavailable
+from ._errors import (
+    BadRequest,
+    Conflict,
+    Expired,
+    Forbidden,
+    NotFound,
+    SandboxLost,
+    SwarmboxError,
+    Unavailable,
+)
 from ._execs import Execs
 from ._inside import Inside
 from ._proto import api_pb2 as pb
@@ -30,6 +41,7 @@ _FILE_WAIT_S = 60.0  # for up to 100 MiB
 # A write may be large, so it stays with a scheduler that is only slow.
 _WRITING = Manner(_FILE_WAIT_S, grace_s=math.inf, bulk=True)
 _RESULT_WAIT_S = 2.0
+_KILL_AT_CLOSE_S = 5.0
 _MAX_ARGUMENT_BYTES = 1 << 20  # more than Linux takes, and less than the platform does
 _FAILED_TO_START_CODE = 127
 
@@ -71,7 +83,9 @@ class AsyncSandbox(Block):
         """
         request = self._exec_request(command, options)
         with self._starting(request, cancel_kills=True):
-            return await self._execs.run(request, max_output_bytes)
+            done = await self._execs.run(request, max_output_bytes)
+        self._check_not_closed_on(done.reason)
+        return done
 
     async def stream(
         self, command: Sequence[str], **options: Unpack[ExecOptions]
@@ -83,6 +97,8 @@ class AsyncSandbox(Block):
                 async for event in events:
                     if isinstance(event, Output):
                         yield event
+        assert isinstance(event, Exit)
+        self._check_not_closed_on(event.reason)
         yield event  # the exit, after which there is nothing to kill
 
     async def spawn(
@@ -183,6 +199,9 @@ class AsyncSandbox(Block):
     def _starting(self, request: pb.ExecRequest, *, cancel_kills: bool) -> Iterator[None]:
         """Keep a command that is given up on from starting late, or running on with no owner."""
         minted = self._execs.has_minted(request.key)
+        if minted:
+            self._transport.check_not_closing()
+            self._transport.undo_at_close[request.key] = lambda: self._kill_at_close(request.key)
         try:
             if minted:
                 yield
@@ -196,6 +215,20 @@ class AsyncSandbox(Block):
             if minted or (cancel_kills and not isinstance(error, Exception)):
                 self.command(request.key).kill_soon()
             raise
+        finally:
+            self._transport.undo_at_close.pop(request.key, None)
+
+    async def _kill_at_close(self, key: str) -> None:
+        """Its worker may be gone, which must not hold the close up."""
+        with contextlib.suppress(SwarmboxError, TimeoutError):
+            async with asyncio.timeout(_KILL_AT_CLOSE_S):
+                request = pb.SignalExecRequest(id=self.id, key=key, signal=signal.SIGKILL)
+                await self._transport.call("SignalExec", request, pb.Empty)
+
+    def _check_not_closed_on(self, reason: Reason) -> None:
+        """A kill by the client's close is not the command's own ending."""
+        if reason is Reason.KILLED:
+            self._transport.check_not_closing()
 
     def _exec_request(self, command: Sequence[str], options: ExecOptions) -> pb.ExecRequest:
         if "stdin" in options:
