@@ -136,7 +136,7 @@ func schedulerCommand() *cobra.Command {
 		defer stop()
 		context.AfterFunc(terminated, func() {
 			defer time.AfterFunc(drainTimeout, stop).Stop()
-			api.AwaitCommands(ctx)
+			api.AwaitCalls(ctx)
 			stop()
 		})
 		group, serving := errgroup.WithContext(ctx)
@@ -144,7 +144,7 @@ func schedulerCommand() *cobra.Command {
 		group.Go(func() error {
 			return gateway.Serve(serving, gateway.Config{
 				Listener: n.listener, API: api, DialPort: api.DialPort, MemoryBytes: memoryMiB << 20, E2BBaseImage: e2bBaseImage,
-				Draining: terminated.Done(), Network: n.network, Logger: n.logger,
+				Draining: terminated.Done(), DelayStop: api.DelayStop, Network: n.network, Logger: n.logger,
 			})
 		})
 		return group.Wait()
@@ -152,7 +152,7 @@ func schedulerCommand() *cobra.Command {
 	cmd.Flags().Int64Var(&memoryMiB, "memory-budget-mib", gateway.DefaultMemoryBytes>>20, "the memory to stay within, whatever clients do")
 	cmd.Flags().Var(&permitted, "permit-network", permitNetworkHelp+"; give every scheduler the same")
 	cmd.Flags().StringVar(&e2bBaseImage, "e2b-base-image", "", "the image for E2B's default template (default: the workers' default root)")
-	cmd.Flags().DurationVar(&drainTimeout, "drain-timeout", 10*time.Minute, "how long it waits after SIGTERM for commands that have no key, before it stops and they are killed")
+	cmd.Flags().DurationVar(&drainTimeout, "drain-timeout", 10*time.Minute, "how long it waits after SIGTERM for /run_code, E2B's calls and commands that have no key, before it stops and they fail")
 	cmd.Flags().DurationVar(&viewDelay, "view-delay", 0, "hold capacity digests back, to test placement on a stale view")
 	return cmd
 }

@@ -30,18 +30,22 @@ func (s *Scheduler) exec(ctx context.Context, req *apiv1.ExecRequest, emit func(
 		return err
 	}
 	if req.Key == "" {
-		s.keylessCommands.Add(1)
-		defer s.keylessCommands.Add(-1)
+		defer s.DelayStop()()
 	}
 	return relay(ctx, s, nodev1.WorkerClient.Exec, req, emit)
 }
 
-// AwaitCommands is for a scheduler that takes no more calls. It waits until ctx ends for the commands that have no key, which
-// would be killed with their calls. Any other call can be made again through another scheduler.
-func (s *Scheduler) AwaitCommands(ctx context.Context) {
+// DelayStop is for a call that cannot be made again through another scheduler, such as a command that has no key.
+func (s *Scheduler) DelayStop() (release func()) {
+	s.awaitedCalls.Add(1)
+	return func() { s.awaitedCalls.Add(-1) }
+}
+
+// AwaitCalls is for a scheduler that takes no more calls. It waits until ctx ends for those that delay its stop.
+func (s *Scheduler) AwaitCalls(ctx context.Context) {
 	for {
-		hadNone := s.keylessCommands.Load() == 0
-		if !ctxtime.Sleep(ctx, lastAnswersTake) || hadNone && s.keylessCommands.Load() == 0 {
+		hadNone := s.awaitedCalls.Load() == 0
+		if !ctxtime.Sleep(ctx, lastAnswersTake) || hadNone && s.awaitedCalls.Load() == 0 {
 			return
 		}
 	}

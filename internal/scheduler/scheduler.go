@@ -69,8 +69,8 @@ type Scheduler struct {
 	watchErrors sync.Map
 	pauses      pauses.Watch
 	clocks      cellClocks
-	// keylessCommands counts those that run through this scheduler.
-	keylessCommands atomic.Int64
+	// awaitedCalls counts those that delay its stop.
+	awaitedCalls atomic.Int64
 }
 
 // New returns a scheduler whose view stays empty until Run.

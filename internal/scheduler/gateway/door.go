@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -24,12 +25,14 @@ type door struct {
 	calls *budget.Budget
 	// tunnelPrice is what a connection into a sandbox takes of calls.
 	tunnelPrice int64
+	// stopping ends just before the connections are closed.
+	stopping context.Context
 }
 
 func newDoor(config Config) door {
 	node := config.Network.Node
 	site := port.Site{Trusting: node == nil && rpc.IsLoopback(config.Listener.Addr().String())}
-	return door{node, site, budget.New(callBudgetBytes(config.MemoryBytes)), tunnelPrice(config.MemoryBytes, portLimits(config.MemoryBytes))}
+	return door{node, site, budget.New(callBudgetBytes(config.MemoryBytes)), tunnelPrice(config.MemoryBytes, portLimits(config.MemoryBytes)), context.Background()}
 }
 
 func (d door) listener(guarded net.Listener) net.Listener {

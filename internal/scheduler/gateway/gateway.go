@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/process/metrics"
 	"github.com/swarmbox/swarmbox/internal/rpc"
@@ -37,9 +38,14 @@ type Config struct {
 	E2BBaseImage string
 	// Draining, if set, is closed when no more calls are to be taken. Those that are open go on until Serve's context ends.
 	Draining <-chan struct{}
-	Network  rpc.Network
-	Logger   *slog.Logger
+	// DelayStop, if set, is called for each call whose caller cannot make it again elsewhere.
+	DelayStop func() (release func())
+	Network   rpc.Network
+	Logger    *slog.Logger
 }
+
+// lastAnswersTake is how long the calls that a stop ends have to say so.
+const lastAnswersTake = time.Second
 
 // Serve serves until ctx ends, and closes the listener.
 func Serve(ctx context.Context, config Config) error {
@@ -50,6 +56,7 @@ func Serve(ctx context.Context, config Config) error {
 func (d door) serve(ctx context.Context, config Config) error {
 	listener := d.listener(port.Guard(config.Listener, portLimits(config.MemoryBytes)))
 	defer listener.Close()
+	d.stopping = ctx
 	handler, err := newHandler(config, d)
 	if err != nil {
 		return err
@@ -66,16 +73,18 @@ func (d door) serve(ctx context.Context, config Config) error {
 	go func() { failed <- split(listener, grpcSide, httpSide) }()
 	select {
 	case <-ctx.Done():
-		return nil
 	case <-config.Draining:
 		_ = listener.Close()
 		go grpcServer.GracefulStop()
 		_ = httpServer.Shutdown(ctx) // it fails only when ctx ends
 		<-ctx.Done()
-		return nil
 	case err := <-failed:
 		return fmt.Errorf("serving on %s: %w", config.Listener.Addr(), err)
 	}
+	answering, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastAnswersTake)
+	defer cancel()
+	_ = httpServer.Shutdown(answering) // what is left is closed
+	return nil
 }
 
 // newHandler lists everything that is served over HTTP.
@@ -89,12 +98,12 @@ func newHandler(config Config, door door) (http.Handler, error) {
 	small.Handle("GET /metrics", metrics.Handler(credentials.Scheduler, fleetCollector{config.API}))
 	routes := http.NewServeMux()
 	routes.Handle("/", door.bounded(limit{}, small))
-	routes.Handle("POST "+runCodePath, door.bounded(runCodeLimit, runcode.Handler(config.API)))
+	routes.Handle("POST "+runCodePath, door.bounded(runCodeLimit, door.answeredAtStop(config, runcode.Handler(config.API))))
 	if config.DialPort != nil {
 		door.servePorts(routes, config.DialPort)
 	}
 	for _, route := range e2b.Routes(config.API, config.E2BBaseImage) {
-		routes.Handle(route.Pattern, e2b.OnePerConnection(door.bounded(e2bLimits[route.Body], unlessHungUp(route.Handler))))
+		routes.Handle(route.Pattern, e2b.OnePerConnection(door.bounded(e2bLimits[route.Body], door.answeredAtStop(config, unlessHungUp(route.Handler)))))
 	}
 	for _, l := range limits {
 		if l.route != "" {

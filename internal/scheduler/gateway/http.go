@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -65,6 +66,22 @@ func unlessHungUp(next http.Handler) http.Handler {
 			return
 		}
 		next.ServeHTTP(w, r)
+	})
+}
+
+var errStopping = apiv1.Errorf(apiv1.Error_unavailable, "the scheduler is stopping")
+
+// answeredAtStop is for verl and E2B's SDKs, which score a broken connection as the program's failure. A drain waits
+// for their calls, and those that are still open at the stop get an error.
+func (d door) answeredAtStop(config Config, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if config.DelayStop != nil {
+			defer config.DelayStop()()
+		}
+		ctx, cancel := context.WithCancelCause(r.Context())
+		defer cancel(nil)
+		defer context.AfterFunc(d.stopping, func() { cancel(errStopping) })()
+		next.ServeHTTP(w, r.WithContext(ctx))
 	})
 }
 

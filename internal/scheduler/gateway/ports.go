@@ -51,7 +51,7 @@ func (d door) withTunnel(dial PortDialer, serve func(http.ResponseWriter, *http.
 			return
 		}
 		conn := port.OfRequest(r)
-		held, evict := context.WithCancel(context.Background())
+		held, evict := context.WithCancel(d.stopping)
 		defer evict()
 		hold := d.calls.Open(d.tunnelPrice, budget.Half, evict) // a sandbox decides how long it lasts, so it must leave room for commands
 		if hold == nil {

@@ -68,7 +68,10 @@ func streaming[Request, Response any](path string, handle func(context.Context, 
 }
 
 func connectError(ctx context.Context, err error) error {
+	ours, ended := errors.AsType[*apiv1.Error](context.Cause(ctx))
 	switch {
+	case err != nil && ended: // the gateway has ended the call, and not its caller
+		err = ours
 	case err == nil, errors.Is(err, context.DeadlineExceeded):
 		return err
 	case ctx.Err() != nil:

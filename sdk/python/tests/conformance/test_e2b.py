@@ -2,11 +2,16 @@
 
 import asyncio
 import io
+import json
 import os
 import re
+import signal
 import subprocess
+import urllib.error
+import urllib.request
 import uuid
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import e2b
@@ -14,6 +19,7 @@ import pytest
 
 from ..cluster import REPOSITORY, Cluster, eventually, up
 from ..proxy import proxy_to
+from ..test_run import counts
 
 JAVASCRIPT = Path(__file__).with_name("e2b.test.mjs")
 
@@ -259,3 +265,32 @@ async def test_a_write_that_was_held_up_lands_unless_a_later_command_has_changed
             while content not in ("final", "old draft"):
                 content = await box.files.read("a")
             assert content == ("final" if changed == "a" else "old draft")
+
+
+@pytest.mark.parametrize(("stop", "sleep_s"), [(signal.SIGTERM, 2), (signal.SIGINT, 600)])
+def test_a_scheduler_that_is_stopped_answers_e2b_and_run_code(
+    stop: signal.Signals, sleep_s: int
+) -> None:
+    """Their callers would score a broken connection."""
+
+    def run_code(url: str) -> int:
+        body = {"language": "bash", "code": f"sleep {sleep_s}", "run_timeout": 900}
+        try:
+            with urllib.request.urlopen(f"{url}/run_code", json.dumps(body).encode()):
+                return 200
+        except urllib.error.HTTPError as error:
+            return error.code
+
+    with up("--workers=1", "--schedulers=1") as cluster, ThreadPoolExecutor() as pool:
+        url = cluster.urls[0]
+        box = e2b.Sandbox.create(api_url=url, sandbox_url=url)
+        status = pool.submit(run_code, url)
+        eventually(lambda: any(counts(cluster, "run_code").values()))
+        command = box.commands.run(f"sleep {sleep_s}", background=True, timeout=0)
+        cluster.signal("scheduler", 0, stop)
+        if stop is signal.SIGTERM:
+            assert (command.wait().exit_code, status.result()) == (0, 200)
+        else:
+            with pytest.raises(e2b.SandboxException, match="ABORTED: the scheduler is stopping"):
+                command.wait()
+            assert status.result() == 504
