@@ -321,6 +321,6 @@ func (s *chunkStream) each(add func([]*nodev1.Binding)) error {
 			return err
 		}
 		add(chunk.Bindings)
-		s.owner.count(len(chunk.Bindings))
+		s.owner.count(max(len(chunk.Bindings), 1)) // an empty chunk is a step of a scan
 	}
 }

@@ -157,8 +157,6 @@ func (l *ledger) Audit(ctx context.Context, req *nodev1.AuditRequest) (*nodev1.A
 	})
 }
 
-const pointerBytes = 8
-
 func (l *ledger) Bindings(req *nodev1.BindingsRequest, stream grpc.ServerStreamingServer[nodev1.CopyChunk]) error {
 	if err := l.refusal(""); err != nil {
 		return err
@@ -167,27 +165,39 @@ func (l *ledger) Bindings(req *nodev1.BindingsRequest, stream grpc.ServerStreami
 	if err := l.barrier(ctx); err != nil {
 		return err
 	}
-	send := func(bindings []*nodev1.Binding, err error) error {
-		for chunk := range chunks(bindings) {
-			if err := stream.Send(&nodev1.CopyChunk{Bindings: chunk}); err != nil {
-				return err
-			}
-		}
+	if req.Published {
+		return l.sendPublished(req.Home, stream)
+	}
+	logged, err := inTurn(ctx, l, (*state.State).Logged)
+	if err != nil {
 		return err
 	}
-	if !req.Published {
-		logged, err := inTurn(ctx, l, (*state.State).Logged)
-		if err == nil {
-			_, err = budget.Take(ctx, len(logged)*pointerBytes) // it is held for as long as the caller takes to read it
-		}
-		if err != nil {
+	return sendLogged(logged, stream)
+}
+
+// sendLogged charges the caller for the list, which is held for as long as it takes to read. But no list may be too long
+// for a worker's share of memory, since the ledger forgets no key until a witness has read them all.
+func sendLogged(logged []*nodev1.Binding, stream grpc.ServerStreamingServer[nodev1.CopyChunk]) error {
+	const pointerBytes, maxChargeBytes = 8, 16 << 20
+	if _, err := budget.Take(stream.Context(), min(len(logged)*pointerBytes, maxChargeBytes)); err != nil {
+		return err
+	}
+	for chunk := range chunks(logged) {
+		if err := stream.Send(&nodev1.CopyChunk{Bindings: chunk}); err != nil {
 			return err
 		}
-		return send(logged, nil)
 	}
-	step := func(s *state.State, w *state.Walk) []*nodev1.Binding { return s.PublishedBindings(req.Home, w) }
-	for found, err := range scan(ctx, l, sandbox.ID{}, step) {
-		if err := send(found, err); err != nil {
+	return nil
+}
+
+// sendPublished sends an empty chunk for a step that has found nothing, since a witness gives a silent stream up.
+func (l *ledger) sendPublished(home uint32, stream grpc.ServerStreamingServer[nodev1.CopyChunk]) error {
+	for walk := new(state.Walk); !walk.Done; {
+		found, err := inTurn(stream.Context(), l, func(s *state.State) []*nodev1.Binding { return s.PublishedBindings(home, walk) })
+		if err == nil && (len(found) > 0 || !walk.Done) {
+			err = stream.Send(&nodev1.CopyChunk{Bindings: found})
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -1,12 +1,18 @@
 package ledger
 
 import (
+	"context"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/ledger/raftlog"
+	"github.com/swarmbox/swarmbox/internal/memory/budget"
+	"github.com/swarmbox/swarmbox/internal/rpc/wire"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/topology"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
@@ -47,4 +53,42 @@ func TestAWorkerIsToldToReportItsLossesAgainUntilTheNotesAreRead(t *testing.T) {
 	require.NoError(t, err)
 	_, err = l.Adopt(t.Context(), report)
 	require.NoError(t, err)
+}
+
+// A chunkSink takes a stream of bindings.
+type chunkSink struct {
+	grpc.ServerStreamingServer[nodev1.CopyChunk]
+	ctx              context.Context
+	chunks, bindings int
+}
+
+func (s *chunkSink) Context() context.Context { return s.ctx }
+
+func (s *chunkSink) Send(chunk *nodev1.CopyChunk) error {
+	s.chunks, s.bindings = s.chunks+1, s.bindings+len(chunk.Bindings)
+	return nil
+}
+
+func TestAWorkerCanReadMoreLoggedKeysThanItsShareOfMemoryHolds(t *testing.T) {
+	const keys = 9_000_000
+	sink := &chunkSink{ctx: budget.With(t.Context(), wire.NewBudget().OpenFor("worker", 0, budget.All, nil))}
+	require.NoError(t, sendLogged(make([]*nodev1.Binding, keys), sink))
+	require.Equal(t, keys, sink.bindings)
+}
+
+func TestALongScanForPublishedKeysIsNotSilentWhileItFindsNone(t *testing.T) {
+	cfg := Config{Logger: slog.New(slog.DiscardHandler), Ledgers: topology.Ledgers{{"a:1"}}}
+	l := newLedger(t.Context(), cfg, func(m raftlog.Machine) Log { return &loneLog{machine: m} })
+	join := &ledgerv1.Command{Join: &nodev1.JoinRequest{Worker: &nodev1.WorkerInfo{Name: "w"}}}
+	require.NoError(t, l.append(t.Context(), []*ledgerv1.Command{l.state.Founding(newID, false, 1, 1), join}))
+	publish := &nodev1.PublishRequest{Incarnation: l.state.Incarnations()[0], Name: "w", Number: 1}
+	for seq := range uint64(40_000) {
+		publish.Changes = append(publish.Changes, &nodev1.Change{Seq: seq + 1, State: apiv1.State_running, Run: "r", Key: make([]byte, len(sandbox.Key{}))})
+	}
+	require.NoError(t, l.append(t.Context(), []*ledgerv1.Command{l.state.Publish(publish, time.Now())}))
+
+	sink := &chunkSink{ctx: t.Context()}
+	require.NoError(t, l.Bindings(&nodev1.BindingsRequest{Published: true, Home: 1}, sink))
+	require.Zero(t, sink.bindings)
+	require.Equal(t, 2, sink.chunks)
 }
