@@ -34,3 +34,12 @@ func TestAWorkerThatCannotSetLimitsStartsNoSandbox(t *testing.T) {
 		require.ErrorContains(t, r.stockUp(), "start a sandbox")
 	}
 }
+
+func TestMemoryBeyondAHighMarkIsNotPromised(t *testing.T) {
+	dir := t.TempDir()
+	for name, text := range map[string]string{"cgroup.procs": "", "memory.max": "2000\n", "memory.high": "1000\n"} {
+		require.NoError(t, os.WriteFile(dir+"/"+name, []byte(text), 0o600))
+	}
+	bytes, _ := (&cgroups{v2: true, dirs: []string{dir}}).memoryLimit()
+	require.EqualValues(t, 1000, bytes)
+}

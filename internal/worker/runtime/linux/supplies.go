@@ -152,24 +152,30 @@ func memoryLimit() (bytes int64, cgroup string) {
 	if err != nil {
 		return hostBytes, ""
 	}
-	file := "memory.limit_in_bytes"
-	if c.v2 {
-		file = "memory.max"
-	}
-	bytes, cgroup = lowestLimit(c.memoryDir(), file)
+	bytes, cgroup = c.memoryLimit()
 	if bytes >= hostBytes {
 		return hostBytes, ""
 	}
 	return bytes, cgroup
 }
 
-// lowestLimit returns the lowest number in the files of that name, in a cgroup and those above it, and the highest cgroup that has it.
-func lowestLimit(dir, file string) (lowest int64, cgroup string) {
+// memoryLimit counts memory.high too. Beyond that the kernel throttles the worker as well, until it loses its lease.
+func (c *cgroups) memoryLimit() (bytes int64, cgroup string) {
+	if c.v2 {
+		return lowestLimit(c.memoryDir(), "memory.max", "memory.high")
+	}
+	return lowestLimit(c.memoryDir(), "memory.limit_in_bytes")
+}
+
+// lowestLimit returns the lowest number in the files of those names, in a cgroup and those above it, and the highest cgroup that has it.
+func lowestLimit(dir string, files ...string) (lowest int64, cgroup string) {
 	lowest = math.MaxInt64
 	for _, dir := range withAncestors(dir) {
-		limit, err := readNumber(dir+"/"+file, "")
-		if err == nil && limit <= lowest { // it may be absent, or say "max"
-			lowest, cgroup = limit, dir
+		for _, file := range files {
+			limit, err := readNumber(dir+"/"+file, "")
+			if err == nil && limit <= lowest { // it may be absent, or say "max"
+				lowest, cgroup = limit, dir
+			}
 		}
 	}
 	return lowest, cgroup
