@@ -70,6 +70,7 @@ func (p *process) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) er
 func (p *process) visitFile(ctx context.Context, q *request, handle func(frame) error) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, fileTime, errHeldUp)
 	defer cancel()
+	delaysBefore := p.delays()
 	killsBefore, err := p.vouch()
 	if err != nil {
 		return err
@@ -83,12 +84,20 @@ func (p *process) visitFile(ctx context.Context, q *request, handle func(frame) 
 	for {
 		f, err := v.next()
 		if err != nil || f.kind == frameOK {
-			return p.fileError(err, killsBefore)
+			return p.fileError(p.explainHoldUp(err, delaysBefore), killsBefore)
 		}
 		if err := handle(f); err != nil {
 			return err
 		}
 	}
+}
+
+// explainHoldUp takes the blame for a call that has run out of time off the sandbox, if its disk may be why.
+func (p *process) explainHoldUp(err error, before delays) error {
+	if errors.Is(err, errHeldUp) && p.delays().diskHeldUpSince(before) {
+		return sandbox.Unavailable("the worker's disk held up the call for %v", fileTime)
+	}
+	return err
 }
 
 // fileError returns what a call answers with. Neither a success nor a failure stands if the sandbox is lost.

@@ -12,6 +12,49 @@ import (
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
+// processWithDisk returns a sandbox whose init never answers.
+func processWithDisk(t *testing.T) (*process, *volume) {
+	disk := new(volume)
+	p := &process{
+		enclosure: &enclosure{linuxRuntime: &linuxRuntime{logger: slog.New(slog.DiscardHandler)}},
+		container: &container{disk: &scratchDisk{volume: disk}, image: &mountedImage{volume: new(volume)}},
+	}
+	p.live, p.end = context.WithCancelCause(t.Context())
+	var theirs int
+	var err error
+	p.init, theirs, err = newChannel()
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		unix.Close(theirs)
+		p.init.Close()
+	})
+	return p, disk
+}
+
+func stall(disk *volume) {
+	disk.noticeDelays(deviceWork{waiting: true})
+	disk.noticeDelays(deviceWork{waiting: true})
+}
+
+func TestAFileCallThatAStalledDiskHeldUpCanBeRetried(t *testing.T) {
+	p, disk := processWithDisk(t)
+	before := p.delays()
+	require.Equal(t, errHeldUp, p.explainHoldUp(errHeldUp, before))
+	stall(disk)
+	require.True(t, apiv1.ErrorOf(p.explainHoldUp(errHeldUp, before)).GetRetryable())
+	require.NoError(t, p.explainHoldUp(nil, before))
+}
+
+func TestAStartThatRanOutOfTimeOnAStalledDiskIsNotTheRequests(t *testing.T) {
+	p, disk := processWithDisk(t)
+	p.standing.delays = p.delays()
+	slow := &failure{errno: unix.ETIMEDOUT, own: true}
+	require.False(t, p.hostFailedStart(slow))
+	stall(disk)
+	require.True(t, p.hostFailedStart(slow))
+	require.False(t, p.hostFailedStart(&failure{errno: unix.ENOENT, own: true}))
+}
+
 func TestATimeoutOnASlowDiskIsNotThePrograms(t *testing.T) {
 	const sectorsPerMiB = 2048
 	for name, test := range map[string]struct {
@@ -25,19 +68,7 @@ func TestATimeoutOnASlowDiskIsNotThePrograms(t *testing.T) {
 		"flooded with small requests":   {120, 0, 60, 60, false},
 		"idle":                          {0, 0, 0, 60, false},
 	} {
-		disk := new(volume)
-		p := &process{
-			enclosure: &enclosure{linuxRuntime: &linuxRuntime{logger: slog.New(slog.DiscardHandler)}},
-			container: &container{disk: &scratchDisk{volume: disk}, image: &mountedImage{volume: new(volume)}},
-		}
-		p.live, p.end = context.WithCancelCause(t.Context())
-		var theirs int
-		var err error
-		p.init, theirs, err = newChannel()
-		require.NoError(t, err)
-		defer unix.Close(theirs)
-		defer p.init.Close()
-
+		p, disk := processWithDisk(t)
 		before := p.delays()
 		for second := range test.busySeconds + 1 {
 			disk.noticeDelays(deviceWork{second * test.requests, second * test.mib * sectorsPerMiB, time.Duration(second) * time.Second, true})

@@ -400,7 +400,7 @@ func (p *process) readResult() (*apiv1.Result, error) {
 		case err != nil:
 			return nil, err
 		case f.kind == frameEnded && lateFailure != nil:
-			if !lateFailure.own {
+			if p.hostFailedStart(lateFailure) {
 				p.logLoss(lateFailure)
 				p.lose(lateFailure)
 			}

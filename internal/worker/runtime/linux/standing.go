@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -118,6 +120,16 @@ func (d delays) diskWasSlowSince(before delays) bool {
 	return d.overdue-before.overdue >= max(slowDiskTime, (d.at-before.at)/slowDiskFraction)
 }
 
+// diskHeldUpSince reports whether a disk may be why something has run out of time.
+func (d delays) diskHeldUpSince(before delays) bool {
+	return d.stalls > before.stalls || d.diskWasSlowSince(before)
+}
+
+// hostFailedStart does not go by the init alone, which blames a slow start on the request once that has used some CPU.
+func (p *process) hostFailedStart(failed *failure) bool {
+	return !failed.own || failed.errno == unix.ETIMEDOUT && p.delays().diskHeldUpSince(p.standing.delays)
+}
+
 func (p *process) delays() (d delays) {
 	d.pauses, d.at = p.enclosure.awake.longPauses(), p.enclosure.awake.now()
 	if p.container != nil {
@@ -138,10 +150,8 @@ func (p *process) doubtLocked(result *apiv1.Result, before delays) {
 		return
 	case failed && now.pauses > before.pauses && (p.hasNetwork || p.wasDialled.Load()):
 		why = errors.New("a pause of its worker held up its network")
-	case timedOut && now.stalls > before.stalls:
-		why = errors.New("its host's disk stalled")
-	case timedOut && now.diskWasSlowSince(before):
-		why = errors.New("its host's disk was too slow")
+	case timedOut && now.diskHeldUpSince(before):
+		why = errors.New("its host's disk stalled, or was too slow")
 	default:
 		return
 	}
