@@ -24,3 +24,6 @@ Their uids are now [kept apart](bug-containers-share-uids.md) as well.
 
 **A non-author broke the path without BTF.** A kill of any process of the host that had already exited left its address noted. The next process at that address was often a sandbox's, which was then `lost`.
 A third program now forgets the address of each new process. The same test has that case, and failed without it.
+
+**Other signals.** A SIGHUP from the host still read as the program's own death. SIGHUP, SIGINT, SIGQUIT and SIGABRT now count too, and `TestASandboxInWhichAProgramOfTheHostKillsIsLost` failed without that.
+The rest do not, since they are not sent to end a process.

@@ -168,6 +168,22 @@ func TestASandboxWhoseDiskFailsAReadIsLost(t *testing.T) {
 	require.ErrorContains(t, err, "failed a read")
 }
 
+// Such a write bypasses the page cache, so its failure goes to the program alone.
+func TestASandboxWhoseDirectWriteFindsTheHostsDiskFullIsLost(t *testing.T) {
+	needTracing(t)
+	r := newDiskRig(t)
+	s := r.begin("until [ -e /dev/shm/go ]; do sleep 0.05; done; dd if=/dev/zero of=log bs=1M count=50 oflag=direct")
+	free := fill(t, r.disk.Name())
+	_ = s.WriteFile(t.Context(), &apiv1.File{Path: "/dev/shm/go"}) // it may be lost already
+	result := s.Wait()
+	free()
+	require.Nil(t, result)
+
+	own := r.begin("dd if=/dev/zero of=log bs=1M oflag=direct").Wait()
+	runtimetest.RequireEnding(t, own, apiv1.Reason_completed, 1)
+	require.Contains(t, string(own.Stderr), "No space left", "filling its own quota does not get it lost")
+}
+
 func TestATimeoutAfterTheDiskStalledIsNotThePrograms(t *testing.T) {
 	r := newDiskRig(t)
 	writer := r.begin("until [ -e /dev/shm/go ]; do sleep 0.05; done; dd if=/dev/zero of=log bs=1M count=64; sleep 1000")

@@ -201,7 +201,7 @@ func TestAnExitBeforeTheFenceKeepsItsResult(t *testing.T) {
 	waiting := awaitSleepers(t, gate, 1)
 	require.Equal(t, noError, w.ask("extend 5s"))
 	require.NoError(t, w.Process.Signal(syscall.SIGSTOP))
-	signalAll(waiting, syscall.SIGINT) // a kill from outside would lose it
+	signalAll(waiting, syscall.SIGUSR1) // a kill from outside would lose it
 	awaitSleepers(t, mark, 0)
 
 	require.NoError(t, w.Process.Signal(syscall.SIGCONT))

@@ -193,7 +193,7 @@ func TestASandboxInWhichAProgramOfTheHostKillsIsLost(t *testing.T) {
 	t.Parallel()
 	h := enclose(t, linux.Config{Slots: 2})
 	bystander := h.Begin(&sandbox.Spec{Idle: true})
-	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
+	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGABRT} {
 		for _, script := range []string{"exec sleep %s", "sleep %s && echo pass || echo fail"} {
 			mark := marker()
 			s := h.Begin(runtimetest.Shell(fmt.Sprintf(script, mark)))

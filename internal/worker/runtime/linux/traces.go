@@ -22,7 +22,7 @@ func (r *linuxRuntime) openTracer(slots int) {
 	var err error
 	r.tracer, err = tracing.Open(sandboxes, keysPerSandbox*berthsFor(slots), r.hostDir)
 	if err != nil {
-		r.logger.Warn("a kill by a program of this host or a failed read of its disk may be blamed on a sandbox, or a sandbox may take the host's memory", "because", err)
+		r.logger.Warn("a kill by a program of this host or a failure of its disk may be blamed on a sandbox, or a sandbox may take the host's memory", "because", err)
 	}
 	r.undo = append(r.undo, r.tracer.Close)
 }
@@ -38,8 +38,8 @@ func (e *enclosure) findNamespace(spawner int) {
 
 // traces are what the tracer watches for one sandbox.
 type traces struct {
-	kills, diskReads, imageReads *tracing.Watch
-	kernelMemory                 *tracing.Limit
+	kills, disk, image *tracing.Watch
+	kernelMemory       *tracing.Limit
 }
 
 func (t *traces) begin(e *enclosure, uid, memoryBytes int64, c *container) (err error) {
@@ -52,11 +52,11 @@ func (t *traces) begin(e *enclosure, uid, memoryBytes int64, c *container) (err 
 	if err != nil || c == nil {
 		return err
 	}
-	t.diskReads, err = e.tracer.Watch(tracing.Key{Number: unix.Minor(c.disk.number)})
+	t.disk, err = e.tracer.Watch(tracing.Key{Number: unix.Minor(c.disk.number)})
 	if err != nil {
 		return err
 	}
-	t.imageReads, err = e.tracer.Watch(tracing.Key{Number: unix.Minor(c.image.number)})
+	t.image, err = e.tracer.Watch(tracing.Key{Number: unix.Minor(c.image.number)})
 	return err
 }
 
@@ -64,8 +64,8 @@ func (t *traces) check() error {
 	switch {
 	case t.kills.Failed():
 		return errors.New("a program of its host killed one of its processes")
-	case t.diskReads.Failed() || t.imageReads.Failed():
-		return errors.New("its host's disk failed a read")
+	case t.disk.Failed() || t.image.Failed():
+		return errors.New("its host's disk failed a read or a write")
 	}
 	return nil
 }
@@ -74,7 +74,7 @@ func (t *traces) check() error {
 func (t *traces) end() {
 	t.kernelMemory.End()
 	t.kills.End()
-	t.diskReads.End()
-	t.imageReads.End()
+	t.disk.End()
+	t.image.End()
 	*t = traces{}
 }

@@ -10,7 +10,7 @@ import (
 // The arguments of signal_generate, which runs in the sender of each signal.
 const signal, info, victim = 0, 1, 2
 
-// onKillByHost begins a program that goes on only for a SIGKILL or SIGTERM from a process that is neither a sandbox's nor a helper.
+// onKillByHost begins a program that goes on only for a signal that is sent to end a process, from one that is neither a sandbox's nor a helper.
 func onKillByHost(kernel layout, sandboxes Sandboxes) *program {
 	const (
 		codeOffset       = 8     // of si_code
@@ -18,9 +18,12 @@ func onKillByHost(kernel layout, sandboxes Sandboxes) *program {
 	)
 	p := newProgram(kernel)
 	p.argument(signal)
-	isKill := p.jumpIf(unix.BPF_JEQ, uint32(unix.SIGKILL))
+	var isKill []jump
+	for _, other := range []unix.Signal{unix.SIGKILL, unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGABRT} {
+		isKill = append(isKill, p.jumpIf(unix.BPF_JEQ, uint32(other)))
+	}
 	p.endIf(unix.BPF_JNE, uint32(unix.SIGTERM))
-	p.land(isKill)
+	p.land(isKill...)
 
 	p.call(helperCurrentUID)
 	p.endIf(unix.BPF_JGE, sandboxes.FirstUID)
@@ -105,16 +108,17 @@ func (p *program) keepUID(sandboxes Sandboxes) {
 	p.keepAsNumber()
 }
 
-// countFailedReads runs as block_rq_error(request), and counts under the minor number of a loop device.
-func countFailedReads(kernel layout, counts int) *program {
-	const request, operationMask, operationRead, loopMajor = 0, 0xff, 0, 7
+// countFailedRequests runs as block_rq_error(request), and counts reads and writes under the minor number of a loop device.
+// It passes over the other operations, such as a discard, which a sound disk may refuse.
+func countFailedRequests(kernel layout, counts int) *program {
+	const request, operationMask, operationWrite, loopMajor = 0, 0xff, 1, 7
 	p := newProgram(kernel)
 	p.emit(set, value, 0, 0, 0)
 	p.keepAsNamespace()
 	p.argument(request)
 	p.readField("request.cmd_flags", 4)
 	p.and(operationMask)
-	p.endIf(unix.BPF_JNE, operationRead)
+	p.endIf(unix.BPF_JGT, operationWrite) // a read is 0
 
 	readOfDisk := func(field string) {
 		p.argument(request)

@@ -1,5 +1,5 @@
 // Package tracing hears from the kernel of two failures of a host that leave no other trace: a program of
-// the host has killed a sandbox's process, or a read from a loop device has failed. A small BPF program on
+// the host has killed a sandbox's process, or a loop device has failed a request. A small BPF program on
 // a tracepoint counts each, in one map. Others limit the kernel's memory that each sandbox holds: see memory.go.
 package tracing
 
@@ -60,10 +60,10 @@ func open(typesPath string, sandboxes Sandboxes, maxKeys int, hostDir string) (*
 		kernel, err = readLayout(description, "task_struct", "cred", "nsproxy", "pid_namespace", "ns_common", "request", "request_queue", "gendisk", "kmem_cache", "file_lock", slabEventSinceLinux61)
 	}
 	if err != nil {
-		return t, errors.Join(fmt.Errorf("trace failed reads and allocations: %w", err), t.traceKillsWithoutTypes(sandboxes))
+		return t, errors.Join(fmt.Errorf("trace failed disks and allocations: %w", err), t.traceKillsWithoutTypes(sandboxes))
 	}
 	t.memory, err = openMemoryLimits(kernel, sandboxes, hostDir)
-	return t, errors.Join(err, t.links.attach("signal_generate", countKills(kernel, sandboxes, counts)), t.links.attach("block_rq_error", countFailedReads(kernel, counts)))
+	return t, errors.Join(err, t.links.attach("signal_generate", countKills(kernel, sandboxes, counts)), t.links.attach("block_rq_error", countFailedRequests(kernel, counts)))
 }
 
 func (t *Tracer) traceKillsWithoutTypes(sandboxes Sandboxes) error {
