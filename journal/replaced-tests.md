@@ -493,3 +493,11 @@ It passed as nobody, and `TestWithoutRoot` demands that it does.
 
 The rest of the checker's and the simulation's changes since `8b3fe9f` were read again. `lost` may not become `exited`, across a repair or otherwise. `execAnswer` takes `lost` for `conflict`, and only of a sandbox that may be lost.
 The simulation's `undelivered` excuses a loss that had expired before a repair. At `8b3fe9f` it excused every key of a repaired cell, and every result that was set aside.
+
+## Session 4: the runtime
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| `TestASlowStartIsNotATimeout` | It lifts the start's CPU quota after the pause. The quota is only there so that the start can be caught, and on an emulated CPU it made the start outlast its own bound of 30 s. The files, the pause and the timeout are the same. | Not yet checked. |
+| `TestASharedQuotaGivesWayToOneEachWhenSandboxesGetBusy` | Its first large sandbox is idle, since on an emulated CPU the start of `sleep` rightly ended the shared quota. It now checks every berth's quota, and that a small sandbox has its own. | Not yet checked. |
+| `TestAnExitBeforeTheFenceKeepsItsResult`, `TestACommandsLastOutputIsNotDroppedByASlowHost` | They end a `sleep` with SIGUSR1, since [SIGINT from the host now loses a sandbox](bug-kill-from-the-host-reads-137.md). | Not yet checked. |

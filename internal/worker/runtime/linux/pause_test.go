@@ -126,11 +126,21 @@ func TestASlowStartIsNotATimeout(t *testing.T) {
 			signalAll([]int{pid}, syscall.SIGSTOP)
 			if strings.HasPrefix(procFile(pid, "cmdline"), "swarmbox-helper") { // or else it has just begun
 				time.Sleep(longerPause)
+				liftQuota(t, cgroupOf(pid, "cpu"))
 			}
 			signalAll([]int{pid}, syscall.SIGCONT)
 		}
 	}
 	runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_completed, 0)
+}
+
+// liftQuota is for a start that was throttled only so that it could be caught. On a slow CPU it would otherwise outlast a start's own bound.
+func liftQuota(t *testing.T, cgroup string) {
+	file, none := cgroup+"/cpu.max", "max"
+	if _, err := os.Stat(file); err != nil {
+		file, none = cgroup+"/cpu.cfs_quota_us", "-1"
+	}
+	require.NoError(t, os.WriteFile(file, []byte(none), 0))
 }
 
 func TestASandboxThatIsKilledWhileItsHostStallsNeverRuns(t *testing.T) {
