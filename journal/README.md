@@ -156,6 +156,11 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [expiry-of-many-runs-stalls-ledger](bug-expiry-of-many-runs-stalls-ledger.md) | The expiry of many runs stalled the ledger |
 | [failed-trim-damages-a-log](bug-failed-trim-damages-a-log.md) | One failed trim made a sound log read as damaged |
 | [failing-disk-blames-program](bug-failing-disk-blames-program.md) | A disk that failed a read, or stalled, was blamed on the program |
+| [direct-write-blames-program](bug-direct-write-blames-program.md) | A full disk failed a direct write, and the program was blamed |
+| [bad-disk-of-a-root](bug-bad-disk-of-a-root.md) | A failed read of a root is blamed on the program (open) |
+| [stalled-disk-blames-caller](bug-stalled-disk-blames-caller.md) | A stalled disk was blamed on a file call, or on a start |
+| [memory-beyond-high-mark](bug-memory-beyond-high-mark.md) | A worker promised memory beyond its cgroup's `memory.high` |
+| [witness-cannot-read-ledger](bug-witness-cannot-read-ledger.md) | A witness could not read a long list of keys, or a silent scan |
 | [failing-index-copy](bug-failing-index-copy.md) | One failing copy of an index hid the other |
 | [failing-object-stops-its-feed](bug-failing-object-stops-its-feed.md) | An object that failed, or was slow, stopped its feed for good |
 | [falling-numbers-stop-ledger](bug-falling-numbers-stop-ledger.md) | Falling sequence numbers stopped the ledger |

@@ -12,6 +12,6 @@ If one has had requests in flight at two looks and completed none between them, 
 **Cost.** One small read a second for each live sandbox with an image.
 
 **Left.** A disk that is slow but moves still counts (`slow_disk_reads_timeout`). No mend is possible without a promised speed: a program can keep any disk busy, so if time spent waiting for it were excused, it could escape any timeout.
-The files of a root that is not an image are the host's own, and are not watched.
+The files of a root that is not an image are the host's own, and [are not watched](bug-bad-disk-of-a-root.md).
 
 **Attacked by a non-author.** Only by reading, which found nothing.

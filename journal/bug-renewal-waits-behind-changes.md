@@ -15,3 +15,6 @@ Small publishes are as they were, so a cell's usual traffic did not double.
 **Attacked** by a non-author, in [a test of all orders](bug-full-publish-drops-a-sandbox.md). No change was dropped, and no `KillRun` returned before its worker had heard of it.
 
 **Left.** News waits behind a bulk publish, so on the slowest links a status was up to 9.4 s behind. It said `stale` ([mended for exits](bug-exits-repeat-their-labels.md)).
+
+**A witness's traffic** was tried on real processes, with 27,000 to 38,000 keys: audits, a hand-over, a catch-up, and a burst of creates while the fast path was closed. No worker was fenced in 7 runs with 0.95 to 0.99 s each way,
+or in 3 with a tenth of the packets lost. But as little as 1.6 s of a lease was left, where the slow link alone leaves 4.5 s. With 0.25 s between the replicas, 15,000 sandboxes with long labels fenced nobody.
