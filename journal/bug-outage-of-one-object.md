@@ -31,3 +31,6 @@ longer gives the same answers. A filesystem's I/O error keeps its 10 s, since it
 
 **A bug that the attack's mends brought.** Time for which an object had hung, or another part of it had failed, counted towards the 10 minutes, so an intact result could be given up at its first 500.
 Only an extent's own errors count now (`TestOnlyAnExtentsOwnServerErrorsCountTowardsDamage`).
+
+**The first reader of a bad sector waited 8 s**, and then got a 503 that did not say `object_failing`, so its feed stood still meanwhile. Only readers who came after the failure was noted had been told at once.
+Now the first is too (`TestTheFirstReaderOfABadSectorIsToldAtOnce`). So one I/O error that does not recur now costs its reader a retry.

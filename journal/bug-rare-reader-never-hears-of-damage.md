@@ -17,7 +17,9 @@ Each earlier spell of HTTP 500 counts as one of the 10 minutes, so two short out
 - A read that took over 2 s counted as failing. That now counts only for records whose errors had taken as long (`TestAnOldVerdictIsNotRepeatedOfARecordThatIsBackAndSlow`).
 - Only the first damaged record was checked. Now all are, or the first 8 if they fail slowly (`TestAnOldVerdictIsCheckedForEachOfItsRecords`).
 
-An object that failed slowly for long enough to be given up, and is then back but still that slow, gets its old verdict. That is a case of [a long outage of one object](bug-outage-of-one-object.md).
+An object that failed slowly for long enough to be given up, and was then back but still that slow, got its old verdict for a day. No reader can wait for such an error.
+So while such a verdict is untold, the collector tries the object once a minute, and drops its verdicts when it no longer fails (`TestAnOldVerdictIsNotRepeatedOfARecordThatFailedSlowlyAndIsBackAsSlow`).
+A reader in that last minute meets [a long outage of one object](bug-outage-of-one-object.md).
 
 **Another broke the first of those mends.** It timed all of an extent's errors together, so 80 records that each failed in 0.7 s passed for slow ones. Once their object was back, and took 3 s, they again read `result_lost`.
 Each error is now timed by itself (`TestManyRecordsThatEachFailQuicklyDoNotPassForSlowOnes`).

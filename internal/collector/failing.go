@@ -2,6 +2,7 @@ package collector
 
 import (
 	"maps"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -32,6 +33,7 @@ type failures struct {
 	mu       sync.Mutex
 	byExtent map[extentKey]failure
 	prunedAt time.Time
+	watched  map[string]bool // the objects for which watchSlowVerdicts is running
 }
 
 type failure struct {
@@ -88,8 +90,6 @@ func (fs *failures) note(key extentKey, err error) time.Duration {
 	return now.Sub(f.first) + time.Duration(f.earlierSpells)*earlierSpellCountsFor
 }
 
-func (fs *failures) keepVerdict(key extentKey, v *verdict) { fs.swapVerdict(key, v) }
-
 func (fs *failures) takeVerdict(key extentKey) *verdict { return fs.swapVerdict(key, nil) }
 
 func (fs *failures) swapVerdict(key extentKey, v *verdict) (old *verdict) {
@@ -101,6 +101,42 @@ func (fs *failures) swapVerdict(key extentKey, v *verdict) (old *verdict) {
 		fs.byExtent[key] = f
 	}
 	return old
+}
+
+// beginWatch returns false if the object is being watched already.
+func (fs *failures) beginWatch(name string) bool {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if fs.watched == nil {
+		fs.watched = map[string]bool{}
+	}
+	was := fs.watched[name]
+	fs.watched[name] = true
+	return !was
+}
+
+// nextToWatch returns any of an object's records that failed slowly and has a verdict. If there is none, the watch is over.
+func (fs *failures) nextToWatch(name string) (record extentKey, found bool) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	for key, f := range fs.byExtent {
+		if key.name == name && f.verdict != nil && f.verdict.failSlowly && time.Since(f.last) < forgetFailureAfter {
+			return f.verdict.damaged[rand.N(len(f.verdict.damaged))], true
+		}
+	}
+	delete(fs.watched, name)
+	return record, false
+}
+
+func (fs *failures) dropVerdicts(name string) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	for key, f := range fs.byExtent {
+		if key.name == name && f.verdict != nil {
+			f.verdict = nil
+			fs.byExtent[key] = f
+		}
+	}
 }
 
 // patienceFor returns how long a reader waits for an extent that is failing, or zero if it is not.

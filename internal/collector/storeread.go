@@ -35,6 +35,8 @@ const (
 	// A verdict is repeated only if the store lets it be checked within recheckTimeout, which is less than a reader waits.
 	// A record that was slow to fail need only stand still for recheckPatience, since its error would come too late.
 	recheckTimeout, recheckPatience = 5 * time.Second, 2 * time.Second
+	// Until a reader has been told of such a record, its object is tried every watchEvery.
+	watchEvery = time.Minute
 )
 
 // reads bounds a collector's reads of the store.
@@ -66,6 +68,8 @@ type storeRead struct {
 	done  chan struct{} // closed once data and err are set
 	data  []byte
 	err   error
+	// salvaging is called when the extent has failed, and a verdict on it will take longer than a reader waits.
+	salvaging func()
 }
 
 func newReads() *reads {
@@ -165,6 +169,9 @@ func (c *collector) readStore(ctx context.Context, key extentKey, lengths []uint
 		return nil, err
 	}
 	r, began, lengths := &storeRead{extentKey: key, leave: leave, done: make(chan struct{})}, time.Now(), slices.Clone(lengths)
+	ctx, stopWaiting := context.WithCancel(ctx)
+	defer stopWaiting()
+	r.salvaging = stopWaiting
 	readCtx, cancel := context.WithCancel(c.ctx)
 	go func() {
 		defer close(r.done)
@@ -184,7 +191,7 @@ func (c *collector) readStore(ctx context.Context, key extentKey, lengths []uint
 func (c *collector) readAndJudge(ctx context.Context, r *storeRead, lengths []uint32) ([]byte, error) {
 	if v := c.reads.failing.takeVerdict(r.extentKey); v != nil {
 		if data, holds := c.recheck(ctx, r.extentKey, lengths, v); holds {
-			c.reads.failing.keepVerdict(r.extentKey, v)
+			c.keepVerdict(r.extentKey, v)
 			return data, nil
 		}
 	}
@@ -205,6 +212,7 @@ func (c *collector) readAndJudge(ctx context.Context, r *storeRead, lengths []ui
 	})
 	looksDamaged := store.IsIOError(err) || store.MayBeDamage(err) && failedFor >= serverErrorsFor
 	if looksDamaged && c.reads.toBackground(r) {
+		r.salvaging()
 		return c.salvage(c.ctx, r.extentKey, lengths)
 	}
 	return nil, err
@@ -252,7 +260,7 @@ func (c *collector) salvage(ctx context.Context, whole extentKey, lengths []uint
 				return nil, err
 			}
 			c.Logger.Error("the store is up, and keeps failing to read part of an object", "object", whole.name, "records", len(failing))
-			c.reads.failing.keepVerdict(whole, &verdict{damaged: failing, tookLong: tookLong, failSlowly: slowest >= recheckPatience})
+			c.keepVerdict(whole, &verdict{damaged: failing, tookLong: tookLong, failSlowly: slowest >= recheckPatience})
 			return data, nil
 		}
 	}
@@ -305,6 +313,28 @@ func spread(records []extentKey, count int) []extentKey {
 		picked[i] = records[i*(len(records)-1)/(count-1)]
 	}
 	return picked
+}
+
+func (c *collector) keepVerdict(key extentKey, v *verdict) {
+	c.reads.failing.swapVerdict(key, v)
+	if v.failSlowly && c.reads.failing.beginWatch(key.name) {
+		go c.watchSlowVerdicts(key.name)
+	}
+}
+
+// watchSlowVerdicts drops an object's verdicts once it no longer fails. A reader has no time to wait for a slow error,
+// so its recheck cannot tell one from a slow success.
+func (c *collector) watchSlowVerdicts(name string) {
+	for ctxtime.Sleep(c.ctx, watchEvery) {
+		record, found := c.reads.failing.nextToWatch(name)
+		if !found {
+			return
+		}
+		_, err := c.getInTime(c.ctx, record, make([]byte, record.length))
+		if !store.MayBeDamage(err) {
+			c.reads.failing.dropVerdicts(name)
+		}
+	}
 }
 
 // recordsOf divides an extent. One with no valid lengths, as an index's is, stays whole.

@@ -445,3 +445,39 @@ func TestAnOldVerdictIsCheckedForEachOfItsRecords(t *testing.T) {
 		})
 	}
 }
+
+func TestTheFirstReaderOfABadSectorIsToldAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, began := readerOf(t, &ailingStore{err: syscall.EIO}), time.Now()
+		_, err := readOnce(c, ailing)
+		require.Equal(t, codes.DataLoss, status.Code(err), "so that the feed goes on")
+		require.LessOrEqual(t, time.Since(began), failingPatience)
+	})
+}
+
+// A slowlyMendedStore is as slow to give its object back as it was to fail it.
+type slowlyMendedStore struct {
+	*ailingStore
+	back atomic.Bool
+}
+
+func (s *slowlyMendedStore) Get(ctx context.Context, folder, name string, offset int64, into []byte) error {
+	err := s.ailingStore.Get(ctx, folder, name, offset, into)
+	if s.back.Load() && err == s.err {
+		return nil
+	}
+	return err
+}
+
+func TestAnOldVerdictIsNotRepeatedOfARecordThatFailedSlowlyAndIsBackAsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &slowlyMendedStore{ailingStore: &ailingStore{err: syscall.EIO, takes: 13 * time.Second}}
+		c := readerOf(t, s)
+		_, err := readOnce(c, ailing)
+		require.Error(t, err)
+		time.Sleep(time.Hour)
+		s.back.Store(true)
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, []byte{1, 1, 1, 1, 1, 1}, keepReading(c, ailing))
+	})
+}
