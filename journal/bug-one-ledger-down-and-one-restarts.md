@@ -16,3 +16,7 @@ replicas (`foreign_ledger_disk_kills_running_cell`). They now count only once a 
 **Cost.** One small write to memory for each sync.
 
 **What is left.** A reboot or a new pod has no watermark, so it [still needs all three](bug-one-ledger-down-and-one-reboots.md). A machine that is resumed from a snapshot was [mended later](bug-resumed-ledger-machine-forgets.md).
+
+**A non-author broke it with five replicas**, on real processes. One was cut off, one was empty, and the other three restarted. Each heard the empty one first, which voided its watermark, so the cell stopped.
+A replica that has a watermark now listens only to its own founding for its first half second (`TestAnEmptyPeerThatIsHeardFirstVoidsNoWatermark`). To drop a pulse is always safe.
+If no such peer is heard in that time, it waits for all as before. About 110 other random rounds lost nothing: a minority was down, frozen, cut off, full, empty, old, damaged or foreign, while others restarted.

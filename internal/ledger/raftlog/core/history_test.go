@@ -278,6 +278,19 @@ func TestOnlyADiskThatReachesItsWatermarkGoesOnWithOnePeer(t *testing.T) {
 	}
 }
 
+func TestAnEmptyPeerThatIsHeardFirstVoidsNoWatermark(t *testing.T) {
+	w := newWorld(1, 5)
+	w.run(3 * time.Second)
+	down, empty, sound := w.machines[0], w.machines[1], w.machines[2:]
+	down.cutPower()
+	empty.wipe()
+	for _, m := range sound {
+		m.restartOn(m.disk)
+		w.cut(4*tick, m.outward())
+	}
+	require.True(t, w.commits(t, 3*time.Second))
+}
+
 func TestAWatermarkIsVoidOnceAnotherMachineHasHadItsPlace(t *testing.T) {
 	w, leader, m, other := startedGroup(1)
 	disk, memory := m.disk, m.memory

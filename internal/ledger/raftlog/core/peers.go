@@ -79,6 +79,9 @@ func (r *Replica) heeds(p *peer, pulse *ledgerv1.Pulse) bool {
 		r.turnAway(p, pulse)
 		return false
 	}
+	if r.awaitsOwnFounding(pulse) {
+		return false
+	}
 	r.learnTenures(p, pulse)
 	if !r.hasTenure(p, pulse) {
 		r.turnAway(p, pulse)

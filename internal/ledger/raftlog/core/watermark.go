@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/wal"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
@@ -21,6 +22,9 @@ import (
 // maxWatermarkBytes fits in one page, so that a process which is killed leaves a whole watermark.
 const maxWatermarkBytes = 4096
 
+// resumePatience is how long a replica that has restarted listens only for peers of its own founding.
+const resumePatience = 10 * tick
+
 type watermark struct {
 	file wal.File // nil until this run has written one
 	// The boot that last started Raft on the disk, and how much of the log on it is durable.
@@ -28,6 +32,7 @@ type watermark struct {
 	end  wal.Pos
 	// vouches says that the disk had reached the last run's watermark.
 	vouches bool
+	readAt  time.Duration
 	tenures []*ledgerv1.Tenure // that watermark's, until a peer is heard
 }
 
@@ -53,9 +58,14 @@ func (r *Replica) readWatermark(diskBoot uint64) {
 		return
 	}
 	if _, end, _ := r.disk.wal.Bounds(); last.Boot == diskBoot && end >= wal.Pos(last.End) {
-		r.watermark = watermark{boot: last.Boot, end: wal.Pos(last.End), vouches: true, tenures: last.Tenures}
+		r.watermark = watermark{boot: last.Boot, end: wal.Pos(last.End), vouches: true, readAt: r.now(), tenures: last.Tenures}
 		r.term = max(r.term, last.Term)
 	}
+}
+
+// awaitsOwnFounding holds for a pulse that would void the watermark only by coming first, as an empty peer's does.
+func (r *Replica) awaitsOwnFounding(pulse *ledgerv1.Pulse) bool {
+	return r.watermark.vouches && !r.hadTenure && pulse.Founding != r.founding.id && r.now()-r.watermark.readAt < resumePatience
 }
 
 // resumeTenure is given each pulse, and acts on the first. The watermark's tenures are those of its founding's group,
