@@ -15,3 +15,6 @@ If a new life finds no notes, result or key of an incarnation, its IDs get 503, 
 **A non-author** found two more ways for notes to go too soon. If `--result-retention` was shorter than `--retention`, an exit outlasted its segment and its note, and read `lost` after a rebuild.
 A renewal now names the exits too, so it gets 503 (`TestAnExitThatOutlastsItsResultAndItsFirstNotesDoesNotReadLost`).
 And after a second repair, an old ID read `lost` if only the second life's notes were left. Those now repeat the first life's mark (`TestAnOldIDStaysExpiredWhenOnlyTheNextLifesNotesAreLeft`).
+
+**The rest of that.** An ID above the mark still read `lost` after a second repair, whether it had expired out of order, had expired in the second life, or had exited with its result missing.
+A life now renews the notes of earlier lives' incarnations too, with all that it knows of them (`TestWhatAnEarlierLifeKnewOutlastsItsNotes`). That costs three more notes of each in a result retention, for 7 days.

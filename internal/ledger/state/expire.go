@@ -100,7 +100,8 @@ func (s *State) keyKeptFor(r *record) time.Duration {
 
 func (s *State) expireResults(retention time.Duration) {
 	h := s.head
-	h.Marks = append(h.Marks, &ledgerv1.Mark{AtMs: s.steadyMs(), FeedHead: h.FeedHead, Segments: s.segmentCount()})
+	s.addMark()
+	s.ageDroppedMarks()
 	h.CommitFromMs = max(h.CommitFromMs, h.ClockMs-min(max(retention, minCommitWindow), commitWindow).Milliseconds())
 
 	s.expireFeed()
@@ -111,11 +112,17 @@ func (s *State) expireResults(retention time.Duration) {
 	old := s.markOlderThan(retention + segmentGrace)
 	for h.SegmentsDropped < old.GetSegments() && len(h.Segments) > 0 && s.uncommittable(h.Segments[0].Name) {
 		s.noteSpent(h.Segments[0].Name)
+		s.noteDropped(h.Segments[0].Name)
 		delete(s.segments, nameOf(h.Segments[0].Name))
 		h.Segments = h.Segments[1:]
 		h.SegmentsDropped++
 	}
 	h.Marks = h.Marks[max(0, slices.Index(h.Marks, old)):]
+}
+
+// addMark dates the feed's entries and the segments that have come since the last mark.
+func (s *State) addMark() {
+	s.head.Marks = append(s.head.Marks, &ledgerv1.Mark{AtMs: s.steadyMs(), FeedHead: s.head.FeedHead, Segments: s.segmentCount()})
 }
 
 // expireFeed drops the entries that have passed their retention, but only so many of the tail's.

@@ -25,6 +25,8 @@ func (s *State) beginLife(life, generation uint64) {
 		h.NextIncarnation = h.FirstIncarnation
 	case generation > h.Generation || h.RolledBack:
 		h.NextIncarnation += skippedIncarnations + uint32(life>>seqBits)%skippedIncarnations
+		s.addMark()      // so that what this log has from before can expire by itself: see dropped.go
+		h.FlagsHeard = 0 // the lost entries may have made a retention longer
 		s.beginRecovery()
 	default:
 		return
@@ -35,7 +37,11 @@ func (s *State) beginLife(life, generation uint64) {
 	h.Panel = &nodev1.Panel{Cell: uint32(s.cfg.Cell), Life: life, Epoch: 1, Base: 1, Rebuild: true}
 	h.EpochBeganMs, h.SlowSinceMs = s.steadyMs(), s.steadyMs()
 	clear(s.logged)
+	s.sawLifeBegin = s.HasCaughtUp()
 }
+
+// SawLifeBegin reports whether the present life began while this replica was running, and so is not from an old disk.
+func (s *State) SawLifeBegin() bool { return s.sawLifeBegin }
 
 // awaitsFirstPanel reports whether no witness has been seated in this life. No key is decided until one is.
 func (s *State) awaitsFirstPanel() bool { return s.head.Panel.Epoch == 1 }

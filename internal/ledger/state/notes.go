@@ -1,8 +1,11 @@
 package state
 
 import (
+	"cmp"
+	"iter"
 	"slices"
 
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -45,10 +48,10 @@ func (s *State) owesNote(inc *incarnation) bool {
 	return s.renewalIsDue(inc)
 }
 
-// renewalIsDue holds for a new incarnation, and later for all of this life's at the same moments.
+// renewalIsDue holds for a new incarnation, and later for all of them at the same moments.
 func (s *State) renewalIsDue(inc *incarnation) bool {
 	everyMs := max(1000, s.ResultRetention().Milliseconds()/renewalsPerRetention)
-	return !inc.Earlier && (inc.NotedMs == nil || *inc.NotedMs/everyMs != s.steadyMs()/everyMs)
+	return inc.NotedMs == nil || *inc.NotedMs/everyMs != s.steadyMs()/everyMs
 }
 
 // exitsAreDue holds for all incarnations at the same moments, so that they share an object.
@@ -64,20 +67,30 @@ func (s *State) NotesDue() bool {
 			return true
 		}
 	}
-	return s.owesPanel()
+	return s.owesPanel() || s.head.DroppedUnnoted
 }
 
-// DueNotes returns the first of the notes that the store lacks.
+// DueNotes returns as many of the notes that the store lacks as fit in one object. The incarnations that were noted longest ago
+// get the room, or a slow store would never come to the last of them.
 func (s *State) DueNotes() *nodev1.Notes {
-	notes, room := &nodev1.Notes{}, noteRoom{maxNotesBytes, maxNotedSeqs}
+	var owing []*incarnation
 	s.numbers.Scan(func(number uint32) bool {
 		if inc := s.incarnations[number]; s.owesNote(inc) {
-			notes.Incarnations = append(notes.Incarnations, s.noteOf(inc, &room))
+			owing = append(owing, inc)
 		}
-		return room.left()
+		return true
 	})
-	if len(notes.Incarnations) > 0 || s.owesPanel() {
-		notes.Panel, notes.RetentionMs = s.panelToNote(), s.Retention().Milliseconds()
+	slices.SortStableFunc(owing, func(a, b *incarnation) int { return cmp.Compare(a.GetNotedMs(), b.GetNotedMs()) })
+	notes, room := &nodev1.Notes{}, noteRoom{maxNotesBytes, maxNotedSeqs}
+	for _, inc := range owing {
+		if !room.left() {
+			break
+		}
+		notes.Incarnations = append(notes.Incarnations, s.noteOf(inc, &room))
+	}
+	slices.SortFunc(notes.Incarnations, func(a, b *nodev1.Notes_Incarnation) int { return cmp.Compare(a.Number, b.Number) })
+	if len(notes.Incarnations) > 0 || s.owesPanel() || s.head.DroppedUnnoted {
+		notes.Panel, notes.RetentionMs, notes.LatestDropped = s.panelToNote(), s.Retention().Milliseconds(), s.head.LatestDropped
 	}
 	return notes
 }
@@ -96,6 +109,9 @@ func (s *State) noteOf(inc *incarnation, room *noteRoom) *nodev1.Notes_Incarnati
 	}
 	if inc.ExpiredBelow > note.ExpiredBelow { // this note will outlast those of the earlier life
 		note.ExpiredBelow, note.Unexpired = inc.ExpiredBelow, inc.Unexpired.CloneVT()
+	}
+	if inc.Earlier && s.renewalIsDue(inc) {
+		room.seqs -= s.repeatEarlier(inc, note)
 	}
 	room.bytes -= note.SizeVT()
 	for seq := range inc.UnnotedLosses.All() {
@@ -118,10 +134,31 @@ func (s *State) noteOf(inc *incarnation, room *noteRoom) *nodev1.Notes_Incarnati
 	return note
 }
 
+// repeatEarlier adds to a renewal what is known of an earlier life's sandboxes that have no record, and returns how many
+// it looked at.
+func (s *State) repeatEarlier(inc *incarnation, note *nodev1.Notes_Incarnation) (looked int) {
+	mark := note.ExpiredBelow
+	for _, seqs := range [...]iter.Seq[uint64]{note.Unexpired.All(), inc.Expired.From(mark), inc.Counted.From(mark), inc.Exited.From(mark)} {
+		for seq := range seqs {
+			if len(note.Expired.GetWords())+len(note.Exited.GetWords()) >= 2*maxUnexpired {
+				return looked
+			}
+			looked++
+			fate, _, _ := s.find(sandbox.ID{Incarnation: inc.number(), Seq: seq})
+			if fate == nodev1.AuditResponse_EXPIRED {
+				note.Expired = note.Expired.With(seq)
+			} else if inc.Exited.Has(seq) {
+				note.Exited = note.Exited.With(seq)
+			}
+		}
+	}
+	return looked
+}
+
 // take adds as much of a set to another as there is room for.
 func (r *noteRoom) take(taken, set *nodev1.SeqSet) *nodev1.SeqSet {
 	for seq := range set.All() {
-		if r.seqs == 0 {
+		if r.seqs <= 0 {
 			break
 		}
 		taken = taken.With(seq)
@@ -187,6 +224,9 @@ func (s *State) noted(notes *nodev1.Notes) {
 	if notes.GetPanel() != nil {
 		s.head.NotedPanel = notes.Panel
 	}
+	if slices.EqualFunc(notes.GetLatestDropped(), s.head.LatestDropped, sameSegment) {
+		s.head.DroppedUnnoted = false
+	}
 	for _, note := range notes.GetIncarnations() {
 		inc := s.incarnations[note.GetNumber()]
 		if inc == nil || !validNote(note) {
@@ -223,6 +263,9 @@ func validSets(inc *ledgerv1.Incarnation) bool {
 // readNotes takes those of an earlier life, in any order.
 func (s *State) readNotes(notes *nodev1.Notes) {
 	s.readPanel(notes.GetPanel())
+	for _, segment := range notes.GetLatestDropped() {
+		s.noteDropped(segment)
+	}
 	s.head.Recovery.NotedRetentionMs = max(s.head.Recovery.NotedRetentionMs, notes.GetRetentionMs())
 	for _, note := range notes.GetIncarnations() {
 		s.recall(note.GetNumber(), note.GetWorker())

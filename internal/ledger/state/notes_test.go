@@ -1,7 +1,9 @@
 package state
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -430,4 +432,51 @@ func TestAnOldIDStaysExpiredWhenOnlyTheNextLifesNotesAreLeft(t *testing.T) {
 	c.reindexAll(between.notes...)
 	c.comeBack(w)
 	require.Equal(t, "expired", c.reads(w, 1))
+}
+
+func TestWhatAnEarlierLifeKnewOutlastsItsNotes(t *testing.T) {
+	old := newCell()
+	w := old.joinWithSecret("a")
+	w.silent, old.workers = false, append(old.workers, w)
+	w.publish(change(1, apiv1.State_running), change(2, apiv1.State_exited))
+	w.ship(1, 2)
+	old.pass(2 * testConfig.Retention)
+	w.publish(change(3, apiv1.State_exited), change(4, apiv1.State_exited))
+	stored := w.commitOf(old, 2, 3)
+	old.pass(time.Second)
+
+	between := old.rebuild(nextLife)
+	between.reindexAll(append(old.notes, stored)...)
+	between.comeBack(w)
+	between.pass(testConfig.ResultRetention / 2)
+	between.apply(&ledgerv1.Command{Commit: w.commitOf(between, 3, 1)})
+	between.pass(testConfig.ResultRetention/2 + commitWindow)
+
+	c := between.rebuild(nextLife + 1<<50)
+	c.reindexAll(between.unsweptNotes()...)
+	c.comeBack(w)
+	for _, life := range []*testCell{between, c} {
+		require.Equal(t, []string{"expired", "expired", "unavailable"}, []string{life.reads(w, 2), life.reads(w, 3), life.reads(w, 4)})
+	}
+}
+
+func TestASlowStoreKeepsNoWorkersSandboxesFromExpiring(t *testing.T) {
+	c := newCell()
+	c.storeIsDown = true // so that only this test stores notes
+	var workers []*testWorker
+	for i := range 8 {
+		workers = append(workers, c.joinAs(fmt.Sprint(i, strings.Repeat("x", maxNotesBytes/4)), "a")) // a few fill an object, as hundreds do
+	}
+	last := workers[len(workers)-1]
+	last.publish(change(1, apiv1.State_exited))
+	last.ship(1, 1)
+	for n := range uint64(2 * testConfig.Retention / time.Second) {
+		for _, w := range workers[:len(workers)-1] {
+			w.publish(change(n+1, apiv1.State_exited))
+		}
+		c.pass(time.Second)
+		id := &nodev1.Segment{BornMs: c.ClockMs(c.now), Nonce: 1<<32 + n, Notes: true, Folder: c.Folder()}
+		c.apply(&ledgerv1.Command{Commit: &nodev1.CommitRequest{Segment: id, Notes: c.DueNotes()}})
+	}
+	require.Equal(t, "expired", c.reads(last, 1))
 }

@@ -52,3 +52,13 @@ func TestARetentionIsChangedOnlyByNamingIt(t *testing.T) {
 	require.Equal(t, mistypedConfig.Retention, c.Retention())
 	require.Equal(t, testConfig.ResultRetention, c.ResultRetention())
 }
+
+func TestAnOldDiskDoesNotBringAShorterRetentionBack(t *testing.T) {
+	old := unfoundedCell()
+	old.apply(New(Config{Cells: 1, Retention: 2 * time.Second, ResultRetention: 2 * time.Second}).Founding(testCellID, false, 0, 1))
+	backup := old.Checkpoint() // and then the retentions are changed to those of testConfig
+	c := old.acceptLoss(t, backup, nextLife)
+	c.pass(time.Second)
+	require.Equal(t, testConfig.Retention, c.Retention())
+	require.Equal(t, testConfig.ResultRetention, c.ResultRetention())
+}

@@ -129,6 +129,9 @@ func (s *State) AwaitsReceipt(now time.Time) bool {
 // A new worker's receipts prove nothing. It is also true if there was no such worker.
 func (s *State) HeardEarlierWorker() bool { return s.heardEarlierWorker }
 
+// PredatesReplica reports whether an incarnation is from before this replica started.
+func (s *State) PredatesReplica(incarnation uint32) bool { return incarnation < s.firstNewIncarnation }
+
 // hearWorker is for a join or a publish that has been applied.
 func (s *State) hearWorker(earlier bool, now time.Time) {
 	s.heardWorkerAt = now

@@ -61,6 +61,7 @@ type State struct {
 	// When a join or a publish was last applied, whose receipt therefore showed no rollback.
 	heardWorkerAt      time.Time
 	heardEarlierWorker bool
+	sawLifeBegin       bool
 	// The next incarnation as of when this replica caught up.
 	firstNewIncarnation uint32
 	// That pause's start and end, by this replica's reading of the cell's clock.
@@ -139,7 +140,7 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 		case c.Publish != nil:
 			s.publish(c.Publish, now)
 			number := c.Publish.Request.GetIncarnation()
-			s.hearWorker(s.incarnations[number] != nil && number < s.firstNewIncarnation, now)
+			s.hearWorker(s.incarnations[number] != nil && s.PredatesReplica(number), now)
 		case c.Verdict != nil:
 			s.verdict(c.Verdict)
 		case c.Silence != nil:

@@ -1020,6 +1020,9 @@ type Header struct {
 	// Committed segments, numbered from segments_dropped + 1.
 	Segments        []*StoredSegment `protobuf:"bytes,13,rep,name=segments,proto3" json:"segments,omitempty"`
 	SegmentsDropped uint32           `protobuf:"varint,14,opt,name=segments_dropped,json=segmentsDropped,proto3" json:"segments_dropped,omitempty"`
+	// As in the notes, and whether the store's notes are behind with it.
+	LatestDropped  []*v1.Segment `protobuf:"bytes,201,rep,name=latest_dropped,json=latestDropped,proto3" json:"latest_dropped,omitempty"`
+	DroppedUnnoted bool          `protobuf:"varint,202,opt,name=dropped_unnoted,json=droppedUnnoted,proto3" json:"dropped_unnoted,omitempty"`
 	// A segment that was born before this will never be committed.
 	CommitFromMs int64 `protobuf:"varint,20,opt,name=commit_from_ms,json=commitFromMs,proto3" json:"commit_from_ms,omitempty"`
 	// The feed's last position, and the last that has passed its retention.
@@ -1292,6 +1295,20 @@ func (x *Header) GetSegmentsDropped() uint32 {
 		return x.SegmentsDropped
 	}
 	return 0
+}
+
+func (x *Header) GetLatestDropped() []*v1.Segment {
+	if x != nil {
+		return x.LatestDropped
+	}
+	return nil
+}
+
+func (x *Header) GetDroppedUnnoted() bool {
+	if x != nil {
+		return x.DroppedUnnoted
+	}
+	return false
 }
 
 func (x *Header) GetCommitFromMs() int64 {
@@ -2540,7 +2557,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
 	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xd2\r\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xbf\x0e\n" +
 	"\x06Header\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12>\n" +
 	"\n" +
@@ -2582,7 +2599,9 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\acancels\x18\v \x03(\v2\x1a.swarmbox.ledger.v1.CancelR\acancels\x12'\n" +
 	"\x0fcancels_dropped\x18\f \x01(\x04R\x0ecancelsDropped\x12=\n" +
 	"\bsegments\x18\r \x03(\v2!.swarmbox.ledger.v1.StoredSegmentR\bsegments\x12)\n" +
-	"\x10segments_dropped\x18\x0e \x01(\rR\x0fsegmentsDropped\x12$\n" +
+	"\x10segments_dropped\x18\x0e \x01(\rR\x0fsegmentsDropped\x12A\n" +
+	"\x0elatest_dropped\x18\xc9\x01 \x03(\v2\x19.swarmbox.node.v1.SegmentR\rlatestDropped\x12(\n" +
+	"\x0fdropped_unnoted\x18\xca\x01 \x01(\bR\x0edroppedUnnoted\x12$\n" +
 	"\x0ecommit_from_ms\x18\x14 \x01(\x03R\fcommitFromMs\x12\x1b\n" +
 	"\tfeed_head\x18\x0f \x01(\x04R\bfeedHead\x12!\n" +
 	"\ffeed_expired\x18\x10 \x01(\x04R\vfeedExpired\x12<\n" +
@@ -2792,35 +2811,36 @@ var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	40, // 32: swarmbox.ledger.v1.Header.noted_panel:type_name -> swarmbox.node.v1.Panel
 	18, // 33: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
 	19, // 34: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
-	34, // 35: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
-	17, // 36: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
-	14, // 37: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
-	13, // 38: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
-	41, // 39: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
-	40, // 40: swarmbox.ledger.v1.Recovery.noted_panels:type_name -> swarmbox.node.v1.Panel
-	32, // 41: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
-	41, // 42: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
-	42, // 43: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	37, // 44: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
-	21, // 45: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
-	43, // 46: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
-	43, // 47: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
-	43, // 48: swarmbox.ledger.v1.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
-	43, // 49: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
-	43, // 50: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
-	43, // 51: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
-	43, // 52: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
-	40, // 53: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
-	26, // 54: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	20, // 55: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	27, // 56: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	24, // 57: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
-	39, // 58: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	41, // 35: swarmbox.ledger.v1.Header.latest_dropped:type_name -> swarmbox.node.v1.Segment
+	34, // 36: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
+	17, // 37: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
+	14, // 38: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
+	13, // 39: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
+	41, // 40: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
+	40, // 41: swarmbox.ledger.v1.Recovery.noted_panels:type_name -> swarmbox.node.v1.Panel
+	32, // 42: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
+	41, // 43: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
+	42, // 44: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	37, // 45: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
+	21, // 46: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
+	43, // 47: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
+	43, // 48: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
+	43, // 49: swarmbox.ledger.v1.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
+	43, // 50: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
+	43, // 51: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
+	43, // 52: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
+	43, // 53: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
+	40, // 54: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
+	26, // 55: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	20, // 56: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	27, // 57: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	24, // 58: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	39, // 59: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }

@@ -3674,7 +3674,9 @@ type Notes struct {
 	// The cell's witnesses, if it has any. A new life waits for them, whatever its workers say.
 	Panel *Panel `protobuf:"bytes,2,opt,name=panel,proto3" json:"panel,omitempty"`
 	// How long the cell keeps finished sandboxes.
-	RetentionMs   int64 `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	RetentionMs int64 `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	// For each life, the last to be born of its segments that have expired. They may have been deleted.
+	LatestDropped []*Segment `protobuf:"bytes,4,rep,name=latest_dropped,json=latestDropped,proto3" json:"latest_dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3728,6 +3730,13 @@ func (x *Notes) GetRetentionMs() int64 {
 		return x.RetentionMs
 	}
 	return 0
+}
+
+func (x *Notes) GetLatestDropped() []*Segment {
+	if x != nil {
+		return x.LatestDropped
+	}
+	return nil
 }
 
 // SeqSet is a set of sequence numbers, with a bit for each and 64 to a word. It lists the words that are not zero, in order.
@@ -6336,11 +6345,12 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\bR\x05index\x12\x16\n" +
 	"\x06folder\x18\x04 \x01(\x06R\x06folder\x12\x14\n" +
-	"\x05notes\x18d \x01(\bR\x05notes\"\xb9\x04\n" +
+	"\x05notes\x18d \x01(\bR\x05notes\"\xfb\x04\n" +
 	"\x05Notes\x12G\n" +
 	"\fincarnations\x18\x01 \x03(\v2#.swarmbox.node.v1.Notes.IncarnationR\fincarnations\x12-\n" +
 	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12!\n" +
-	"\fretention_ms\x18\x03 \x01(\x03R\vretentionMs\x1a\x94\x03\n" +
+	"\fretention_ms\x18\x03 \x01(\x03R\vretentionMs\x12@\n" +
+	"\x0elatest_dropped\x18\x04 \x03(\v2\x19.swarmbox.node.v1.SegmentR\rlatestDropped\x1a\x94\x03\n" +
 	"\vIncarnation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x16\n" +
@@ -6748,139 +6758,140 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	40,  // 57: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
 	74,  // 58: swarmbox.node.v1.Notes.incarnations:type_name -> swarmbox.node.v1.Notes.Incarnation
 	11,  // 59: swarmbox.node.v1.Notes.panel:type_name -> swarmbox.node.v1.Panel
-	43,  // 60: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
-	43,  // 61: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
-	43,  // 62: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
-	48,  // 63: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
-	3,   // 64: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	3,   // 65: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
-	43,  // 66: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	75,  // 67: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	44,  // 68: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
-	48,  // 69: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	3,   // 70: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	3,   // 71: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	59,  // 72: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	76,  // 73: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	43,  // 74: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
-	84,  // 75: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
-	63,  // 76: swarmbox.node.v1.Image.file:type_name -> swarmbox.node.v1.ImageFile
-	85,  // 77: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	62,  // 78: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
-	86,  // 79: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
-	62,  // 80: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
-	78,  // 81: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
-	68,  // 82: swarmbox.node.v1.FindImageRequest.holder:type_name -> swarmbox.node.v1.Peer
-	68,  // 83: swarmbox.node.v1.FindImageResponse.holders:type_name -> swarmbox.node.v1.Peer
-	63,  // 84: swarmbox.node.v1.ReadImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
-	62,  // 85: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
-	79,  // 86: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	22,  // 87: swarmbox.node.v1.Notes.Incarnation.losses:type_name -> swarmbox.node.v1.Change
-	45,  // 88: swarmbox.node.v1.Notes.Incarnation.guessed:type_name -> swarmbox.node.v1.SeqSet
-	45,  // 89: swarmbox.node.v1.Notes.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
-	45,  // 90: swarmbox.node.v1.Notes.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
-	45,  // 91: swarmbox.node.v1.Notes.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
-	22,  // 92: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	48,  // 93: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	4,   // 94: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
-	87,  // 95: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	88,  // 96: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	89,  // 97: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	90,  // 98: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	91,  // 99: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	92,  // 100: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	93,  // 101: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	87,  // 102: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	94,  // 103: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	95,  // 104: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	96,  // 105: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	7,   // 106: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
-	97,  // 107: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	69,  // 108: swarmbox.node.v1.Worker.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	12,  // 109: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
-	15,  // 110: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
-	17,  // 111: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
-	20,  // 112: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	23,  // 113: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	98,  // 114: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	25,  // 115: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	27,  // 116: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	30,  // 117: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	99,  // 118: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	98,  // 119: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	33,  // 120: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	34,  // 121: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	36,  // 122: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	37,  // 123: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	39,  // 124: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	98,  // 125: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	53,  // 126: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	55,  // 127: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	57,  // 128: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	58,  // 129: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	61,  // 130: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	52,  // 131: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	46,  // 132: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	47,  // 133: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	98,  // 134: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	41,  // 135: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	48,  // 136: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	50,  // 137: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
-	64,  // 138: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
-	66,  // 139: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
-	69,  // 140: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	6,   // 141: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	98,  // 142: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	100, // 143: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	100, // 144: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	101, // 145: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	98,  // 146: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
-	98,  // 147: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	98,  // 148: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
-	102, // 149: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
-	102, // 150: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
-	8,   // 151: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
-	98,  // 152: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	7,   // 153: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
-	98,  // 154: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	49,  // 155: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	14,  // 156: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
-	16,  // 157: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	18,  // 158: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	21,  // 159: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	24,  // 160: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	32,  // 161: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	26,  // 162: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	29,  // 163: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	31,  // 164: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	103, // 165: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	32,  // 166: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	98,  // 167: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	35,  // 168: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	18,  // 169: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	38,  // 170: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	98,  // 171: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	98,  // 172: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	54,  // 173: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	56,  // 174: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	60,  // 175: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	60,  // 176: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	98,  // 177: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	98,  // 178: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	46,  // 179: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	46,  // 180: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	44,  // 181: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	42,  // 182: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
-	49,  // 183: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	51,  // 184: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
-	65,  // 185: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
-	67,  // 186: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
-	49,  // 187: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	141, // [141:188] is the sub-list for method output_type
-	94,  // [94:141] is the sub-list for method input_type
-	94,  // [94:94] is the sub-list for extension type_name
-	94,  // [94:94] is the sub-list for extension extendee
-	0,   // [0:94] is the sub-list for field type_name
+	43,  // 60: swarmbox.node.v1.Notes.latest_dropped:type_name -> swarmbox.node.v1.Segment
+	43,  // 61: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
+	43,  // 62: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
+	43,  // 63: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
+	48,  // 64: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
+	3,   // 65: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
+	3,   // 66: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
+	43,  // 67: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	75,  // 68: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	44,  // 69: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
+	48,  // 70: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	3,   // 71: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	3,   // 72: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	59,  // 73: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	76,  // 74: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	43,  // 75: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
+	84,  // 76: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
+	63,  // 77: swarmbox.node.v1.Image.file:type_name -> swarmbox.node.v1.ImageFile
+	85,  // 78: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	62,  // 79: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
+	86,  // 80: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
+	62,  // 81: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
+	78,  // 82: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
+	68,  // 83: swarmbox.node.v1.FindImageRequest.holder:type_name -> swarmbox.node.v1.Peer
+	68,  // 84: swarmbox.node.v1.FindImageResponse.holders:type_name -> swarmbox.node.v1.Peer
+	63,  // 85: swarmbox.node.v1.ReadImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
+	62,  // 86: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
+	79,  // 87: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	22,  // 88: swarmbox.node.v1.Notes.Incarnation.losses:type_name -> swarmbox.node.v1.Change
+	45,  // 89: swarmbox.node.v1.Notes.Incarnation.guessed:type_name -> swarmbox.node.v1.SeqSet
+	45,  // 90: swarmbox.node.v1.Notes.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
+	45,  // 91: swarmbox.node.v1.Notes.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
+	45,  // 92: swarmbox.node.v1.Notes.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
+	22,  // 93: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	48,  // 94: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	4,   // 95: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
+	87,  // 96: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
+	88,  // 97: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	89,  // 98: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	90,  // 99: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	91,  // 100: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	92,  // 101: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	93,  // 102: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	87,  // 103: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	94,  // 104: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	95,  // 105: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	96,  // 106: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	7,   // 107: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
+	97,  // 108: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	69,  // 109: swarmbox.node.v1.Worker.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	12,  // 110: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
+	15,  // 111: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
+	17,  // 112: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
+	20,  // 113: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	23,  // 114: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	98,  // 115: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	25,  // 116: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	27,  // 117: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	30,  // 118: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	99,  // 119: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	98,  // 120: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	33,  // 121: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	34,  // 122: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	36,  // 123: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	37,  // 124: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	39,  // 125: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	98,  // 126: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	53,  // 127: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	55,  // 128: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	57,  // 129: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	58,  // 130: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	61,  // 131: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	52,  // 132: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	46,  // 133: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	47,  // 134: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	98,  // 135: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	41,  // 136: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	48,  // 137: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	50,  // 138: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
+	64,  // 139: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
+	66,  // 140: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
+	69,  // 141: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	6,   // 142: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	98,  // 143: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	100, // 144: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	100, // 145: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	101, // 146: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	98,  // 147: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
+	98,  // 148: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	98,  // 149: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
+	102, // 150: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
+	102, // 151: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
+	8,   // 152: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
+	98,  // 153: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	7,   // 154: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
+	98,  // 155: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	49,  // 156: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	14,  // 157: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
+	16,  // 158: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	18,  // 159: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	21,  // 160: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	24,  // 161: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	32,  // 162: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	26,  // 163: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	29,  // 164: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	31,  // 165: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	103, // 166: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	32,  // 167: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	98,  // 168: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	35,  // 169: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	18,  // 170: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	38,  // 171: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	98,  // 172: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	98,  // 173: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	54,  // 174: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	56,  // 175: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	60,  // 176: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	60,  // 177: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	98,  // 178: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	98,  // 179: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	46,  // 180: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	46,  // 181: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	44,  // 182: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	42,  // 183: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	49,  // 184: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	51,  // 185: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	65,  // 186: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
+	67,  // 187: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
+	49,  // 188: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	142, // [142:189] is the sub-list for method output_type
+	95,  // [95:142] is the sub-list for method input_type
+	95,  // [95:95] is the sub-list for extension type_name
+	95,  // [95:95] is the sub-list for extension extendee
+	0,   // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_node_proto_init() }

@@ -62,11 +62,16 @@ func (s *SeqSet) Remove(seq uint64) {
 }
 
 // All yields the numbers in order.
-func (s *SeqSet) All() iter.Seq[uint64] {
+func (s *SeqSet) All() iter.Seq[uint64] { return s.From(0) }
+
+// From yields the numbers that are not below first, in order.
+func (s *SeqSet) From(first uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
-		for i, word := range s.GetWords() {
-			for left := s.Bits[i]; left != 0; left &= left - 1 {
-				if !yield(word*seqsPerWord + uint64(bits.TrailingZeros64(left))) {
+		skipped, _ := slices.BinarySearch(s.GetWords(), first/seqsPerWord)
+		for i, word := range s.GetWords()[skipped:] {
+			for left := s.Bits[skipped+i]; left != 0; left &= left - 1 {
+				seq := word*seqsPerWord + uint64(bits.TrailingZeros64(left))
+				if seq >= first && !yield(seq) {
 					return
 				}
 			}
