@@ -214,10 +214,14 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [new-life-turns-exited-into-lost](bug-new-life-turns-exited-into-lost.md) | A new life turned `exited` into `lost` |
 | [no-quorum-delays-lost](bug-no-quorum-delays-lost.md) | Without a quorum, nothing reads `lost` (open) |
 | [old-copy-of-store](bug-old-copy-of-store.md) | An old copy of a store, or a balancer, made results read `result_lost` |
+| [old-disk-lists-deleted-segments](bug-old-disk-lists-deleted-segments.md) | After a repair from an old disk, a feed waited for segments that had expired |
+| [old-disk-shortens-retention](bug-old-disk-shortens-retention.md) | A repair from an old disk brought a shorter retention back |
+| [old-ledger-acts-before-it-is-found-out](bug-old-ledger-acts-before-it-is-found-out.md) | Old ledger disks did harm before the rollback was found |
 | [old-witness-disks-forget-published-keys](bug-old-witness-disks-forget-published-keys.md) | Old witness disks forgot published keys |
 | [old-witness-disks-forget-unpublished-keys](bug-old-witness-disks-forget-unpublished-keys.md) | Old witness disks forgot keys that were never published |
 | [slow-ledger-disks-refuse-lists](bug-slow-ledger-disks-refuse-lists.md) | Slow ledger disks made `List` give 503 |
 | [client-attempt-races-on-its-timeout](bug-client-attempt-races-on-its-timeout.md) | An attempt of the Go client raced with the next for its timeout |
+| [slow-store-starves-notes](bug-slow-store-starves-notes.md) | On a slow store, some workers' keys never expired |
 | [status-refused-before-a-verdict](bug-status-refused-before-a-verdict.md) | A sound ledger refuses a status just before its verdict (open) |
 | [restarted-witnesses-wait-for-other-cell](bug-restarted-witnesses-wait-for-other-cell.md) | Restarted witnesses wait for another cell's ledger (open) |
 | [one-ledger-down-and-one-reboots](bug-one-ledger-down-and-one-reboots.md) | With one ledger node down, a reboot of another stops the cell. No safe mend exists |

@@ -8,4 +8,8 @@
 
 **Test.** `TestACopyOutlastsTheSlowestLinkButNotASilentSource`, `TestACatchUpThatOnlyRepeatsItselfMakesNoProgress`, `TestAWitnessKeepsItsSeatWhileItsCopyMakesProgress`. `full_map_is_never_copied` has no collector, so its cell now gets no ID; a copy with one added was run instead. A ledger that served without a collector would again [found an empty cell](bug-empty-ledger-founds-a-cell.md) on missing disks.
 
+A non-author looked again for a way to let it run unchanged, and found none that is as safe. It demands that witnesses vote on new keys before any collector has been heard.
+A cell whose ledger disks are missing, whose collectors are late and whose workers are new looks just the same, and would run the keys in its store again.
+With a collector added and nothing else changed it passes: the copy of 1,000,000 keys takes 40 s, and the witness keeps its seat.
+
 **Cost.** A source that falls silent in mid-copy costs 12 s, and not 2. A copy is no quicker than it was.

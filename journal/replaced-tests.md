@@ -456,6 +456,11 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 | test | change | a non-author's verdict |
 |---|---|---|
 | `test_a_write_that_was_held_up_does_not_undo_a_later_one` | Its two writes were 50 ms apart, so a scheduler that was that late to accept a connection failed it. They are now 2 s apart. `TestAChangeIsDatedByItsSendingHoweverLateItReachesTheWorker` holds the date to the millisecond, in simulated time. | |
+## Session 4: ledgers
+
+| test | why it changed | a non-author's verdict |
+|---|---|---|
+| `TestDisksFromBeforeARebuildAnswerNothingForAWorkerOfTheRebuiltCell` | It demanded that the old disks let that worker join, which [lost its keys](bug-old-ledger-acts-before-it-is-found-out.md). It now demands a refusal, and the same of reads as before. | |
 
 ## The fault suite and its checker since `8b3fe9f`
 

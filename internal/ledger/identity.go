@@ -106,7 +106,7 @@ func (l *ledger) withIdentityChores(commands []*ledgerv1.Command) []*ledgerv1.Co
 	l.identity.forgetStrangers(l.env.Now())
 	l.remind()
 	if len(commands) == 0 || commands[0].Founding == nil {
-		return append(commands, l.rollbackChores()...)
+		return append(slices.DeleteFunc(commands, l.isHastyVerdict), l.rollbackChores()...)
 	}
 	if !l.completeFounding(commands[0].Founding) {
 		return nil
@@ -166,10 +166,15 @@ func (l *ledger) refusal(method string) error {
 		return nil
 	}
 	why := l.whyMayNotBeNew()
-	if why == nil && readsOfHistory[method] {
+	switch {
+	case why != nil:
+		return why
+	case readsOfHistory[method]:
 		return l.whyHistoryIsInDoubt()
+	case method == nodev1.Ledger_Commit_FullMethodName: // its worker would delete a result that the latest disks know nothing of
+		return l.whyMayBeRolledBack()
 	}
-	return why
+	return nil
 }
 
 // readsOfHistory are the calls whose answers would be wrong if the cell had a history that this log lacks.
@@ -185,16 +190,18 @@ var readsOfHistory = map[string]bool{
 
 // whyHistoryIsInDoubt returns nil once a worker or the store has had the chance to show that this log lacks some of the cell's history.
 func (l *ledger) whyHistoryIsInDoubt() error {
-	return peek(l, func(s *state.State) error {
-		switch {
-		case !s.HasHadWorkers() && !s.FollowsALoss():
-			return sandbox.Unavailable("no worker has joined cell %d yet. If this is not its first start, its ledger's disks and its store are both missing", l.cfg.Cell)
-		case !s.HeardEarlierWorker() && !l.identity.storeVouched.Load():
-			return sandbox.Unavailable("the ledger of cell %d has restarted, and waits for one of its workers, or a collector that can read the store, "+
-				"to show that it has not been rolled back", l.cfg.Cell)
-		}
+	if peek(l, func(s *state.State) bool { return !s.HasHadWorkers() && !s.FollowsALoss() }) {
+		return sandbox.Unavailable("no worker has joined cell %d yet. If this is not its first start, its ledger's disks and its store are both missing", l.cfg.Cell)
+	}
+	return l.whyMayBeRolledBack()
+}
+
+func (l *ledger) whyMayBeRolledBack() error {
+	if peek(l, (*state.State).HeardEarlierWorker) || l.identity.storeVouched.Load() {
 		return nil
-	})
+	}
+	return sandbox.Unavailable("the ledger of cell %d has restarted, and waits for one of its workers, or a collector that can read the store, "+
+		"to show that it has not been rolled back", l.cfg.Cell)
 }
 
 // whyMayNotBeNew returns an error while there are signs that an earlier cell was here, whose ledger's disks and store are missing.

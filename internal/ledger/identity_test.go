@@ -335,8 +335,24 @@ func TestDisksFromBeforeARebuildAnswerNothingForAWorkerOfTheRebuiltCell(t *testi
 		time.Sleep(time.Second)
 		_, _ = l.Publish(t.Context(), &nodev1.PublishRequest{Incarnation: own.Incarnation - 1, Name: "w", Receipt: later.Receipt})
 		_, err := l.join(&nodev1.JoinRequest{Nonce: 1, CellId: newID, Receipt: later.Receipt})
-		require.NoError(t, err)
+		require.ErrorContains(t, err, "before a rebuild", "or the worker would give its keys up for this ledger's panel")
 		require.ErrorContains(t, l.read(), "rolled back")
+	})
+}
+
+func TestARebuiltLedgerTakesTheWorkersOfItsEarlierDisks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		join := &nodev1.JoinRequest{Nonce: 1, CellId: newID, Receipt: startLoneLedger(t, Config{}, nil).found().Receipt}
+		rebuilt := startLoneLedger(t, Config{}, nil)
+		rebuilt.found()
+		_, err := rebuilt.join(join.CloneVT())
+		require.NoError(t, err, "it has only just been founded, so it is the latest")
+
+		restarted := startLoneLedger(t, Config{}, rebuilt.Snapshot())
+		time.Sleep(time.Second)
+		restarted.announce(&nodev1.AnnounceRequest{StoreReceiptRead: true})
+		_, err = restarted.joinAs("away", join)
+		require.NoError(t, err)
 	})
 }
 
@@ -362,6 +378,31 @@ func TestARestartedLedgerLetsItsWorkersOrItsStoreSpeakBeforeItAnswers(t *testing
 		require.ErrorContains(t, unheard.read(), "rolled back")
 		unheard.announce(&nodev1.AnnounceRequest{StoreReceiptRead: true})
 		require.NoError(t, unheard.read(), "a cell may have no workers left")
+	})
+}
+
+func TestARestartedLedgerGivesUpNoWorkerUntilItKnowsThatItWasNotRolledBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old := startLoneLedger(t, Config{}, nil)
+		old.found()
+		l := startLoneLedger(t, Config{}, old.Snapshot())
+		time.Sleep(time.Minute)
+		require.Equal(t, 1, peek(l.ledger, (*state.State).Workers), "its sandboxes may have exited in entries that this disk lacks")
+		l.announce(&nodev1.AnnounceRequest{StoreReceiptRead: true})
+		time.Sleep(2 * choresEvery)
+		require.Zero(t, peek(l.ledger, (*state.State).Workers))
+	})
+}
+
+func TestARestartedLedgerConfirmsNoResultUntilItKnowsThatItWasNotRolledBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old := startLoneLedger(t, Config{}, nil)
+		old.found()
+		l := startLoneLedger(t, Config{}, old.Snapshot())
+		time.Sleep(time.Minute)
+		require.Error(t, l.admits(nodev1.Ledger_Commit_FullMethodName), "the latest disks may come back, and would lack the segment")
+		l.announce(&nodev1.AnnounceRequest{StoreReceiptRead: true})
+		require.NoError(t, l.admits(nodev1.Ledger_Commit_FullMethodName))
 	})
 }
 

@@ -15,6 +15,22 @@ import (
 var errRolledBack = sandbox.Unavailable("this cell's ledger has been rolled back, as by a backup: stop all its replicas and bring their latest disks back, " +
 	"or rename loss-found to accept-loss in a replica's directory")
 
+var errMayPrecedeARebuild = sandbox.Unavailable("this worker last joined another founding of its cell, so this ledger's disks may be from before a rebuild: " +
+	"it waits for a collector that can read the store")
+
+// mayPrecedeARebuild reports whether the store has yet to show that no later founding has served. A worker of such a founding must
+// not join, since it would take this log's panel for the latest, and free the keys that it holds.
+func (l *ledger) mayPrecedeARebuild() bool {
+	return !l.identity.storeVouched.Load() && !peek(l, (*state.State).SawLifeBegin)
+}
+
+// isHastyVerdict holds for a verdict on sandboxes that may have exited in entries which this log lacks. It would outlast the repair.
+// No status is given meanwhile (whyHistoryIsInDoubt), so nobody waits any longer for it.
+func (l *ledger) isHastyVerdict(c *ledgerv1.Command) bool {
+	return c.Verdict != nil && l.whyMayBeRolledBack() != nil &&
+		peek(l, func(s *state.State) bool { return s.PredatesReplica(c.Verdict.Incarnation) })
+}
+
 // receiptToLog returns a worker's receipt, or nothing if this replica can tell that it shows no rollback. Only the log decides
 // that one does, so a replica that is merely behind stops nothing.
 func (l *ledger) receiptToLog(receipt []byte) []byte {
