@@ -6,7 +6,7 @@ With 30,000 locks on a shared file it made a neighbour read `timeout` (`locks_ti
 **Cause.** The kernel charges these to no cgroup, and a filter that refused them would break `sendfile`, `getifaddrs` and SQLite.
 
 **Mend.** The worker counts them, for each sandbox that has used 20 ms more CPU. It ends one as `out_of_memory` if its sockets hold more than its `memory_mib`,
-or it has over 65,536 locks, or over 2,048 on one shared file. The counts are the kernel's own, so an ordinary program is never blamed on an estimate. The reproductions now end at 32 to 80 MiB.
+or it has over 65,536 locks, or over 2,048 on one shared file. The counts are the kernel's own, and no estimates. But the kernel does not say which bytes are shared, so 200 KB of one file, sent to 300 Unix sockets and not yet read, count as 57 MiB, as they would after `write`. The reproductions now end at 32 to 80 MiB.
 
 **Test.** `TestMemoryThatNoCgroupCountsIsLimitedToo` and `TestALeanSandboxIsNotBlamedForItsNeighboursSockets`.
 

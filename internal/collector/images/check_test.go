@@ -158,11 +158,17 @@ func TestOnlyItsRegistryWithdrawsAnImage(t *testing.T) {
 		body      string
 		withdraws bool
 	}{
-		"404 from a proxy":   {http.StatusNotFound, "404 page not found", false},
-		"403 from a proxy":   {http.StatusForbidden, `{"message": "Forbidden"}`, false},
-		"maintenance":        {http.StatusOK, "<h1>Back soon</h1>", false},
-		"a teapot":           {http.StatusTeapot, "", false},
-		"the tag is deleted": {http.StatusNotFound, `{"errors": [{"code": "MANIFEST_UNKNOWN"}]}`, true},
+		"404 from a proxy":     {http.StatusNotFound, "404 page not found", false},
+		"403 from a proxy":     {http.StatusForbidden, `{"message": "Forbidden"}`, false},
+		"maintenance":          {http.StatusOK, "<h1>Back soon</h1>", false},
+		"a teapot":             {http.StatusTeapot, "", false},
+		"a gateway's own code": {http.StatusNotFound, `{"errors": [{"code": "NO_ROUTE"}]}`, false},
+		"a limit on pulls":     {http.StatusForbidden, `{"errors": [{"code": "TOOMANYREQUESTS"}]}`, false},
+		"an empty manifest":    {http.StatusOK, "", false},
+		"a manifest cut short": {http.StatusOK, `{"schemaVersion": 2, "con`, false},
+		"deleted from Harbor":  {http.StatusNotFound, `{"errors": [{"code": "NOT_FOUND"}]}`, true},
+		"access is denied":     {http.StatusForbidden, `{"errors": [{"code": "DENIED"}]}`, true},
+		"the tag is deleted":   {http.StatusNotFound, `{"errors": [{"code": "MANIFEST_UNKNOWN"}]}`, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t)
@@ -172,6 +178,9 @@ func TestOnlyItsRegistryWithdrawsAnImage(t *testing.T) {
 			s.registry.Tamper(func(w http.ResponseWriter, r *http.Request) bool {
 				if c.withdraws && !strings.Contains(r.URL.Path, "/manifests/") {
 					return false
+				}
+				if strings.Contains(name, "manifest") {
+					w.Header().Set("Content-Type", "application/vnd.oci.image.manifest.v1+json")
 				}
 				w.WriteHeader(c.status)
 				_, _ = io.WriteString(w, c.body)

@@ -134,11 +134,10 @@ func (s *Source) digestOfManifest(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if !isManifestType(found.MediaType) {
-		manifest, err := v1.ParseManifest(bytes.NewReader(found.Manifest))
-		if err != nil || manifest.SchemaVersion == 0 {
-			return "", errors.New("the registry's answer is not a manifest")
-		}
+	// Its type proves little, since a cache can keep the headers and lose the body.
+	manifest, err := v1.ParseManifest(bytes.NewReader(found.Manifest))
+	if err != nil || manifest.SchemaVersion == 0 && !isManifestType(found.MediaType) {
+		return "", errors.New("the registry's answer is not a manifest")
 	}
 	return found.Digest.String(), nil
 }
@@ -150,8 +149,23 @@ func isManifestType(kind types.MediaType) bool {
 // isWithdrawal reports whether an error is a refusal with the body that the OCI specification gives it.
 func isWithdrawal(err error) bool {
 	refusal, ok := errors.AsType[*transport.Error](err)
-	return ok && slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound}, refusal.StatusCode) &&
-		slices.ContainsFunc(refusal.Errors, func(d transport.Diagnostic) bool { return d.Code != "" && d.Code != transport.UnavailableErrorCode })
+	return ok && slices.ContainsFunc(refusal.Errors, func(d transport.Diagnostic) bool { return withdraws(refusal.StatusCode, d.Code) })
+}
+
+// withdraws believes a denial with a code that it does not know, so that no image outlasts the right to it.
+// It does not believe such a 404, since gateways give errors of the same form.
+func withdraws(status int, code transport.ErrorCode) bool {
+	const harborsNotFound = "NOT_FOUND"
+	switch status {
+	case http.StatusUnauthorized, http.StatusForbidden:
+		return code != "" && code != transport.UnavailableErrorCode && code != transport.TooManyRequestsErrorCode
+	case http.StatusNotFound:
+		return slices.Contains([]transport.ErrorCode{
+			transport.ManifestUnknownErrorCode, transport.NameUnknownErrorCode, transport.NameInvalidErrorCode,
+			transport.UnauthorizedErrorCode, transport.DeniedErrorCode, harborsNotFound,
+		}, code)
+	}
+	return false
 }
 
 // An Image is what a manifest describes.
