@@ -1,15 +1,23 @@
-"""The store is down for so long that a worker's spool fills. The spool is made small, so that this takes a few results.
-Promise 9: "Creation keeps working while the result store is down". With --control the store stays up."""
-from rig import *
+"""The store is down for so long that a worker's spool fills. The spool is made small, so that this
+takes a few results.
 
-c = Cluster(env={"SWARMBOX_SPOOL_MIB": "16"})
-if not CONTROL:
-    os.rename(f"{c.dir}/up/store", f"{c.dir}/store-away")
-accepted = 0
-for key in range(30):
+Promise 9: "Creation keeps working while the result store is down". With --control the store stays
+up.
+"""
+
+from rig import CONTROL, Cluster, need, until, verdict
+
+
+def is_accepted(api, key):
     request = {"run": "r", "key": str(key), "command": ["head", "-c", "1000000", "/dev/urandom"]}
-    if not soon(lambda: c.call("POST", "/v1/sandboxes", request)[0] == 200, 2):
-        break
+    return until(lambda: api.call("POST", "/v1/sandboxes", request)[0] == 200, 2)
+
+
+cluster = Cluster(collectors=2, slots=32, worker_flags=("--spool-mib", 16), gomaxprocs=4).up()
+if not CONTROL:
+    (cluster.dir / "store").rename(cluster.dir / "store-away")
+accepted = 0
+while accepted < 30 and is_accepted(cluster.api, key=accepted):
     accepted += 1
 need(accepted, "no create was accepted")
 verdict(accepted < 30, f"{accepted} of 30 creates were accepted")

@@ -1,16 +1,27 @@
-"""A write of E2B's SDK is held up before it reaches a scheduler, and fails. A command then removes the file.
-Then the write arrives, through a proxy that hides that its caller has gone. --control never lets it arrive."""
-from rig import *
-import e2b
+"""A write of E2B's SDK is held up before it reaches a scheduler, and fails. A command then removes
+the file.
 
-c = Cluster()
-proxy = Proxy(c.url)
+Then the write arrives, through a proxy that hides that its caller has gone. --control never lets it
+arrive.
+"""
+
+import contextlib
+import os
+import time
+
+import e2b
+from rig import CONTROL, Cluster, background, verdict
+from rig.proxy import Proxy
+
+cluster = Cluster(collectors=2, slots=32, gomaxprocs=4).up()
+proxy = Proxy(cluster.scheduler)
 os.environ.update(E2B_API_URL=proxy.url, E2B_SANDBOX_URL=proxy.url, E2B_API_KEY="anything")
 box = e2b.Sandbox.create()
 box.files.write("a", "first")
 proxy.trap(b"old draft")
 background(proxy.cut)
-attempt(box.files.write, "a", "old draft")
+with contextlib.suppress(Exception):
+    box.files.write("a", "old draft")
 box.commands.run("rm a")
 if not CONTROL:
     proxy.release()

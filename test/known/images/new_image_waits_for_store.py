@@ -1,11 +1,16 @@
-"""A create names an image that the cluster has never pulled, while the store is down and the registry is up.
-Promise 9: "Creation keeps working while the result store is down". With --control the store stays up."""
-from rig import *
-from _registry import Registry
+"""A create names an image that the cluster has never pulled, while the store is down and the
+registry is up.
 
-image = Registry().push("task")
-with Rig() as rig:
-    if not CONTROL: os.rename(f"{rig.dir}/store", f"{rig.dir}/store-away")
-    request = {"key": "k", "image": image, "disk_mib": 16, "command": ["true"]}
-    accepted = until(lambda: rig.call("POST", "/v1/sandboxes", request)[0] == 200, 10)
-verdict(not accepted, "the create was accepted" if accepted else "the create was still refused after 10 s")
+Promise 9: "Creation keeps working while the result store is down". With --control the store stays
+up.
+"""
+
+from rig import CONTROL, small_cluster, until, verdict
+from rig.images import serve_image
+
+request = {"key": "k", "image": serve_image(), "disk_mib": 16, "command": ["true"]}
+cluster = small_cluster().up()
+if not CONTROL:
+    (cluster.dir / "store").rename(cluster.dir / "store-away")
+accepted = until(lambda: cluster.api.call("POST", "/v1/sandboxes", request)[0] == 200, 10)
+verdict(not accepted, "the create was " + ("accepted" if accepted else "still refused after 10 s"))

@@ -1,20 +1,24 @@
-"""On a slow link, the exits of a worker that has many new sandboxes to publish are read over 5 s late. They do say `stale`.
+"""On a slow link, the exits of a worker that has many new sandboxes to publish are read over 5 s
+late. They do say `stale`.
 
-Every packet between the worker and its ledgers takes 0.95 s. Then it starts 400 sandboxes that exit at once, with 700 bytes of labels each.
---control starts only 5.
+Every packet between the worker and its ledgers takes 0.95 s. Then it starts 400 sandboxes that exit
+at once, with 700 bytes of labels each. --control starts only 5.
 """
-from _slow import *
 
-cell = Cell(workers=1, slots=500)
-cell.worker("w0", on="m1")
-cell.up()
-stop("collector")  # or the results would bring the exits
-slow_links(["m1"], cell.ledgers, 0.95)
+import time
+
+from rig import CONTROL, Cluster, network, verdict
+
+COUNT = 5 if CONTROL else 400
+
+cluster = Cluster(
+    slots=500, runtime="simulated", own_machine=("ledger", "worker"), in_memory=True, gomaxprocs=2
+).up()
+cluster.kill(*cluster.of("collector"))  # or the results would bring the exits
+network.delay([cluster.worker], cluster.of("ledger"), 0.95)
 time.sleep(4)
-count = 400 if FAULT else 5
-ids = cell.create("batch", range(count), ("true",), labels={"task": "x" * 700})
-if len(ids) < count: broken("the sandboxes were not accepted")
+labels = {"task": "x" * 700}
+ids = cluster.api.create_batch(range(COUNT), run="batch", command=["true"], labels=labels)
 time.sleep(6)
-late = count - list(cell.states(ids.values())).count("exited")
-heal()
-verdict(late, f"{late} of {count} sandboxes did not read exited 6 s after their creates")
+late = COUNT - cluster.api.states(ids).count("exited")
+verdict(late, f"{late} of {COUNT} sandboxes did not read exited 6 s after their creates")
