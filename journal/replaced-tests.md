@@ -506,3 +506,18 @@ The simulation's `undelivered` excuses a loss that had expired before a repair. 
 | `TestASlowStartIsNotATimeout` | It lifts the start's CPU quota after the pause. The quota is only there so that the start can be caught, and on an emulated CPU it made the start outlast its own bound of 30 s. The files, the pause and the timeout are the same. | Not yet checked. |
 | `TestASharedQuotaGivesWayToOneEachWhenSandboxesGetBusy` | Its first large sandbox is idle, since on an emulated CPU the start of `sleep` rightly ended the shared quota. It now checks every berth's quota, and that a small sandbox has its own. | Not yet checked. |
 | `TestAnExitBeforeTheFenceKeepsItsResult`, `TestACommandsLastOutputIsNotDroppedByASlowHost` | They end a `sleep` with SIGUSR1, since [SIGINT from the host now loses a sandbox](bug-kill-from-the-host-reads-137.md). | Not yet checked. |
+
+## Session 4: the known issues' tests share one rig
+
+Each folder of `test/known` had a `rig.py` of its own. The Python tests now use `test/known/rig`. `3d4006a3` is the last commit at which all of them used the old rigs.
+Each test keeps its fault, its waits, its sizes and its verdict. Each was seen to say BUG before and after, and ok with `--control` after.
+
+| tests | what differs now | a non-author's verdict |
+|---|---|---|
+| All | Nodes have other names and ports. A cluster is up only once every ledger node is ready too. Most polls are 0.1 s apart, where they were 0.05 to 0.2 s. Limits on set-up and on calls that no verdict times are mostly the longest of the old ones. By hand, a test needs `PYTHONPATH=test/known`. | Not yet checked. |
+| `clients/` | The rig starts the same nodes that `swarmbox up` did. The proxy passes answers on directly, and not through a queue with no delay. | Not yet checked. |
+| `ledger/`, `leases/` | Ledger nodes are known by their addresses, and not by host names. Workers get no `--host`. The slow link is the independent check's, with the same delay. | Not yet checked. |
+| `holes/` | The intruder makes one call at a time. The liar is built before the intruder joins. | Not yet checked. |
+| `keys/` | The cut drops packets as they arrive, and not as they leave. | Not yet checked. |
+| `repairs/` | The five creates before the fault are sent one by one, with other keys of the same cell. | Not yet checked. |
+| `verdicts/` | A process that ends before it can be stopped is passed over. That once kept `stall_without_cgroups_keeps_sandbox_accepted` from being set up. If `kill_reads_137_where_nothing_traces` cannot find its program, it is not set up, where it said ok. | Not yet checked. |

@@ -16,7 +16,6 @@ class Proxy:
 
     def __init__(self, scheduler):
         self._target = (scheduler.host, scheduler.port)
-        self._refusing = False
         self._marker = None
         self._trapped = threading.Event()
         self._listener = socket.create_server(("127.0.0.1", 0))
@@ -27,15 +26,9 @@ class Proxy:
         """Holds the next request that has these bytes, and all that follows on its connection."""
         self._marker = marker
 
-    def await_request(self):
-        need(self._trapped.wait(10), "the request did not pass the proxy")
-
-    def refuse_connections(self):
-        self._refusing = True
-
     def cut(self):
         """Resets the client's side of the trapped connection. The scheduler does not hear of it."""
-        self.await_request()
+        need(self._trapped.wait(10), "the request did not pass the proxy")
         _reset(self._held_client)
 
     def release(self):
@@ -45,9 +38,6 @@ class Proxy:
     def _accept(self):
         while True:
             client, _ = self._listener.accept()
-            if self._refusing:
-                _reset(client)
-                continue
             server = socket.create_connection(self._target)
             for side in client, server:
                 side.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
