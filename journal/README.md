@@ -296,6 +296,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [two-processes-as-one-replica](bug-two-processes-as-one-replica.md) | Two processes counted as one replica |
 | [two-spellings-give-two-images](bug-two-spellings-give-two-images.md) | Two spellings of one name gave two images |
 | [uncharged-memory](bug-uncharged-memory.md) | A sandbox took the host's memory through sockets and file locks |
+| [uncharged-packets-and-access-lists](bug-uncharged-packets-and-access-lists.md) | A sandbox took the host's memory through TCP, UDP and access lists |
 | [uncounted-result-is-acknowledged](bug-uncounted-result-is-acknowledged.md) | The ledger acknowledged a result that it had never counted |
 | [unwritten-tag-gives-old-image](bug-unwritten-tag-gives-old-image.md) | A pull succeeded though its record was not written |
 | [valid-images-fail-to-start](bug-valid-images-fail-to-start.md) | Images that Docker runs read `failed_to_start` |

@@ -46,6 +46,7 @@ type process struct {
 	outputFiles      []string
 	idle, hasNetwork bool
 	memoryBytes      int64
+	earlierBuffers   int64 // bytes that the connections of its berth's earlier sandboxes held at its start
 	berth            *berth
 	container        *container // nil unless it has an image
 	init             channel
@@ -178,6 +179,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	if err := p.standing.traces.begin(e, uid, p.memoryBytes, p.container); err != nil {
 		return err
 	}
+	p.earlierBuffers = p.berth.cgroups.bufferBytes()
 	network, err := egress.NewPlan(spec.AllowNetwork)
 	if err != nil {
 		return err

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The kernel charges no cgroup for file locks, for netlink's answers, or for the pages that splice puts in a socket.
+// The kernel charges no cgroup for file locks, for netlink's answers, for a datagram that is yet to be sent, or for the pages that splice puts in a socket.
 // No filter can refuse those and keep ordinary programs working, so the worker counts them. guard.go says when.
 
 const (
@@ -24,6 +24,9 @@ const (
 	maxLocks = 1 << 16
 	// maxSharedLocks is for one file that other sandboxes have too, since each of their closes walks its locks.
 	maxSharedLocks = 4 * MaxProcesses
+	// Under cgroup v1 the buffers of TCP and UDP have a limit apart, as large as the sandbox's. But each connection may queue
+	// a packet beyond that. Those may come to as much again, and this much more.
+	spareBufferBytes = 32 << 20
 	// maxDescriptorsRead bounds the cost of one count.
 	maxDescriptorsRead = 1 << 14
 )
@@ -38,10 +41,22 @@ func (p *process) excess(ctx context.Context, pids []int) error {
 	if p.enclosure.lean { // they share a network namespace
 		owner = p.berth.uid
 	}
-	if held := unreadNetlinkBytes(tasks[0]) + unreadUnixBytes(tasks[0], owner); held > p.memoryBytes {
+	if held := unreadNetlinkBytes(tasks[0]) + unsentUDPBytes(tasks[0]) + unreadUnixBytes(tasks[0], owner); held > p.memoryBytes {
 		return fmt.Errorf("its sockets hold %d MiB", held>>20)
 	}
+	if held := p.berth.cgroups.bufferBytes() - p.earlierBuffers; held > 2*p.memoryBytes+spareBufferBytes {
+		return fmt.Errorf("its connections hold %d MiB", held>>20)
+	}
 	return excessOfLocks(ctx, tasks)
+}
+
+// bufferBytes is what cgroup v1 counts apart from the rest of a berth's memory.
+func (c *cgroups) bufferBytes() int64 {
+	if c == nil || c.v2 {
+		return 0
+	}
+	bytes, _ := readNumber(c.memoryDir()+"/memory.kmem.tcp.usage_in_bytes", "") // a kernel may lack it
+	return bytes
 }
 
 // descriptorTables returns a thread's directory in /proc for each table of descriptors that some processes have.
@@ -146,6 +161,22 @@ func unreadNetlinkBytes(task string) (held int64) {
 		if columns := strings.Fields(line); len(columns) > receivedColumn {
 			size, _ := strconv.ParseInt(columns[receivedColumn], 10, 64) // the heading is not a number
 			held += size
+		}
+	}
+	return held
+}
+
+// unsentUDPBytes counts the datagrams that wait for more, as MSG_MORE and UDP_CORK ask.
+func unsentUDPBytes(task string) (held int64) {
+	const queuesColumn = 4
+	for _, name := range []string{"udp", "udp6"} {
+		table, _ := os.ReadFile(task + "/net/" + name)
+		for line := range strings.Lines(string(table)) {
+			if columns := strings.Fields(line); len(columns) > queuesColumn {
+				unsent, _, _ := strings.Cut(columns[queuesColumn], ":")
+				size, _ := strconv.ParseInt(unsent, 16, 64) // the heading is not a number
+				held += size
+			}
 		}
 	}
 	return held

@@ -28,7 +28,7 @@ func TestMemoryThatNoCgroupCountsIsLimitedToo(t *testing.T) {
 	t.Parallel()
 	h := enclose(t, linux.Config{})
 	for way, amounts := range map[string]struct{ fine, tooMuch int }{
-		"splice": {24, 40}, "splice-in-flight": {24, 40}, "netlink": {24, 40},
+		"splice": {24, 40}, "splice-in-flight": {24, 40}, "netlink": {24, 40}, "corked": {24, 40},
 		"locks": {20_000, 70_000}, "ofd-locks": {20_000, 70_000}, "shared-locks": {1000, 3000}, "shared-flocks": {1000, 3000},
 	} {
 		fine, tooMuch := h.Begin(hoard(way, amounts.fine, 0.3)), h.Begin(hoard(way, amounts.tooMuch, 20))
@@ -37,6 +37,29 @@ func TestMemoryThatNoCgroupCountsIsLimitedToo(t *testing.T) {
 	}
 	exit := h.Begin(&sandbox.Spec{Idle: true, MemoryMib: 32}).Do(&apiv1.ExecRequest{Command: hoard("splice", 40, 20).Command})
 	require.Equal(t, apiv1.Reason_out_of_memory, exit.Reason, "a command")
+}
+
+func TestManyConnectionsCannotTakeASandboxFarBeyondItsMemory(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	h := enclose(t, linux.Config{Slots: 1})
+	if unix.Access("/sys/fs/cgroup/cgroup.controllers", unix.F_OK) != nil { // under v2 the kernel itself counts them
+		require.Equal(t, apiv1.Reason_out_of_memory, h.Begin(hoard("connections", 110, 20)).Wait().Reason)
+	}
+	runtimetest.RequireEnding(t, h.Begin(hoard("connections", 8, 0.3)).Wait(), apiv1.Reason_completed, 0)
+}
+
+func TestAFileCannotHaveAnAccessListLargerThanOnADisk(t *testing.T) {
+	t.Parallel()
+	const program = `import errno, os, struct
+def set_list(users):
+    entries = [(1, -1)] + [(2, os.getuid())] * users + [(4, -1), (16, -1), (32, -1)]
+    os.setxattr(os.memfd_create(""), "system.posix_acl_access", struct.pack("I", 2) + b"".join(struct.pack("HHI", tag, 7, id % 2**32) for tag, id in entries))
+set_list(500)
+try: set_list(8000)
+except OSError as error: print(errno.errorcode[error.errno])`
+	result := enclose(t, linux.Config{}).Begin(runtimetest.Command("python3", "-c", program)).Wait()
+	require.Equal(t, "ENOSPC\n", string(result.Stdout), "%s", result.Stderr)
 }
 
 func TestListingsAndHiddenLocksAreLimited(t *testing.T) {

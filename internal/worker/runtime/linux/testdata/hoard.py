@@ -33,6 +33,27 @@ def netlink():
         link.detach()
 
 
+def corked():
+    for _ in range((amount << 20) // 65000):
+        with socket.socket(type=socket.SOCK_DGRAM) as udp:
+            udp.sendto(bytes(65000), socket.MSG_MORE, ("127.0.0.1", 9))
+            udp.detach()
+
+
+def connections():
+    """A connection may queue one packet, however far its cgroup is over its limit."""
+    listener, held = socket.create_server(("127.0.0.1", 0)), 0
+    while held < amount << 20:
+        ours = socket.create_connection(listener.getsockname())
+        ours.setblocking(False)
+        try:
+            while True:
+                held += ours.send(bytes(1 << 16))
+        except BlockingIOError:
+            pass
+        ours.detach(), listener.accept()[0].detach()
+
+
 def lock(command, open_file, each):
     for _ in range(amount // each):
         file = open_file()
@@ -89,6 +110,8 @@ kept = {
     "splice": lambda: splice(False),
     "splice-in-flight": lambda: splice(True),
     "netlink": netlink,
+    "corked": corked,
+    "connections": connections,
     "locks": lambda: lock(fcntl.F_SETLK, lambda: os.memfd_create(""), 200),
     "ofd-locks": lambda: lock(fcntl.F_OFD_SETLK, lambda: os.memfd_create(""), 200),
     "shared-locks": lambda: lock(fcntl.F_SETLK, lambda: os.open("/etc/hosts", os.O_RDONLY), amount),

@@ -14,7 +14,7 @@ ALLOWED(getcwd), ALLOWED(chdir), ALLOWED(fchdir), ALLOWED(umask), ALLOWED(mkdira
 ALLOWED(mknodat), ALLOWED(linkat), ALLOWED(symlinkat), ALLOWED(readlinkat), ALLOWED(unlinkat),
 ALLOWED(renameat), ALLOWED(renameat2), ALLOWED(fchmod), ALLOWED(fchmodat), ALLOWED(fchown),
 ALLOWED(fchownat), ALLOWED(utimensat), ALLOWED(getxattr), ALLOWED(lgetxattr), ALLOWED(fgetxattr),
-ALLOWED(setxattr), ALLOWED(lsetxattr), ALLOWED(fsetxattr), ALLOWED(listxattr), ALLOWED(llistxattr),
+ALLOWED(listxattr), ALLOWED(llistxattr),
 ALLOWED(flistxattr), ALLOWED(removexattr), ALLOWED(lremovexattr), ALLOWED(fremovexattr),
 ALLOWED(pipe2), ALLOWED(splice), ALLOWED(tee), ALLOWED(sendfile), ALLOWED(copy_file_range),
 ALLOWED(memfd_create), ALLOWED(inotify_init1), ALLOWED(inotify_add_watch),

@@ -26,6 +26,7 @@
 // Later calls have not been reviewed, so they do not exist. Nor do x32's.
 enum { FCHMODAT2 = 452, LAST_REVIEWED_CALL = FCHMODAT2 };
 enum { SOCKET_TYPE_MASK = 0xf };
+enum { MAX_ATTRIBUTE_BYTES = 4064 }; // a little more than ext4 has room for
 #define ASK_PERSONALITY 0xffffffff
 
 // clang-format off
@@ -42,6 +43,7 @@ enum { SOCKET_TYPE_MASK = 0xf };
 #define ALLOWED(name) IF_EQUAL(SYS_##name, ALLOW)
 #define NEVER(name)   IF_EQUAL(SYS_##name, REFUSE(EPERM))
 #define IS(value)     IF_EQUAL(value, ALLOW)
+#define SMALL_ATTRIBUTES(name) IF_EQUAL(SYS_##name, LOAD(args[3]), IF_ABOVE(MAX_ATTRIBUTE_BYTES, REFUSE(ENOSPC)), ALLOW)
 #define OPTIONS_OF(level, ...) IF_EQUAL(level, LOAD(args[2]), __VA_ARGS__, REFUSE(ENOPROTOOPT))
 
 #define ONLY_IN_CONTAINERS \
@@ -87,6 +89,8 @@ void install_filter(void) {
         IF_EQUAL(SYS_ioctl, LOAD(args[1]), IF_NOT(TIOCSETD, ALLOW), REFUSE(EPERM)),
         // This advice would drop the root's pages from the cache that all share.
         IF_EQUAL(SYS_fadvise64, LOAD(args[3]), IF_NOT(POSIX_FADV_DONTNEED, ALLOW), REFUSE(0)),
+        // A file in memory could keep an access list of 64 KiB, which is charged to no cgroup. A filter cannot read the name.
+        SMALL_ATTRIBUTES(setxattr), SMALL_ATTRIBUTES(lsetxattr), SMALL_ATTRIBUTES(fsetxattr),
         // These would flush the host's disks. A sandbox has nothing to flush.
         IF_EQUAL(SYS_sync, REFUSE(0)), IF_EQUAL(SYS_syncfs, REFUSE(0)),
 
