@@ -26,3 +26,7 @@ The kernel does not list the bytes in a connection that has not been accepted. P
 The worker now makes it only where there is a Unix socket to count. `TestCountingABusySandboxDoesNotSpoilItsNetwork` failed 3 times of 3 without that. A busy sandbox that has Unix sockets can still cost a new namespace.
 
 **Attacked by a non-author.** In an emulator, one count was so slow that the next did not come within 20 s of CPU. The wait after a count is now at most 2 s of CPU. `TestACostlyCountPutsTheNextOffButNotForLong` fails without that.
+
+**Copies were still counted** if two open files listed the same locks, since only the last descriptor was kept for each list. So a program with 8 shared locks and 300 children read `out_of_memory`.
+All are now kept, in `kcmp`'s order. `TestCopiesOfADescriptorDoNotMultiplyItsLock` failed without that.
+No guard touched g++, git, SQLite in 8 processes, Node.js, 480 threads, 3,800 sockets, 30,000 new files, or CPython's tests of sockets, files and multiprocessing.

@@ -94,21 +94,24 @@ func descriptorOf(task, fd string) (d descriptor) {
 	return d
 }
 
-// isCopyOf reports whether both name one open file.
-func (d descriptor) isCopyOf(other descriptor) bool {
-	const compareFile = 0 // KCMP_FILE
-	if other.tid == 0 {
-		return false
+// compare orders descriptors by their open files, so it is 0 if both name one. It is not 0 if either has gone.
+func (d descriptor) compare(other descriptor) int {
+	const compareFile, same, less = 0, 0, 1 // KCMP_FILE, and two of its answers
+	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(d.tid), uintptr(other.tid), compareFile, uintptr(d.fd), uintptr(other.fd), 0)
+	switch {
+	case errno == 0 && order == same:
+		return 0
+	case errno == 0 && order == less:
+		return -1
 	}
-	differ, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(d.tid), uintptr(other.tid), compareFile, uintptr(d.fd), uintptr(other.fd), 0)
-	return errno == 0 && differ == 0
+	return 1
 }
 
 func excessOfLocks(ctx context.Context, tasks []string) error {
 	type inode struct{ device, number uint64 }
 	locks, read, onShared := 0, 0, map[inode]int{}
-	// Each copy of a descriptor, by dup or by fork, lists the same locks.
-	listedBy := map[string]descriptor{}
+	// Each copy of a descriptor, by dup or by fork, lists the same locks. So can others, which have locks of their own.
+	listedBy := map[string][]descriptor{} // in the order of compare
 	for _, task := range tasks {
 		var lastWithLocks descriptor
 		for _, fd := range namesIn(task + "/fdinfo") {
@@ -117,7 +120,7 @@ func excessOfLocks(ctx context.Context, tasks []string) error {
 				return nil
 			}
 			this := descriptorOf(task, fd)
-			if this.isCopyOf(lastWithLocks) { // which spares reading a long list again
+			if lastWithLocks.tid != 0 && this.compare(lastWithLocks) == 0 { // which spares reading a long list again
 				continue
 			}
 			info, _ := os.ReadFile(task + "/fdinfo/" + fd)
@@ -126,10 +129,12 @@ func excessOfLocks(ctx context.Context, tasks []string) error {
 				continue
 			}
 			lastWithLocks = this
-			if this.isCopyOf(listedBy[string(list)]) {
+			alike := listedBy[string(list)]
+			place, isCopy := slices.BinarySearchFunc(alike, this, descriptor.compare)
+			if isCopy {
 				continue
 			}
-			listedBy[string(list)] = this
+			listedBy[string(list)] = slices.Insert(alike, place, this)
 			count := bytes.Count(info, []byte("\nlock:"))
 			locks += count
 			if locks > maxLocks {

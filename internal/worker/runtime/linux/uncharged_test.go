@@ -62,6 +62,12 @@ except OSError as error: print(errno.errorcode[error.errno])`
 	require.Equal(t, "ENOSPC\n", string(result.Stdout), "%s", result.Stderr)
 }
 
+func TestCopiesOfADescriptorDoNotMultiplyItsLock(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	runtimetest.RequireEnding(t, enclose(t, linux.Config{}).Run(hoard("copied-flocks", 3000, 1.5)), apiv1.Reason_completed, 0)
+}
+
 func TestListingsAndHiddenLocksAreLimited(t *testing.T) {
 	needRoot(t)
 	t.Parallel()

@@ -81,6 +81,15 @@ def listings(hold):
         hold(directory)
 
 
+def copied_flocks():
+    """Two locks that look alike, and copies of their descriptors in turn."""
+    opened = [os.open("/etc/hosts", os.O_RDONLY) for _ in range(2)]
+    for fd in opened:
+        fcntl.flock(fd, fcntl.LOCK_SH)
+    for i in range(amount):
+        os.dup(opened[i % 2])
+
+
 def hidden_locks():
     """Each lock takes 192 bytes, and its file is only mapped."""
     import ctypes, mmap
@@ -105,6 +114,7 @@ kept = {
     "listings": lambda: listings(lambda _: None),
     "listings-in-flight": lambda: listings(in_flight),
     "listings-closed": lambda: listings(os.close),
+    "copied-flocks": copied_flocks,
     "hidden-locks": hidden_locks,
     "batches": objects_freed_in_batches,
     "splice": lambda: splice(False),
