@@ -1,6 +1,6 @@
 # Old ledger disks did harm before the rollback was found
 
-**How it showed.** A non-author ran random sequences of repairs, restarts and drains on real processes, with one or two cells and one, three or five replicas. Two of them failed, and were made into scripts.
+**How it showed.** A non-author ran random sequences of repairs, restarts and drains on real processes, with one or two cells and one, three or five replicas. That showed two bugs, which were made into scripts.
 
 - A cell was rebuilt, and its first disks then came back. After the consent, 30 of 30 keys that had been live ran again, and their first IDs were in no feed.
 - The ledgers were started from a backup 16 s before the workers and collectors. After the consent, 20 of 20 sandboxes that had exited read `lost`, and their feed said so.

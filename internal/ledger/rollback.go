@@ -31,10 +31,10 @@ func (l *ledger) isHastyVerdict(c *ledgerv1.Command) bool {
 		peek(l, func(s *state.State) bool { return s.PredatesReplica(c.Verdict.Incarnation) })
 }
 
-// receiptToLog returns a worker's receipt, or nothing if this replica can tell that it shows no rollback. Only the log decides
+// receiptToLog returns a worker's receipt, or nothing if this replica can tell that it shows no rollback and no tie. Only the log decides
 // that one does, so a replica that is merely behind stops nothing.
 func (l *ledger) receiptToLog(receipt []byte) []byte {
-	if peek(l, func(s *state.State) bool { return s.Lacks(receipt) }) {
+	if peek(l, func(s *state.State) bool { return s.Lacks(receipt) || s.TiesWith(receipt) }) {
 		return receipt
 	}
 	return nil

@@ -77,6 +77,12 @@ func (s *State) Lacks(receipt []byte) bool {
 	return lacks && s.Signed(receipt)
 }
 
+// TiesWith reports whether a receipt is of another life with the same rank, as when two losses were accepted from the same disk.
+// This life must then take a higher rank, or the other's disks could come back and no receipt would show it.
+func (s *State) TiesWith(receipt []byte) bool {
+	return len(receipt) == receiptBodyBytes+signatureBytes && rankOf(receipt) == s.head.LifeRank && le.Uint64(receipt) != s.Life() && s.Signed(receipt)
+}
+
 // Signed is false for a forged receipt, and for one from before or after a rebuild.
 func (s *State) Signed(receipt []byte) bool {
 	return len(receipt) == receiptBodyBytes+signatureBytes && hmac.Equal(receipt[receiptBodyBytes:], s.signature(receipt[:receiptBodyBytes]))

@@ -62,6 +62,16 @@ func TestAReceiptShowsARollbackToBeforeAnyNumberOfRepairs(t *testing.T) {
 	}
 }
 
+func TestAReceiptShowsThatAnotherLifeHasGoneOnFromTheSameDisk(t *testing.T) {
+	old := newCell()
+	backup := old.Checkpoint()
+	first, second := old.acceptLoss(t, backup, nextLife), old.acceptLoss(t, backup, nextLife+1<<50)
+	second.apply(showing(old.Receipt()), showing(first.Receipt()), showing(first.Receipt()))
+	require.False(t, second.RolledBack(), "one consent is enough")
+	first.apply(showing(second.Receipt()))
+	require.True(t, first.RolledBack())
+}
+
 // lose adds some sandboxes to the feed, and returns a cursor that follows them.
 func (c *testCell) lose(count uint64) *nodev1.FeedRequest {
 	w := c.join("a")

@@ -119,6 +119,9 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 	s.countEntry(batch.Boot)
 
 	for _, c := range batch.Commands {
+		if s.TiesWith(receiptIn(c)) {
+			s.head.LifeRank++
+		}
 		switch {
 		case c.Founding != nil:
 			s.found(c.Founding)
