@@ -144,6 +144,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [held-try](bug-held-try.md) | A dead trainer's later try arrived late, and ran beside the resumed job |
 | [e2b-call-held-before-worker](bug-e2b-call-held-before-worker.md) | E2B's calls were held up between scheduler and worker, and landed late or read as timeouts |
 | [stopped-scheduler-is-scored](bug-stopped-scheduler-is-scored.md) | A scheduler's restart was scored against programs (open for a scheduler that dies) |
+| [textual-import-failed-once](bug-textual-import-failed-once.md) | The Python tests once could not import `textual.events` (not reproduced) |
 | [e2b-late-write](bug-e2b-late-write.md) | A write of E2B's SDK that was held up undid a later one (partly open) |
 | [e2b-silent-cut](bug-e2b-silent-cut.md) | Through E2B's SDK, a silent cut read as a timeout, and a stale list as whole (partly open) |
 | [e2b-timeouts](bug-e2b-timeouts.md) | E2B's SDK took the platform's faults for timeouts |
