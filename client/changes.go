@@ -21,6 +21,8 @@ type changes struct {
 	mu sync.Mutex
 	// doubts has, by sandbox, what must be settled before the next call on it.
 	doubts map[string][]*doubt
+	// execs has each Exec under way whose key this client made up, by the channel that is closed when it has returned.
+	execs map[chan struct{}]context.CancelFunc
 }
 
 // A doubt is about a call whose outcome is unknown. Once settle has had an answer, that call cannot land.
@@ -79,6 +81,25 @@ func (c *Client) settle(ctx context.Context, id string) error {
 	return nil
 }
 
+// untilClose returns a context that Close ends. Close then waits for done, so that the caller can kill its command.
+func (ch *changes) untilClose(ctx context.Context) (_ context.Context, done func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	returned := make(chan struct{})
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	if ch.execs == nil {
+		ch.execs = map[chan struct{}]context.CancelFunc{}
+	}
+	ch.execs[returned] = cancel
+	return ctx, func() {
+		cancel()
+		close(returned)
+		ch.mu.Lock()
+		defer ch.mu.Unlock()
+		delete(ch.execs, returned)
+	}
+}
+
 // settleAll is the last try, before the client closes.
 func (c *Client) settleAll() {
 	ctx, cancel := context.WithTimeout(c.open, closeGrace)
@@ -87,6 +108,15 @@ func (c *Client) settleAll() {
 	c.changes.mu.Lock()
 	for id := range c.changes.doubts {
 		settling.Go(func() { _ = c.settle(ctx, id) })
+	}
+	for returned, end := range c.changes.execs {
+		end()
+		settling.Go(func() {
+			select {
+			case <-returned:
+			case <-ctx.Done():
+			}
+		})
 	}
 	c.changes.mu.Unlock()
 	settling.Wait()

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -100,4 +101,38 @@ func TestOffsetStaysBeforeOutputThatCouldNotBeWritten(t *testing.T) {
 	_, err := command.Follow(t.Context(), closed, io.Discard)
 	require.ErrorIs(t, err, io.ErrClosedPipe)
 	require.Zero(t, command.Offset)
+}
+
+// A sleeper's command runs until it is killed.
+type sleeper struct {
+	apiv1.UnimplementedSwarmboxServer
+	started chan struct{}
+	killed  atomic.Bool
+}
+
+func (s *sleeper) Exec(_ *apiv1.ExecRequest, events grpc.ServerStreamingServer[apiv1.ExecEvent]) error {
+	select {
+	case s.started <- struct{}{}:
+	case <-events.Context().Done():
+	}
+	<-events.Context().Done()
+	return events.Context().Err()
+}
+
+func (s *sleeper) SignalExec(context.Context, *apiv1.SignalExecRequest) (*apiv1.Empty, error) {
+	s.killed.Store(true)
+	return &apiv1.Empty{}, nil
+}
+
+func TestClosingKillsACommandWhoseKeyNobodyHas(t *testing.T) {
+	api, failed := &sleeper{started: make(chan struct{})}, make(chan error)
+	c := connectTo(t, api)
+	go func() {
+		_, err := c.Exec(t.Context(), &apiv1.ExecRequest{Id: "box", Command: []string{"sleep"}}, io.Discard, io.Discard)
+		failed <- err
+	}()
+	<-api.started
+	c.Close()
+	require.ErrorIs(t, <-failed, client.ErrUnavailable)
+	require.True(t, api.killed.Load())
 }

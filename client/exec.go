@@ -38,9 +38,14 @@ type Command struct {
 // once, and each byte is copied once, whichever schedulers fail meanwhile.
 //
 // If the request has a key and Exec fails, the command may run on, and the same request finds it again.
-// If it has none, Exec makes one up, and kills the command if it fails.
+// If it has none, Exec makes one up, and kills the command if it fails or the client is closed.
 func (c *Client) Exec(ctx context.Context, req *apiv1.ExecRequest, stdout, stderr io.Writer) (*apiv1.ExecEvent_Exit, error) {
 	command := c.newCommand(req)
+	if command.minted {
+		var done func()
+		ctx, done = c.changes.untilClose(ctx)
+		defer done()
+	}
 	exit, err := command.Follow(ctx, stdout, stderr)
 	failure, callFailed := errors.AsType[*Error](err)
 	if callFailed {

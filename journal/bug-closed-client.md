@@ -18,4 +18,5 @@ The three cases that were left are [mended](bug-given-up-create-starts.md).
 
 **Commands in a sandbox that runs on, mended later.** An `exec` or `stream` that another task or thread had under way at the close raised, and its command ran on under a key that nobody had. So did one that Ctrl-C had just interrupted.
 The close now kills those first, and they raise (`test_closing_a_client_kills_its_commands_in_a_sandbox_that_runs_on`). If their worker is silent, that costs up to 5 s.
+Go's `Exec` had the same bug, and `Close` waits up to 2 s for its kills (`TestClosingKillsACommandWhoseKeyNobodyHas`).
 A blocking `spawn` that Ctrl-C interrupts just as it returns still leaves its command, as if the interrupt had come on the next line.
