@@ -20,4 +20,4 @@ The same runs then showed none of these, in 80 calls in the pause and 80 in the 
 
 **Test.** `e2b/order_test.go`, `TestAnEarlierWriteCannotEndAfterALaterOne` and `test_a_call_that_reaches_its_worker_late_does_nothing`.
 
-**Cost.** One more round trip to the worker for a command or a call on files, and two for a write. If that takes over 20 ms, a write or a timeout takes one more again. A real timeout reads as a fault if its worker paused for over 0.8 s during it.
+**Cost.** One more round trip to the worker for a command or a call on files, and two for a write. If that takes over 20 ms, a write or a timeout takes one more again. With a round trip of 1.8 s, a write to a relative path took 11 s. A real timeout reads as a fault if its worker paused for over 0.8 s during it.
