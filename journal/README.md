@@ -207,6 +207,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [mixed-shapes-refused](bug-mixed-shapes-refused.md) | A mixed fleet refused creates with a third of its CPUs free |
 | [model-escapes-score](bug-model-escapes-score.md) | A model could fail its own sample, and so escape its score |
 | [mute-replica-says-ready](bug-mute-replica-says-ready.md) | A replica that nobody heard said that it was ready |
+| [neighbour-holds-a-lock](bug-neighbour-holds-a-lock.md) | A neighbour's lock on a file of the root times a program out (open) |
 | [new-life-forgets-keys](bug-new-life-forgets-keys.md) | A new life threw the witnesses' keys away |
 | [losses-wait-for-the-whole-store](bug-losses-wait-for-the-whole-store.md) | After a repair, losses and lists waited for the whole store |
 | [new-life-leaves-lost-ids-out](bug-new-life-leaves-lost-ids-out.md) | Lost IDs reached no feed after a repair |
