@@ -18,14 +18,17 @@ The one that held it was adding its loopback device's files to `/sys`, for each 
 
 What remained was mostly the wait to join a cgroup, under `cgroup_mutex`.
 
-**Test.** `TestABerthIsUsedWithoutGoingThroughSys`.
+**Test.** `TestABerthIsUsedWithoutGoingThroughSys`. On a busy machine *slow-not-busy* passed twice with the mend, and failed in one run without it between those. Nobody sampled that run, so its cause is not shown.
 
-**Cost.** One descriptor in each process. A start makes the same calls as before, with shorter paths.
+The eight plans ran once with the mend, while other tests filled the cores and made and removed cgroups throughout. All eight missed deadlines, and four broke `not-queued`, by up to 15 s.
+Of the samples of waiting starts, 35,000 were at `cgroup_mutex` and under 100 at `rtnl_mutex`. That run shows what is left, and not whether the plans hold on a quiet machine.
 
-**Not chosen.** To keep a namespace ready for every slot also cured it in that experiment, and `--spare-slots` does so. As the default it would take 300 KB for each slot, and slow the join of a host with many workers.
+**Cost.** One descriptor in each process. A sandbox took 1.23 to 1.42 ms of CPU before, and 1.19 to 1.37 after (four runs each of `startbench rate` under `perf stat`, on 4 busy cores).
+
+**Not chosen.** To keep a namespace ready for every slot also avoids that queue, and `--spare-slots` does so. As the default it would take 300 KB for each slot, and slow the join of a host with many workers.
 
 Nor would a tighter bound at admission have helped. A host already lets only as many starts wait as it has just finished, and 32 for each core. These bursts were smaller than the 70 that an idle worker must take,
 and their keys were decided together, before any start had been late.
 
 **Left.** Any other program that reads `/sys` often can still slow the making of namespaces. A worker itself does so once a second for each image and scratch disk in use, and to make or remove a cgroup.
-A kernel that stalls for another reason still delays what has been accepted (`stalled_host_delays_accepted_start`).
+A kernel that stalls for another reason, such as the lock of its cgroups, still delays what has been accepted (`stalled_host_delays_accepted_start`).

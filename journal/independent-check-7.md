@@ -66,3 +66,5 @@ Which wait it is in 6 and 7 is not shown. A worker keeps only 16 network namespa
 So the workers' own bursts may cause the stall, which the known issue does not say. These clusters put 96 workers on one kernel.
 
 The five plans with late starts had none with the same seed at `0a4c639`, in [the last check](independent-check-6.md#after-the-last-mends). So a mend since then may have made those waits longer. None has been shown to.
+
+[The wait has since been found](bug-burst-waits-for-networks.md), and is older than those mends.
