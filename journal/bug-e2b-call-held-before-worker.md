@@ -16,6 +16,9 @@
 
 The same runs then showed none of these, in 80 calls in the pause and 80 in the cut.
 
+**A bug that the mend brought.** A write had a second for each 2 MiB, however often it was sent, so one that got less of its link never arrived in time. At 8 Mbit/s a file of 4 MiB failed after 27 s, and at 80 Mbit/s so did 7 of 12 at once.
+Now each late arrival gives the next try 16 times as long for its bytes, and all of those succeed (`TestALargeWriteGetsThroughASlowLink`). Such a write is sent twice: 9 s, where it took 4.4.
+
 **Left.** Input and signals have no such time, and nor has a command whose timeout is a second or less. They are in the README's entry on [late calls](bug-e2b-late-write.md).
 
 **Test.** `e2b/order_test.go`, `TestAnEarlierWriteCannotEndAfterALaterOne` and `test_a_call_that_reaches_its_worker_late_does_nothing`.

@@ -126,12 +126,18 @@ func (s server) write(ctx context.Context, to target, name string, body io.Reade
 		}
 	}
 	file := &apiv1.File{Path: name, Content: content.Bytes()}
+	bytesPerSecond := firstBytesPerSecond
 	writePromptly := func(ctx context.Context, req *apiv1.WriteFileRequest) (_ *apiv1.Empty, err error) {
-		req.ArriveByUs, err = s.arriveByUs(ctx, to.id, len(file.Content))
+		transfer := sandbox.Seconds(float64(len(file.Content)) / float64(bytesPerSecond))
+		req.ArriveByUs, err = s.arriveByUs(ctx, to.id, transfer)
 		if err != nil {
 			return nil, err
 		}
-		return s.api.WriteFile(ctx, req)
+		written, err := s.api.WriteFile(ctx, req)
+		if isLate(err) {
+			bytesPerSecond = max(bytesPerSecond/slowerBy, leastBytesPerSecond)
+		}
+		return written, err
 	}
 	return s.change(ctx, to.id, func(call *apiv1.CallID) error {
 		_, err := retry(ctx, writePromptly, &apiv1.WriteFileRequest{Id: to.id, User: to.user, File: file, Call: call, SentUs: &sentUs})

@@ -176,7 +176,7 @@ func (s server) execPromptly(req *apiv1.ExecRequest, events execStream) (err err
 		req.ArriveByUs, err = s.arriveByUs(events.ctx, req.Id, 0)
 		if err == nil {
 			err = s.api.Exec(req, events)
-			if apiv1.ErrorOf(err).GetMessage() != sandbox.ErrLate.Message {
+			if !isLate(err) {
 				return err
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -54,17 +55,22 @@ func (s server) sentUs(ctx context.Context, id string) (int64, error) {
 	return dateUs, nil
 }
 
-// A call may reach its worker mostLate, and a large one has more time, at a slow network's speed.
-const mostLate, slowBytesPerSecond = 500 * time.Millisecond, 2 << 20
+// A call may reach its worker mostLate.
+const mostLate = 500 * time.Millisecond
+
+// A write also has time for its bytes. Each time that it comes late, its link is taken to be slower, or it might never get through.
+const firstBytesPerSecond, slowerBy, leastBytesPerSecond = 2 << 20, 16, 8 << 10
+
+func isLate(err error) bool { return apiv1.ErrorOf(err).GetMessage() == sandbox.ErrLate.Message }
 
 // arriveByUs returns a time by which a call that is sent now should reach its worker. If it is held up for longer, its
 // caller may have given up and gone on. So the worker refuses it, and it is sent again if the caller is still waiting.
-func (s server) arriveByUs(ctx context.Context, id string, bytes int) (*int64, error) {
+func (s server) arriveByUs(ctx context.Context, id string, transfer time.Duration) (*int64, error) {
 	asked := time.Now()
 	details, err := s.api.Inspect(ctx, &apiv1.SandboxRequest{Id: id})
 	if err != nil {
 		return nil, err
 	}
-	allowed := time.Since(asked) + mostLate + time.Duration(bytes)*time.Second/slowBytesPerSecond
+	allowed := time.Since(asked) + mostLate + transfer
 	return new(details.ClockUs + allowed.Microseconds()), nil
 }

@@ -145,3 +145,27 @@ func TestARemovalThatWasHeldUpIsSentAgainAndDoesNotLandLate(t *testing.T) {
 		require.False(t, api.late)
 	})
 }
+
+// A slowLink takes writes to its worker at a fixed speed.
+type slowLink struct {
+	pausedWorker
+	bytesPerSecond int
+}
+
+func (l *slowLink) WriteFile(_ context.Context, req *apiv1.WriteFileRequest) (*apiv1.Empty, error) {
+	time.Sleep(time.Duration(len(req.File.Content)) * time.Second / time.Duration(l.bytesPerSecond))
+	if time.Now().UnixMicro() > req.GetArriveByUs() {
+		return nil, sandbox.ErrLate
+	}
+	return &apiv1.Empty{}, nil
+}
+
+func TestALargeWriteGetsThroughASlowLink(t *testing.T) {
+	for _, bytesPerSecond := range []int{512 << 10, 64 << 10} {
+		synctest.Test(t, func(t *testing.T) {
+			content := strings.NewReader(strings.Repeat("x", 1<<20))
+			answer := serve(&slowLink{bytesPerSecond: bytesPerSecond}, httptest.NewRequest(http.MethodPost, "/files?path=/a", content))
+			require.Equal(t, http.StatusOK, answer.Code, answer.Body)
+		})
+	}
+}
