@@ -31,3 +31,16 @@ That hang, and another, came as a worker opened, and left no stack. A shell loop
 So the script now gives the workers' tracepoints two idle users before it starts the other CPUs. Such a loop on those tracepoints then ran 700 rounds.
 
 In the last run only `TestASlowStartIsNotATimeout` failed. The target has still not passed whole, and stays out of `make test`.
+
+**Session 4.** The guest now has erofs, so the tests of images run there too. The host's load was 50 to 120.
+
+| run | what failed | cause | now |
+|---|---|---|---|
+| 1 | `TestASlowStartIsNotATimeout` | The test's. Its start takes 0.35 to 0.4 s of emulated CPU even when it is not throttled. Its quota and its pause leave 0.69 s before a start's bound. | [Replaced](replaced-tests.md). |
+| 2 | Two tests that sent a program SIGINT | [A new mend](bug-kill-from-the-host-reads-137.md), which counts that as the host's kill. | They send SIGUSR1. |
+| 2 | `TestATimeoutAfterTheDiskStalledIsNotThePrograms`, which had been skipped there | Its writer finished 64 MiB by 0.3 s after the thaw. We infer that on Linux 6.1 a loop device writes through a frozen filesystem. | The script skips it. |
+| 2, 4 | `TestASharedQuotaGivesWayToOneEachWhenSandboxesGetBusy` | The test's. An emulated start outgrows 100 millicores, which ends the shared quota. Run 4 had cheaper starts, and that was not enough. | Replaced. |
+| 3 | Five tests within `TestWithoutRoot` | In four, Python got nowhere in 30 s or 2 minutes, and in one a short command timed out. That part took 576 s, and 296 s in run 1. So it was probably short of CPU, but that is not shown. | Unchanged. It passed in the other runs. |
+
+A cluster in such a guest was also given a `pids` limit, a parent's `memory.max`, `memory.oom.group`, a freezer and `cgroup.kill`, as root and as nobody. Each verdict was right, but for `cgroup.kill` without root, which is a known issue.
+A parent's `memory.high` showed [a real bug](bug-memory-beyond-high-mark.md).

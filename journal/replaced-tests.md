@@ -504,7 +504,7 @@ The simulation's `undelivered` excuses a loss that had expired before a repair. 
 | test | change | a non-author's verdict |
 |---|---|---|
 | `TestASlowStartIsNotATimeout` | It lifts the start's CPU quota after the pause. The quota is only there so that the start can be caught, and on an emulated CPU it made the start outlast its own bound of 30 s. The files, the pause and the timeout are the same. | Not yet checked. |
-| `TestASharedQuotaGivesWayToOneEachWhenSandboxesGetBusy` | Its first large sandbox is idle, since on an emulated CPU the start of `sleep` rightly ended the shared quota. It now checks every berth's quota, and that a small sandbox has its own. | Not yet checked. |
+| `TestASharedQuotaGivesWayToOneEachWhenSandboxesGetBusy` | It checks the shared quota, and then lifts it while its first sandbox starts, since on an emulated CPU that start rightly ended it. The quota is back before the busy sandbox starts. | Not yet checked. |
 | `TestAnExitBeforeTheFenceKeepsItsResult`, `TestACommandsLastOutputIsNotDroppedByASlowHost` | They end a `sleep` with SIGUSR1, since [SIGINT from the host now loses a sandbox](bug-kill-from-the-host-reads-137.md). | Not yet checked. |
 
 ## Session 4: the known issues' tests share one rig

@@ -2,15 +2,13 @@ package linux_test
 
 import (
 	"os"
-	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
@@ -98,19 +96,19 @@ print(sum(os.times()[2:4]) / (time.monotonic() - began))`)
 	return spec
 }
 
-// quotaMillis is 0 for a cgroup that has none, or has gone.
+// quotaMillis is 0 for a cgroup that has none.
 func quotaMillis(dir string) int {
 	v1, _ := os.ReadFile(dir + "/cpu.cfs_quota_us")
 	v2, _ := os.ReadFile(dir + "/cpu.max")
-	quota, _, _ := strings.Cut(strings.TrimSpace(string(v1)+string(v2)), " ")
-	us, _ := strconv.Atoi(quota)
+	us, _ := strconv.Atoi(strings.Fields(string(v1) + string(v2))[0])
 	return max(us, 0) / 100
 }
 
 func TestASharedQuotaGivesWayToOneEachWhenSandboxesGetBusy(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
-	h := enclose(t, linux.Config{Slots: 5, SharedCPUMillis: 100})
+	r := open(t, linux.Config{Slots: 4, SharedCPUMillis: 100})
+	h, dock := runtimetest.Enclose(t, r, time.Hour), linux.CPUCgroupOf(r)
 	cgroupOfNew := func(cpuMillis uint32) string {
 		mark := marker()
 		spec := runtimetest.Command("sleep", mark)
@@ -118,24 +116,14 @@ func TestASharedQuotaGivesWayToOneEachWhenSandboxesGetBusy(t *testing.T) {
 		h.Begin(spec)
 		return cgroupOf(awaitSleepers(t, mark, 1)[0], "cpu")
 	}
-	// On a slow CPU even a program's start would outgrow the shared quota. So one has less, and the other has no program.
-	dock := filepath.Dir(cgroupOfNew(50))
-	h.Begin(&sandbox.Spec{Idle: true, CpuMillis: 1500})
-	ownQuotas := func() []int {
-		berths, _ := filepath.Glob(dock + "/[0-9]*")
-		var quotas []int
-		for _, berth := range berths {
-			if millis := quotaMillis(berth); millis > 0 {
-				quotas = append(quotas, millis)
-			}
-		}
-		return quotas
-	}
-	require.Equal(t, []int{50}, ownQuotas())
 	require.Equal(t, 100, quotaMillis(dock))
+	restore := liftQuota(t, dock) // on a slow CPU even this start would outgrow it
+	large := cgroupOfNew(1500)
+	require.Equal(t, [2]int{0, 0}, [2]int{quotaMillis(large), quotaMillis(dock)})
+	restore()
 
 	spinner := h.Begin(runtimetest.Shell("while :; do :; done"))
-	require.Eventually(t, func() bool { return slices.Contains(ownQuotas(), 1500) }, runtimetest.Patience, pollInterval)
+	require.Eventually(t, func() bool { return quotaMillis(large) == 1500 }, runtimetest.Patience, pollInterval)
 	spinner.Kill()
 	require.Zero(t, quotaMillis(dock))
 	require.Equal(t, 700, quotaMillis(cgroupOfNew(700)))

@@ -126,7 +126,7 @@ func TestASlowStartIsNotATimeout(t *testing.T) {
 			signalAll([]int{pid}, syscall.SIGSTOP)
 			if strings.HasPrefix(procFile(pid, "cmdline"), "swarmbox-helper") { // or else it has just begun
 				time.Sleep(longerPause)
-				liftQuota(t, cgroupOf(pid, "cpu"))
+				liftQuota(t, cgroupOf(pid, "cpu")) // it has been caught, and on a slow CPU would outlast a start's own bound
 			}
 			signalAll([]int{pid}, syscall.SIGCONT)
 		}
@@ -134,13 +134,15 @@ func TestASlowStartIsNotATimeout(t *testing.T) {
 	runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_completed, 0)
 }
 
-// liftQuota is for a start that was throttled only so that it could be caught. On a slow CPU it would otherwise outlast a start's own bound.
-func liftQuota(t *testing.T, cgroup string) {
+func liftQuota(t *testing.T, cgroup string) (restore func()) {
 	file, none := cgroup+"/cpu.max", "max"
 	if _, err := os.Stat(file); err != nil {
 		file, none = cgroup+"/cpu.cfs_quota_us", "-1"
 	}
+	quota, err := os.ReadFile(file)
+	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(file, []byte(none), 0))
+	return func() { require.NoError(t, os.WriteFile(file, quota, 0)) }
 }
 
 func TestASandboxThatIsKilledWhileItsHostStallsNeverRuns(t *testing.T) {

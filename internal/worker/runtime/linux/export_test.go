@@ -1,0 +1,6 @@
+package linux
+
+import "github.com/swarmbox/swarmbox/internal/worker/runtime"
+
+// CPUCgroupOf returns the cgroup that has all of a runtime's sandboxes.
+func CPUCgroupOf(r runtime.Runtime) string { return r.(*linuxRuntime).berths.cgroups.cpuDir() }
