@@ -25,6 +25,8 @@ So a flood that begins on slow links is noticed later, since for one round trip 
 **On real sandboxes**, with both causes mended and six clusters side by side on a busy machine: in two rounds, each scenario passed 6 runs of 6, and later 3 of 3 with the other mends. In two rounds before those, all six clusters failed together.
 Each refused creates in the seconds after the delay ended, and some accepted sandboxes waited over 3 s to start. So we believe that the shared kernel had stalled. The workload *stall* needs a whole machine, and was not run.
 
+**Ten runs each**, at `95d0fbd`, with four clusters side by side on 10 cores: both scenarios passed 10 of 10. Earlier in that session each passed 6 of 6, and no run is left out.
+
 **Attacked by a non-author**, in the traffic simulation. Rises of 3 and 10 times, on links 30 to 950 ms late, with batches and up to four cells, were all accepted (24 cases; without the mend as few as 7%). A plain flood, and one with a pause in its middle, have the same figures as without it.
 One case got worse, and is open (`flood_in_a_stall_is_let_in`). If a flood of three times the best rate begins while the witnesses are paused for 2 s, the pause passes for slow links. No light offer is sent in a surge, so that belief lasts until offers time out.
 Answers then take seconds for about 18 s, and the p99 to accepted is 13 s where it was 1.9 s. As many sandboxes start. A mend needs a way to measure light offers during a surge.

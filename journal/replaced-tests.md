@@ -496,6 +496,10 @@ It passed as nobody, and `TestWithoutRoot` demands that it does.
 | *long-labels-short-cuts* | Its bursts are no floods, so `P5.room` is judged in every second. | Not yet checked. |
 | `TestRenewalsOvertakeALargePublishWhoseChangesStillCount` | It told by `accepted` that the changes had yet to come, which was [the bug](bug-starts-wait-behind-their-keys.md). It now tells by the labels. | Not yet checked. |
 
+Under these rules *ledger-loss-accepted*, *ledger-rolled-back* and *cell-rebuilt* each passed 4 runs of 4. In two of each the last 503 was timed: within 1.9 s of the repair for a kept result, which has 10 s, and within 12.4 s for any other.
+*long-labels-short-cuts* passed 7 of 7, two or three at a time on 10 cores. *split-with-raced-keys* and *witnesses-three* passed 2 of 2.
+*ledger-frozen-while-keys-expire* failed 1 of 2, when creates were answered 1.1 s late. The five other clusters on that machine paused for as long in the same second, so we suspect their shared disk.
+
 The rest of the checker's and the simulation's changes since `8b3fe9f` were read again. `lost` may not become `exited`, across a repair or otherwise. `execAnswer` takes `lost` for `conflict`, and only of a sandbox that may be lost.
 The simulation's `undelivered` excuses a loss that had expired before a repair. At `8b3fe9f` it excused every key of a repaired cell, and every result that was set aside.
 
