@@ -13,3 +13,6 @@ To go by what the store lacks would have been a guess, since it may still be bei
 **Cost.** Two new fields in a checkpoint and one in the notes, and at most one more small object for each round of expiry. The feed waits for the new life's first round, which is within 30 s.
 A segment that was slow to be committed can expire that much sooner after a repair. An expiry in the last second before the disks were lost is [not noted](bug-repair-changes-statuses.md),
 so its results are treated as a segment that was lost with its mark.
+
+**A non-author broke it.** A segment that had expired, but was not yet deleted, is indexed again by the new life. It then passed for proof that all before it in the feed was as old.
+In a cell with no later result, a loss of a minute before left the feed at once. Such a segment is now marked, and proves nothing (`TestASegmentThatHadExpiredBeforeItWasIndexedAgainTakesNoLossOutOfTheFeed`).

@@ -91,7 +91,7 @@ func (d *disk) lock(owner string) error {
 		return fmt.Errorf("%s belongs to %s, and this is %s", d.dir, was, owner)
 	}
 	d.cellID = strings.TrimSpace(string(saved[cellIDLine*lineBytes:][:lineBytes]))
-	receipt, _ := hex.DecodeString(d.read(receiptLine)) // the ledger ignores a damaged one
+	receipt, _ := hex.DecodeString(d.read(receiptLine)) // a damaged one only proves nothing
 	d.latestReceipt.Store(&receipt)
 	return nil
 }

@@ -39,7 +39,7 @@ func (s *State) ageDroppedMarks() {
 	}
 	lastDropped, firstKept := uint32(0), h.SegmentsDropped+1
 	for _, stored := range h.Segments {
-		if !stored.Name.GetNotes() {
+		if !stored.Name.GetNotes() && !stored.Revived {
 			if !s.wasDropped(stored.Name) {
 				break
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/timing"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -45,5 +46,28 @@ func TestAnOldDisksFeedListsNoSegmentThatHasSinceBeenDeleted(t *testing.T) {
 		c.restart(t)
 		c.apply(&ledgerv1.Command{Expire: &ledgerv1.Expire{}})
 		require.Equal(t, tc.want, c.feed(), name)
+	}
+}
+
+func TestASegmentThatHadExpiredBeforeItWasIndexedAgainTakesNoLossOutOfTheFeed(t *testing.T) {
+	old := newCell()
+	w := old.join("a")
+	w.publish(change(1, apiv1.State_exited))
+	unswept := w.commitOf(old, 1, 1)
+	old.apply(&ledgerv1.Command{Commit: unswept})
+	old.pass(testConfig.ResultRetention + 2*time.Minute)
+	w.publish(change(2, apiv1.State_running))
+	w.silent = true
+	old.pass(timing.LostWithin)
+
+	for _, next := range []*testCell{old.acceptLoss(t, old.Checkpoint(), nextLife), old.rebuild(nextLife)} {
+		next.reindexAll(append(old.unsweptNotes(), unswept)...)
+		next.pass(time.Minute)
+		require.Contains(t, next.feed(), "lost 2")
+
+		next.restart(t)
+		next.apply(&ledgerv1.Command{Found: nextLife + 1<<50, Generation: next.Generation() + 1})
+		next.pass(time.Minute)
+		require.Contains(t, next.feed(), "lost 2", "after a second repair")
 	}
 }

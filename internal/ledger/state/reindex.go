@@ -63,7 +63,7 @@ func (s *State) reindex(req *nodev1.CommitRequest) {
 		return
 	}
 	s.segments[nameOf(req.Segment)] = true
-	s.head.Segments = append(s.head.Segments, &ledgerv1.StoredSegment{Name: req.Segment})
+	s.head.Segments = append(s.head.Segments, &ledgerv1.StoredSegment{Name: req.Segment, Revived: s.wasDropped(req.Segment)})
 	s.readNotes(req.Notes)
 	s.feedResults(req.Entries, func(e *nodev1.CommitRequest_Entry, segment uint32) *record {
 		if inc := s.shipper(e); inc != nil && (s.outlived(req) || inc.expiredEarlier(e.Exit.Seq)) {

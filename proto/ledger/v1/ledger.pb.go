@@ -1808,9 +1808,11 @@ func (x *Cancel) GetOvertaken() bool {
 }
 
 type StoredSegment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          *v1.Segment            `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Collector     string                 `protobuf:"bytes,2,opt,name=collector,proto3" json:"collector,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      *v1.Segment            `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Collector string                 `protobuf:"bytes,2,opt,name=collector,proto3" json:"collector,omitempty"`
+	// It had expired already when a new life indexed it again, so its age says nothing of the entries around it.
+	Revived       bool `protobuf:"varint,4,opt,name=revived,proto3" json:"revived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1857,6 +1859,13 @@ func (x *StoredSegment) GetCollector() string {
 		return x.Collector
 	}
 	return ""
+}
+
+func (x *StoredSegment) GetRevived() bool {
+	if x != nil {
+		return x.Revived
+	}
+	return false
 }
 
 type Incarnation struct {
@@ -2648,10 +2657,11 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06Cancel\x12<\n" +
 	"\arequest\x18\x01 \x01(\v2\".swarmbox.node.v1.CancelRunRequestR\arequest\x12\x13\n" +
 	"\x05at_ms\x18\x02 \x01(\x03R\x04atMs\x12\x1c\n" +
-	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"b\n" +
+	"\tovertaken\x18\x03 \x01(\bR\tovertaken\"|\n" +
 	"\rStoredSegment\x12-\n" +
 	"\x04name\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\x04name\x12\x1c\n" +
-	"\tcollector\x18\x02 \x01(\tR\tcollectorJ\x04\b\x03\x10\x04\"\xc5\t\n" +
+	"\tcollector\x18\x02 \x01(\tR\tcollector\x12\x18\n" +
+	"\arevived\x18\x04 \x01(\bR\arevivedJ\x04\b\x03\x10\x04\"\xc5\t\n" +
 	"\vIncarnation\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x1d\n" +
 	"\n" +

@@ -702,6 +702,7 @@ func (m *StoredSegment) CloneVT() *StoredSegment {
 	}
 	r := new(StoredSegment)
 	r.Collector = m.Collector
+	r.Revived = m.Revived
 	if rhs := m.Name; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Segment }); ok {
 			r.Name = vtpb.CloneVT()
@@ -2994,6 +2995,16 @@ func (m *StoredSegment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Revived {
+		i--
+		if m.Revived {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Collector) > 0 {
 		i -= len(m.Collector)
 		copy(dAtA[i:], m.Collector)
@@ -4578,6 +4589,9 @@ func (m *StoredSegment) SizeVT() (n int) {
 	l = len(m.Collector)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Revived {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9485,6 +9499,26 @@ func (m *StoredSegment) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Collector = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revived", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Revived = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15901,6 +15935,26 @@ func (m *StoredSegment) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Collector = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revived", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Revived = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
