@@ -217,6 +217,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [no-quorum-delays-lost](bug-no-quorum-delays-lost.md) | Without a quorum, nothing reads `lost` (open) |
 | [old-copy-of-store](bug-old-copy-of-store.md) | An old copy of a store, or a balancer, made results read `result_lost` |
 | [two-lives-from-one-disk](bug-two-lives-from-one-disk.md) | The disks of one repair came back after another, and nothing showed it |
+| [checker-forgets-a-new-lifes-fence](bug-checker-forgets-a-new-lifes-fence.md) | The checker blamed a new life for an exit that raced its fence |
 | [old-disk-lists-deleted-segments](bug-old-disk-lists-deleted-segments.md) | After a repair from an old disk, a feed waited for segments that had expired |
 | [old-disk-shortens-retention](bug-old-disk-shortens-retention.md) | A repair from an old disk brought a shorter retention back |
 | [old-ledger-acts-before-it-is-found-out](bug-old-ledger-acts-before-it-is-found-out.md) | Old ledger disks did harm before the rollback was found |

@@ -17,7 +17,15 @@ func acceptedLoss(s *story) bugs {
 	refusal := add(s, &history.Visit{Run: "r", CaughtUp: at(49), At: at(54), Code: apiv1.Error_bad_request})
 	reread := again(s, kept.result)
 	reread.At = at(55)
+	exitsAndIsLost := func(t float64) {
+		l := s.run("w0", 40, t)
+		s.drop(l.result)
+		add(s, &history.Loss{Run: "r", ID: l.create.ID, At: at(63)})
+	}
+	exitsAndIsLost(53) // the new life's fence caught it as it was about to exit
 	return bugs{
+		"P10.in-time: it was gone before the repair": func() { exitsAndIsLost(51.8) },
+		"P10.in-time: it outlived the fence":         func() { exitsAndIsLost(62.5) },
 		"P3.distinct-ids: an ID is given twice": func() {
 			later.create.ID, later.proc.ID, later.result.ID = fenced.proc.ID, fenced.proc.ID, fenced.proc.ID
 		},

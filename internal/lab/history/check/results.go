@@ -163,7 +163,7 @@ func (j *judge) recorded(s *sandbox) (exit history.Time, witness history.Record)
 	if p == nil || p.Gone == 0 {
 		return exit, witness
 	}
-	if len(s.delivered) > 0 || p.Finished != 0 && j.undisturbed(s.worker, p.Finished) {
+	if len(s.delivered) > 0 || p.Finished != 0 && j.undisturbed(s.worker, p.Finished) && !j.racedNewLife(s.worker, p) {
 		witness = p
 	}
 	return min(exit, p.Gone), witness
@@ -174,5 +174,13 @@ func (j *judge) recorded(s *sandbox) (exit history.Time, witness history.Record)
 func (j *judge) undisturbed(w *worker, t history.Time) bool {
 	return !j.touches(w.halted, t, recordWithin) && !slices.ContainsFunc(w.fences, func(i interval) bool {
 		return t.Add(recordWithin+j.e) > i.from.Add(earliestFence) && t < i.until.Add(maxStatusLag)
+	})
+}
+
+// racedNewLife says whether a new life's fence may have killed a process that was about to exit. That fence does not wait
+// for the lease, but it cannot come before the ledger is started again.
+func (j *judge) racedNewLife(w *worker, p *history.Proc) bool {
+	return slices.ContainsFunc(w.newLife, func(i interval) bool {
+		return max(i.from, i.cause.Undoing) <= p.Gone.Add(j.e) && p.Finished <= i.until
 	})
 }

@@ -18,6 +18,8 @@ type worker struct {
 	// long enough to lose its lease. Nothing else excuses a lost sandbox: no fault of a scheduler, a
 	// collector, the store, one ledger node or its own disk, no short cut and no slow network.
 	crashes, fences intervals
+	// newLife is when a repair of its ledger may have fenced it at once.
+	newLife intervals
 	// unfit is when its capacity cannot be counted on. A short outage of its ledger is not in it.
 	unfit intervals
 	// silent is when it surely could not publish for long enough to be fenced, or was killed.
@@ -49,6 +51,7 @@ func (s *setting) newWorker(n *history.Node) *worker {
 		troubled:      union(own.maybe(hinders), poorQuorum),
 		crashes:       union(own.maybe(crashes), newLife),
 		fences:        union(own.maybe(silences&^crashes|chokes), noQuorum).bridged().grave(harmlessCut),
+		newLife:       newLife,
 		silent:        union(own.surely(silences), s.surelyWithoutQuorum(n)).grave(fenceAfter),
 		absent:        own.surely(crashes | stops | isolates),
 		halted:        own.maybe(crashes | stops | drags),
