@@ -23,3 +23,6 @@ Each failed before the mend, and the three scripts pass with it. `TestARebuiltLe
 
 **Cost.** A worker that was away during a rebuild waits for a collector and the store, if every replica has restarted since.
 If a ledger restarts with none of its workers and no store, `KillRun` and commits now wait for one of them, as reads already did.
+
+**A non-author** tried ordinary restarts on real processes. With no collector and one worker dead, all read `lost` in 0.2 s. With every worker replaced, they did 0.3 s after a collector came.
+Workers that had missed a rebuild joined a restarted ledger in 0.4 s.

@@ -13,3 +13,5 @@ The worker repeats a bit in every publish until that sandbox's steps are acknowl
 
 **Still open** (`exits_in_a_burst_are_late_on_slow_link`). Lists and counts still wait for the bulk publish. So do starts beyond 4,000 or so, and exits unless their results are stored first.
 An exit cannot go ahead in the same way. If the worker then died, the ledger would have no run whose feed to tell, and the witnesses would report as `lost` a sandbox that had read `exited`.
+
+**A non-author** ran 1,500 random exchanges, with publishes and answers reordered, repeated and deferred, and with restarts. No status went back or ahead of the truth, and none read `running` after the verdict.

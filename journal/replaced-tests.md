@@ -460,7 +460,7 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 
 | test | why it changed | a non-author's verdict |
 |---|---|---|
-| `TestDisksFromBeforeARebuildAnswerNothingForAWorkerOfTheRebuiltCell` | It demanded that the old disks let that worker join, which [lost its keys](bug-old-ledger-acts-before-it-is-found-out.md). It now demands a refusal, and the same of reads as before. | |
+| `TestDisksFromBeforeARebuildAnswerNothingForAWorkerOfTheRebuiltCell` | It demanded that the old disks let that worker join, which [lost its keys](bug-old-ledger-acts-before-it-is-found-out.md). It now demands a refusal, and the same of reads as before. | Stricter. The join that it demanded was the bug, and its last line, on reads, is the same. |
 
 ## The fault suite and its checker since `8b3fe9f`
 
@@ -490,11 +490,12 @@ It passed as nobody, and `TestWithoutRoot` demands that it does.
 
 | rule or test | what it demands now | a non-author's verdict |
 |---|---|---|
-| `recovering` | No 503 is excused for a sandbox whose result was on the disk that was kept, beyond the ledger's own fault. That is the rule of `8b3fe9f`. Any other gets 20 s, where `8b3fe9f` did not judge its reads at all. | Not yet checked. |
-| `mayHaveOrphaned` | It is as it was at `8b3fe9f`. The load sends each create until it is answered, so it knows the ID of an abandoned winner. | Not yet checked. |
-| `mayHaveAbandoned` | The one new excuse that stays, since an undecided candidate must now be given up and read `lost`. A delay of up to 1 s, a loss of up to 10% and a slightly slow disk no longer count as an outage. In place of the time to start, `abandonedInTime` demands `lost` once its 15 s and a status's 5 s are over. | Not yet checked. |
-| *long-labels-short-cuts* | Its bursts are no floods, so `P5.room` is judged in every second. | Not yet checked. |
-| `TestRenewalsOvertakeALargePublishWhoseChangesStillCount` | It told by `accepted` that the changes had yet to come, which was [the bug](bug-starts-wait-behind-their-keys.md). It now tells by the labels. | Not yet checked. |
+| `recovering` | No 503 is excused for a sandbox whose result was on the disk that was kept, beyond the ledger's own fault. That is the rule of `8b3fe9f`. Any other gets 20 s, where `8b3fe9f` did not judge its reads at all. | As strict as at `8b3fe9f` for a kept result, by the same condition, and stricter for the rest. A kept result gets 503 until the notes are read, which took 1.9 s of its 10 in the runs below. |
+| `mayHaveOrphaned` | It is as it was at `8b3fe9f`. The load sends each create until it is answered, so it knows the ID of an abandoned winner. | The same code as at `8b3fe9f`. Only a winner is adopted, and a repeat of its create gives its ID, so by reading, chance cannot fail it. |
+| `mayHaveAbandoned` | The one new excuse that stays, since an undecided candidate must now be given up and read `lost`. A delay of up to 1 s, a loss of up to 10% and a slightly slow disk no longer count as an outage. In place of the time to start, `abandonedInTime` demands `lost` once its 15 s and a status's 5 s are over. | Stricter than at `10a504b`. It is still an excuse that `8b3fe9f` lacked, but only for a sandbox with no process, after 15 s with no votes. The new limit counts from the client's answer, which comes after the worker's own count begins. |
+| *long-labels-short-cuts* | Its bursts are no floods, so `P5.room` is judged in every second. | Stricter. Its load, faults, seed and limit are the same. |
+| `TestRenewalsOvertakeALargePublishWhoseChangesStillCount` | It told by `accepted` that the changes had yet to come, which was [the bug](bug-starts-wait-behind-their-keys.md). It now tells by the labels. | As strict. The labels come only with the changes, and it now demands them afterwards too. |
+| `recorded` | A payload's word that it is about to exit no longer proves a recorded exit if [a new life's fence may have killed it](bug-checker-forgets-a-new-lifes-fence.md). That failed a sound system. `8b3fe9f` did not judge such a sandbox at all. | Not yet checked. |
 
 Under these rules *ledger-loss-accepted*, *ledger-rolled-back* and *cell-rebuilt* each passed 4 runs of 4. In two of each the last 503 was timed: within 1.9 s of the repair for a kept result, which has 10 s, and within 12.4 s for any other.
 *long-labels-short-cuts* passed 7 of 7, two or three at a time on 10 cores. *split-with-raced-keys* and *witnesses-three* passed 2 of 2.
