@@ -13,9 +13,9 @@
 **A bug of this mend.** A `chmod`, a `chown` or a backup's hard link moves a file's time of change, and so lost all its sandboxes. Now, if only that time has moved, the file is hashed once, and the checksum decides.
 That also finds a write whose time was set back before the file was deleted. `TestAChmodOfACachedImageLosesNothingAndHidesNothing` has both. The image's results wait for the hash, about a second for each GiB.
 
-**A `touch` lost them too**, since it moves the time of modification. It gives the file that same time of access, and a write does not, so now the checksum decides there as well. The worker opens its images with `O_NOATIME` to keep that sign.
-To let the checksum decide after every change would pass a file that was damaged, read and written right again. `TestATouchOfAMountedImageLosesNothingAndHidesNothing` and `TestAWriteThatIsPutRightIsNotTakenForATouch` have both sides.
-`touch -m`, or a backup that reads the file between a `touch` and the worker's next look, still counts as a write, which is the safe side.
+**A `touch` still counts as a write.** One mend let the checksum decide if the times of access and of modification were equal, as a `touch` leaves them. A non-author broke it, and it was undone.
+A writer that reads a byte and writes it in one tick of the clock leaves the same times. So a byte that was flipped and flipped back passed as whole, 20 times of 20, although a sandbox may have read it in between.
+To lose a sandbox is the safe side. `TestAWriteThatIsPutRightStillCounts` failed with that mend. The scrub below was read for races with eviction and for false alarms, and none was found.
 
 **Still open.** A disk that gives wrong bytes with no error changes nothing that `stat` shows (`disk_gives_wrong_bytes_of_image`).
 Only a checksum of each block as it is read would do. The kernel has two ways, dm-verity and fs-verity, and the kernel that the tests run on has neither, so no mend could be seen to work.

@@ -235,7 +235,7 @@ func (c *Cache) fetchAndMount(e *entry, image *nodev1.Image) (func(), error) {
 			return nil, err
 		}
 	}
-	file, err := openImage(c.path(e))
+	file, err := os.Open(c.path(e))
 	if err != nil {
 		return nil, err
 	}

@@ -164,13 +164,8 @@ func (d *download) write(data []byte) error {
 	return nil
 }
 
-// openImage leaves the file's time of access alone, since that tells a touch from a write.
-func openImage(path string) (*os.File, error) {
-	return os.OpenFile(path, os.O_RDONLY|unix.O_NOATIME, 0)
-}
-
 func isIntact(path string, wanted *nodev1.ImageFile) bool {
-	file, err := openImage(path)
+	file, err := os.Open(path)
 	if err != nil {
 		return false
 	}
@@ -205,7 +200,7 @@ func (c *Cache) Send(req *nodev1.ReadImageRequest, send func(*nodev1.ReadRespons
 	if !has {
 		return sandbox.NotFound("the worker no longer has the image")
 	}
-	file, err := openImage(c.path(e))
+	file, err := os.Open(c.path(e))
 	if err != nil {
 		return sandbox.NotFound("%v", err)
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // A mountedFile notices writes to an image that is in use. A write moves the file's time of modification, but the writer can set that back.
-// Nobody can set back its time of change, but that also moves with a touch, a chmod, a chown or a new link. So then its checksum decides.
+// Nobody can set back its time of change, but that also moves with a chmod, a chown or a new link. So then its checksum decides.
 type mountedFile struct {
 	file    *os.File
 	wanted  *nodev1.ImageFile
@@ -37,17 +37,11 @@ func changedAt(info os.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Cti
 // look returns nil if the file is known to have been written to. It does not read the file.
 func (m *mountedFile) look() os.FileInfo {
 	now, err := m.file.Stat()
-	if err != nil || m.damaged.Load() || m.wasWritten(now) {
+	if err != nil || m.damaged.Load() || now.Size() != m.mounted.Size() || !now.ModTime().Equal(m.mounted.ModTime()) {
 		m.damaged.Store(true) // even if it is put right, since wrong bytes may have been read and cached
 		return nil
 	}
 	return now
-}
-
-// wasWritten tells a write from a touch, which gives the file the same time of access as of modification.
-func (m *mountedFile) wasWritten(now os.FileInfo) bool {
-	times := now.Sys().(*syscall.Stat_t)
-	return now.Size() != m.mounted.Size() || !now.ModTime().Equal(m.mounted.ModTime()) && times.Atim != times.Mtim
 }
 
 func (m *mountedFile) isDamaged() bool { return m.look() == nil }

@@ -3,7 +3,6 @@ package images
 import (
 	"crypto/sha256"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
@@ -41,7 +40,7 @@ func mountedNote(t *testing.T) (*mountedFile, string) {
 	path, fetchedAt := filepath.Join(t.TempDir(), "image"), time.Now().Add(-time.Hour)
 	require.NoError(t, os.WriteFile(path, []byte("right"), 0o600))
 	require.NoError(t, os.Chtimes(path, fetchedAt, fetchedAt))
-	file, err := openImage(path)
+	file, err := os.Open(path)
 	require.NoError(t, err)
 	t.Cleanup(func() { file.Close() })
 	sum := sha256.Sum256([]byte("right"))
@@ -50,24 +49,19 @@ func mountedNote(t *testing.T) (*mountedFile, string) {
 	return m, path
 }
 
-func TestATouchOfAMountedImageLosesNothingAndHidesNothing(t *testing.T) {
-	m, path := mountedNote(t)
-	require.NoError(t, exec.Command("touch", path).Run())
-	require.False(t, m.hasChanged())
-	require.False(t, m.hasChanged(), "the first check has read the file")
-
-	m, path = mountedNote(t)
-	require.NoError(t, os.WriteFile(path, []byte("wrong"), 0o600))
-	require.NoError(t, exec.Command("touch", path).Run())
-	m.checkedAt.Store(0) // the clock of files may not have moved since it was mounted
-	require.True(t, m.hasChanged())
-}
-
 // A sandbox may have read the wrong bytes in between.
-func TestAWriteThatIsPutRightIsNotTakenForATouch(t *testing.T) {
+func TestAWriteThatIsPutRightStillCounts(t *testing.T) {
 	m, path := mountedNote(t)
 	require.NoError(t, os.WriteFile(path, []byte("wrong"), 0o600))
 	require.NoError(t, os.WriteFile(path, []byte("right"), 0o600))
+	require.True(t, m.hasChanged())
+
+	// A writer that reads the file in the same tick of the clock leaves the times that a touch does.
+	m, path = mountedNote(t)
+	require.NoError(t, os.WriteFile(path, []byte("wrong"), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte("right"), 0o600))
+	tick := time.Now()
+	require.NoError(t, os.Chtimes(path, tick, tick))
 	require.True(t, m.hasChanged())
 }
 
