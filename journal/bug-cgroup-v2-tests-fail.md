@@ -32,7 +32,7 @@ So the script now gives the workers' tracepoints two idle users before it starts
 
 In the last run only `TestASlowStartIsNotATimeout` failed. The target has still not passed whole, and stays out of `make test`.
 
-**Session 4.** The guest now has erofs, so the tests of images run there too. The host's load was 50 to 120.
+**Session 4.** The guest now has erofs, so the tests of images run there too. The host's load was about 20 to 120.
 
 | run | what failed | cause | now |
 |---|---|---|---|
@@ -41,6 +41,8 @@ In the last run only `TestASlowStartIsNotATimeout` failed. The target has still 
 | 2 | `TestATimeoutAfterTheDiskStalledIsNotThePrograms`, which had been skipped there | Its writer finished 64 MiB by 0.3 s after the thaw. We infer that on Linux 6.1 a loop device writes through a frozen filesystem. | The script skips it. |
 | 2, 4 | `TestASharedQuotaGivesWayToOneEachWhenSandboxesGetBusy` | The test's. An emulated start outgrows 100 millicores, which ends the shared quota. Run 4 had cheaper starts, and that was not enough. | Replaced. |
 | 3 | Five tests within `TestWithoutRoot` | In four, Python got nowhere in 30 s or 2 minutes, and in one a short command timed out. That part took 576 s, and 296 s in run 1. So it was probably short of CPU, but that is not shown. | Unchanged. It passed in the other runs. |
+
+**Run 5 passed whole**, in under 8 minutes. That is 1 of 5, and the only run of the final tests, so the target stays out of `make test`.
 
 A cluster in such a guest was also given a `pids` limit, a parent's `memory.max`, `memory.oom.group`, a freezer and `cgroup.kill`, as root and as nobody. Each verdict was right, but for `cgroup.kill` without root, which is a known issue.
 A parent's `memory.high` showed [a real bug](bug-memory-beyond-high-mark.md).
