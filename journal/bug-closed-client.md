@@ -20,3 +20,5 @@ The three cases that were left are [mended](bug-given-up-create-starts.md).
 The close now kills those first, and they raise (`test_closing_a_client_kills_its_commands_in_a_sandbox_that_runs_on`). If their worker is silent, that costs up to 5 s.
 Go's `Exec` had the same bug, and `Close` waits up to 2 s for its kills (`TestClosingKillsACommandWhoseKeyNobodyHas`).
 A blocking `spawn` that Ctrl-C interrupts just as it returns still leaves its command, as if the interrupt had come on the next line.
+
+**A non-author tried** reading the killing of commands at a close, and running its tests many times on a busy machine, and found nothing.

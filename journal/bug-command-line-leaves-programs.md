@@ -12,3 +12,5 @@ The Go client had a related bug. If it could not write an event's stdout it stil
 **Test.** `TestCommands/no_owner` and `TestOffsetStaysBeforeOutputThatCouldNotBeWritten`. SIGHUP was checked by hand.
 
 **Cost.** A closed pipe gives 125 and a message, where it gave 141. With no scheduler in reach, `run` and `exec` take up to 10 s longer to fail.
+
+**A non-author tried** closed pipes on either side, `nohup`, `exec -d`, a bad ID and no scheduler, and found nothing. `TestRunUndoesACreateOfUnknownOutcomeUnlessItsCallerHasTheKey` was added, and fails without the void.

@@ -24,3 +24,5 @@ Now each late arrival gives the next try 16 times as long for its bytes, and all
 **Test.** `e2b/order_test.go`, `TestAnEarlierWriteCannotEndAfterALaterOne` and `test_a_call_that_reaches_its_worker_late_does_nothing`.
 
 **Cost.** One more round trip to the worker for a command or a call on files, and two for a write. If that takes over 20 ms, a write or a timeout takes one more again. With a round trip of 1.8 s, a write to a relative path took 11 s. A real timeout reads as a fault if its worker paused for over 0.8 s during it.
+
+**A non-author tried** slow and shared links, which showed the bug above, and true timeouts of 0.5 to 4 s, which read as timeouts. E2B's own suite passes 223 of 320, as before. The tests of the order fail when their mends are taken out.

@@ -20,3 +20,5 @@ The next trainer lists the announcement, and sends the try's own key, so both cr
 The reproduction made its create by hand, with no trainer, so it cannot see this mend. The first test is its story with a real one.
 
 **Cost.** In a named run that is over 5 minutes old, each rerun of a job with a key takes one more round trip, and leaves one more `killed` result in the feed. An old run that is resumed pauses its creates once more, for a list and a read of its feed.
+
+**A non-author tried** a retention of 3 s, a full fleet, keys of 512 bytes, 16 labels, a worker's restart and then a resume: each job had one result. *trainers-keys-expire* and *trainers-nodes-fail* passed.

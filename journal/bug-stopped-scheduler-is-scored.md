@@ -13,3 +13,5 @@ what a broken connection means. verl needs a proxy in front that retries, or tha
 **Test.** `test_a_scheduler_that_is_stopped_answers_e2b_and_run_code`. The answer in HTTP/1.0 was checked by hand.
 
 **Cost.** A command that E2B's SDK follows for ever keeps a drain going for all of `--drain-timeout`. A stop takes up to a second longer.
+
+**A non-author tried** reading the order of the stop, and running its test 8 times on a busy machine, and found nothing.

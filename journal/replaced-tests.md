@@ -455,7 +455,7 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| `test_a_write_that_was_held_up_does_not_undo_a_later_one` | Its two writes were 50 ms apart, so a scheduler that was that late to accept a connection failed it. They are now 2 s apart. `TestAChangeIsDatedByItsSendingHoweverLateItReachesTheWorker` holds the date to the millisecond, in simulated time. | |
+| `test_a_write_that_was_held_up_does_not_undo_a_later_one` | Its two writes were 50 ms apart, so a scheduler that was that late to accept a connection failed it. They are now 2 s apart. `TestAChangeIsDatedByItsSendingHoweverLateItReachesTheWorker` holds the date to the millisecond, in simulated time. | The date's arithmetic is held more strictly. A real scheduler's noting of when a connection opened is held only to 2 s, which is **looser**. With the old gap it passed 5 runs of 5 on the new code. |
 ## Session 4: ledgers
 
 | test | why it changed | a non-author's verdict |
@@ -519,10 +519,10 @@ Each test keeps its fault, its waits, its sizes and its verdict. Each was seen t
 
 | tests | what differs now | a non-author's verdict |
 |---|---|---|
-| All | Nodes have other names and ports. A cluster is up only once every ledger node is ready too. Most polls are 0.1 s apart, where they were 0.05 to 0.2 s. Limits on set-up and on calls that no verdict times are mostly the longest of the old ones. By hand, a test needs `PYTHONPATH=test/known`. | Not yet checked. |
-| `clients/` | The rig starts the same nodes that `swarmbox up` did. The proxy passes answers on directly, and not through a queue with no delay. | Not yet checked. |
-| `ledger/`, `leases/` | Ledger nodes are known by their addresses, and not by host names. Workers get no `--host`. The slow link is the independent check's, with the same delay. | Not yet checked. |
-| `holes/` | The intruder makes one call at a time. The liar is built before the intruder joins. | Not yet checked. |
-| `keys/` | The cut drops packets as they arrive, and not as they leave. | Not yet checked. |
-| `repairs/` | The five creates before the fault are sent one by one, with other keys of the same cell. | Not yet checked. |
-| `verdicts/` | A process that ends before it can be stopped is passed over. That once kept `stall_without_cgroups_keeps_sandbox_accepted` from being set up. If `kill_reads_137_where_nothing_traces` cannot find its program, it is not set up, where it said ok. | Not yet checked. |
+| All | Nodes have other names and ports. A cluster is up only once every ledger node is ready too. Most polls are 0.1 s apart, where they were 0.05 to 0.2 s. Limits on set-up and on calls that no verdict times are mostly the longest of the old ones. By hand, a test needs `PYTHONPATH=test/known`. | Every test's diff was read, with the new rig and the parts of the old ones that make faults. No case, timed wait, size or threshold has changed. Not noted: a command that gets an error, or a sandbox of `_memory.py` that is lost, now says that the case is not set up. |
+| `clients/` | The rig starts the same nodes that `swarmbox up` did. The proxy passes answers on directly, and not through a queue with no delay. | As strict. The cut at 5.4 s, the 30 creates and the 12 s are the same. |
+| `ledger/`, `leases/` | Ledger nodes are known by their addresses, and not by host names. Workers get no `--host`. The slow link is the independent check's, with the same delay. | As strict. The 0.95 s, the 400 sandboxes, and the waits of 6, 13 and 15 s are the same. |
+| `holes/` | The intruder makes one call at a time. The liar is built before the intruder joins. | As strict. The 7,000 connections, the 60 keys and the bounds on memory are the same. |
+| `keys/` | The cut drops packets as they arrive, and not as they leave. | As strict. Both directions are still cut. |
+| `repairs/` | The five creates before the fault are sent one by one, with other keys of the same cell. | As strict. The cell still has 30 s to serve. |
+| `verdicts/` | A process that ends before it can be stopped is passed over. That once kept `stall_without_cgroups_keeps_sandbox_accepted` from being set up. If `kill_reads_137_where_nothing_traces` cannot find its program, it is not set up, where it said ok. | As strict, and stricter for the program that is not found. |

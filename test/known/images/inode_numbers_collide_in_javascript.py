@@ -1,7 +1,6 @@
 """No fault. A sandbox with an image reads the inode numbers of two of its files. JavaScript keeps
-such a number in a double,
-
-so a Node.js program that compares them takes two files for one. Under Docker the numbers are small.
+such a number in a double, so a Node.js program that compares them takes two files for one. Under
+Docker the numbers are small.
 
 Promise (docs/images.md): a sandbox with an image "behaves as a container does". With --control the
 sandbox makes the files.
