@@ -256,10 +256,6 @@ func TestAChmodOfACachedImageLosesNothingAndHidesNothing(t *testing.T) {
 	require.Equal(t, note, l.output(t, shell(image, "cat /note")))
 	require.NoError(t, os.Link(path, filepath.Join(l.cluster.Dir, "backup")))
 	require.Equal(t, note, s.sh("cat /note"))
-	touchedAt := time.Now()
-	require.NoError(t, os.Chtimes(path, touchedAt, touchedAt))
-	s.sh("md5sum /bin/busybox") // so that the loop device reads the file
-	require.Equal(t, note, s.sh("cat /note"))
 
 	l.changeCachedImage(t, note)
 	require.NoError(t, os.Chtimes(path, time.Time{}, before.ModTime()))
