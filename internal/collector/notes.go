@@ -41,6 +41,10 @@ func (c *collector) storeNotes() (stored bool, err error) {
 	if notes.SizeVT() == 0 {
 		return false, err
 	}
+	return c.putNotes(ctx, notes)
+}
+
+func (c *collector) putNotes(ctx context.Context, notes *nodev1.Notes) (stored bool, err error) {
 	folder, clockMs, err := c.folderAndClock()
 	if err != nil {
 		return false, err

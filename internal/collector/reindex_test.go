@@ -147,6 +147,31 @@ func TestALedgersNotesAreStoredAndAreTheFirstThingThatANewLifeIsGiven(t *testing
 	require.Len(t, commits()[3].Entries, 1)
 }
 
+// A fullStore takes no writes.
+type fullStore struct{ store.Store }
+
+func (fullStore) Put(context.Context, string, string, []byte) error { return syscall.ENOSPC }
+
+func TestAnExpiryIsNotedBeforeItsSegmentIsDeletedUnlessTheStoreIsFull(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		t.Run(fmt.Sprint(full), func(t *testing.T) {
+			c, scratched := newCell(t), &scratchedStore{}
+			collector := reindexerOf(t, c, scratched)
+			collector.latest = c.announcement(t)
+			if full {
+				scratched.Store = fullStore{c.objects}
+			}
+			c.windowShut.Store(true)
+			c.dueNotes.Store(&nodev1.Notes{LatestDropped: []*nodev1.Segment{{Folder: 0xdef}}})
+			_, err := collector.sweep()
+			require.NoError(t, err)
+			require.Empty(t, c.stored())
+			notes, _ := filepath.Glob(filepath.Join(c.dir, "cell-0", "*.notes"))
+			require.Equal(t, full, len(notes) == 0)
+		})
+	}
+}
+
 func (c *cell) Tail(context.Context, *nodev1.TailRequest) (*nodev1.FeedResponse, error) {
 	c.tails.Add(1)
 	return &nodev1.FeedResponse{Expired: true}, nil

@@ -7,6 +7,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/results/segment"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -51,7 +52,7 @@ func (c *collector) sweep() (kept int, err error) {
 		if len(found.Segments) == 0 {
 			return nil
 		}
-		garbage, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Garbage, found)
+		garbage, err := c.garbage(ctx, found)
 		if err != nil {
 			return err
 		}
@@ -69,6 +70,23 @@ func (c *collector) sweep() (kept int, err error) {
 	return kept, err
 }
 
+// garbage returns those of the segments that may be deleted. It first stores the notes that say they have expired, or a ledger
+// that went on from an old disk would wait for them.
+func (c *collector) garbage(ctx context.Context, segments *nodev1.Segments) (*nodev1.Segments, error) {
+	garbage, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Garbage, segments)
+	if len(garbage.GetSegments()) == 0 {
+		return garbage, err
+	}
+	notes, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.DueNotes, &apiv1.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	if len(notes.LatestDropped) > 0 {
+		c.putNotes(ctx, notes) // a store that is full takes them only once the garbage has gone
+	}
+	return garbage, nil
+}
+
 // sweepMarks deletes the marks and the pieces of segments that are garbage, whether or not those are still there.
 func (c *collector) sweepMarks(ctx context.Context, names []string) error {
 	owners, byStem := &nodev1.Segments{}, map[string][]string{}
@@ -80,7 +98,7 @@ func (c *collector) sweepMarks(ctx context.Context, names []string) error {
 	if len(byStem) == 0 {
 		return nil
 	}
-	garbage, err := ledgerclient.Call(ctx, c.ledger, nodev1.LedgerClient.Garbage, owners)
+	garbage, err := c.garbage(ctx, owners)
 	for _, id := range garbage.GetSegments() {
 		stem := stemOf(segment.Name(id))
 		for _, name := range byStem[stem] {
