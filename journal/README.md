@@ -215,10 +215,11 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [new-life-strands-stored-results](bug-new-life-strands-stored-results.md) | A new life stranded stored results, and then deleted them |
 | [new-life-turns-exited-into-lost](bug-new-life-turns-exited-into-lost.md) | A new life turned `exited` into `lost` |
 | [no-quorum-delays-lost](bug-no-quorum-delays-lost.md) | Without a quorum, nothing reads `lost` (open) |
+| [old-backup-calls-expired-lost](bug-old-backup-calls-expired-lost.md) | After a repair from a very old disk, sandboxes that had expired are called lost (open) |
 | [old-copy-of-store](bug-old-copy-of-store.md) | An old copy of a store, or a balancer, made results read `result_lost` |
-| [two-lives-from-one-disk](bug-two-lives-from-one-disk.md) | The disks of one repair came back after another, and nothing showed it |
+| [two-lives-from-one-disk](bug-two-lives-from-one-disk.md) | The disks of one repair came back after another, and nothing showed it (partly open) |
 | [checker-forgets-a-new-lifes-fence](bug-checker-forgets-a-new-lifes-fence.md) | The checker blamed a new life for an exit that raced its fence |
-| [old-disk-lists-deleted-segments](bug-old-disk-lists-deleted-segments.md) | After a repair from an old disk, a feed waited for segments that had expired |
+| [old-disk-lists-deleted-segments](bug-old-disk-lists-deleted-segments.md) | After a repair from an old disk, a feed waited for segments that had expired (partly open) |
 | [old-disk-shortens-retention](bug-old-disk-shortens-retention.md) | A repair from an old disk brought a shorter retention back |
 | [old-ledger-acts-before-it-is-found-out](bug-old-ledger-acts-before-it-is-found-out.md) | Old ledger disks did harm before the rollback was found |
 | [old-witness-disks-forget-published-keys](bug-old-witness-disks-forget-published-keys.md) | Old witness disks forgot published keys |
