@@ -17,3 +17,7 @@ Echo servers with 500 to 1,500 busy connections still completed, in 64 to 256 Mi
 
 **What is left.** As with the other counts, the bound comes late, so a program that ends within about 0.2 s is not seen. With lists of 4 KiB, a sandbox of 32 MiB held 80 MiB before its files ran it out of memory.
 The kernel lists only UDP sockets that have a port, so by reading, one that is disconnected afterwards is missed. These belong to `unaccepted_sockets_take_host_memory`. None of this was run under cgroup v2.
+
+**Attacked by a non-author**, under cgroup v1 and in 32 MiB. These completed: 1,900 connections with requests and answers, 1,900 that were each sent 200 KB by `sendfile`, 32 streams of bulk transfer, a flood of UDP,
+and `cp -a` and `tar --xattrs --acls` of 500 files with attributes and access lists. An attribute of 4,064 bytes was kept, and one more byte got `ENOSPC`.
+Only programs that left 90 MiB or more unread in 1,000 connections or more were ended. The two that were also run without the mend [stalled and read `timeout`](bug-shared-pages-count-many-times.md).
