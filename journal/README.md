@@ -302,6 +302,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [two-spellings-give-two-images](bug-two-spellings-give-two-images.md) | Two spellings of one name gave two images |
 | [uncharged-memory](bug-uncharged-memory.md) | A sandbox took the host's memory through sockets and file locks |
 | [uncharged-packets-and-access-lists](bug-uncharged-packets-and-access-lists.md) | A sandbox took the host's memory through TCP, UDP and access lists |
+| [shared-pages-count-many-times](bug-shared-pages-count-many-times.md) | One file in many sockets reads `out_of_memory` |
 | [uncounted-result-is-acknowledged](bug-uncounted-result-is-acknowledged.md) | The ledger acknowledged a result that it had never counted |
 | [unwritten-tag-gives-old-image](bug-unwritten-tag-gives-old-image.md) | A pull succeeded though its record was not written |
 | [valid-images-fail-to-start](bug-valid-images-fail-to-start.md) | Images that Docker runs read `failed_to_start` |
@@ -328,4 +329,5 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [worker-waits-for-anothers-sandboxes](bug-worker-waits-for-anothers-sandboxes.md) | A worker waited 10 s for another worker's sandboxes |
 | [workers-cut-from-witnesses](bug-workers-cut-from-witnesses.md) | Workers that were cut from the witnesses stalled creates |
 | [working-dir-in-dev](bug-working-dir-in-dev.md) | A working directory in `/dev`, or a user with a high number, read `failed_to_start` |
+| [odd-users-and-mnt](bug-odd-users-and-mnt.md) | An odd `/etc/passwd` read `failed_to_start`, and a link at `/mnt` was emptied |
 | [write-cut-by-a-loss-reads-conflict](bug-write-cut-by-a-loss-reads-conflict.md) | A write to stdin that a loss cut short got 409 |

@@ -19,4 +19,4 @@
 - `USER app:`, whose empty group now means none.
 
 `TestOddWorkingDirectoriesAndUsersRunAsInDocker` failed for all four without that. It costs nothing.
-Left alone: a name that is past the first MiB of `/etc/passwd`, has spaces before it, or has too high a number in a `/etc/passwd` that is a link, reads as an unknown user.
+What that run found in `/etc/passwd` and at `/mnt` is [mended apart](bug-odd-users-and-mnt.md).

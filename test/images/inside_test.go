@@ -321,3 +321,49 @@ func TestAWorkingDirectoryIsNotMadeThroughWhatDevHasAlready(t *testing.T) {
 		require.Equal(t, apiv1.Reason_failed_to_start, result.Reason, dir)
 	}
 }
+
+func TestOddTablesOfUsersAreReadAsInDocker(t *testing.T) {
+	l := start(t, workers(1, 4))
+	const app, other = "app:x:7:8::/home/app:/bin/sh\n", "other:x:9:9::/home/other:/bin/sh\n"
+	images := 0
+	request := func(passwd, group string) *apiv1.CreateRequest {
+		images++
+		layer := imagetest.Layer(imagetest.File("lib/users", 0o644, passwd), imagetest.Symlink("lib/link", "/lib/users"),
+			imagetest.Symlink("etc/passwd", "../lib/link"), imagetest.File("etc/group", 0o644, group))
+		image := l.push(t, fmt.Sprint("task:v", images), v1.Config{User: "app"}, busybox(t), layer)
+		return shell(image, `echo $(awk '/^[UG]id:/ {print $2} /^Groups:/ {print NF-1}' /proc/self/status) $HOME`)
+	}
+	var groups strings.Builder
+	for id := 100; id < 400; id++ {
+		fmt.Fprintf(&groups, "g%d:x:%d:app\n", id, id)
+	}
+	for name, c := range map[string]struct{ passwd, group, want string }{
+		"spaces":      {" \tapp:x:7:8::/home/app\r\n", " extra:x:5:app \r\n", "7 8 2 /home/app\n"},
+		"large":       {strings.Repeat(other, 100_000) + app, "", "7 8 1 /home/app\n"},
+		"at 1 MiB":    {strings.Repeat("\n", 1<<20-10) + app, "", "7 8 1 /home/app\n"},
+		"many groups": {app, groups.String(), "7 8 301 /home/app\n"},
+	} {
+		assert.Equal(t, c.want, string(l.run(t, request(c.passwd, c.group)).Stdout), name)
+	}
+	for reason, passwd := range map[string]string{
+		"above 65535":                      " app:x:700000:8::/:/bin/sh\n",
+		"/etc/passwd is larger than 4 MiB": strings.Repeat(other, 200_000) + app,
+	} {
+		_, err := l.Create(t.Context(), request(passwd, ""))
+		assert.ErrorIs(t, err, client.ErrBadRequest, reason)
+		assert.ErrorContains(t, err, reason)
+	}
+}
+
+func TestALinkAtMntStaysUnlessARootIsShownThere(t *testing.T) {
+	config, data := workers(1, 2), t.TempDir()
+	require.NoError(t, os.Chmod(data, 0o755))
+	require.NoError(t, os.WriteFile(data+"/file", []byte("root's"), 0o644))
+	config.Roots = []string{"data=" + data}
+	l := start(t, config)
+	layer := imagetest.Layer(imagetest.File("var/mnt/file", 0o644, "image's"), imagetest.Symlink("mnt", "/var/mnt"))
+	req := shell(l.push(t, "task:v1", v1.Config{}, busybox(t), layer), "cat /mnt/file /var/mnt/file")
+	require.Equal(t, "image'simage's", l.output(t, req))
+	req.Root = "data"
+	require.Equal(t, "root'simage's", l.output(t, req))
+}

@@ -31,7 +31,7 @@ func (t *Tree) Finish(workingDir string) error {
 			return err
 		}
 	}
-	if !t.root.entries["mnt"].is(unix.S_IFDIR) { // where a named root is shown
+	if t.root.entries["mnt"].inode == nil { // where a named root is shown
 		if err := t.link(t.root, "mnt", &inode{mode: unix.S_IFDIR | 0o755, modified: epoch}); err != nil {
 			return err
 		}

@@ -1,7 +1,9 @@
 package convert
 
 import (
+	"fmt"
 	"io"
+	"path"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -11,8 +13,8 @@ import (
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
-// maxTableBytes is as much of /etc/passwd or /etc/group as a sandbox's start reads.
-const maxTableBytes = 1 << 20
+// maxTableBytes is as much of /etc/passwd or /etc/group as a sandbox's start reads. It has room for about as many users as a sandbox has.
+const maxTableBytes = 4 << 20
 
 // maxHighNamesBytes bounds what HighNames adds to an image's record, besides the image's own user.
 const maxHighNamesBytes = 16 << 10
@@ -29,7 +31,7 @@ func (t *Tree) HighNames(own string) (names []string, err error) {
 		}
 		seen := map[string]bool{"": true}
 		for line := range strings.Lines(text) {
-			fields := strings.Split(line, ":")
+			fields := strings.Split(strings.TrimSpace(line), ":")
 			if len(fields) <= primaryGroup || seen[fields[name]] || !utf8.ValidString(fields[name]) {
 				continue
 			}
@@ -48,12 +50,35 @@ func (t *Tree) HighNames(own string) (names []string, err error) {
 	return names, nil
 }
 
+// readTable returns the text of a file in /etc, which is empty if the name leads to no file.
 func (t *Tree) readTable(name string) (string, error) {
-	etc, err := t.directory("etc", false)
-	if err != nil || !etc.entries[name].is(unix.S_IFREG) {
-		return "", err
+	file := t.follow("etc/" + name)
+	if !file.is(unix.S_IFREG) {
+		return "", nil
 	}
-	file := etc.entries[name]
-	text, err := io.ReadAll(io.NewSectionReader(t.spool, file.offset, min(file.size, maxTableBytes)))
+	if file.size > maxTableBytes {
+		return "", fmt.Errorf("its /etc/%s is larger than %d MiB", name, maxTableBytes>>20)
+	}
+	text, err := io.ReadAll(io.NewSectionReader(t.spool, file.offset, file.size))
 	return string(text), err
+}
+
+// follow returns what a path leads to through any links, or nil.
+func (t *Tree) follow(at string) *inode {
+	for range maxSymlinks {
+		parent, name := path.Split(at)
+		dir, err := t.directory(parent, false)
+		if err != nil {
+			return nil
+		}
+		found := dir.entries[name].inode
+		if !found.is(unix.S_IFLNK) {
+			return found
+		}
+		at = found.target
+		if !path.IsAbs(at) {
+			at = parent + at
+		}
+	}
+	return nil
 }

@@ -53,6 +53,17 @@ static void attach(int mount, const char *path) {
     close(mount);
 }
 
+// The image may have a link or a file there, which is replaced and never followed.
+static void show_at_mnt(int template) {
+    struct stat found;
+    must(lstat(ROOT "/mnt", &found), "/mnt");
+    if (!S_ISDIR(found.st_mode)) {
+        must(unlink(ROOT "/mnt"), "replace /mnt");
+        must(mkdir(ROOT "/mnt", 0755), "replace /mnt");
+    }
+    attach(template, ROOT "/mnt");
+}
+
 // The overlay is volatile: nothing in it outlives the sandbox, so fsync has nothing to do.
 static void mount_overlay(int image, int scratch, const char *directory) {
     struct mount_attr owners = {.attr_set = MOUNT_ATTR_IDMAP, .userns_fd = sandbox.program_users};
@@ -125,9 +136,9 @@ void enter_container(struct request *request) {
     write_text(AT_FDCWD, "/proc/" LOWEST_PORT_SETTING, "0");
     must(mount_on("/proc", NULL, NULL, MS_REMOUNT | MS_RDONLY | proc_flags, NULL), "protect /proc");
 
-    // The converter has made /dev, /proc and /mnt plain directories: see package convert.
+    // The converter has made /dev and /proc plain directories: see package convert.
     mount_overlay(image, scratch, scratch_directory);
-    if (sandbox.shows_template) attach(template, ROOT "/mnt");
+    if (sandbox.shows_template) show_at_mnt(template);
     make_devices();
     make_working_dir_in_memory();
     must(mount_on(ROOT "/proc", "/proc", NULL, MS_MOVE, NULL), "move /proc");

@@ -159,7 +159,7 @@ ssize_t read_file(int fd, void *into, size_t size);
 
 struct account {
     uid_t uid;
-    gid_t gid, groups[64];
+    gid_t gid, *groups;
     size_t group_count;
     char home[256];
 };
