@@ -104,6 +104,17 @@ func quotaMillis(dir string) int {
 	return max(us, 0) / 100
 }
 
+// ampleMillis is more than one process can use.
+const ampleMillis = 1200
+
+func setQuota(t *testing.T, dir string, millis int) {
+	file := dir + "/cpu.max"
+	if _, err := os.Stat(file); err != nil {
+		file = dir + "/cpu.cfs_quota_us"
+	}
+	require.NoError(t, os.WriteFile(file, []byte(strconv.Itoa(millis*100)), 0))
+}
+
 func TestASharedQuotaGivesWayToOneEachWhenSandboxesGetBusy(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
@@ -117,10 +128,10 @@ func TestASharedQuotaGivesWayToOneEachWhenSandboxesGetBusy(t *testing.T) {
 		return cgroupOf(awaitSleepers(t, mark, 1)[0], "cpu")
 	}
 	require.Equal(t, 100, quotaMillis(dock))
-	restore := liftQuota(t, dock) // on a slow CPU even this start would outgrow it
+	setQuota(t, dock, ampleMillis) // on a slow CPU even this start would outgrow it
 	large := cgroupOfNew(1500)
-	require.Equal(t, [2]int{0, 0}, [2]int{quotaMillis(large), quotaMillis(dock)})
-	restore()
+	require.Equal(t, [2]int{0, ampleMillis}, [2]int{quotaMillis(large), quotaMillis(dock)})
+	setQuota(t, dock, 100)
 
 	spinner := h.Begin(runtimetest.Shell("while :; do :; done"))
 	require.Eventually(t, func() bool { return quotaMillis(large) == 1500 }, runtimetest.Patience, pollInterval)

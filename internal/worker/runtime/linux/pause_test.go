@@ -126,23 +126,12 @@ func TestASlowStartIsNotATimeout(t *testing.T) {
 			signalAll([]int{pid}, syscall.SIGSTOP)
 			if strings.HasPrefix(procFile(pid, "cmdline"), "swarmbox-helper") { // or else it has just begun
 				time.Sleep(longerPause)
-				liftQuota(t, cgroupOf(pid, "cpu")) // it has been caught, and on a slow CPU would outlast a start's own bound
+				setQuota(t, cgroupOf(pid, "cpu"), ampleMillis) // it has been caught, and on a slow CPU would outlast a start's own bound
 			}
 			signalAll([]int{pid}, syscall.SIGCONT)
 		}
 	}
 	runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_completed, 0)
-}
-
-func liftQuota(t *testing.T, cgroup string) (restore func()) {
-	file, none := cgroup+"/cpu.max", "max"
-	if _, err := os.Stat(file); err != nil {
-		file, none = cgroup+"/cpu.cfs_quota_us", "-1"
-	}
-	quota, err := os.ReadFile(file)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(file, []byte(none), 0))
-	return func() { require.NoError(t, os.WriteFile(file, quota, 0)) }
 }
 
 func TestASandboxThatIsKilledWhileItsHostStallsNeverRuns(t *testing.T) {
