@@ -32,3 +32,5 @@ and their keys were decided together, before any start had been late.
 
 **Left.** Any other program that reads `/sys` often can still slow the making of namespaces. A worker itself does so once a second for each image and scratch disk in use, and to make or remove a cgroup.
 A kernel that stalls for another reason, such as the lock of its cgroups, still delays what has been accepted (`stalled_host_delays_accepted_start`).
+
+**Attacked by a non-author.** The descriptor is closed at `exec`, and a sandbox saw none of a cgroup. By reading, a worker would miss a mount on `/sys/fs/cgroup` that is made after it starts.

@@ -12,3 +12,5 @@
 Nor was one lost that left no room in its quota for the extents of what it had written. ext4 then drops that data, as on any full disk.
 
 **Cost.** None. A worker that cannot trace still misses it, which is a known issue.
+
+**Attacked by a non-author**, with over 4,000 direct calls of odd alignments and flags, `fallocate`'s modes, a full quota, and writes to the image's files. The sandbox was not lost.

@@ -27,3 +27,5 @@ A third program now forgets the address of each new process. The same test has t
 
 **Other signals.** A SIGHUP from the host still read as the program's own death. SIGHUP, SIGINT, SIGQUIT and SIGABRT now count too, and `TestASandboxInWhichAProgramOfTheHostKillsIsLost` failed without that.
 The rest do not, since they are not sent to end a process.
+
+A non-author tried to get a sandbox `lost` with those signals: by the API, a terminal's keys and hang-up, `TIOCNOTTY`, a parent's death, `F_SETSIG`, a timer and a forged `siginfo`. None was.

@@ -10,3 +10,5 @@ A start with 1,000 files and 10 millicores, which had been running for about 10 
 **Test.** `TestAFileCallThatAStalledDiskHeldUpCanBeRetried` and `TestAStartThatRanOutOfTimeOnAStalledDiskIsNotTheRequests`. They test the two new rules alone, since the real cases take a minute.
 
 **Cost.** None.
+
+**Attacked by a non-author**, by reading. Only a call or a start that has run out of time is excused, and on the same evidence as a timeout.

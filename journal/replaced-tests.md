@@ -508,9 +508,10 @@ The simulation's `undelivered` excuses a loss that had expired before a repair. 
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| `TestASlowStartIsNotATimeout` | It lifts the start's CPU quota after the pause. The quota is only there so that the start can be caught, and on an emulated CPU it made the start outlast its own bound of 30 s. The files, the pause and the timeout are the same. | Not yet checked. |
-| `TestASharedQuotaGivesWayToOneEachWhenSandboxesGetBusy` | It checks the shared quota, and then lifts it while its first sandbox starts, since on an emulated CPU that start rightly ended it. The quota is back before the busy sandbox starts. | Not yet checked. |
-| `TestAnExitBeforeTheFenceKeepsItsResult`, `TestACommandsLastOutputIsNotDroppedByASlowHost` | They end a `sleep` with SIGUSR1, since [SIGINT from the host now loses a sandbox](bug-kill-from-the-host-reads-137.md). | Not yet checked. |
+| `TestASlowStartIsNotATimeout` | It lifts the start's CPU quota after the pause. The quota is only there so that the start can be caught, and on an emulated CPU it made the start outlast its own bound of 30 s. The files, the pause and the timeout are the same. | As strict: the pause alone outlasts the timeout, and comes first. The quota is now raised, and not lifted. It passed 20 runs of 20. |
+| `TestASharedQuotaGivesWayToOneEachWhenSandboxesGetBusy` | It checks the shared quota, and then lifts it while its first sandbox starts, since on an emulated CPU that start rightly ended it. The quota is back before the busy sandbox starts. | It was **looser**, since with the quota lifted it could not see a start take that away. Restored: the quota is raised to 1,200 millicores, and must still be that after the start. It passed 20 runs of 20. That form was not run under cgroup v2. |
+| `TestAnExitBeforeTheFenceKeepsItsResult`, `TestACommandsLastOutputIsNotDroppedByASlowHost` | They end a `sleep` with SIGUSR1, since [SIGINT from the host now loses a sandbox](bug-kill-from-the-host-reads-137.md). | As strict. The signal only ends the `sleep`, and no assertion has changed. Each passed 12 runs of 12. |
+| `TestATimeoutAfterTheDiskStalledIsNotThePrograms` | `scripts/test-cgroup-v2` skips it, since its disk does not stall on that kernel. | Nothing is lost: it skipped itself there before, for want of erofs, and `make test` runs it unchanged. The cause is inferred, and not shown. |
 
 ## Session 4: the known issues' tests share one rig
 
