@@ -13,4 +13,6 @@
 **Test.** `TestOddTablesOfUsersAreReadAsInDocker` and `TestALinkAtMntStaysUnlessARootIsShownThere`. Each of their cases failed without the mend.
 
 **Cost.** An image with a table of over 4 MiB used to run as root, and is now refused. The bound stays because a sandbox can make its own tables any size, and each of its commands reads them.
-An image that was converted before this keeps its empty `/mnt`. No non-author has attacked this mend.
+An image that was converted before this keeps its empty `/mnt`.
+
+**Attacked by a non-author**, by reading: lines at the edges of pieces, endless links and a link at `/mnt` on an older worker. Nothing was found.
