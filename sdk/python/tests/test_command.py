@@ -1,19 +1,23 @@
 """Commands that outlive their calls: keys, stdin, signals and terminals; and the network."""
 
 import asyncio
+import contextlib
 import hashlib
 import http.server
 import os
 import signal
 import threading
 import urllib.request
+from collections.abc import Iterator
+from typing import Any
 
 import pytest
 
 import swarmbox
 from swarmbox import Exit, Job, Output, Reason
+from swarmbox._loop import wait
 
-from .cluster import Cluster, up
+from .cluster import Cluster, eventually, up
 
 
 def test_a_key_gives_one_execution(client: swarmbox.Client) -> None:
@@ -189,3 +193,49 @@ async def test_closing_a_client_kills_its_commands_in_a_sandbox_that_runs_on(
         async with asyncio.timeout(60):
             while [command.key for command in (await box._inspect()).commands] != ["kept"]:
                 pass
+
+
+@contextlib.contextmanager
+def interrupted_as_it_returns() -> Iterator[None]:
+    """The blocking call inside gets Ctrl-C as its thread wakes, when its work has been done."""
+
+    class Interrupted(asyncio.Task[Any]):
+        def result(self) -> Any:
+            if threading.current_thread() is caller:
+                raise KeyboardInterrupt
+            return super().result()
+
+    def start(call: Any) -> None:
+        call.task = Interrupted(call._awaitable)
+        call.task.add_done_callback(lambda _: call.running.release())
+
+    caller = threading.current_thread()
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr("swarmbox._loop._Call.start", start)
+        yield
+
+
+def test_a_spawn_that_is_interrupted_as_it_returns_runs_on_only_if_it_has_a_key(
+    client: swarmbox.Client,
+) -> None:
+    def running() -> list[str]:
+        return [command.key for command in wait(box._twin._inspect()).commands]
+
+    with client.start() as box:
+        for key in "", "findable":
+            with interrupted_as_it_returns():
+                box.spawn(["sleep", "600"], key=key)
+        eventually(lambda: running() == ["findable"])
+
+
+def test_a_start_that_is_interrupted_as_it_returns_runs_on_only_if_it_has_a_key(
+    client: swarmbox.Client,
+) -> None:
+    keyed = Job([], idle=True, key="findable")
+    with interrupted_as_it_returns():
+        client.start(keyed, run="interrupted")
+    with interrupted_as_it_returns():
+        client.start(run="interrupted")
+    eventually(lambda: len(client.read_feed("interrupted").results) == 1)
+    with client.start(keyed, run="interrupted") as box:
+        assert box.exec(["true"]).exit_code == 0

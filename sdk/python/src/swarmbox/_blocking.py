@@ -17,7 +17,7 @@ from collections.abc import (
 )
 from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar
 
-from ._client import AsyncClient
+from ._client import IDLE, AsyncClient
 from ._command import AsyncCommand
 from ._loop import can_wait, start, wait
 from ._progress import Progress
@@ -104,6 +104,33 @@ def _returning(
     return call
 
 
+def _starting(
+    wrap: Callable[[Made], T],
+    method: Callable[Concatenate[Twin, P], Awaitable[Made]],
+    undo: Callable[..., None],
+) -> Callable[Concatenate[_View[Twin], P], T]:
+    """`undo` gets a view that Ctrl-C kept from the caller, and the call's arguments."""
+
+    @functools.wraps(method)
+    def call(view: _View[Twin], /, *args: P.args, **kwargs: P.kwargs) -> T:
+        async def make() -> T:  # on the loop, where Ctrl-C cannot come between the two
+            return wrap(await method(view._twin, *args, **kwargs))
+
+        return wait(make(), lambda made: undo(made, *args, **kwargs))
+
+    return call
+
+
+def _undo_spawn(spawned: "Command", *_: object, key: str = "", **__: object) -> None:
+    if not key:
+        spawned._twin.kill_soon()
+
+
+def _undo_start(started: "Sandbox", job: Job = IDLE, **_: object) -> None:
+    if not job.key:
+        started._twin._kill_soon()
+
+
 def _constructor(make: Callable[P, Twin]) -> Callable[Concatenate[_View[Twin], P], None]:
     @functools.wraps(make, updated=())
     def init(view: _View[Twin], /, *args: P.args, **kwargs: P.kwargs) -> None:
@@ -140,7 +167,7 @@ class Sandbox(_Block[AsyncSandbox]):
 
     exec = _blocking(AsyncSandbox.exec)
     stream = _returning(_iterate, AsyncSandbox.stream)
-    spawn = _returning(lambda starting: Command._of(wait(starting)), AsyncSandbox.spawn)
+    spawn = _starting(Command._of, AsyncSandbox.spawn, _undo_spawn)
     command = _returning(Command._of, AsyncSandbox.command)
     url = _blocking(AsyncSandbox.url)
     set_timeout = _blocking(AsyncSandbox.set_timeout)
@@ -196,7 +223,7 @@ class Client(_Block[AsyncClient]):
     __init__ = _constructor(AsyncClient)
     run = _returning(Run._of, AsyncClient.run)
     attach = _returning(Sandbox._of, AsyncClient.attach)
-    start = _returning(lambda starting: Sandbox._of(wait(starting)), AsyncClient.start)
+    start = _starting(Sandbox._of, AsyncClient.start, _undo_start)
     pull = _blocking(AsyncClient.pull)
     read_feed = _blocking(AsyncClient.read_feed)
     close = _blocking(AsyncClient.close)

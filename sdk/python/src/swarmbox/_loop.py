@@ -74,6 +74,15 @@ class _Call(Generic[T]):
         self.task = asyncio.ensure_future(self._awaitable)
         self.task.add_done_callback(lambda _: self.running.release())
 
+    def give_up(self, undo: Callable[[T], None] | None) -> None:
+        def undo_if_made(task: asyncio.Future[T]) -> None:
+            if undo and not task.cancelled() and not task.exception():
+                undo(task.result())
+
+        if hasattr(self, "task"):  # Ctrl-C can come before it is started
+            self.task.cancel()
+            self.task.add_done_callback(undo_if_made)
+
 
 def can_wait() -> bool:
     """Whether the loop is sure to go on while this thread waits for it.
@@ -90,17 +99,18 @@ def start(awaitable: Awaitable[object]) -> None:
         _LOOP.post(_Call(awaitable).start)
 
 
-def wait(awaitable: Awaitable[T]) -> T:
+def wait(awaitable: Awaitable[T], undo: Callable[[T], None] | None = None) -> T:
+    """Ctrl-C cancels the work. If it is too late for that, `undo` gets its result, on the loop."""
     if not can_wait():
         raise RuntimeError(
             "a blocking Swarmbox call cannot be made from a finalizer, or after a fork "
             "(start child processes with `spawn`)"
         )
     call = _Call(awaitable)
-    _LOOP.post(call.start)
     try:
+        _LOOP.post(call.start)
         call.running.acquire()
-    except BaseException:  # Ctrl-C
-        _LOOP.post(lambda: call.task.cancel())
+        return call.task.result()
+    except BaseException:  # Ctrl-C, or the work's own error
+        _LOOP.post(lambda: call.give_up(undo))
         raise
-    return call.task.result()

@@ -183,6 +183,16 @@ class AsyncSandbox(Block):
     async def _leave(self) -> None:
         await self.kill()
 
+    def _kill_soon(self) -> None:
+        """Kill it in the background. Closing the client waits for that, but not for long."""
+
+        async def kill() -> None:
+            with contextlib.suppress(SwarmboxError, TimeoutError):
+                async with asyncio.timeout(_KILL_AT_CLOSE_S):
+                    await self.kill()
+
+        self._transport.clean_up(kill())
+
     async def _get(self) -> pb.Sandbox:
         try:
             return await self._transport.call("Get", pb.SandboxRequest(id=self.id), pb.Sandbox)
