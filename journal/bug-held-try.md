@@ -7,7 +7,9 @@
 **Mend.** While all the run's keys will be kept for 10 minutes more, they lead to the try. In an older run, a try is first *announced*: the SDK voids a new key with the try's label, and sends the try only once that is answered.
 The next trainer lists the announcement, and sends the try's own key, so both creates get one sandbox. A try that is refused for 5 minutes is announced again. A resumed trainer also lists once more after 5 minutes, for the jobs that it submits late. The cluster is not changed.
 
-**Its condition.** The create must arrive within a third of the retention. Some such bound is in every use of a key, since a first try that is held for longer than the retention runs again too. An announcement is also in no list if its worker dies in the moment before publishing it.
+**What stays open.** The create must arrive within a third of the retention. Some such bound is in every use of a key, since a first try that is held for longer than the retention runs again too. An announcement is also in no list if its worker dies in the moment before publishing it.
+`sdk_long_held_try_runs_beside_resumed_job` shows what is left, with a real trainer, a retention of 5 s and a create that is held for 40 s. The worker's death was found by reading.
+A longer margin only moves the bound. To remove it, a create must carry a deadline or be fenced, as in the last two rows below.
 
 | considered | why not |
 |---|---|

@@ -26,9 +26,12 @@ class Proxy:
         """Holds the next request that has these bytes, and all that follows on its connection."""
         self._marker = marker
 
+    def wait_until_trapped(self):
+        need(self._trapped.wait(10), "the request did not pass the proxy")
+
     def cut(self):
         """Resets the client's side of the trapped connection. The scheduler does not hear of it."""
-        need(self._trapped.wait(10), "the request did not pass the proxy")
+        self.wait_until_trapped()
         _reset(self._held_client)
 
     def release(self):
