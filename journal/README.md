@@ -141,6 +141,8 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [drain-leaves-refused-results](bug-drain-leaves-refused-results.md) | A drain exited with code 0 while its disk had the only copy of results |
 | [drain-never-ends-on-slow-link](bug-drain-never-ends-on-slow-link.md) | A drain never ended on a slow link |
 | [command-line-leaves-programs](bug-command-line-leaves-programs.md) | The command line left programs running that nobody could find |
+| [command-line-small-faults](bug-command-line-small-faults.md) | `results` called a lost sandbox not found, `exec -t` hung on piped input, and `version` hid a failed write |
+| [interrupt-as-a-start-returns](bug-interrupt-as-a-start-returns.md) | Ctrl-C just as a blocking `spawn` or `start` returned left it running |
 | [held-try](bug-held-try.md) | A dead trainer's later try arrived late, and ran beside the resumed job |
 | [e2b-call-held-before-worker](bug-e2b-call-held-before-worker.md) | E2B's calls were held up between scheduler and worker, and landed late or read as timeouts |
 | [stopped-scheduler-is-scored](bug-stopped-scheduler-is-scored.md) | A scheduler's restart was scored against programs (open for a scheduler that dies) |

@@ -10,6 +10,7 @@
 The Go client had a related bug. If it could not write an event's stdout it still counted its stderr, so a second `Follow` skipped bytes. It now stops at the first failure.
 
 **Test.** `TestCommands/no_owner` and `TestOffsetStaysBeforeOutputThatCouldNotBeWritten`. SIGHUP was checked by hand.
+A non-author added `TestCommands/create_in_doubt`, in which a proxy delivers the create before the void or after it, or fails the void too. It fails without the void.
 
 **Cost.** A closed pipe gives 125 and a message, where it gave 141. With no scheduler in reach, `run` and `exec` take up to 10 s longer to fail.
 

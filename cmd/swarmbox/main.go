@@ -12,6 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/swarmbox/swarmbox/internal/cli/console"
 )
 
 var root = &cobra.Command{
@@ -35,7 +37,12 @@ func main() {
 	interrupted, _ = signal.NotifyContext(context.Background(), os.Interrupt)
 	ctx, _ := signal.NotifyContext(interrupted, syscall.SIGTERM)
 	groupCommands()
+	out := &console.CheckedWriter{To: os.Stdout}
+	root.SetOut(out)
 	err := root.ExecuteContext(ctx)
+	if err == nil && out.Err != nil {
+		err = fmt.Errorf("writing the output: %w", out.Err)
+	}
 	exit, ok := errors.AsType[exitError](err)
 	if !ok && err != nil {
 		exit = exitError{1, err}

@@ -126,11 +126,7 @@ func resultsCommand() *cobra.Command {
 		if feed.Run != "" {
 			return showFeed(ctx, s, feed, *follow)
 		}
-		get := s.Result
-		if *follow {
-			get = s.WaitResult
-		}
-		result, err := get(ctx, ids[0])
+		result, err := getResult(ctx, s, ids[0], *follow)
 		if err != nil {
 			return err
 		}
@@ -140,6 +136,26 @@ func resultsCommand() *cobra.Command {
 		}
 		return errors.Join(err, console.SaveFiles(*outputDir, result.Files))
 	})
+}
+
+// getResult tells a result that is not stored yet from one that the platform has lost. The API calls both not found,
+// since a lost sandbox's result can still come late.
+func getResult(ctx context.Context, s session, id string, wait bool) (*apiv1.Result, error) {
+	if wait {
+		return s.WaitResult(ctx, id)
+	}
+	result, err := s.Result(ctx, id)
+	if !errors.Is(err, client.ErrNotFound) {
+		return result, err
+	}
+	sb, statusErr := s.Get(ctx, id)
+	if statusErr != nil {
+		return nil, statusErr
+	}
+	if sb.State == apiv1.State_lost || sb.ResultLost {
+		return s.WaitResult(ctx, id) // which has nothing to wait for
+	}
+	return nil, err
 }
 
 func showFeed(ctx context.Context, s session, feed client.Feed, follow bool) error {

@@ -134,6 +134,7 @@ func TestCommands(t *testing.T) {
 	a.subtest("run", func(t *testing.T, _ api) { testRun(t, cli) })
 	a.subtest("interrupt", func(t *testing.T, _ api) { testInterrupt(t, cli) })
 	a.subtest("no owner", func(t *testing.T, _ api) { testNothingRunsOnWithNoOwner(t, cli) })
+	a.subtest("create in doubt", func(t *testing.T, a api) { testRunUndoesACreateInDoubt(t, a, c.URLs()) })
 	a.subtest("agent", func(t *testing.T, _ api) { testAgentCommands(t, cli) })
 	a.subtest("a sandbox's life", func(t *testing.T, a api) { testLife(t, a, cli) })
 	a.subtest("feed", func(t *testing.T, a api) { testFeedCommand(t, a, cli) })
@@ -243,6 +244,9 @@ func testAgentCommands(t *testing.T, cli cli) {
 	terminal := cli(t, "exec", "-t", id, "--", "sh", "-c", "read word; tty; echo $word$word")
 	terminal.Stdin = strings.NewReader("ha\n")
 	require.Contains(t, terminal.succeeds(), "/dev/pts/0\r\nhaha")
+	unfinishedLine := cli(t, "exec", "-t", id, "--", "wc", "-c")
+	unfinishedLine.Stdin = strings.NewReader("one\ntwo")
+	require.Contains(t, unfinishedLine.succeeds(), "7\r\n")
 	cli(t, "signal", id, key, "nonsense").failsWith(1, "no signal")
 	cli(t, "signal", id, key, "term").succeeds()
 	require.Equal(t, "rly\n", cli(t, "attach", "--offset", "2", id, key).exits(128+15).stdout.String())
@@ -288,11 +292,27 @@ func TestCommandsReportALossRatherThanHang(t *testing.T) {
 	c.Node("worker-0").Kill()
 	run.failsWith(125, "lost")
 	results.failsWith(1, "lost")
+	lost := parse[sandbox](t, swarmbox(t, "ls", "--dir", c.Dir, "--run", "default", "--json").succeeds()).ID
+	for _, id := range []string{lost, unshipped} {
+		swarmbox(t, "results", "--dir", c.Dir, id).failsWith(1, "swarmbox: lost:")
+	}
 	require.Contains(t, swarmbox(t, "status", "--dir", c.Dir, unshipped).succeeds(), "exited (result lost)")
 
 	clustertest.Restart(t, c)
 	require.Equal(t, "1", string(a.result(unshipped).Stdout))
 	require.NotContains(t, swarmbox(t, "status", "--dir", c.Dir, unshipped).succeeds(), "lost")
+	require.Equal(t, "1", swarmbox(t, "results", "--dir", c.Dir, unshipped).succeeds())
+}
+
+func TestCommandsWithNoClusterFailOnAFullDisk(t *testing.T) {
+	full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer full.Close()
+	for _, name := range []string{"version", "--version", "help"} {
+		c := swarmbox(t, name)
+		c.Stdout = full
+		c.failsWith(1, "no space left")
+	}
 }
 
 func TestDemoVerifiesAndCleansUp(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"text/tabwriter"
 	"unicode"
 
@@ -27,17 +28,21 @@ type Console struct {
 // A CheckedWriter keeps its first error, and writes nothing after it. So what was written has no gap.
 type CheckedWriter struct {
 	To io.Writer
-	// OnError is called once.
+	// OnError is called once, if it is set.
 	OnError func()
 	Err     error
+
+	mu sync.Mutex
 }
 
 func (w *CheckedWriter) Write(p []byte) (n int, _ error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	if w.Err != nil || len(p) == 0 {
 		return 0, w.Err
 	}
 	n, w.Err = w.To.Write(p)
-	if w.Err != nil {
+	if w.Err != nil && w.OnError != nil {
 		w.OnError()
 	}
 	return n, w.Err

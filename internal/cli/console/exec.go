@@ -68,14 +68,18 @@ func (c Console) Follow(ctx context.Context, command *client.Command, stdin, ter
 func passStdin(ctx context.Context, command *client.Command, terminal bool) error {
 	const endOfInput = "\x04"
 	piece := make([]byte, stdinPieceBytes)
+	midLine := false
 	for {
 		size, err := os.Stdin.Read(piece)
 		switch {
+		case err == io.EOF && terminal && midLine: // there, the first Ctrl-D only hands the line over
+			return command.WriteStdin(ctx, []byte(endOfInput+endOfInput))
 		case err == io.EOF && terminal:
 			return command.WriteStdin(ctx, []byte(endOfInput))
 		case err == io.EOF:
 			return command.CloseStdin(ctx)
 		case err == nil:
+			midLine = piece[size-1] != '\n'
 			err = command.WriteStdin(ctx, piece[:size])
 		}
 		if err != nil {
