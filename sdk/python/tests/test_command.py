@@ -5,6 +5,7 @@ import contextlib
 import hashlib
 import http.server
 import os
+import secrets
 import signal
 import threading
 import urllib.request
@@ -231,11 +232,11 @@ def test_a_spawn_that_is_interrupted_as_it_returns_runs_on_only_if_it_has_a_key(
 def test_a_start_that_is_interrupted_as_it_returns_runs_on_only_if_it_has_a_key(
     client: swarmbox.Client,
 ) -> None:
-    keyed = Job([], idle=True, key="findable")
+    keyed, run = Job([], idle=True, key="findable"), secrets.token_hex(8)
     with interrupted_as_it_returns():
-        client.start(keyed, run="interrupted")
+        client.start(keyed, run=run)
     with interrupted_as_it_returns():
-        client.start(run="interrupted")
-    eventually(lambda: len(client.read_feed("interrupted").results) == 1)
-    with client.start(keyed, run="interrupted") as box:
+        client.start(run=run)
+    eventually(lambda: len(client.read_feed(run).results) == 1)
+    with client.start(keyed, run=run) as box:
         assert box.exec(["true"]).exit_code == 0
