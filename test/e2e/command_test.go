@@ -285,6 +285,7 @@ func TestCommandsReportALossRatherThanHang(t *testing.T) {
 	s := newSleepers()
 	cluster.Each(c.Role(cluster.Collector), (*cluster.Node).Kill)
 	unshipped := a.waitForState(a.create(echo("r", 1)).ID, "exited").ID
+	idle := a.waitForState(strings.TrimSpace(swarmbox(t, "run", "--dir", c.Dir, "--idle").succeeds()), "running").ID
 	results := swarmbox(t, "results", "--dir", c.Dir, "--follow", unshipped).begin()
 	run := swarmbox(t, "run", "--dir", c.Dir, "sleep", s.mark, "0").begin()
 	s.waitFor(t, 1)
@@ -292,8 +293,7 @@ func TestCommandsReportALossRatherThanHang(t *testing.T) {
 	c.Node("worker-0").Kill()
 	run.failsWith(125, "lost")
 	results.failsWith(1, "lost")
-	lost := parse[sandbox](t, swarmbox(t, "ls", "--dir", c.Dir, "--run", "default", "--json").succeeds()).ID
-	for _, id := range []string{lost, unshipped} {
+	for _, id := range []string{idle, unshipped} {
 		swarmbox(t, "results", "--dir", c.Dir, id).failsWith(1, "swarmbox: lost:")
 	}
 	require.Contains(t, swarmbox(t, "status", "--dir", c.Dir, unshipped).succeeds(), "exited (result lost)")
