@@ -8,6 +8,7 @@
 
 `GetResult` itself still answers `not_found`, with a message that says that the sandbox is lost. Its result can come late, and callers wait for it by asking again.
 
-A terminal has no end of input, so a program that puts it in raw mode takes Ctrl-D as it likes, and can miss one that was typed before. No mend can change that but a refusal of `-t` with a pipe, which would break what works. [agents.md](../docs/agents.md) says to use `-i`.
+**What stays open.** A terminal's input cannot be closed, and Ctrl-D ends only one read. With the mend, `sh` still hangs if its last line has no newline, and `bash` hangs either way (`shell_on_a_terminal_misses_end_of_pipe`).
+Two other mends were considered, and not built. Typing Ctrl-D again and again would send keys to a program in raw mode, and `bash` ignores it in the middle of a line. Refusing `-t` with a pipe would break the uses that work.
 
 **Cost.** `results ID` makes one more call if there is no result, and fails as unavailable if the status cannot be read.
