@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -366,4 +367,20 @@ func TestALinkAtMntStaysUnlessARootIsShownThere(t *testing.T) {
 	require.Equal(t, "image'simage's", l.output(t, req))
 	req.Root = "data"
 	require.Equal(t, "root'simage's", l.output(t, req))
+}
+
+// JavaScript keeps them in doubles. The second sandbox uses the empty layers that the first has made.
+func TestInodeNumbersDifferEvenAsDoubles(t *testing.T) {
+	l := start(t, workers(1, 1))
+	req := shell(l.busybox(t, "any:v1", "a note"), `echo more >> /note; mkdir /made; find / -xdev ! -name dev ! -name proc | xargs stat -c %i`)
+	for range 2 {
+		exact, rounded := map[uint64]bool{}, map[float64]bool{}
+		for _, text := range strings.Fields(l.output(t, req)) {
+			number, err := strconv.ParseUint(text, 10, 64)
+			require.NoError(t, err)
+			exact[number], rounded[float64(number)] = true, true
+		}
+		require.Greater(t, len(exact), 10)
+		require.Equal(t, len(exact), len(rounded))
+	}
 }

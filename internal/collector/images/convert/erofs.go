@@ -19,10 +19,13 @@ const (
 	blockBits        = 12
 	blockBytes       = 1 << blockBits
 	superblockOffset = 1024
-	inodeBytes       = 64
 	nidBytes         = 32 // an inode's address is its offset in these
 	direntBytes      = 12
 	extendedAndFlat  = 1 // the format of an inode
+
+	// An inode needs only 64 bytes. But its address is its number, and JavaScript can tell two of those apart
+	// only if they differ by 32: see EMPTY_LAYERS in the worker's container.c.
+	inodeBytes = 32 * nidBytes
 )
 
 var le = binary.LittleEndian

@@ -8,6 +8,7 @@ import (
 	"path"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -26,6 +27,19 @@ type containers struct {
 	unable  error    // why it cannot have any
 	images  sync.Map // of *mountedImage, by SHA-256
 	scratch scratchPool
+	// emptyLayers is the mount namespace that has them: see clone_empty_layers. It is nil until the first container has made it.
+	emptyLayers atomic.Pointer[os.File]
+}
+
+func (c *containers) keepEmptyLayers(namespace *os.File) {
+	if !c.emptyLayers.CompareAndSwap(nil, namespace) {
+		namespace.Close()
+	}
+}
+
+func (c *containers) close() error {
+	c.emptyLayers.Load().Close()
+	return c.scratch.close()
 }
 
 func (r *linuxRuntime) openContainers(config Config) {
@@ -33,7 +47,7 @@ func (r *linuxRuntime) openContainers(config Config) {
 	c.scratch.dir, c.scratch.slots = config.Dir, config.Slots
 	c.scratch.maxFree, c.scratch.inUse = min(config.Slots+spareDisks, int(r.spareFiles.unusedDisks())), map[*container]bool{}
 	c.unable = r.checkForContainers()
-	r.undo = append(r.undo, c.scratch.close)
+	r.undo = append(r.undo, c.close)
 }
 
 func (r *linuxRuntime) checkForContainers() error {
@@ -159,7 +173,7 @@ func (p *process) uidOf(b *berth) (uid int64, err error) {
 }
 
 // container writes what enter_container reads, after a flag that says whether to call it.
-func (q *request) container(c *container, showsRoot bool) error {
+func (q *request) container(c *container, emptyLayers *os.File, showsRoot bool) error {
 	q.flag(c != nil)
 	if c == nil {
 		return nil
@@ -170,6 +184,9 @@ func (q *request) container(c *container, showsRoot bool) error {
 			return err
 		}
 		q.file(mount)
+	}
+	if err := q.copyOfFile(emptyLayers); err != nil {
+		return err
 	}
 	q.text(c.disk.directory())
 	q.flag(showsRoot)

@@ -201,7 +201,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	} else {
 		q.number(int64(root.number))
 	}
-	if err := q.container(p.container, spec.Root != ""); err != nil {
+	if err := q.container(p.container, e.containers.emptyLayers.Load(), spec.Root != ""); err != nil {
 		return err
 	}
 	q.text(p.container.userFor(""))
@@ -247,6 +247,8 @@ func (p *process) awaitStart(q *request, socketCount int) (started frame, socket
 			sockets = append(sockets, f.file)
 		case f.kind == frameOverlay && p.container != nil:
 			p.container.overlay = f.file
+		case f.kind == frameEmptyLayers:
+			p.enclosure.containers.keepEmptyLayers(f.file)
 		default:
 			f.file.Close()
 			return frame{}, sockets, errBadFrame

@@ -80,7 +80,8 @@ enum frame_kind {
     FRAME_OVERLAY,
     FRAME_LAST_OUTPUT,
     FRAME_DRAINED,
-    FRAME_STILL_CONNECTED
+    FRAME_STILL_CONNECTED,
+    FRAME_EMPTY_LAYERS
 };
 // Sends a frame whose body is the parts joined, with fd unless that is -1.
 void send_parts(enum frame_kind, int64_t value, const struct iovec *parts, int count, int fd);
