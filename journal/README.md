@@ -179,7 +179,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [host-without-pids-blames-program](bug-host-without-pids-blames-program.md) | A program failed for its host's want of processes |
 | [image-changes-under-a-sandbox](bug-image-changes-under-a-sandbox.md) | A sandbox that was running read damage to its image |
 | [image-watches-neighbours](bug-image-watches-neighbours.md) | A sandbox with an image and a root watched its neighbours |
-| [inode-numbers-are-too-large](bug-inode-numbers-are-too-large.md) | An image's inode numbers are too large for JavaScript |
+| [inode-numbers-are-too-large](bug-inode-numbers-are-too-large.md) | Inode numbers were too large for JavaScript, and in a writable root still are |
 | [join-with-a-witness-boot](bug-join-with-a-witness-boot.md) | A join with a witness's boot erased a cell's keys |
 | [joins-stop-schedulers](bug-joins-stop-schedulers.md) | One worker's joins stopped every scheduler |
 | [key-expiry-starts-again](bug-key-expiry-starts-again.md) | A key's expiry started again |

@@ -10,4 +10,4 @@
 
 **Cost.** The inode numbers of an image's files have high bits set. The filter already refuses 32-bit programs.
 
-**Attacked by a non-author.** The high bits have a price: JavaScript keeps `ino` in a double unless it is asked for a bigint, so files of an image can seem to be one (`inode_numbers_collide_in_javascript`). The kernel offers no other bits, and the old bug was worse.
+**Attacked by a non-author.** The high bits have a price: JavaScript keeps `ino` in a double unless it is asked for a bigint, so files of an image can seem to be one (`inode_numbers_collide_in_javascript`). The kernel offers no other bits, and the old bug was worse. That has since been [mended for images](bug-inode-numbers-are-too-large.md).
