@@ -39,16 +39,19 @@ These are real clusters on 10 cores of a busy machine, with and without the mend
 | 300 at once, on one worker | 0.63 s | 0.68 s |
 | up to 300 at once, on 4 workers | 0.42 s | 0.52 s |
 | 1,050 at once, on 15 workers | 0.58 s | 1.46 s, and up to 5 refused |
-| 2,100 at once, on 30 workers | 1.44 s, and 1,537 to 2,100 accepted | **2.01 s**, and 420 to 1,260 accepted |
-| 1,200 a second for 5 s, on 30 workers | 0.20 s, and all accepted | 1.44 s, and half accepted |
-| neighbours with no image, during all of these | 0.32 s, and up to 5% refused | 0.49 s, and up to 30% refused |
+| 2,100 at once, on 30 workers | 1.44 s, and 1,311 to 2,100 accepted | **2.01 s**, and 420 to 1,260 accepted |
+| 1,200 a second for 5 s, on 30 workers | 0.58 s, and all accepted | 1.44 s, and half accepted |
+| neighbours with no image, during all of these | 0.42 s, and up to 7% refused | 0.49 s, and up to 30% refused |
 
-Every accepted sandbox completed. A worker that is behind refuses, as it should, but it now gets there sooner, and then refuses the neighbours too. After the overload, 30 workers took 8 s to stop, against 3.
+Every accepted sandbox completed. A worker that is behind refuses, as it should, but it now gets there sooner, and then refuses the neighbours too. After the overload, 30 workers took 5 and 8 s to stop, against 3 and 6.
 
-**In one of four bursts of 2,100, 12 sandboxes waited just over the 2 s that a start may take.** None did without the mend, in two.
+**In one of four bursts of 2,100, 12 sandboxes waited just over the 2 s that a start may take.** None did without the mend, in four.
 A host counts a start only once its key is decided, so many workers that are offered a burst together accept more than their host allows, and slower starts take longer to clear that.
 A host with more slots for each core would wait longer. It is a case of the [known issue](../README.md#known-issues) of a host whose CPUs fill. Such a sandbox is late, but its timeout counts from its `exec` and its result is right.
 The old bug gave wrong answers with no load at all, which is worse, so the mend is kept.
+
+Counting a start in an image from its offer was tried. In three such bursts about 340 were accepted, and none waited over 0.49 s.
+It came too late to be tried with slow witnesses or links, where undecided keys would then make a host seem late, so it is not in.
 
 Also tried with the mend:
 
