@@ -495,7 +495,11 @@ It passed as nobody, and `TestWithoutRoot` demands that it does.
 | `mayHaveAbandoned` | The one new excuse that stays, since an undecided candidate must now be given up and read `lost`. A delay of up to 1 s, a loss of up to 10% and a slightly slow disk no longer count as an outage. In place of the time to start, `abandonedInTime` demands `lost` once its 15 s and a status's 5 s are over. | Stricter than at `10a504b`. It is still an excuse that `8b3fe9f` lacked, but only for a sandbox with no process, after 15 s with no votes. The new limit counts from the client's answer, which comes after the worker's own count begins. |
 | *long-labels-short-cuts* | Its bursts are no floods, so `P5.room` is judged in every second. | Stricter. Its load, faults, seed and limit are the same. |
 | `TestRenewalsOvertakeALargePublishWhoseChangesStillCount` | It told by `accepted` that the changes had yet to come, which was [the bug](bug-starts-wait-behind-their-keys.md). It now tells by the labels. | As strict. The labels come only with the changes, and it now demands them afterwards too. |
-| `recorded` | A payload's word that it is about to exit no longer proves a recorded exit if [a new life's fence may have killed it](bug-checker-forgets-a-new-lifes-fence.md). That failed a sound system. `8b3fe9f` did not judge such a sandbox at all. | Not yet checked. |
+| `recorded` | A payload's word that it is about to exit no longer proves a recorded exit if [a new life's fence may have killed it](bug-checker-forgets-a-new-lifes-fence.md). That failed a sound system. `8b3fe9f` did not judge such a sandbox at all. | The old rule was wrong: it expected no fence for 7 s, and a new life's comes at once. The new one is stricter than at `8b3fe9f`, and an exit that was read still needs its result. But it is **wider than it need be**: it excuses 5 s of exits, for a fence that takes a moment. See below. |
+
+**To narrow `racedNewLife`** (by reading; not done). The history dates a worker's fence, by its processes that died in those 5 s unfinished, and that no client killed. Excuse an exit only if it finished
+after their first `Alive` less `recordWithin`, and before their last `Gone`. Keep the whole 5 s only for a worker that has no such process. As it is, a worker could drop the unread results of the seconds before its fence, or just after it, unseen.
+`awaitsVerdict` still expects no fence for 7 s. That errs on the strict side, and only if such a sandbox reads `running` 10 s after the repair.
 
 Under these rules *ledger-loss-accepted*, *ledger-rolled-back* and *cell-rebuilt* each passed 4 runs of 4. In two of each the last 503 was timed: within 1.9 s of the repair for a kept result, which has 10 s, and within 12.4 s for any other.
 *long-labels-short-cuts* passed 7 of 7, two or three at a time on 10 cores. *split-with-raced-keys* and *witnesses-three* passed 2 of 2.
