@@ -93,6 +93,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [independent-check-5.md](independent-check-5.md) | The check that is kept in `test/independent`, before and after the mends of 0.4.0 |
 | [independent-check-6.md](independent-check-6.md) | The same with another seed, after the second round of mends |
 | [independent-check-7.md](independent-check-7.md) | The same after the third round of mends, on a busy machine |
+| [independent-check-8.md](independent-check-8.md) | The same after the last round of mends, on a quiet machine |
 | [earlier-findings.md](earlier-findings.md) | The reproductions of bugs from before 0.3.0, run again: none is back |
 | [cost-of-the-mends.md](cost-of-the-mends.md) | Those mends, timed against 0.3.0 on one machine |
 | [baseline.md](baseline.md) | The commit that later versions are measured against |

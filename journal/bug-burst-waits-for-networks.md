@@ -21,7 +21,7 @@ What remained was mostly the wait to join a cgroup, under `cgroup_mutex`.
 **Test.** `TestABerthIsUsedWithoutGoingThroughSys`. On a busy machine *slow-not-busy* passed twice with the mend, and failed in one run without it between those. Nobody sampled that run, so its cause is not shown.
 
 The eight plans ran once with the mend, while other tests filled the cores and made and removed cgroups throughout. All eight missed deadlines, and four broke `not-queued`, by up to 15 s.
-Of the samples of waiting starts, 35,000 were at `cgroup_mutex` and under 100 at `rtnl_mutex`. That run shows what is left, and not whether the plans hold on a quiet machine.
+Of the samples of waiting starts, 35,000 were at `cgroup_mutex` and under 100 at `rtnl_mutex`. That run shows what is left, and not whether the plans hold on a quiet machine. [There, none broke `not-queued`](independent-check-8.md#late-starts).
 
 **Cost.** One descriptor in each process. A sandbox took 1.23 to 1.42 ms of CPU before, and 1.19 to 1.37 after (four runs each of `startbench rate` under `perf stat`, on 4 busy cores).
 
