@@ -161,7 +161,7 @@ func (g *Generator) spawn(ctx context.Context, call func(context.Context)) {
 
 func (g *Generator) keepCalling(ctx context.Context, call func(context.Context)) {
 	ctx, cancel := context.WithCancel(ctx) // or all calls would queue for the lock of one context
-	defer cancel()
+	context.AfterFunc(ctx, cancel)         // it ends only with the load, since racers and agents outlive their calls
 	for next := make(chan func(context.Context), 1); call != nil; call = <-next {
 		<-g.unstarted
 		call(ctx)
