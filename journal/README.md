@@ -108,10 +108,10 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [backlog-of-news-not-stale](bug-backlog-of-news-not-stale.md) | A backlog of news did not read `stale` |
 | [bad-job-fails-batch](bug-bad-job-fails-batch.md) | Good jobs got another job's error |
 | [bad-sector-stops-a-spool](bug-bad-sector-stops-a-spool.md) | One bad sector stopped a whole spool |
+| [bench-cancels-its-racers](bug-bench-cancels-its-racers.md) | The bench cancelled its own creates, and blamed the cluster |
 | [blocked-log-fences](bug-blocked-log-fences.md) | A log line that could not be written fenced a worker, or a cell |
 | [broken-connections](bug-broken-connections.md) | A broken connection looked whole, or was blamed on the program |
 | [broken-websocket-ends-cleanly](bug-broken-websocket-ends-cleanly.md) | A WebSocket whose sandbox was lost ended cleanly |
-| [bench-cancels-its-racers](bug-bench-cancels-its-racers.md) | The bench cancelled its own creates, and blamed the cluster |
 | [burst-waits-for-networks](bug-burst-waits-for-networks.md) | A burst of starts waited for seconds, with idle cores |
 | [caller-reaches-collectors-loopback](bug-caller-reaches-collectors-loopback.md) | A caller reached a collector's loopback |
 | [cancelled-run-reruns-killed-job](bug-cancelled-run-reruns-killed-job.md) | A cancelled run ran its killed job again |
