@@ -9,5 +9,7 @@ But an offer's racer, and a sandbox's agent, outlive the call and use its contex
 **Mend.** The context ends only with the load. No rule, limit or workload changed.
 
 **Test.** `TestWhatACallLeavesRunningOutlivesItsCaller`.
+With the mend, `stall.json` [passed 2 runs of 3](cost-of-the-mends.md#with-the-last-mends) on a machine of its own, and 0.3.0 passed 3. None broke `P5.answered` or `P3.retry-finds`.
+The failure was of the rule `runner`, on a starved machine, and its message was not kept. Three runs are too few to show that the bug is gone.
 
 **Cost.** None to the system. The bench keeps a small context for each goroutine that it has let go.

@@ -74,3 +74,34 @@ Because of turn 3, the batches were run again: `8b3fe9f` against `8666735`, in t
 - No run lost a sandbox. Every run of the singles started 20,000 a second.
 - In turns 2 and 3, real sandboxes take 7 to 8% more of the machine's CPU, and their workers 17 to 20% more. Simulated singles take 1% more.
 - In turn 1 both commits missed their limits on latency. So did the first turn of two earlier series, which was also the first run on a fresh machine. The cause is not known.
+
+## With the last mends
+
+`8b3fe9f` against `4fb07b4`, with all three commands, in turn, three times each.
+
+| turn | commit | batches, real: started/s | verdict | running p99, ms | cores | workers' cores | singles, simulated: accept p99, ms | verdict | cores | stalls: verdict | accept p99, ms | result p99, ms | seconds withheld by the hypervisor |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | old | 3,897 | passed | 82 | 16.7 | 4.4 | 24.6 | passed | 11.3 | passed | 1,100 | 1,122 | 80 |
+| 1 | new | 3,205 | **failed** | 1,573 | 19.4 | 5.9 | 51.3 | passed | 15.9 | **failed** | 1,315 | 1,396 | 85 |
+| 2 | old | 3,897 | passed | 72 | 16.3 | 4.3 | 20.8 | passed | 12.9 | passed | 1,078 | 1,016 | 32 |
+| 2 | new | 3,896 | passed | 91 | 17.6 | 5.1 | 25.6 | passed | 12.2 | passed | 1,191 | 1,721 | 15 |
+| 3 | old | 3,897 | passed | 102 | 16.1 | 4.3 | 20.8 | passed | 13.2 | passed | 1,006 | 1,006 | 11 |
+| 3 | new | 3,897 | passed | 92 | 17.4 | 5.0 | 19.4 | passed | 13.9 | passed | 1,111 | 1,439 | 6 |
+
+- No run lost a sandbox or a result. Every run of the singles started 20,000 a second.
+- In turns 2 and 3, real sandboxes take 8% more of the machine's CPU, and their workers 17 to 19% more. For simulated singles the difference is within the spread.
+- With stalls, results come 0.3 to 0.7 s later at the 99th percentile, in each turn.
+- In turn 1 the new commit missed its limits on the batches, and took 16% more CPU for them and 41% more for the singles. The machine was starved, but about as much in the old commit's turn, which passed.
+- In that turn its stalls broke the rule `runner`, whose message was not kept. Its worst second was 0.010, against 0.84 or more in the others, so it probably did not serve again within 3 s.
+
+Just before, `8b3fe9f` ran against `ab15b5d`, in turn, three times each. Every run of the batches passed, at 3,896 or 3,897 a second.
+
+| commit | batches: cores, by turn | stalls: passed |
+|---|---|---|
+| old | 17.1, 16.8, 16.1 | 3 of 3 |
+| new | 18.2, 17.7, 18.0 | **1 of 3** |
+
+- That is 5 to 12% more CPU.
+- The two failures are among those put down to [a bug of the bench](bug-bench-cancels-its-racers.md). In the first the machine was starved too, with an accept p99 of 2.7 s, and the names of two of its three broken rules were not kept.
+
+Over all the series here, the batches failed in 5 runs of 18 with the mends, and in 2 of 18 without.

@@ -531,3 +531,9 @@ Each test keeps its fault, its waits, its sizes and its verdict. Each was seen t
 | `keys/` | The cut drops packets as they arrive, and not as they leave. | As strict. Both directions are still cut. |
 | `repairs/` | The five creates before the fault are sent one by one, with other keys of the same cell. | As strict. The cell still has 30 s to serve. |
 | `verdicts/` | A process that ends before it can be stopped is passed over. That once kept `stall_without_cgroups_keeps_sandbox_accepted` from being set up. If `kill_reads_137_where_nothing_traces` cannot find its program, it is not set up, where it said ok. | As strict, and stricter for the program that is not found. |
+
+## Session 4: the load generator's context
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| Every fault scenario and workload, through `load.Generator` | A caller's context [ends only with the load](bug-bench-cancels-its-racers.md) (`f7b06598`). | As strict, by reading. Racers and agents do run on the context of the goroutine that began them, which ended when 10,000 others were idle. No rule, limit, seed or planned call has changed, and below that number nothing differs until all calls have ended. Calls that were cut short now run to their end and are judged. The load still gives up at the same time, which cancels them all and fails the run. |
