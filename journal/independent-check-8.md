@@ -26,3 +26,19 @@ The rule was not changed, and the verdict stands. A replacement would count a cr
 
 No plan broke `not-queued`, in 133,416 cases. In [the last check](independent-check-7.md#after-the-last-mends) five did, on the same cores and eight at a time, before [the mend of the wait for networks](bug-burst-waits-for-networks.md).
 That is one run of each plan, with another seed than theirs. It says nothing of a busy host, for which `stalled_host_delays_accepted_start` stays open.
+
+## After the last mends
+
+All 29 plans ran again at `5c76c18b` with seed 2, once each, eight at a time on the same quiet cores. The judge and the plans were unchanged, the self-test passed, and the cores were never full.
+Since `5140780` only [the bench's load generator](bug-bench-cancels-its-racers.md) and documents had changed, so this tries the same nodes with another seed.
+
+**28 plans held, and 1 broke two rules.** Among 164,129 sandboxes, no run lost a stored result, gave a wrong one, or ran a key twice. No plan broke `not-queued`, in 136,501 cases.
+
+| plan | verdict | break |
+|---|---|---|
+| old-disks-rebooted | `no-needless-loss` 379, `status-answers` 188 | 1 |
+| accept-loss, agents, agents-rebuild, agents-storm, backlog, bad-disks, bad-disks-rebooted, calm, drains, expiry, images, kills, ledger-restarts, long-cuts, mistakes, old-disks, overload, pauses, piles, rebuild, short-cuts, slow-disks, slow-links, store, store-damage, storm, stuck-cell, two-lives | held | |
+
+Both are break 1 again, the known issue `one_ledger_down_and_one_reboots`. The rebooted replica logged that it was waiting for the one that was down, and cell 0 had no ledger for 10 s.
+All 379 losses were in that cell and that time. In the outage's last 3 s, statuses of that cell were up to 9.2 s behind, and said `stale`, as in [the last check](independent-check-7.md#after-the-last-mends).
+Break 2 did not recur. Nothing was changed for it, so its verdict stands.
