@@ -472,7 +472,13 @@ type CreateRequest struct {
 	PinnedImage []byte `protobuf:"bytes,34,opt,name=pinned_image,json=pinnedImage,proto3" json:"pinned_image,omitempty"`
 	// The key has never been sent before, or only refused. A full or overloaded cluster then refuses at
 	// once, without looking for a sandbox under the key. It is not part of what is asked for.
-	FirstAttempt  bool `protobuf:"varint,40,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
+	FirstAttempt bool `protobuf:"varint,40,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
+	// The CPU that is reserved for it, at most cpu_millis. It shares what is idle up to cpu_millis. Default: cpu_millis.
+	CpuRequestMillis uint32 `protobuf:"varint,41,opt,name=cpu_request_millis,json=cpuRequestMillis,proto3" json:"cpu_request_millis,omitempty"`
+	// The disk that is reserved for it, at most disk_mib. Default: disk_mib.
+	DiskRequestMib uint32 `protobuf:"varint,42,opt,name=disk_request_mib,json=diskRequestMib,proto3" json:"disk_request_mib,omitempty"`
+	// How many processes and threads it may have at once.
+	MaxProcesses  uint32 `protobuf:"varint,43,opt,name=max_processes,json=maxProcesses,proto3" json:"max_processes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +672,27 @@ func (x *CreateRequest) GetFirstAttempt() bool {
 		return x.FirstAttempt
 	}
 	return false
+}
+
+func (x *CreateRequest) GetCpuRequestMillis() uint32 {
+	if x != nil {
+		return x.CpuRequestMillis
+	}
+	return 0
+}
+
+func (x *CreateRequest) GetDiskRequestMib() uint32 {
+	if x != nil {
+		return x.DiskRequestMib
+	}
+	return 0
+}
+
+func (x *CreateRequest) GetMaxProcesses() uint32 {
+	if x != nil {
+		return x.MaxProcesses
+	}
+	return 0
 }
 
 type RegistryAuth struct {
@@ -1517,6 +1544,7 @@ type Result struct {
 	Tag         []byte        `protobuf:"bytes,20,opt,name=tag,proto3" json:"tag,omitempty"`
 	// The digest of the image that it ran in, if any.
 	ImageDigest   string `protobuf:"bytes,30,opt,name=image_digest,json=imageDigest,proto3" json:"image_digest,omitempty"`
+	Usage         *Usage `protobuf:"bytes,14,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1663,6 +1691,86 @@ func (x *Result) GetImageDigest() string {
 	return ""
 }
 
+func (x *Result) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+// Usage is what a sandbox or a command used, and how the platform delayed it.
+type Usage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// User and system time, of all its processes.
+	CpuS          float64 `protobuf:"fixed64,1,opt,name=cpu_s,json=cpuS,proto3" json:"cpu_s,omitempty"`
+	PeakMemoryMib float64 `protobuf:"fixed64,2,opt,name=peak_memory_mib,json=peakMemoryMib,proto3" json:"peak_memory_mib,omitempty"`
+	// Time spent waiting for the platform, such as for a CPU that neighbours had. It extends the timeout.
+	StalledS float64 `protobuf:"fixed64,3,opt,name=stalled_s,json=stalledS,proto3" json:"stalled_s,omitempty"`
+	// The longest time for which the platform stopped its processes. The program's own timers may have fired meanwhile,
+	// so above 0.8 s the outcome says nothing about the program, whatever its exit code. Do not score it.
+	FrozenS       float64 `protobuf:"fixed64,4,opt,name=frozen_s,json=frozenS,proto3" json:"frozen_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_api_v1_api_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Usage) GetCpuS() float64 {
+	if x != nil {
+		return x.CpuS
+	}
+	return 0
+}
+
+func (x *Usage) GetPeakMemoryMib() float64 {
+	if x != nil {
+		return x.PeakMemoryMib
+	}
+	return 0
+}
+
+func (x *Usage) GetStalledS() float64 {
+	if x != nil {
+		return x.StalledS
+	}
+	return 0
+}
+
+func (x *Usage) GetFrozenS() float64 {
+	if x != nil {
+		return x.FrozenS
+	}
+	return 0
+}
+
 type UnreadFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -1674,7 +1782,7 @@ type UnreadFile struct {
 
 func (x *UnreadFile) Reset() {
 	*x = UnreadFile{}
-	mi := &file_api_v1_api_proto_msgTypes[17]
+	mi := &file_api_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1794,7 @@ func (x *UnreadFile) String() string {
 func (*UnreadFile) ProtoMessage() {}
 
 func (x *UnreadFile) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[17]
+	mi := &file_api_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1807,7 @@ func (x *UnreadFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreadFile.ProtoReflect.Descriptor instead.
 func (*UnreadFile) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UnreadFile) GetPath() string {
@@ -1749,7 +1857,7 @@ type ExecRequest struct {
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[18]
+	mi := &file_api_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1869,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[18]
+	mi := &file_api_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1882,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExecRequest) GetId() string {
@@ -1887,7 +1995,7 @@ type Terminal struct {
 
 func (x *Terminal) Reset() {
 	*x = Terminal{}
-	mi := &file_api_v1_api_proto_msgTypes[19]
+	mi := &file_api_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2007,7 @@ func (x *Terminal) String() string {
 func (*Terminal) ProtoMessage() {}
 
 func (x *Terminal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[19]
+	mi := &file_api_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2020,7 @@ func (x *Terminal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terminal.ProtoReflect.Descriptor instead.
 func (*Terminal) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Terminal) GetRows() uint32 {
@@ -1952,7 +2060,7 @@ type ExecEvent struct {
 
 func (x *ExecEvent) Reset() {
 	*x = ExecEvent{}
-	mi := &file_api_v1_api_proto_msgTypes[20]
+	mi := &file_api_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2072,7 @@ func (x *ExecEvent) String() string {
 func (*ExecEvent) ProtoMessage() {}
 
 func (x *ExecEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[20]
+	mi := &file_api_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2085,7 @@ func (x *ExecEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent.ProtoReflect.Descriptor instead.
 func (*ExecEvent) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExecEvent) GetStdout() []byte {
@@ -2022,7 +2130,7 @@ type AttachExecRequest struct {
 
 func (x *AttachExecRequest) Reset() {
 	*x = AttachExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[21]
+	mi := &file_api_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2142,7 @@ func (x *AttachExecRequest) String() string {
 func (*AttachExecRequest) ProtoMessage() {}
 
 func (x *AttachExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[21]
+	mi := &file_api_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2155,7 @@ func (x *AttachExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachExecRequest.ProtoReflect.Descriptor instead.
 func (*AttachExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AttachExecRequest) GetId() string {
@@ -2094,7 +2202,7 @@ type CallID struct {
 
 func (x *CallID) Reset() {
 	*x = CallID{}
-	mi := &file_api_v1_api_proto_msgTypes[22]
+	mi := &file_api_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2214,7 @@ func (x *CallID) String() string {
 func (*CallID) ProtoMessage() {}
 
 func (x *CallID) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[22]
+	mi := &file_api_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2227,7 @@ func (x *CallID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallID.ProtoReflect.Descriptor instead.
 func (*CallID) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CallID) GetSession() string {
@@ -2146,7 +2254,7 @@ type AbandonCallRequest struct {
 
 func (x *AbandonCallRequest) Reset() {
 	*x = AbandonCallRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[23]
+	mi := &file_api_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2266,7 @@ func (x *AbandonCallRequest) String() string {
 func (*AbandonCallRequest) ProtoMessage() {}
 
 func (x *AbandonCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[23]
+	mi := &file_api_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2279,7 @@ func (x *AbandonCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCallRequest.ProtoReflect.Descriptor instead.
 func (*AbandonCallRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AbandonCallRequest) GetId() string {
@@ -2211,7 +2319,7 @@ type WriteStdinRequest struct {
 
 func (x *WriteStdinRequest) Reset() {
 	*x = WriteStdinRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[24]
+	mi := &file_api_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2331,7 @@ func (x *WriteStdinRequest) String() string {
 func (*WriteStdinRequest) ProtoMessage() {}
 
 func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[24]
+	mi := &file_api_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2344,7 @@ func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinRequest.ProtoReflect.Descriptor instead.
 func (*WriteStdinRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WriteStdinRequest) GetId() string {
@@ -2300,7 +2408,7 @@ type WriteStdinResponse struct {
 
 func (x *WriteStdinResponse) Reset() {
 	*x = WriteStdinResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[25]
+	mi := &file_api_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2420,7 @@ func (x *WriteStdinResponse) String() string {
 func (*WriteStdinResponse) ProtoMessage() {}
 
 func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[25]
+	mi := &file_api_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2433,7 @@ func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinResponse.ProtoReflect.Descriptor instead.
 func (*WriteStdinResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WriteStdinResponse) GetOffset() uint64 {
@@ -2357,7 +2465,7 @@ type SignalExecRequest struct {
 
 func (x *SignalExecRequest) Reset() {
 	*x = SignalExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[26]
+	mi := &file_api_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2477,7 @@ func (x *SignalExecRequest) String() string {
 func (*SignalExecRequest) ProtoMessage() {}
 
 func (x *SignalExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[26]
+	mi := &file_api_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2490,7 @@ func (x *SignalExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalExecRequest.ProtoReflect.Descriptor instead.
 func (*SignalExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SignalExecRequest) GetId() string {
@@ -2425,7 +2533,7 @@ type ResizeTerminalRequest struct {
 
 func (x *ResizeTerminalRequest) Reset() {
 	*x = ResizeTerminalRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[27]
+	mi := &file_api_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2545,7 @@ func (x *ResizeTerminalRequest) String() string {
 func (*ResizeTerminalRequest) ProtoMessage() {}
 
 func (x *ResizeTerminalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[27]
+	mi := &file_api_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2558,7 @@ func (x *ResizeTerminalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeTerminalRequest.ProtoReflect.Descriptor instead.
 func (*ResizeTerminalRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ResizeTerminalRequest) GetId() string {
@@ -2493,7 +2601,7 @@ type SetTimeoutRequest struct {
 
 func (x *SetTimeoutRequest) Reset() {
 	*x = SetTimeoutRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[28]
+	mi := &file_api_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2613,7 @@ func (x *SetTimeoutRequest) String() string {
 func (*SetTimeoutRequest) ProtoMessage() {}
 
 func (x *SetTimeoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[28]
+	mi := &file_api_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2626,7 @@ func (x *SetTimeoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimeoutRequest.ProtoReflect.Descriptor instead.
 func (*SetTimeoutRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetTimeoutRequest) GetId() string {
@@ -2564,7 +2672,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_api_v1_api_proto_msgTypes[29]
+	mi := &file_api_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2684,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[29]
+	mi := &file_api_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2697,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Details) GetStartedUs() int64 {
@@ -2657,7 +2765,7 @@ type ExecBatchRequest struct {
 
 func (x *ExecBatchRequest) Reset() {
 	*x = ExecBatchRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[30]
+	mi := &file_api_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2777,7 @@ func (x *ExecBatchRequest) String() string {
 func (*ExecBatchRequest) ProtoMessage() {}
 
 func (x *ExecBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[30]
+	mi := &file_api_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2790,7 @@ func (x *ExecBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchRequest.ProtoReflect.Descriptor instead.
 func (*ExecBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExecBatchRequest) GetRequests() []*ExecRequest {
@@ -2701,7 +2809,7 @@ type ExecBatchEvents struct {
 
 func (x *ExecBatchEvents) Reset() {
 	*x = ExecBatchEvents{}
-	mi := &file_api_v1_api_proto_msgTypes[31]
+	mi := &file_api_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2821,7 @@ func (x *ExecBatchEvents) String() string {
 func (*ExecBatchEvents) ProtoMessage() {}
 
 func (x *ExecBatchEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[31]
+	mi := &file_api_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2834,7 @@ func (x *ExecBatchEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchEvents.ProtoReflect.Descriptor instead.
 func (*ExecBatchEvents) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExecBatchEvents) GetEvents() []*ExecBatchEvents_Item {
@@ -2748,7 +2856,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[32]
+	mi := &file_api_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2868,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[32]
+	mi := &file_api_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2881,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReadFileRequest) GetId() string {
@@ -2816,7 +2924,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[33]
+	mi := &file_api_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +2936,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[33]
+	mi := &file_api_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +2949,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WriteFileRequest) GetId() string {
@@ -2899,7 +3007,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_api_v1_api_proto_msgTypes[34]
+	mi := &file_api_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +3019,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[34]
+	mi := &file_api_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3032,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Counts) GetRunning() uint64 {
@@ -2970,7 +3078,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[35]
+	mi := &file_api_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2982,7 +3090,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[35]
+	mi := &file_api_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2995,7 +3103,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListRunsRequest) GetRun() string {
@@ -3036,7 +3144,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_api_v1_api_proto_msgTypes[36]
+	mi := &file_api_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3156,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[36]
+	mi := &file_api_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3169,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Run) GetName() string {
@@ -3094,7 +3202,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[37]
+	mi := &file_api_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3106,7 +3214,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[37]
+	mi := &file_api_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3119,7 +3227,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -3168,7 +3276,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3180,7 +3288,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3193,7 +3301,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListRequest) GetRun() string {
@@ -3253,7 +3361,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[39]
+	mi := &file_api_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3265,7 +3373,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[39]
+	mi := &file_api_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3278,7 +3386,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListResponse) GetSandboxes() []*Sandbox {
@@ -3321,7 +3429,7 @@ type KillRunRequest struct {
 
 func (x *KillRunRequest) Reset() {
 	*x = KillRunRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[40]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3333,7 +3441,7 @@ func (x *KillRunRequest) String() string {
 func (*KillRunRequest) ProtoMessage() {}
 
 func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[40]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3346,7 +3454,7 @@ func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillRunRequest.ProtoReflect.Descriptor instead.
 func (*KillRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *KillRunRequest) GetRun() string {
@@ -3382,7 +3490,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[41]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3394,7 +3502,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[41]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3407,7 +3515,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReadFeedRequest) GetRun() string {
@@ -3470,7 +3578,7 @@ type ReadFeedResponse struct {
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[42]
+	mi := &file_api_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3590,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[42]
+	mi := &file_api_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3603,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReadFeedResponse) GetResults() []*Result {
@@ -3544,7 +3652,7 @@ type Resources struct {
 
 func (x *Resources) Reset() {
 	*x = Resources{}
-	mi := &file_api_v1_api_proto_msgTypes[43]
+	mi := &file_api_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3664,7 @@ func (x *Resources) String() string {
 func (*Resources) ProtoMessage() {}
 
 func (x *Resources) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[43]
+	mi := &file_api_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3677,7 @@ func (x *Resources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resources.ProtoReflect.Descriptor instead.
 func (*Resources) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Resources) GetSlots() int64 {
@@ -3603,7 +3711,7 @@ type GetFleetRequest struct {
 
 func (x *GetFleetRequest) Reset() {
 	*x = GetFleetRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[44]
+	mi := &file_api_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3615,7 +3723,7 @@ func (x *GetFleetRequest) String() string {
 func (*GetFleetRequest) ProtoMessage() {}
 
 func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[44]
+	mi := &file_api_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +3736,7 @@ func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFleetRequest.ProtoReflect.Descriptor instead.
 func (*GetFleetRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetFleetRequest) GetCellsOnly() bool {
@@ -3648,7 +3756,7 @@ type Fleet struct {
 
 func (x *Fleet) Reset() {
 	*x = Fleet{}
-	mi := &file_api_v1_api_proto_msgTypes[45]
+	mi := &file_api_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3660,7 +3768,7 @@ func (x *Fleet) String() string {
 func (*Fleet) ProtoMessage() {}
 
 func (x *Fleet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[45]
+	mi := &file_api_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3673,7 +3781,7 @@ func (x *Fleet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet.ProtoReflect.Descriptor instead.
 func (*Fleet) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Fleet) GetCells() []*Fleet_Cell {
@@ -3699,7 +3807,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[46]
+	mi := &file_api_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3711,7 +3819,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[46]
+	mi := &file_api_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3724,7 +3832,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DrainRequest) GetWorker() string {
@@ -3743,7 +3851,7 @@ type AcceptKeyLossRequest struct {
 
 func (x *AcceptKeyLossRequest) Reset() {
 	*x = AcceptKeyLossRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[47]
+	mi := &file_api_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3755,7 +3863,7 @@ func (x *AcceptKeyLossRequest) String() string {
 func (*AcceptKeyLossRequest) ProtoMessage() {}
 
 func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[47]
+	mi := &file_api_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3768,7 +3876,7 @@ func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptKeyLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptKeyLossRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AcceptKeyLossRequest) GetCell() uint32 {
@@ -3782,13 +3890,14 @@ type ExecEvent_Exit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ExitCode      int32                  `protobuf:"varint,1,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	Reason        Reason                 `protobuf:"varint,2,opt,name=reason,proto3,enum=swarmbox.v1.Reason" json:"reason,omitempty"`
+	Usage         *Usage                 `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExecEvent_Exit) Reset() {
 	*x = ExecEvent_Exit{}
-	mi := &file_api_v1_api_proto_msgTypes[54]
+	mi := &file_api_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3800,7 +3909,7 @@ func (x *ExecEvent_Exit) String() string {
 func (*ExecEvent_Exit) ProtoMessage() {}
 
 func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[54]
+	mi := &file_api_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3813,7 +3922,7 @@ func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent_Exit.ProtoReflect.Descriptor instead.
 func (*ExecEvent_Exit) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{20, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *ExecEvent_Exit) GetExitCode() int32 {
@@ -3830,6 +3939,13 @@ func (x *ExecEvent_Exit) GetReason() Reason {
 	return Reason_reason_unspecified
 }
 
+func (x *ExecEvent_Exit) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
 type ExecEvent_Attached struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The command's process ID inside the sandbox, or 0 if it never ran.
@@ -3842,7 +3958,7 @@ type ExecEvent_Attached struct {
 
 func (x *ExecEvent_Attached) Reset() {
 	*x = ExecEvent_Attached{}
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +3970,7 @@ func (x *ExecEvent_Attached) String() string {
 func (*ExecEvent_Attached) ProtoMessage() {}
 
 func (x *ExecEvent_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +3983,7 @@ func (x *ExecEvent_Attached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent_Attached.ProtoReflect.Descriptor instead.
 func (*ExecEvent_Attached) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{20, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{21, 1}
 }
 
 func (x *ExecEvent_Attached) GetPid() uint32 {
@@ -3899,7 +4015,7 @@ type Details_Command struct {
 
 func (x *Details_Command) Reset() {
 	*x = Details_Command{}
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3911,7 +4027,7 @@ func (x *Details_Command) String() string {
 func (*Details_Command) ProtoMessage() {}
 
 func (x *Details_Command) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3924,7 +4040,7 @@ func (x *Details_Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details_Command.ProtoReflect.Descriptor instead.
 func (*Details_Command) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{29, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *Details_Command) GetKey() string {
@@ -3974,7 +4090,7 @@ type ExecBatchEvents_Item struct {
 
 func (x *ExecBatchEvents_Item) Reset() {
 	*x = ExecBatchEvents_Item{}
-	mi := &file_api_v1_api_proto_msgTypes[57]
+	mi := &file_api_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3986,7 +4102,7 @@ func (x *ExecBatchEvents_Item) String() string {
 func (*ExecBatchEvents_Item) ProtoMessage() {}
 
 func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[57]
+	mi := &file_api_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3999,7 +4115,7 @@ func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchEvents_Item.ProtoReflect.Descriptor instead.
 func (*ExecBatchEvents_Item) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{31, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *ExecBatchEvents_Item) GetIndex() uint32 {
@@ -4042,7 +4158,7 @@ type Fleet_Worker struct {
 
 func (x *Fleet_Worker) Reset() {
 	*x = Fleet_Worker{}
-	mi := &file_api_v1_api_proto_msgTypes[58]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4054,7 +4170,7 @@ func (x *Fleet_Worker) String() string {
 func (*Fleet_Worker) ProtoMessage() {}
 
 func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[58]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4067,7 +4183,7 @@ func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Worker.ProtoReflect.Descriptor instead.
 func (*Fleet_Worker) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{45, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{46, 0}
 }
 
 func (x *Fleet_Worker) GetName() string {
@@ -4162,7 +4278,7 @@ type Fleet_Cell struct {
 
 func (x *Fleet_Cell) Reset() {
 	*x = Fleet_Cell{}
-	mi := &file_api_v1_api_proto_msgTypes[59]
+	mi := &file_api_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4174,7 +4290,7 @@ func (x *Fleet_Cell) String() string {
 func (*Fleet_Cell) ProtoMessage() {}
 
 func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[59]
+	mi := &file_api_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4187,7 +4303,7 @@ func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Cell.ProtoReflect.Descriptor instead.
 func (*Fleet_Cell) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{45, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{46, 1}
 }
 
 func (x *Fleet_Cell) GetCell() uint32 {
@@ -4331,7 +4447,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x1e\n" +
 	"\n" +
 	"executable\x18\x03 \x01(\bR\n" +
-	"executable\"\xef\x06\n" +
+	"executable\"\xec\a\n" +
 	"\rCreateRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -4358,7 +4474,10 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x04user\x18  \x01(\tR\x04user\x12\x19\n" +
 	"\bdisk_mib\x18! \x01(\rR\adiskMib\x12!\n" +
 	"\fpinned_image\x18\" \x01(\fR\vpinnedImage\x12#\n" +
-	"\rfirst_attempt\x18( \x01(\bR\ffirstAttempt\x1a6\n" +
+	"\rfirst_attempt\x18( \x01(\bR\ffirstAttempt\x12,\n" +
+	"\x12cpu_request_millis\x18) \x01(\rR\x10cpuRequestMillis\x12(\n" +
+	"\x10disk_request_mib\x18* \x01(\rR\x0ediskRequestMib\x12#\n" +
+	"\rmax_processes\x18+ \x01(\rR\fmaxProcesses\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
@@ -4438,7 +4557,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"ask_worker\x18\x03 \x01(\bR\taskWorker\"4\n" +
 	"\vWaitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x15\n" +
-	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xbd\x04\n" +
+	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xe7\x04\n" +
 	"\x06Result\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12+\n" +
@@ -4458,10 +4577,16 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\bended_us\x18\r \x01(\x03R\aendedUs\x12:\n" +
 	"\funread_files\x18\x15 \x03(\v2\x17.swarmbox.v1.UnreadFileR\vunreadFiles\x12\x10\n" +
 	"\x03tag\x18\x14 \x01(\fR\x03tag\x12!\n" +
-	"\fimage_digest\x18\x1e \x01(\tR\vimageDigest\x1a9\n" +
+	"\fimage_digest\x18\x1e \x01(\tR\vimageDigest\x12(\n" +
+	"\x05usage\x18\x0e \x01(\v2\x12.swarmbox.v1.UsageR\x05usage\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"6\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"|\n" +
+	"\x05Usage\x12\x13\n" +
+	"\x05cpu_s\x18\x01 \x01(\x01R\x04cpuS\x12&\n" +
+	"\x0fpeak_memory_mib\x18\x02 \x01(\x01R\rpeakMemoryMib\x12\x1b\n" +
+	"\tstalled_s\x18\x03 \x01(\x01R\bstalledS\x12\x19\n" +
+	"\bfrozen_s\x18\x04 \x01(\x01R\afrozenS\"6\n" +
 	"\n" +
 	"UnreadFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
@@ -4491,15 +4616,16 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\r_arrive_by_us\"8\n" +
 	"\bTerminal\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\rR\x04rows\x12\x18\n" +
-	"\acolumns\x18\x02 \x01(\rR\acolumns\"\xb1\x02\n" +
+	"\acolumns\x18\x02 \x01(\rR\acolumns\"\xdb\x02\n" +
 	"\tExecEvent\x12\x16\n" +
 	"\x06stdout\x18\x01 \x01(\fR\x06stdout\x12\x16\n" +
 	"\x06stderr\x18\x02 \x01(\fR\x06stderr\x12/\n" +
 	"\x04exit\x18\x03 \x01(\v2\x1b.swarmbox.v1.ExecEvent.ExitR\x04exit\x12;\n" +
-	"\battached\x18\x04 \x01(\v2\x1f.swarmbox.v1.ExecEvent.AttachedR\battached\x1aP\n" +
+	"\battached\x18\x04 \x01(\v2\x1f.swarmbox.v1.ExecEvent.AttachedR\battached\x1az\n" +
 	"\x04Exit\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12+\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x13.swarmbox.v1.ReasonR\x06reason\x1a4\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x13.swarmbox.v1.ReasonR\x06reason\x12(\n" +
+	"\x05usage\x18\x03 \x01(\v2\x12.swarmbox.v1.UsageR\x05usage\x1a4\n" +
 	"\bAttached\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\rR\x03pid\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"h\n" +
@@ -4745,7 +4871,7 @@ func file_api_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_api_v1_api_proto_goTypes = []any{
 	(State)(0),                    // 0: swarmbox.v1.State
 	(Reason)(0),                   // 1: swarmbox.v1.Reason
@@ -4767,63 +4893,64 @@ var file_api_v1_api_proto_goTypes = []any{
 	(*GetBatchRequest)(nil),       // 17: swarmbox.v1.GetBatchRequest
 	(*WaitRequest)(nil),           // 18: swarmbox.v1.WaitRequest
 	(*Result)(nil),                // 19: swarmbox.v1.Result
-	(*UnreadFile)(nil),            // 20: swarmbox.v1.UnreadFile
-	(*ExecRequest)(nil),           // 21: swarmbox.v1.ExecRequest
-	(*Terminal)(nil),              // 22: swarmbox.v1.Terminal
-	(*ExecEvent)(nil),             // 23: swarmbox.v1.ExecEvent
-	(*AttachExecRequest)(nil),     // 24: swarmbox.v1.AttachExecRequest
-	(*CallID)(nil),                // 25: swarmbox.v1.CallID
-	(*AbandonCallRequest)(nil),    // 26: swarmbox.v1.AbandonCallRequest
-	(*WriteStdinRequest)(nil),     // 27: swarmbox.v1.WriteStdinRequest
-	(*WriteStdinResponse)(nil),    // 28: swarmbox.v1.WriteStdinResponse
-	(*SignalExecRequest)(nil),     // 29: swarmbox.v1.SignalExecRequest
-	(*ResizeTerminalRequest)(nil), // 30: swarmbox.v1.ResizeTerminalRequest
-	(*SetTimeoutRequest)(nil),     // 31: swarmbox.v1.SetTimeoutRequest
-	(*Details)(nil),               // 32: swarmbox.v1.Details
-	(*ExecBatchRequest)(nil),      // 33: swarmbox.v1.ExecBatchRequest
-	(*ExecBatchEvents)(nil),       // 34: swarmbox.v1.ExecBatchEvents
-	(*ReadFileRequest)(nil),       // 35: swarmbox.v1.ReadFileRequest
-	(*WriteFileRequest)(nil),      // 36: swarmbox.v1.WriteFileRequest
-	(*Counts)(nil),                // 37: swarmbox.v1.Counts
-	(*ListRunsRequest)(nil),       // 38: swarmbox.v1.ListRunsRequest
-	(*Run)(nil),                   // 39: swarmbox.v1.Run
-	(*ListRunsResponse)(nil),      // 40: swarmbox.v1.ListRunsResponse
-	(*ListRequest)(nil),           // 41: swarmbox.v1.ListRequest
-	(*ListResponse)(nil),          // 42: swarmbox.v1.ListResponse
-	(*KillRunRequest)(nil),        // 43: swarmbox.v1.KillRunRequest
-	(*ReadFeedRequest)(nil),       // 44: swarmbox.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil),      // 45: swarmbox.v1.ReadFeedResponse
-	(*Resources)(nil),             // 46: swarmbox.v1.Resources
-	(*GetFleetRequest)(nil),       // 47: swarmbox.v1.GetFleetRequest
-	(*Fleet)(nil),                 // 48: swarmbox.v1.Fleet
-	(*DrainRequest)(nil),          // 49: swarmbox.v1.DrainRequest
-	(*AcceptKeyLossRequest)(nil),  // 50: swarmbox.v1.AcceptKeyLossRequest
-	nil,                           // 51: swarmbox.v1.CreateRequest.EnvEntry
-	nil,                           // 52: swarmbox.v1.CreateRequest.LabelsEntry
-	nil,                           // 53: swarmbox.v1.ImageConfig.EnvEntry
-	nil,                           // 54: swarmbox.v1.Sandbox.LabelsEntry
-	nil,                           // 55: swarmbox.v1.Result.LabelsEntry
-	nil,                           // 56: swarmbox.v1.ExecRequest.EnvEntry
-	(*ExecEvent_Exit)(nil),        // 57: swarmbox.v1.ExecEvent.Exit
-	(*ExecEvent_Attached)(nil),    // 58: swarmbox.v1.ExecEvent.Attached
-	(*Details_Command)(nil),       // 59: swarmbox.v1.Details.Command
-	(*ExecBatchEvents_Item)(nil),  // 60: swarmbox.v1.ExecBatchEvents.Item
-	(*Fleet_Worker)(nil),          // 61: swarmbox.v1.Fleet.Worker
-	(*Fleet_Cell)(nil),            // 62: swarmbox.v1.Fleet.Cell
+	(*Usage)(nil),                 // 20: swarmbox.v1.Usage
+	(*UnreadFile)(nil),            // 21: swarmbox.v1.UnreadFile
+	(*ExecRequest)(nil),           // 22: swarmbox.v1.ExecRequest
+	(*Terminal)(nil),              // 23: swarmbox.v1.Terminal
+	(*ExecEvent)(nil),             // 24: swarmbox.v1.ExecEvent
+	(*AttachExecRequest)(nil),     // 25: swarmbox.v1.AttachExecRequest
+	(*CallID)(nil),                // 26: swarmbox.v1.CallID
+	(*AbandonCallRequest)(nil),    // 27: swarmbox.v1.AbandonCallRequest
+	(*WriteStdinRequest)(nil),     // 28: swarmbox.v1.WriteStdinRequest
+	(*WriteStdinResponse)(nil),    // 29: swarmbox.v1.WriteStdinResponse
+	(*SignalExecRequest)(nil),     // 30: swarmbox.v1.SignalExecRequest
+	(*ResizeTerminalRequest)(nil), // 31: swarmbox.v1.ResizeTerminalRequest
+	(*SetTimeoutRequest)(nil),     // 32: swarmbox.v1.SetTimeoutRequest
+	(*Details)(nil),               // 33: swarmbox.v1.Details
+	(*ExecBatchRequest)(nil),      // 34: swarmbox.v1.ExecBatchRequest
+	(*ExecBatchEvents)(nil),       // 35: swarmbox.v1.ExecBatchEvents
+	(*ReadFileRequest)(nil),       // 36: swarmbox.v1.ReadFileRequest
+	(*WriteFileRequest)(nil),      // 37: swarmbox.v1.WriteFileRequest
+	(*Counts)(nil),                // 38: swarmbox.v1.Counts
+	(*ListRunsRequest)(nil),       // 39: swarmbox.v1.ListRunsRequest
+	(*Run)(nil),                   // 40: swarmbox.v1.Run
+	(*ListRunsResponse)(nil),      // 41: swarmbox.v1.ListRunsResponse
+	(*ListRequest)(nil),           // 42: swarmbox.v1.ListRequest
+	(*ListResponse)(nil),          // 43: swarmbox.v1.ListResponse
+	(*KillRunRequest)(nil),        // 44: swarmbox.v1.KillRunRequest
+	(*ReadFeedRequest)(nil),       // 45: swarmbox.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),      // 46: swarmbox.v1.ReadFeedResponse
+	(*Resources)(nil),             // 47: swarmbox.v1.Resources
+	(*GetFleetRequest)(nil),       // 48: swarmbox.v1.GetFleetRequest
+	(*Fleet)(nil),                 // 49: swarmbox.v1.Fleet
+	(*DrainRequest)(nil),          // 50: swarmbox.v1.DrainRequest
+	(*AcceptKeyLossRequest)(nil),  // 51: swarmbox.v1.AcceptKeyLossRequest
+	nil,                           // 52: swarmbox.v1.CreateRequest.EnvEntry
+	nil,                           // 53: swarmbox.v1.CreateRequest.LabelsEntry
+	nil,                           // 54: swarmbox.v1.ImageConfig.EnvEntry
+	nil,                           // 55: swarmbox.v1.Sandbox.LabelsEntry
+	nil,                           // 56: swarmbox.v1.Result.LabelsEntry
+	nil,                           // 57: swarmbox.v1.ExecRequest.EnvEntry
+	(*ExecEvent_Exit)(nil),        // 58: swarmbox.v1.ExecEvent.Exit
+	(*ExecEvent_Attached)(nil),    // 59: swarmbox.v1.ExecEvent.Attached
+	(*Details_Command)(nil),       // 60: swarmbox.v1.Details.Command
+	(*ExecBatchEvents_Item)(nil),  // 61: swarmbox.v1.ExecBatchEvents.Item
+	(*Fleet_Worker)(nil),          // 62: swarmbox.v1.Fleet.Worker
+	(*Fleet_Cell)(nil),            // 63: swarmbox.v1.Fleet.Cell
 }
 var file_api_v1_api_proto_depIdxs = []int32{
 	2,  // 0: swarmbox.v1.Error.code:type_name -> swarmbox.v1.Error.Code
 	9,  // 1: swarmbox.v1.Error.image:type_name -> swarmbox.v1.Image
-	51, // 2: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
+	52, // 2: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
 	5,  // 3: swarmbox.v1.CreateRequest.files:type_name -> swarmbox.v1.File
-	52, // 4: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
+	53, // 4: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
 	7,  // 5: swarmbox.v1.CreateRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
 	7,  // 6: swarmbox.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
 	10, // 7: swarmbox.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
-	53, // 8: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
+	54, // 8: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
 	0,  // 9: swarmbox.v1.Sandbox.state:type_name -> swarmbox.v1.State
 	1,  // 10: swarmbox.v1.Sandbox.reason:type_name -> swarmbox.v1.Reason
-	54, // 11: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
+	55, // 11: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
 	6,  // 12: swarmbox.v1.CreateBatchRequest.requests:type_name -> swarmbox.v1.CreateRequest
 	11, // 13: swarmbox.v1.Answer.sandbox:type_name -> swarmbox.v1.Sandbox
 	4,  // 14: swarmbox.v1.Answer.error:type_name -> swarmbox.v1.Error
@@ -4831,100 +4958,102 @@ var file_api_v1_api_proto_depIdxs = []int32{
 	13, // 16: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
 	1,  // 17: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
 	5,  // 18: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
-	55, // 19: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
-	20, // 20: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
-	56, // 21: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
-	22, // 22: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
-	25, // 23: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
-	57, // 24: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
-	58, // 25: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
-	25, // 26: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
-	25, // 27: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
-	25, // 28: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
-	22, // 29: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
-	25, // 30: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
-	25, // 31: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
-	59, // 32: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
-	21, // 33: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
-	60, // 34: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
-	5,  // 35: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
-	25, // 36: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
-	37, // 37: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	39, // 38: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
-	0,  // 39: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	11, // 40: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	19, // 41: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
-	62, // 42: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
-	61, // 43: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
-	1,  // 44: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
-	23, // 45: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
-	4,  // 46: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
-	46, // 47: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
-	46, // 48: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
-	46, // 49: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
-	46, // 50: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
-	37, // 51: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
-	6,  // 52: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
-	12, // 53: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
-	12, // 54: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
-	16, // 55: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
-	17, // 56: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
-	18, // 57: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
-	16, // 58: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
-	18, // 59: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
-	21, // 60: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
-	24, // 61: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	27, // 62: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	29, // 63: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	30, // 64: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	33, // 65: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
-	35, // 66: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	36, // 67: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	16, // 68: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	31, // 69: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	26, // 70: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	38, // 71: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	41, // 72: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
-	43, // 73: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
-	44, // 74: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
-	44, // 75: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
-	8,  // 76: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
-	47, // 77: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
-	49, // 78: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
-	50, // 79: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	11, // 80: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
-	14, // 81: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
-	15, // 82: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
-	11, // 83: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
-	14, // 84: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
-	11, // 85: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
-	11, // 86: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
-	19, // 87: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
-	23, // 88: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
-	23, // 89: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	28, // 90: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	3,  // 91: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
-	3,  // 92: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	34, // 93: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
-	5,  // 94: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
-	3,  // 95: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
-	32, // 96: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
-	32, // 97: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
-	3,  // 98: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
-	40, // 99: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	42, // 100: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
-	3,  // 101: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.Empty
-	45, // 102: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
-	45, // 103: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
-	9,  // 104: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
-	48, // 105: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
-	3,  // 106: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
-	3,  // 107: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	80, // [80:108] is the sub-list for method output_type
-	52, // [52:80] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	56, // 19: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
+	21, // 20: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
+	20, // 21: swarmbox.v1.Result.usage:type_name -> swarmbox.v1.Usage
+	57, // 22: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
+	23, // 23: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
+	26, // 24: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
+	58, // 25: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	59, // 26: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
+	26, // 27: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
+	26, // 28: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
+	26, // 29: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
+	23, // 30: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
+	26, // 31: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
+	26, // 32: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
+	60, // 33: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
+	22, // 34: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
+	61, // 35: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
+	5,  // 36: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
+	26, // 37: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
+	38, // 38: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	40, // 39: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
+	0,  // 40: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	11, // 41: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	19, // 42: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
+	63, // 43: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
+	62, // 44: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
+	1,  // 45: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
+	20, // 46: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
+	24, // 47: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
+	4,  // 48: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
+	47, // 49: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
+	47, // 50: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
+	47, // 51: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
+	47, // 52: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
+	38, // 53: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
+	6,  // 54: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
+	12, // 55: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
+	12, // 56: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
+	16, // 57: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
+	17, // 58: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
+	18, // 59: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
+	16, // 60: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
+	18, // 61: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
+	22, // 62: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
+	25, // 63: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	28, // 64: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	30, // 65: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	31, // 66: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	34, // 67: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
+	36, // 68: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	37, // 69: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	16, // 70: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	32, // 71: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	27, // 72: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	39, // 73: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	42, // 74: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
+	44, // 75: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
+	45, // 76: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
+	45, // 77: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
+	8,  // 78: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
+	48, // 79: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
+	50, // 80: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
+	51, // 81: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	11, // 82: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
+	14, // 83: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
+	15, // 84: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
+	11, // 85: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
+	14, // 86: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
+	11, // 87: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
+	11, // 88: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
+	19, // 89: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
+	24, // 90: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
+	24, // 91: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	29, // 92: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	3,  // 93: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
+	3,  // 94: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	35, // 95: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
+	5,  // 96: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
+	3,  // 97: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
+	33, // 98: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
+	33, // 99: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
+	3,  // 100: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
+	41, // 101: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	43, // 102: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
+	3,  // 103: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.Empty
+	46, // 104: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
+	46, // 105: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
+	9,  // 106: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
+	49, // 107: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
+	3,  // 108: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
+	3,  // 109: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	82, // [82:110] is the sub-list for method output_type
+	54, // [54:82] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_api_proto_init() }
@@ -4936,19 +5065,19 @@ func file_api_v1_api_proto_init() {
 	file_api_v1_api_proto_msgTypes[5].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[8].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[11].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[18].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[24].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[29].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[33].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[37].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[30].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[34].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[38].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_api_proto_rawDesc), len(file_api_v1_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

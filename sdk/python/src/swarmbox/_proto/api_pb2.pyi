@@ -91,7 +91,7 @@ class File(_message.Message):
     def __init__(self, path: _Optional[str] = ..., content: _Optional[bytes] = ..., executable: bool = ...) -> None: ...
 
 class CreateRequest(_message.Message):
-    __slots__ = ("run", "key", "command", "env", "stdin", "files", "output_files", "cpu_millis", "memory_mib", "labels", "timeout_s", "max_result_bytes", "root", "writable_root", "tag", "idle", "allow_network", "image", "registry_auth", "user", "disk_mib", "pinned_image", "first_attempt")
+    __slots__ = ("run", "key", "command", "env", "stdin", "files", "output_files", "cpu_millis", "memory_mib", "labels", "timeout_s", "max_result_bytes", "root", "writable_root", "tag", "idle", "allow_network", "image", "registry_auth", "user", "disk_mib", "pinned_image", "first_attempt", "cpu_request_millis", "disk_request_mib", "max_processes")
     class EnvEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -129,6 +129,9 @@ class CreateRequest(_message.Message):
     DISK_MIB_FIELD_NUMBER: _ClassVar[int]
     PINNED_IMAGE_FIELD_NUMBER: _ClassVar[int]
     FIRST_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    CPU_REQUEST_MILLIS_FIELD_NUMBER: _ClassVar[int]
+    DISK_REQUEST_MIB_FIELD_NUMBER: _ClassVar[int]
+    MAX_PROCESSES_FIELD_NUMBER: _ClassVar[int]
     run: str
     key: str
     command: _containers.RepeatedScalarFieldContainer[str]
@@ -152,7 +155,10 @@ class CreateRequest(_message.Message):
     disk_mib: int
     pinned_image: bytes
     first_attempt: bool
-    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., output_files: _Optional[_Iterable[str]] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ..., timeout_s: _Optional[float] = ..., max_result_bytes: _Optional[int] = ..., root: _Optional[str] = ..., writable_root: bool = ..., tag: _Optional[bytes] = ..., idle: bool = ..., allow_network: _Optional[_Iterable[str]] = ..., image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ..., user: _Optional[str] = ..., disk_mib: _Optional[int] = ..., pinned_image: _Optional[bytes] = ..., first_attempt: bool = ...) -> None: ...
+    cpu_request_millis: int
+    disk_request_mib: int
+    max_processes: int
+    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., output_files: _Optional[_Iterable[str]] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ..., timeout_s: _Optional[float] = ..., max_result_bytes: _Optional[int] = ..., root: _Optional[str] = ..., writable_root: bool = ..., tag: _Optional[bytes] = ..., idle: bool = ..., allow_network: _Optional[_Iterable[str]] = ..., image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ..., user: _Optional[str] = ..., disk_mib: _Optional[int] = ..., pinned_image: _Optional[bytes] = ..., first_attempt: bool = ..., cpu_request_millis: _Optional[int] = ..., disk_request_mib: _Optional[int] = ..., max_processes: _Optional[int] = ...) -> None: ...
 
 class RegistryAuth(_message.Message):
     __slots__ = ("username", "password")
@@ -307,7 +313,7 @@ class WaitRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ..., wait_s: _Optional[float] = ...) -> None: ...
 
 class Result(_message.Message):
-    __slots__ = ("id", "exit_code", "reason", "stdout", "stderr", "files", "truncated", "run", "key", "labels", "accepted_us", "started_us", "ended_us", "unread_files", "tag", "image_digest")
+    __slots__ = ("id", "exit_code", "reason", "stdout", "stderr", "files", "truncated", "run", "key", "labels", "accepted_us", "started_us", "ended_us", "unread_files", "tag", "image_digest", "usage")
     class LabelsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -331,6 +337,7 @@ class Result(_message.Message):
     UNREAD_FILES_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
     IMAGE_DIGEST_FIELD_NUMBER: _ClassVar[int]
+    USAGE_FIELD_NUMBER: _ClassVar[int]
     id: str
     exit_code: int
     reason: Reason
@@ -347,7 +354,20 @@ class Result(_message.Message):
     unread_files: _containers.RepeatedCompositeFieldContainer[UnreadFile]
     tag: bytes
     image_digest: str
-    def __init__(self, id: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., stdout: _Optional[bytes] = ..., stderr: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., truncated: bool = ..., run: _Optional[str] = ..., key: _Optional[str] = ..., labels: _Optional[_Mapping[str, str]] = ..., accepted_us: _Optional[int] = ..., started_us: _Optional[int] = ..., ended_us: _Optional[int] = ..., unread_files: _Optional[_Iterable[_Union[UnreadFile, _Mapping]]] = ..., tag: _Optional[bytes] = ..., image_digest: _Optional[str] = ...) -> None: ...
+    usage: Usage
+    def __init__(self, id: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., stdout: _Optional[bytes] = ..., stderr: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., truncated: bool = ..., run: _Optional[str] = ..., key: _Optional[str] = ..., labels: _Optional[_Mapping[str, str]] = ..., accepted_us: _Optional[int] = ..., started_us: _Optional[int] = ..., ended_us: _Optional[int] = ..., unread_files: _Optional[_Iterable[_Union[UnreadFile, _Mapping]]] = ..., tag: _Optional[bytes] = ..., image_digest: _Optional[str] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ...) -> None: ...
+
+class Usage(_message.Message):
+    __slots__ = ("cpu_s", "peak_memory_mib", "stalled_s", "frozen_s")
+    CPU_S_FIELD_NUMBER: _ClassVar[int]
+    PEAK_MEMORY_MIB_FIELD_NUMBER: _ClassVar[int]
+    STALLED_S_FIELD_NUMBER: _ClassVar[int]
+    FROZEN_S_FIELD_NUMBER: _ClassVar[int]
+    cpu_s: float
+    peak_memory_mib: float
+    stalled_s: float
+    frozen_s: float
+    def __init__(self, cpu_s: _Optional[float] = ..., peak_memory_mib: _Optional[float] = ..., stalled_s: _Optional[float] = ..., frozen_s: _Optional[float] = ...) -> None: ...
 
 class UnreadFile(_message.Message):
     __slots__ = ("path", "error")
@@ -407,12 +427,14 @@ class Terminal(_message.Message):
 class ExecEvent(_message.Message):
     __slots__ = ("stdout", "stderr", "exit", "attached")
     class Exit(_message.Message):
-        __slots__ = ("exit_code", "reason")
+        __slots__ = ("exit_code", "reason", "usage")
         EXIT_CODE_FIELD_NUMBER: _ClassVar[int]
         REASON_FIELD_NUMBER: _ClassVar[int]
+        USAGE_FIELD_NUMBER: _ClassVar[int]
         exit_code: int
         reason: Reason
-        def __init__(self, exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ...) -> None: ...
+        usage: Usage
+        def __init__(self, exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ...) -> None: ...
     class Attached(_message.Message):
         __slots__ = ("pid", "offset")
         PID_FIELD_NUMBER: _ClassVar[int]
