@@ -23,11 +23,9 @@ quick:
 	GOGC=400 go test ./internal/lab/simulation -run TestPromisesHold -seeds 8
 
 # test is everything that must pass, and installs what it needs. It runs as root on Linux.
-# The known issues are its recipe, so that they come after all its prerequisites.
 test: begin-debian-image lint go-test siege fault-test
-	test/known/run
 
-# Each known issue has a test that shows it. This fails only if those tests and the README's list disagree.
+# Each known issue has a test that shows it. This fails only if those tests and docs/known-issues.md disagree.
 .PHONY: known
 known:
 	test/known/run
@@ -89,7 +87,8 @@ test-deps: fault-deps begin-debian-image
 lint: $(TOOLS)/staticcheck check-generated
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}/*.go' ./...)) && test -z "$$unformatted" || \
 		{ echo "run gofmt -w on:" $$unformatted; exit 1; }
-	go vet ./...
+	go vet -tags known ./...
+	test/known/run -j 0
 	staticcheck ./...
 
 PROTO_TOOLS := buf protoc-gen-go protoc-gen-go-grpc protoc-gen-go-vtproto protoc-gen-grpc-gateway protoc-gen-openapiv2

@@ -45,7 +45,7 @@ found before the simulation was first published, and its seeds have since been d
 
 ## What is left of S13 and S14
 
-S13 has [since been mended](bug-held-publish-reads-running.md).
+S13 has [since been mended](bugs/held-publish-reads-running.md).
 
 Both were reproduced by hand-made schedules at `815af5a`, in simulated time. Neither is mended, and [limits.md](../docs/limits.md) states both. Neither loses a committed entry.
 

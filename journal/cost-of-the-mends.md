@@ -102,6 +102,6 @@ Just before, `8b3fe9f` ran against `ab15b5d`, in turn, three times each. Every r
 | new | 18.2, 17.7, 18.0 | **1 of 3** |
 
 - That is 5 to 12% more CPU.
-- The two failures are among those put down to [a bug of the bench](bug-bench-cancels-its-racers.md). In the first the machine was starved too, with an accept p99 of 2.7 s, and the names of two of its three broken rules were not kept.
+- The two failures are among those put down to [a bug of the bench](bugs/bench-cancels-its-racers.md). In the first the machine was starved too, with an accept p99 of 2.7 s, and the names of two of its three broken rules were not kept.
 
 Over all the series here, the batches failed in 5 runs of 18 with the mends, and in 2 of 18 without.

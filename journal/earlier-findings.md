@@ -17,9 +17,9 @@ These pass unchanged on 0.3.0, and **fail unchanged now**. The first three take 
 
 | | what stops it | the copy |
 |---|---|---|
-| `accept_loss_never_serves` | It consents with an empty `accept-loss`. Such a file [could approve a later loss](bug-late-consent-approves-next-loss.md), so the cell waits. | Renames `loss-found`. No create fails, and no ID is given twice. |
-| `rebuilt_cell_never_serves` | It empties a ledger's disks and gives no consent. That [looks like a missing mount](bug-empty-ledger-founds-a-cell.md), so the cell waits. | The same. No create fails. |
-| `sdk_stuck_on_lost_index` | It deletes every object, and so the cell ID. That [looks like another store](bug-collector-uses-another-store.md), so results wait in the spools. It was stopped after 300 s. | Leaves the `id-` object empty, as operations.md says. All 20 jobs get their outcome. |
+| `accept_loss_never_serves` | It consents with an empty `accept-loss`. Such a file [could approve a later loss](bugs/late-consent-approves-next-loss.md), so the cell waits. | Renames `loss-found`. No create fails, and no ID is given twice. |
+| `rebuilt_cell_never_serves` | It empties a ledger's disks and gives no consent. That [looks like a missing mount](bugs/empty-ledger-founds-a-cell.md), so the cell waits. | The same. No create fails. |
+| `sdk_stuck_on_lost_index` | It deletes every object, and so the cell ID. That [looks like another store](bugs/collector-uses-another-store.md), so results wait in the spools. It was stopped after 300 s. | Leaves the `id-` object empty, as operations.md says. All 20 jobs get their outcome. |
 | `ledger_growth_test` | It does not compile, since the retentions are now in the log and not in `Expire`. | Stores as many results in the same runs, and files the index. A day takes 0.14, 0.15 and 1.09 GB, where its limit is 4. |
 
 ## Adapted, and already stale on 0.3.0

@@ -87,6 +87,6 @@ The run's logs are gone, so none of these can be shown to be its cause. Each has
 
 | bug | what it needs | does that fit the run? |
 |---|---|---|
-| [Slow disks deposed a working leader](bug-slow-disks-depose-a-working-leader.md) | Fsyncs of 1-2 s under two replicas of a cell | Ledgers shared machines with busy stores. No fsync time was recorded. |
-| [An election waited for several fsyncs](bug-elections-outlast-a-lease.md) | The same, and any change of leader | The same. |
-| [A renewal waited behind its own changes](bug-renewal-waits-behind-changes.md) | A slow link to the ledger, and a worker with much news | Ledgers shared their machines' links with stores. But capping such a link, above, fenced nobody. |
+| [Slow disks deposed a working leader](bugs/slow-disks-depose-a-working-leader.md) | Fsyncs of 1-2 s under two replicas of a cell | Ledgers shared machines with busy stores. No fsync time was recorded. |
+| [An election waited for several fsyncs](bugs/elections-outlast-a-lease.md) | The same, and any change of leader | The same. |
+| [A renewal waited behind its own changes](bugs/renewal-waits-behind-changes.md) | A slow link to the ledger, and a worker with much news | Ledgers shared their machines' links with stores. But capping such a link, above, fenced nobody. |

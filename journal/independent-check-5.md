@@ -54,7 +54,7 @@ Since 0.4.0 a replica keeps a watermark in its machine's memory, which a killed 
 The second person made 20 runs of 19 plans, five at a time on 10 cores, at `f8ca337`, `1216223` and `0b531ad`.
 *mistakes*, *store*, *ledger-restarts*, *images*, *piles*, *long-cuts*, *store-damage* and *drains* held. Five plans missed only deadlines for starts.
 *expiry* broke `retention` 4 times, before its mend. *backlog*, *slow-links* and `sdk-leaves-nothing` broke as they do below.
-One break was new: a write to stdin got 409 when its worker fenced. It has been [mended](bug-write-cut-by-a-loss-reads-conflict.md).
+One break was new: a write to stdin got 409 when its worker fenced. It has been [mended](bugs/write-cut-by-a-loss-reads-conflict.md).
 
 ## After the mends
 
@@ -94,7 +94,7 @@ The causes come from the records and from reading the code. None was confirmed b
 |---|---|---|
 | *bad-disks-rebooted*: 6 keys were forgotten, and one ran twice. Their first IDs read `lost`, and reached no feed. | All three witnesses restarted, two on old disks, which forgets keys that were never published. A sandbox is first published when it runs, and the stalled kernel kept some from that for 7 s. Only the witnesses knew those IDs. The quiet run's pass does not show that this is gone. | The keys were, by reading. **The feed is new.** |
 | *old-disks-rebooted*: a cell lost its sandboxes. | With one replica down, another rebooted and lost its watermark, so the cell had no ledger for 10 s. | `one_ledger_down_and_one_reboots` |
-| *stuck-cell*: in 26 of 30 seconds the sound cell missed the 95%. At worst 26% of its creates started in time. | Its creates got 429, since the stuck cell's candidates filled the slots, each for up to 15 s. A scheduler should keep only 32 such creates out, but over 900 waited their 6 s within 11 s. `lane.lookUp` counts any answer to a look-up as a decision, which lets the lane's creates in again. | **New**, as a variant that [the mend](bug-stuck-cell-stalls-others.md) misses. |
+| *stuck-cell*: in 26 of 30 seconds the sound cell missed the 95%. At worst 26% of its creates started in time. | Its creates got 429, since the stuck cell's candidates filled the slots, each for up to 15 s. A scheduler should keep only 32 such creates out, but over 900 waited their 6 s within 11 s. `lane.lookUp` counts any answer to a look-up as a decision, which lets the lane's creates in again. | **New**, as a variant that [the mend](bugs/stuck-cell-stalls-others.md) misses. |
 | *backlog*: results were stored only when the fault ended, 68 s after it began. | 169 were behind a slow store, and 33 behind a narrow link. A write has at most 15 s and a shipment 24 s, and then starts again from nothing. | `slow_store_stores_nothing`, `large_result_on_narrow_link_blocks_spool` |
 | *slow-links*: statuses were up to 8.8 s behind, and said `stale`. A list lacked 2 sandboxes that had started 8 s before. | A large publish takes several round trips of 1.9 s. The harness does not record whether a list says `stale`. | `big_publish_is_late_on_slow_link` |
 | The three *agents* plans: a cancelled start ran on. | Each had a key, and the SDK leaves those alive on purpose. | `sdk_cancelled_keyed_start_runs_on` |

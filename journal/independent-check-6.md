@@ -29,8 +29,8 @@ Breaks 1 and 2 needed another test at the right moment, so those later runs do n
 
 | | what was seen | cause | known? |
 |---|---|---|---|
-| 1 | Two sandboxes ran to their ends and read `lost`, with no fault. One result never came, and one job ran again. | The worker counted the host's kills by the victim's uid alone, and another test killed sandboxes that had the same uids. Reproduced. | New, and [mended](bug-kill-from-the-host-reads-137.md). |
-| 2 | **Six programs read `completed` with exit code 2, since they could not fork.** | Most likely the same shared uids, which also share a limit on processes. That was reproduced, but the other test was not identified. | New, and [mended](bug-containers-share-uids.md) but for [an overlap by chance](bug-same-uid-elsewhere-fails-forks.md): `same_uid_elsewhere_fails_forks`. |
+| 1 | Two sandboxes ran to their ends and read `lost`, with no fault. One result never came, and one job ran again. | The worker counted the host's kills by the victim's uid alone, and another test killed sandboxes that had the same uids. Reproduced. | New, and [mended](bugs/kill-from-the-host-reads-137.md). |
+| 2 | **Six programs read `completed` with exit code 2, since they could not fork.** | Most likely the same shared uids, which also share a limit on processes. That was reproduced, but the other test was not identified. | New, and [mended](bugs/containers-share-uids.md) but for [an overlap by chance](bugs/same-uid-elsewhere-fails-forks.md): `same_uid_elsewhere_fails_forks`. |
 | 3 | A cell lost its sandboxes. | With one replica down, another rebooted, so the cell had no ledger for 10 s. | `one_ledger_down_and_one_reboots` |
 | 4 | Of the creates that a repair had held back, 45 started up to 1 s later than the 2 s allowed. | Probably the kernel, since the late starts of nine workers came together at two instants. No other plan had a burst then, so this is not shown. | As `flood_queues_accepted_creates` and `stalled_host_keeps_sandbox_accepted`. |
 | 5 | In one second 40 of 44 creates started in time. A kill took 1.5 s, and a timeout 1.3 s. | A stalled kernel. In that second another cluster's starts took 1 s too. At the two kills, programs that ended by themselves took as long to go in all four clusters. | The starts are, as `stalled_host_keeps_sandbox_accepted`. The kills are not the system's. |
@@ -45,4 +45,4 @@ Four plans did not start at first, since the SDK was not installed, and were run
 | plan | verdict | |
 |---|---|---|
 | old-disks-rebooted | `no-needless-loss` 356, `status-answers` 214 | Break 3 again: `one_ledger_down_and_one_reboots`. |
-| slow-disks | `status-answers` 1 | New, and [open](bug-slow-ledger-disks-refuse-lists.md): `slow_ledger_disks_refuse_lists`. |
+| slow-disks | `status-answers` 1 | New, and [open](bugs/slow-ledger-disks-refuse-lists.md): `slow_ledger_disks_refuse_lists`. |

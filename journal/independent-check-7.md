@@ -37,7 +37,7 @@ The last run does not undo the first, and is not counted above. It differs in it
 | 5 | In a flood, refusals took up to 2.7 s, and ten starts were up to 0.4 s late. | The cores were full for those 2 s, in which *mistakes* also started a burst. | Not exactly. `late_flood_is_answered_late` speaks of 0.5 s. |
 
 **The known issue `stalled_host_delays_accepted_start` now says that an accepted sandbox can wait for seconds on a busy or stalled host.** At `c443daf` none did. The last check filed such breaks under `stalled_host_keeps_sandbox_accepted` and `flood_queues_accepted_creates`, and both entries had gone.
-But [the first's mend](bug-stalled-kernel.md) only ends the wait at 18 s, and [the second's](bug-flood-queues-accepted-creates.md) was tried only on simulated sandboxes. A worker learns that its starts are late only from those that it has already accepted.
+But [the first's mend](bugs/stalled-kernel.md) only ends the wait at 18 s, and [the second's](bugs/flood-queues-accepted-creates.md) was tried only on simulated sandboxes. A worker learns that its starts are late only from those that it has already accepted.
 
 Break 1 is larger than in [the last check](independent-check-6.md), where one plan was up to 1 s late. That had 14 cores and mixed its plans, so these runs cannot say whether a start now costs more.
 
@@ -67,4 +67,4 @@ So the workers' own bursts may cause the stall, which the known issue does not s
 
 The five plans with late starts had none with the same seed at `0a4c639`, in [the last check](independent-check-6.md#after-the-last-mends). So a mend since then may have made those waits longer. None has been shown to.
 
-[The wait has since been found](bug-burst-waits-for-networks.md), and is older than those mends.
+[The wait has since been found](bugs/burst-waits-for-networks.md), and is older than those mends.

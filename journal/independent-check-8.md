@@ -24,13 +24,13 @@ The rule was not changed, and the verdict stands. A replacement would count a cr
 
 ## Late starts
 
-No plan broke `not-queued`, in 133,416 cases. In [the last check](independent-check-7.md#after-the-last-mends) five did, on the same cores and eight at a time, before [the mend of the wait for networks](bug-burst-waits-for-networks.md).
+No plan broke `not-queued`, in 133,416 cases. In [the last check](independent-check-7.md#after-the-last-mends) five did, on the same cores and eight at a time, before [the mend of the wait for networks](bugs/burst-waits-for-networks.md).
 That is one run of each plan, with another seed than theirs. It says nothing of a busy host, for which `stalled_host_delays_accepted_start` stays open.
 
 ## After the last mends
 
 All 29 plans ran again at `5c76c18b` with seed 2, once each, eight at a time on the same quiet cores. The judge and the plans were unchanged, the self-test passed, and the cores were never full.
-Since `5140780` only [the bench's load generator](bug-bench-cancels-its-racers.md) and documents had changed, so this tries the same nodes with another seed.
+Since `5140780` only [the bench's load generator](bugs/bench-cancels-its-racers.md) and documents had changed, so this tries the same nodes with another seed.
 
 **28 plans held, and 1 broke two rules.** Among 164,129 sandboxes, no run lost a stored result, gave a wrong one, or ran a key twice. No plan broke `not-queued`, in 136,501 cases.
 

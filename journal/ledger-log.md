@@ -1,6 +1,6 @@
 # The ledger's log, and disks that cannot be trusted
 
-The way of joining still holds, but for [foundings](bug-foreign-ledger-disk-overwrites-a-cell.md), [tenures](bug-two-processes-as-one-replica.md) and [watermarks](bug-one-ledger-down-and-one-restarts.md).
+The way of joining still holds, but for [foundings](bugs/foreign-ledger-disk-overwrites-a-cell.md), [tenures](bugs/two-processes-as-one-replica.md) and [watermarks](bugs/one-ledger-down-and-one-restarts.md).
 What is said of etcd's server is history: [it has been replaced](raft-library.md).
 
 `internal/ledger/etcdlog`. All figures are real: three processes, each in its own network

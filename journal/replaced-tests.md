@@ -286,11 +286,11 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 
 | test | why it changed | now |
 |---|---|---|
-| `TestALedgerThatWasAwayDoesNotSayRunning` | It demanded `running` after a worker's first publish to a restarted ledger, which is [S13](bug-held-publish-reads-running.md). | It demands 503 after the first, and `running` after the second. Checked by a non-author: it is stricter about the wrong answer, and the one more second is the mend's recorded cost. |
+| `TestALedgerThatWasAwayDoesNotSayRunning` | It demanded `running` after a worker's first publish to a restarted ledger, which is [S13](bugs/held-publish-reads-running.md). | It demands 503 after the first, and `running` after the second. Checked by a non-author: it is stricter about the wrong answer, and the one more second is the mend's recorded cost. |
 | The simulation's client | It counted an expired winner as an ID that it had been given, though a scheduler gives 410. That can now be an abandoned loser. | It counts as no ID, which breaks `P3` if the key has a sandbox that must be kept. Checked by a non-author: as strict. |
-| `TestAnExpiredCandidateIsNeverHandedBackToTheLedger` | It required that an expired vote decide a claim with a candidate, which is [the bug](bug-expired-key-gives-a-dead-id.md). | Such a claim stays undecided. The old assertion is made of a look-up. Checked by a non-author: as strict. |
-| The checker's `P9.explained` and `P5.not-queued`, and the simulation's `P9` | A worker now [abandons](bug-candidate-never-given-up.md) an undecided candidate, which reads `lost` while the worker lives. | The checker excuses that only if the sandbox never had a process, and the witnesses may have been out of reach for 15 s since it was sent. The simulation excuses only a candidate that was abandoned. Checked by a non-author, and narrowed: any later outage had excused a sandbox that never started, even one that read `killed`. The outage must now have begun within 5 s of the key's binding, and the sandbox must read `lost`. |
-| The simulation's `once`, which is new in 0.4.0 | An offer that is held up for longer than its create lasts [can outlast a short retention](bug-candidate-never-given-up.md). That is a known issue. | It is counted, and not failed, only if the second candidate came over 6 s after the first, was decided within its 15 s, and the key had been kept for 21 s. `EndlessClaim` is still found. *Non-author:* **not as strict, and the test was right.** A create that was sent once and runs twice is the system's fault, so it is no excuse that the rule is new. The excuse also goes by when the candidates were made, so it would hide a scheduler that sends an offer late. `offerOutlivedKey` must go, so that `once` fails on every second start. Without it all six `TestPromises...` tests pass at `aeb3be9` with their usual seeds. The bug itself needs its own test that is expected to fail: `retry_near_expiry_runs_a_key_again` shows only the retry. *Since then* the excuse has been removed, and `once` fails on every second start. |
+| `TestAnExpiredCandidateIsNeverHandedBackToTheLedger` | It required that an expired vote decide a claim with a candidate, which is [the bug](bugs/expired-key-gives-a-dead-id.md). | Such a claim stays undecided. The old assertion is made of a look-up. Checked by a non-author: as strict. |
+| The checker's `P9.explained` and `P5.not-queued`, and the simulation's `P9` | A worker now [abandons](bugs/candidate-never-given-up.md) an undecided candidate, which reads `lost` while the worker lives. | The checker excuses that only if the sandbox never had a process, and the witnesses may have been out of reach for 15 s since it was sent. The simulation excuses only a candidate that was abandoned. Checked by a non-author, and narrowed: any later outage had excused a sandbox that never started, even one that read `killed`. The outage must now have begun within 5 s of the key's binding, and the sandbox must read `lost`. |
+| The simulation's `once`, which is new in 0.4.0 | An offer that is held up for longer than its create lasts [can outlast a short retention](bugs/candidate-never-given-up.md). That is a known issue. | It is counted, and not failed, only if the second candidate came over 6 s after the first, was decided within its 15 s, and the key had been kept for 21 s. `EndlessClaim` is still found. *Non-author:* **not as strict, and the test was right.** A create that was sent once and runs twice is the system's fault, so it is no excuse that the rule is new. The excuse also goes by when the candidates were made, so it would hide a scheduler that sends an offer late. `offerOutlivedKey` must go, so that `once` fails on every second start. Without it all six `TestPromises...` tests pass at `aeb3be9` with their usual seeds. The bug itself needs its own test that is expected to fail: `retry_near_expiry_runs_a_key_again` shows only the retry. *Since then* the excuse has been removed, and `once` fails on every second start. |
 | `testOldProtocol`, and the greetings in `wire/identity_test.go` | The greeting was raised to 3. | Both earlier greetings are refused. Checked: as strict. |
 | The planted bug *copying a map does not seal it* | About 500 seeds of mixed faults did not find it, of the 1,000 allowed. | Its runs cut a whole panel from its ledger, and the first seed finds it. `TestPromisesHoldWhenAPanelIsCutOff` runs the same faults with no bug. Checked: the planted bug and its limit are the same, but it is now sought with faults made for it, so it no longer shows that mixed faults find it. *A second non-author:* as strict about the system, whose mixed runs all stay. But **easier as a test of the simulation**, and the old test was not wrong, only slow: at `aeb3be9`, mixed faults find the bug at seed 884, within the 1,000. So CI's 300 mixed seeds would miss such a bug, and the directed runs that CI now makes would not. That is a gain on the whole, as long as `TestPromisesHoldWhenAPanelIsCutOff` stays. |
 | The planted bug *an accepted loss begins no new life* | Receipts and random first sequence numbers would each hide it. | The plant takes both away too, and must still give an ID twice. Checked: as strict. Both are taken away only under that plant. |
@@ -322,9 +322,9 @@ Envelopes between replicas stay in order and are never duplicated, as on a real 
 | The simulation's `disturbed` | Three seeds in 500 wanted a read answered by a rebuilt ledger whose collector was down, so that it had no cell ID. | A fault of the collector counts as the ledger's between a loss and the new life, and at no other time. *Non-author:* the test was wrong, since a rebuild needs the store by design. It also covers an accepted loss, whose disk may be from before the founding. Seeds 0 to 199 pass without that half, so it hides nothing in them. |
 | The simulation's `fedLoss` and `undelivered` | With the excuse for a repair gone, seeds failed on losses that had expired before the repair. | Such a loss need not return to the feed, and its key stays free if it does. *Non-author:* `fedLoss` was wrong: it bound again a key that had rightly been freed. **`undelivered` was right**, and the system falls short: only the ledger keeps such a loss, so a reader that is a retention behind never gets it. A mend must put losses in the store, and was not tried. It is a known issue, `repair_forgets_what_only_the_ledger_knew`. The excuse is narrower than that of 0.3.0, which forgot every key of a repaired cell. |
 | The checker's `forgotten`, for `roll_back` | It excused a rollback for fear of one that is found late. No scenario brings that about, and it is a known issue with its own test. | *Non-author:* the excuse is gone. *ledger-rolled-back* passed 8 runs of 8 without it, 2 with its own seed and 6 with others. |
-| `TestAKeyOutlastsItsCreatesOtherCandidatesHoweverShortTheRetention` | It required that a key is not audited for 21 s after it was bound. [That was too early a start](bug-retry-near-expiry.md). | It requires that the key is held, copied and kept on disk for 21 s after its expiry. *Non-author:* stricter, since the expiry is after the binding. |
+| `TestAKeyOutlastsItsCreatesOtherCandidatesHoweverShortTheRetention` | It required that a key is not audited for 21 s after it was bound. [That was too early a start](bugs/retry-near-expiry.md). | It requires that the key is held, copied and kept on disk for 21 s after its expiry. *Non-author:* stricter, since the expiry is after the binding. |
 | `TestALostSandboxExpiresAndItsLateResultIsStillDeliveredOnce` | It required that an expired key is at once left out of the published ones. It must now stay bound for 21 s. | It requires the expiry as soon as before, and the rest after that time. `TestAKeyMustStayBoundForAWhileAfterItsSandboxHasExpired` has the time before. Checked by a non-author: as strict, since both expiry and freeing are still required. |
-| `TestPlantedBugsAreFound`, for `OneDisk` and `NoVoteSync` | After [the mend for old disks](bug-old-witness-disks-forget-unpublished-keys.md), the mix of all faults found neither in several minutes. | Both are looked for under the fault that restarts all three witnesses, and must break the same promise. `NoVoteSync` now puts an fsync off by a second, as `NoSpoolSync` does: a log that was never synced read as damaged, and was not used. *Non-author:* as strict about the promise, and both are found within 6 seeds. The new `NoVoteSync` is the subtler bug. But the mix of all faults no longer shows that it can find either. |
+| `TestPlantedBugsAreFound`, for `OneDisk` and `NoVoteSync` | After [the mend for old disks](bugs/old-witness-disks-forget-unpublished-keys.md), the mix of all faults found neither in several minutes. | Both are looked for under the fault that restarts all three witnesses, and must break the same promise. `NoVoteSync` now puts an fsync off by a second, as `NoSpoolSync` does: a log that was never synced read as damaged, and was not used. *Non-author:* as strict about the promise, and both are found within 6 seeds. The new `NoVoteSync` is the subtler bug. But the mix of all faults no longer shows that it can find either. |
 | The simulation's `mayRun` | Seed 347 of `TestPromisesHoldWhenCandidatesAreDecidedLate` took a loser for one that may yet run. Its lease had abandoned it, so it could be fed as lost. | A candidate that its worker has dropped as a loser cannot run. Checked by a non-author: sound only if a loser never starts, which no rule required. One does now. |
 | The simulation's network | It served any call however late. | It drops a dated call (an offer, a relay or a vote) whose deadline has passed, as package wire now does. *Non-author:* sound, since the real network refuses the same calls. It has no drifting clocks, so only wire's own test has those. |
 | `TestASweepDeletesOnlyWhatHasGoneUnused`, and the registry's tests | A chunk is now stored only when it is whole, and `keep` and `Digest` return more. | *Non-author:* as strict. The unfinished image still has a chunk in the store, and every assertion stays. |
@@ -335,7 +335,7 @@ These rules replaced nothing. Someone who wrote neither them nor the mends read 
 
 | rule | what it allows | verdict |
 |---|---|---|
-| `sdk-answers` | `Conflict` for a write, if the command has two handles or an earlier write failed | **Too wide.** The SDK promises that a second handle can write, and that `Conflict` means an end. It would hide [a 409 for a loss](bug-write-cut-by-a-loss-reads-conflict.md) in a third of the commands or more. It should go. No run used it. |
+| `sdk-answers` | `Conflict` for a write, if the command has two handles or an earlier write failed | **Too wide.** The SDK promises that a second handle can write, and that `Conflict` means an end. It would hide [a 409 for a loss](bugs/write-cut-by-a-loss-reads-conflict.md) in a third of the commands or more. It should go. No run used it. |
 | `sdk-answers`, `image-stays` | Giving up, or no answer for 50 s, during any fault of any node and for 10 s after | **Too wide.** That is 57% to 81% of an *agents* plan. A hang should never pass, and the fault should be on the call's path. No call hung. Nine gave up, all in *agents-storm* on the stalled kernel. |
 | `sdk-answers` | `SandboxLost` at any time after the first fault | Sound, since it is also recorded as a status, which `state-forward` and `lost-is-dead` judge. |
 | `sdk-outcomes` | `Lost` for a job during any fault | **Too wide.** It should need a worker that may have lost the job. No run used it. |
@@ -416,14 +416,14 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| `TestTheProceduresWorkAsTheyAreWritten` | It [stops all the ledgers before it empties any](bug-procedures-test-empties-too-soon.md). | As strict: no check, limit or workload changed, and all three disks are now surely lost. Its wait for `drained` matched an earlier line of the log, and now needs a new one. |
+| `TestTheProceduresWorkAsTheyAreWritten` | It [stops all the ledgers before it empties any](bugs/procedures-test-empties-too-soon.md). | As strict: no check, limit or workload changed, and all three disks are now surely lost. Its wait for `drained` matched an earlier line of the log, and now needs a new one. |
 
 ## Session 3: keys and leases
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| `TestAWorkerThatStaysBehindWithCancellationsStopsAccepting` | The bound that it pins is [12 s, and not a lease](bug-renewal-waits-behind-cancellations.md). `timing`'s test now holds that bound to how long `KillRun` waits. | As exact, for a new bound. A `KillRun` that succeeds does not depend on it, and one that fails is documented as able to kill later. That now needs 3 s of a stopped clock where it needed 6. |
-| The simulation's rule that nothing reads live after 15 s of silence | Silence counted from a worker's last acknowledgement. It now [also ends](bug-status-refused-before-a-verdict.md) when an entry was committed, if the worker heard of that entry and then got a publish into the log. Before, such a worker broke this rule or the one that a sound ledger answers, whatever the ledger did. | Looser, and the old rule was right: a refusal keeps the promise, and `running` does not. The rule is restored, and the mend undone. |
+| `TestAWorkerThatStaysBehindWithCancellationsStopsAccepting` | The bound that it pins is [12 s, and not a lease](bugs/renewal-waits-behind-cancellations.md). `timing`'s test now holds that bound to how long `KillRun` waits. | As exact, for a new bound. A `KillRun` that succeeds does not depend on it, and one that fails is documented as able to kill later. That now needs 3 s of a stopped clock where it needed 6. |
+| The simulation's rule that nothing reads live after 15 s of silence | Silence counted from a worker's last acknowledgement. It now [also ends](bugs/status-refused-before-a-verdict.md) when an entry was committed, if the worker heard of that entry and then got a publish into the log. Before, such a worker broke this rule or the one that a sound ledger answers, whatever the ledger did. | Looser, and the old rule was right: a refusal keeps the promise, and `running` does not. The rule is restored, and the mend undone. |
 
 ## Session 3: results
 
@@ -449,7 +449,7 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 | `TestWorkersThatDoNotShareTheirLocksHaveDifferentUIDs` | The shift that it tested is gone. Sixteen workers must now share out sixteen ranges. | Stricter: it allows no clash among sixteen. |
 | `TestClearsUpAfterItsOwnKill` | It takes the dock's number from the start of its cgroup's name. | As strict. Only a name has changed. |
 | The known issues `containers_share_one_disk` (which was `workers_share_one_disk`), `kill_reads_137_where_nothing_traces` and `worker_with_many_cgroups_is_slow_to_stop` | Their old cases are mended, so each now shows what is left: a second `/dev/shm`, no BPF, and a busy neighbour. | Each keeps its promise and its limit, and its README entry says what it now shows. |
-| `TestOnlyADiskThatCouldNeverHoldTheDefaultQuotaLowersIt`, which was new in this session | It tested [a mend that was undone](bug-tiny-disk-refuses-creates.md). As `...PromisesLess` it has the same cases, for the share that is set aside, and two more. | As strict: the same seven cases and figures. The old test pinned a quota that gave wrong answers. |
+| `TestOnlyADiskThatCouldNeverHoldTheDefaultQuotaLowersIt`, which was new in this session | It tested [a mend that was undone](bugs/tiny-disk-refuses-creates.md). As `...PromisesLess` it has the same cases, for the share that is set aside, and two more. | As strict: the same seven cases and figures. The old test pinned a quota that gave wrong answers. |
 
 ## Session 4: clients
 
@@ -460,7 +460,7 @@ No scenario of floods or stalls had its limits, timing, workload or seed changed
 
 | test | why it changed | a non-author's verdict |
 |---|---|---|
-| `TestDisksFromBeforeARebuildAnswerNothingForAWorkerOfTheRebuiltCell` | It demanded that the old disks let that worker join, which [lost its keys](bug-old-ledger-acts-before-it-is-found-out.md). It now demands a refusal, and the same of reads as before. | Stricter. The join that it demanded was the bug, and its last line, on reads, is the same. |
+| `TestDisksFromBeforeARebuildAnswerNothingForAWorkerOfTheRebuiltCell` | It demanded that the old disks let that worker join, which [lost its keys](bugs/old-ledger-acts-before-it-is-found-out.md). It now demands a refusal, and the same of reads as before. | Stricter. The join that it demanded was the bug, and its last line, on reads, is the same. |
 
 ## The fault suite and its checker since `8b3fe9f`
 
@@ -494,8 +494,8 @@ It passed as nobody, and `TestWithoutRoot` demands that it does.
 | `mayHaveOrphaned` | It is as it was at `8b3fe9f`. The load sends each create until it is answered, so it knows the ID of an abandoned winner. | The same code as at `8b3fe9f`. Only a winner is adopted, and a repeat of its create gives its ID, so by reading, chance cannot fail it. |
 | `mayHaveAbandoned` | The one new excuse that stays, since an undecided candidate must now be given up and read `lost`. A delay of up to 1 s, a loss of up to 10% and a slightly slow disk no longer count as an outage. In place of the time to start, `abandonedInTime` demands `lost` once its 15 s and a status's 5 s are over. | Stricter than at `10a504b`. It is still an excuse that `8b3fe9f` lacked, but only for a sandbox with no process, after 15 s with no votes. The new limit counts from the client's answer, which comes after the worker's own count begins. |
 | *long-labels-short-cuts* | Its bursts are no floods, so `P5.room` is judged in every second. | Stricter. Its load, faults, seed and limit are the same. |
-| `TestRenewalsOvertakeALargePublishWhoseChangesStillCount` | It told by `accepted` that the changes had yet to come, which was [the bug](bug-starts-wait-behind-their-keys.md). It now tells by the labels. | As strict. The labels come only with the changes, and it now demands them afterwards too. |
-| `recorded` | A payload's word that it is about to exit no longer proves a recorded exit if [a new life's fence may have killed it](bug-checker-forgets-a-new-lifes-fence.md). That failed a sound system. `8b3fe9f` did not judge such a sandbox at all. | The old rule was wrong: it expected no fence for 7 s, and a new life's comes at once. The new one is stricter than at `8b3fe9f`, and an exit that was read still needs its result. But it is **wider than it need be**: it excuses 5 s of exits, for a fence that takes a moment. See below. |
+| `TestRenewalsOvertakeALargePublishWhoseChangesStillCount` | It told by `accepted` that the changes had yet to come, which was [the bug](bugs/starts-wait-behind-their-keys.md). It now tells by the labels. | As strict. The labels come only with the changes, and it now demands them afterwards too. |
+| `recorded` | A payload's word that it is about to exit no longer proves a recorded exit if [a new life's fence may have killed it](bugs/checker-forgets-a-new-lifes-fence.md). That failed a sound system. `8b3fe9f` did not judge such a sandbox at all. | The old rule was wrong: it expected no fence for 7 s, and a new life's comes at once. The new one is stricter than at `8b3fe9f`, and an exit that was read still needs its result. But it is **wider than it need be**: it excuses 5 s of exits, for a fence that takes a moment. See below. |
 
 **To narrow `racedNewLife`** (by reading; not done). The history dates a worker's fence, by its processes that died in those 5 s unfinished, and that no client killed. Excuse an exit only if it finished
 after their first `Alive` less `recordWithin`, and before their last `Gone`. Keep the whole 5 s only for a worker that has no such process. As it is, a worker could drop the unread results of the seconds before its fence, or just after it, unseen.
@@ -514,7 +514,7 @@ The simulation's `undelivered` excuses a loss that had expired before a repair. 
 |---|---|---|
 | `TestASlowStartIsNotATimeout` | It lifts the start's CPU quota after the pause. The quota is only there so that the start can be caught, and on an emulated CPU it made the start outlast its own bound of 30 s. The files, the pause and the timeout are the same. | As strict: the pause alone outlasts the timeout, and comes first. The quota is now raised, and not lifted. It passed 20 runs of 20. |
 | `TestASharedQuotaGivesWayToOneEachWhenSandboxesGetBusy` | It checks the shared quota, and then lifts it while its first sandbox starts, since on an emulated CPU that start rightly ended it. The quota is back before the busy sandbox starts. | It was **looser**, since with the quota lifted it could not see a start take that away. Restored: the quota is raised to 1,200 millicores, and must still be that after the start. It passed 20 runs of 20. That form was not run under cgroup v2. |
-| `TestAnExitBeforeTheFenceKeepsItsResult`, `TestACommandsLastOutputIsNotDroppedByASlowHost` | They end a `sleep` with SIGUSR1, since [SIGINT from the host now loses a sandbox](bug-kill-from-the-host-reads-137.md). | As strict. The signal only ends the `sleep`, and no assertion has changed. Each passed 12 runs of 12. |
+| `TestAnExitBeforeTheFenceKeepsItsResult`, `TestACommandsLastOutputIsNotDroppedByASlowHost` | They end a `sleep` with SIGUSR1, since [SIGINT from the host now loses a sandbox](bugs/kill-from-the-host-reads-137.md). | As strict. The signal only ends the `sleep`, and no assertion has changed. Each passed 12 runs of 12. |
 | `TestATimeoutAfterTheDiskStalledIsNotThePrograms` | `scripts/test-cgroup-v2` skips it, since its disk does not stall on that kernel. | Nothing is lost: it skipped itself there before, for want of erofs, and `make test` runs it unchanged. The cause is inferred, and not shown. |
 
 ## Session 4: the known issues' tests share one rig
@@ -536,4 +536,4 @@ Each test keeps its fault, its waits, its sizes and its verdict. Each was seen t
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| Every fault scenario and workload, through `load.Generator` | A caller's context [ends only with the load](bug-bench-cancels-its-racers.md) (`f7b06598`). | As strict, by reading. Racers and agents do run on the context of the goroutine that began them, which ended when 10,000 others were idle. No rule, limit, seed or planned call has changed, and below that number nothing differs until all calls have ended. Calls that were cut short now run to their end and are judged. The load still gives up at the same time, which cancels them all and fails the run. |
+| Every fault scenario and workload, through `load.Generator` | A caller's context [ends only with the load](bugs/bench-cancels-its-racers.md) (`f7b06598`). | As strict, by reading. Racers and agents do run on the context of the goroutine that began them, which ended when 10,000 others were idle. No rule, limit, seed or planned call has changed, and below that number nothing differs until all calls have ended. Calls that were cut short now run to their end and are judged. The load still gives up at the same time, which cancels them all and fails the run. |

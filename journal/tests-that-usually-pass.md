@@ -49,7 +49,7 @@ Found by reading, each with a test that failed without its fix but for the last:
 all with one name and one parent, so they share a hash chain, and each comparison takes a global lock. With thousands of namespaces, `perf` showed 68% of the machine spinning in `proc_sys_compare`, and every steady scenario that finished had failed.
 We first blamed 13,000 leftover cgroups, and our neighbours. The setting now goes through a `/proc` that is mounted for the purpose, whose cost we did not measure. **Run the fault suite after any change to a start, however small.**
 
-`TestAVerdictDoesNotWaitForACostlyDeath` had to look within the 3 s that its death took, and failed once on that stalled host. It has since been [mended](bug-costly-death-test-fails-by-chance.md).
+`TestAVerdictDoesNotWaitForACostlyDeath` had to look within the 3 s that its death took, and failed once on that stalled host. It has since been [mended](bugs/costly-death-test-fails-by-chance.md).
 Not explained: in that last failure both collectors converted one image, 0.3 s apart. A scheduler asks the second when the first takes 2 s, and `TestTheRegistryIsReadOnceForAllWorkers` would fail then.
 
 ## A port's answer that was cut short

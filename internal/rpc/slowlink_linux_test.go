@@ -24,7 +24,7 @@ func (emptyFleet) GetFleet(context.Context, *apiv1.GetFleetRequest) (*apiv1.Flee
 	return &apiv1.Fleet{}, nil
 }
 
-// See journal/bug-creates-time-out-as-links-turn-slow.md.
+// See journal/bugs/creates-time-out-as-links-turn-slow.md.
 func TestAConnectionOutlivesItsLinkTurningSlow(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("network namespaces need root")

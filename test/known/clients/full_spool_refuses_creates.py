@@ -1,3 +1,6 @@
+# Known issue (Stalls): Once the store has been down for long enough to fill the spools, creates are refused. By default that takes 4 GiB of
+# results on each worker.
+
 """The store is down for so long that a worker's spool fills. The spool is made small, so that this
 takes a few results.
 

@@ -1,3 +1,6 @@
+# Known issue (Clients): If a scheduler dies or cannot be reached, E2B's SDK raises `SandboxUnreachableException`, which is a
+# `TimeoutException`, and verl scores its `/run_code` calls as failed tests. Neither retries a broken connection.
+
 """A scheduler is killed while E2B's SDK waits for a command through it.
 
 Promise (README.md): "A failure of the platform never looks like a program's." --control kills

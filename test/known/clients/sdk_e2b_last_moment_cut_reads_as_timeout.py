@@ -1,3 +1,6 @@
+# Known issue (Clients): Through E2B's SDK, a network cut that gives no error, and begins in the last second of a command's timeout (up to 2.5
+# s on a slow link), raises `TimeoutException`, as a slow program does.
+
 """E2B's SDK runs a command that needs 5.7 s of its 6. After 5.4 s, the scheduler's link to the
 worker is cut with no error.
 

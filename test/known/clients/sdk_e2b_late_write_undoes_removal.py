@@ -1,3 +1,8 @@
+# Known issue (Clients): If a proxy holds a call of E2B's SDK up, and hides that its caller has gone, the call can land late. A command can
+# then undo a later call, and a write can undo a removal or a rename, or any change that followed it by less than a call's trip from scheduler
+# to worker. With no proxy, input, a signal or a command whose timeout is a second or less can still land late, if a cut begins while it is on
+# its way to the worker.
+
 """A write of E2B's SDK is held up before it reaches a scheduler, and fails. A command then removes
 the file.
 

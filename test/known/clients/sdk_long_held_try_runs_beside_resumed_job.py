@@ -1,3 +1,7 @@
+# Known issue (Clients): If a dead trainer's create for a job's later try is held up for over a third of the retention, which is 5 minutes by
+# default, a trainer that resumes can have the job in two sandboxes. It gets one outcome. A shorter delay can do that only if the worker that
+# took the try's announcement died before publishing it.
+
 """A proxy holds a trainer's create for a job's second try, and the trainer dies. The try's
 announcement and the job's first key expire. Another trainer resumes the job, and the create arrives.
 

@@ -1,3 +1,5 @@
+# Known issue (Stalls): While the store is down, the Python SDK starts no job with a key in a run that is resumed after its retention.
+
 """A trainer resumes a run that is older than the retention, while the store is down, and submits a
 job with a new key.
 

@@ -1,3 +1,6 @@
+# Known issue (Clients): With piped input, `swarmbox exec -t` can hang if its program is an interactive shell, reads single keys, or reads on
+# after the end of its input. A terminal's input cannot be closed, so use `-i` there.
+
 """A script is piped to a shell on a terminal: `printf 'echo hi' | swarmbox exec -t ID -- sh`.
 
 A user would expect the shell to exit at the end of its input. With --control it has no terminal.

@@ -1,3 +1,6 @@
+# Known issue (Hostile sandboxes): Sandboxes with no `image` or `writable_root` share the locks of their root's files. A program that locks
+# one of those can find it held by a neighbour, and fail or read `timeout`.
+
 """A sandbox holds a lock on a file of the read-only root. Another runs `true` under that lock.
 
 Promise: "A failure of the platform never looks like a program's" (README.md). With --control the

@@ -1,3 +1,7 @@
+# Known issue (Hostile sandboxes): A sandbox can pin cached pages that a neighbour is charged for. The neighbour is then `lost`, or reads
+# `out_of_memory` if it has a network or leaves a connection behind, if a command ran out while it had another process or call, or if the
+# pages are let go at once.
+
 """A command reads a file of a shared root, and then uses half of its sandbox's memory, while the
 sandbox's own program sleeps.
 

@@ -1,3 +1,7 @@
+# Known issue (Hostile sandboxes): A sandbox can take the host's memory far beyond its own limit with the pages that `sendfile` and `splice`
+# make, where the worker does not count them, such as in connections that it never accepts. Of the kernel's other objects that no cgroup is
+# charged for, the worker limits only listings, locks, access lists and the data that waits in sockets.
+
 """A sandbox sends pages that no cgroup is charged for to its own listener, and never accepts the
 connections. The kernel lists no such socket.
 

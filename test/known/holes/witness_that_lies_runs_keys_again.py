@@ -1,3 +1,5 @@
+# Known issue (Hostile nodes): A witness that has been taken over can answer falsely, so that a key gets a second sandbox.
+
 """A witness is taken over, and says that every candidate has won its key. The other two witnesses
 are honest, and know better.
 

@@ -1,3 +1,6 @@
+# Known issue (Hostile nodes): A worker that has been taken over can claim a key that it guesses, so that the key's owner gets 409 or the
+# wrong sandbox.
+
 """One worker's certificate binds a key that it has guessed to an ID of its own, before the key's
 owner has sent it.
 

@@ -1,3 +1,7 @@
+# Known issue (Images): If a worker's disk gives wrong bytes with no error, sandboxes read them in their image until the worker next reads it
+# through, which takes 5 minutes or more. Bytes that are wrong only now and then can be missed. A filesystem with checksums prevents that. The
+# worker also misses damage to a cached image that is put back, with its time of modification, between two of its checks.
+
 """One byte of a worker's cached image changes on the disk, beneath the filesystem. A new sandbox
 then reads that file.
 

@@ -1,3 +1,6 @@
+# Known issue (Images): With `writable_root`, the inode numbers of the root's files are too large for a double, so a Node.js program that
+# compares them can take two files for one.
+
 """No fault. A sandbox with `writable_root` reads the inode numbers of the files in /usr/bin.
 JavaScript keeps such a number in a double,
 

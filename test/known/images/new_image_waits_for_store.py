@@ -1,3 +1,5 @@
+# Known issue (Stalls): While the store is down, a create waits if no worker has its image.
+
 """A create names an image that the cluster has never pulled, while the store is down and the
 registry is up.
 

@@ -1,3 +1,6 @@
+# Known issue (Results): If a running worker's machine is cloned with its memory, its sandboxes run in both places. If the clone's worker is
+# then stopped, or restarts under the original's address, the original's sandboxes read `lost` while they still run.
+
 """A real program runs for seconds after its sandbox has read `lost`.
 
 A machine is cloned with its memory, so the clone has its boot ID, and the same device and inode for

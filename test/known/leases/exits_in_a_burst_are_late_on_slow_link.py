@@ -1,3 +1,7 @@
+# Known issue (Keys): On links with a second's delay each way, a worker that starts hundreds of sandboxes at once can be over 5 s behind in
+# the lists, with starts beyond 4,000, and with exits whose results are held up too. So can any status of a worker whose ledger is overloaded.
+# Its statuses and the lists say `stale` meanwhile.
+
 """On a slow link, the exits of a worker that has many new sandboxes to publish are read over 5 s
 late. They do say `stale`.
 

@@ -1,3 +1,6 @@
+# Known issue (Ledgers): While a ledger has no quorum, its statuses get 503. So its sandboxes are killed on time, but read `lost` only once it
+# is back, and up to about 12 s later.
+
 """While a ledger has no quorum, nothing says that its cell's sandboxes are lost.
 
 Trigger: two ledger nodes of three are killed, so no worker can publish. The control kills the

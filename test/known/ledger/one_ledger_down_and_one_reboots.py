@@ -1,3 +1,6 @@
+# Known issue (Ledgers): With one ledger node down, a reboot of another's machine, or a new pod for it, stops the cell until all three are
+# back, which loses its sandboxes and meanwhile makes their statuses `stale`. To go on could lose data, so run five if that matters.
+
 """With one ledger node down, a reboot of another loses the cell's sandboxes, though two nodes run
 on sound disks.
 

@@ -1,3 +1,6 @@
+# Known issue (Ledgers): If a cell's ledger disks and its store are missing together, and more new workers join than old ones are heard, the
+# cell begins again with empty feeds. Nothing tells that from a first start.
+
 """The ledger's disks and the store are missing together, no old worker is up, and a new worker
 joins. A feed must not read as empty.
 """

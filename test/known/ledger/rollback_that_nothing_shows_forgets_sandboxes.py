@@ -1,3 +1,6 @@
+# Known issue (Ledgers): If most of a ledger's disks are restored from backups, and neither a worker nor the store is newer, nothing shows it.
+# The cell forgets what came after the backup, so those sandboxes can be missing from their feeds.
+
 """A ledger that is restored from backups serves its old state, if neither a worker nor the store
 can show that it is old.
 

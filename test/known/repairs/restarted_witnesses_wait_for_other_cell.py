@@ -1,3 +1,6 @@
+# Known issue (Repairs): If all of a cell's witnesses reboot, get new pods or come back after an hour, while another cell's ledger is down, it
+# takes no key until that ledger is back. To go on could run a key twice.
+
 """The machines of all of cell 0's witnesses reboot while cell 1's ledger is down. Cell 0 then takes
 no key until that ledger is back.
 

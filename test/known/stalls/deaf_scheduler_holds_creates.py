@@ -1,3 +1,6 @@
+# Known issue (Stalls): A scheduler that is cut from all workers holds creates for seconds, so a plain HTTP caller waits out the cut, unless
+# it tries another scheduler with the same key.
+
 """One of two schedulers cannot reach any worker for 4.5 s. A plain HTTP caller tries that one
 first, and the other after any error.
 

@@ -1,3 +1,6 @@
+# Known issue (Verdicts): Workers of different clusters, or in different containers, each promise all of a disk, a host's memory or a `pids`
+# limit that they share. Programs within their own limits can then get themselves and their neighbours `lost`.
+
 """Two workers share a disk of 1,400 MiB, but not /dev/shm. Each admits a sandbox with a quota of
 1,000. Both programs write 900 MiB, and then fail.
 

@@ -1,3 +1,7 @@
+# Known issue (Verdicts): A failure that the kernel does not show to the worker reads as the program's: a kill by a program of the host, where
+# the worker is not root or cannot use BPF; a failed read or `O_DIRECT` write, there or on a kernel with no BTF; a `pids` limit outside its
+# cgroup namespace; or `kernel.threads-max`, if the host is near that for under a second.
+
 """A program of the host, as earlyoom would, kills a sandbox's program. The worker may not call bpf,
 as one that is not root may not.
 

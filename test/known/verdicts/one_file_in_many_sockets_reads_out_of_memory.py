@@ -1,3 +1,7 @@
+# Known issue (Verdicts): A file that `sendfile` or `splice` has put in many sockets counts once for each until it is read, though memory
+# holds one copy. If that comes to more than `memory_mib`, the program reads `out_of_memory` with Unix sockets. With TCP it can do so too, or
+# stall and read `timeout`.
+
 """No fault. A sandbox of 32 MiB sends the same 200 KB of a file to 300 Unix sockets with sendfile,
 works for a second, and then reads them. The kernel keeps one copy, and the worker counts 300.
 

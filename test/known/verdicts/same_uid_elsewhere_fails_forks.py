@@ -1,3 +1,6 @@
+# Known issue (Verdicts): If other processes of the host have a sandbox's uid, they count against its limit, and the forks that fail read as
+# its program's. Workers keep off each other's uids, unless a sandbox hides their claims from workers in other containers.
+
 """Many processes that are not a sandbox's have its uid, as those of a container whose users are
 mapped to the same range can.
 

@@ -1,3 +1,6 @@
+# Known issue (Verdicts): If no worker's whole disk could hold the default `disk_mib` of 4,096, creates that name none run all the same. A
+# program that then fills the disk gets itself `lost`, and any neighbour that writes meanwhile.
+
 """The only worker's whole disk is smaller than the default disk_mib. A program that is about to
 fail first fills it, within that quota.
 

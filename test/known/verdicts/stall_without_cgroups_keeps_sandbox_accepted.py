@@ -1,3 +1,6 @@
+# Known issue (Stalls): If the kernel stalls under a worker that has no cgroups (`--allow-no-limits`), a sandbox that was accepted there waits
+# to start for as long as that lasts.
+
 """A worker has no root, and so no cgroups. The processes that start its sandboxes do not run for 21
 s, as when they wait for a lock in a stalled kernel.
 

@@ -1,3 +1,6 @@
+# Known issue (Stalls): If a host's kernel stalls or its CPUs fill, the sandboxes that it accepted before it noticed can wait for seconds to
+# start. After 18 s they are `lost`. A burst of 2,000 creates with an image, on 30 workers that share 10 cores, can be enough to pass 2 s.
+
 """The processes that start a worker's sandboxes do not run for 5 s, as when they wait for a lock in
 the kernel, or for a CPU.
 

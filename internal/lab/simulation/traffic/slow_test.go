@@ -32,7 +32,7 @@ func TestSlowIsNotBusy(t *testing.T) {
 	}
 }
 
-// See journal/bug-window-on-slow-links.md. A create takes five of these hops.
+// See journal/bugs/window-on-slow-links.md. A create takes five of these hops.
 func TestARiseOnSlowLinksIsNotAFlood(t *testing.T) {
 	for _, lateMs := range []int{50, 200, 500, 950} {
 		for _, perS := range []float64{40, 400} {

@@ -10,7 +10,7 @@ import (
 
 // Each step of a path through /sys shares a lock of the whole host. The making of a network namespace needs that lock
 // for itself dozens of times, while all others wait to be made, and each time those who share it must first get a CPU.
-// So whatever a worker does often reaches its cgroups from a directory that it keeps open. See journal/bug-burst-waits-for-networks.md.
+// So whatever a worker does often reaches its cgroups from a directory that it keeps open. See journal/bugs/burst-waits-for-networks.md.
 
 const cgroupMounts = "/sys/fs/cgroup/"
 

@@ -1,0 +1,237 @@
+# Bugs
+
+One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its test and its cost. What is still open is in [docs/known-issues.md](../../docs/known-issues.md).
+
+| | |
+|---|---|
+| [accept-key-loss-while-witnesses-vote](accept-key-loss-while-witnesses-vote.md) | `accept-key-loss` while the witnesses were only cut off |
+| [backlog-of-news-not-stale](backlog-of-news-not-stale.md) | A backlog of news did not read `stale` |
+| [bad-job-fails-batch](bad-job-fails-batch.md) | Good jobs got another job's error |
+| [bad-sector-stops-a-spool](bad-sector-stops-a-spool.md) | One bad sector stopped a whole spool |
+| [bench-cancels-its-racers](bench-cancels-its-racers.md) | The bench cancelled its own creates, and blamed the cluster |
+| [blocked-log-fences](blocked-log-fences.md) | A log line that could not be written fenced a worker, or a cell |
+| [broken-connections](broken-connections.md) | A broken connection looked whole, or was blamed on the program |
+| [broken-websocket-ends-cleanly](broken-websocket-ends-cleanly.md) | A WebSocket whose sandbox was lost ended cleanly |
+| [burst-waits-for-networks](burst-waits-for-networks.md) | A burst of starts waited for seconds, with idle cores |
+| [caller-reaches-collectors-loopback](caller-reaches-collectors-loopback.md) | A caller reached a collector's loopback |
+| [cancelled-run-reruns-killed-job](cancelled-run-reruns-killed-job.md) | A cancelled run ran its killed job again |
+| [candidate-never-given-up](candidate-never-given-up.md) | A worker never gave a candidate up |
+| [overlay-listings-take-host-memory](overlay-listings-take-host-memory.md) | A sandbox took the host's memory by listing directories |
+| [deaf-scheduler-holds-creates](deaf-scheduler-holds-creates.md) | A scheduler that is cut from all workers holds creates (open for plain callers) |
+| [flood-queues-accepted-creates](flood-queues-accepted-creates.md) | In a flood, accepted sandboxes waited for seconds |
+| [retry-near-expiry](retry-near-expiry.md) | A retry near its key's expiry ran the key again |
+| [loser-wins-a-freed-key](loser-wins-a-freed-key.md) | A losing candidate could win its key once that was freed |
+| [exits-repeat-their-labels](exits-repeat-their-labels.md) | Exits repeated their labels, and made statuses late |
+| [hostile-witnesses](hostile-witnesses.md) | A hostile witness could stall its cell, and can still lie |
+| [cgroup-v2-tests-fail](cgroup-v2-tests-fail.md) | `make test-cgroup-v2` failed |
+| [cgroup-v2-worker-exits-or-has-no-limits](cgroup-v2-worker-exits-or-has-no-limits.md) | Under cgroup v2 a worker exited, or silently had no limits |
+| [cgroup-v2-worker-fails-every-sandbox](cgroup-v2-worker-fails-every-sandbox.md) | Under cgroup v2 a worker joined, and failed every sandbox |
+| [clone-of-a-running-machine](clone-of-a-running-machine.md) | A clone of a running machine makes live sandboxes read `lost` (partly open) |
+| [closed-client](closed-client.md) | A closed client, or a cancelled start, left sandboxes running |
+| [collector-uses-another-store](collector-uses-another-store.md) | A collector used an empty or a different store |
+| [dead-workers-sandbox-dies-slowly](dead-workers-sandbox-dies-slowly.md) | A dead worker's sandbox took over 20 minutes to die |
+| [containers-share-uids](containers-share-uids.md) | Workers in two containers gave their sandboxes the same uids |
+| [command-blamed-for-host](command-blamed-for-host.md) | Commands and file calls were blamed for the host |
+| [copy-of-a-workers-disk](copy-of-a-workers-disk.md) | A copy of a worker's directory made live sandboxes read lost |
+| [costly-death-test-fails-by-chance](costly-death-test-fails-by-chance.md) | `TestAVerdictDoesNotWaitForACostlyDeath` failed by chance |
+| [creates-that-need-the-store](creates-that-need-the-store.md) | Some creates need the store (open) |
+| [creates-time-out-as-links-turn-slow](creates-time-out-as-links-turn-slow.md) | Creates timed out in the first seconds after links turned slow |
+| [cursor-skips-after-rollback](cursor-skips-after-rollback.md) | A cursor skipped results after a rollback that no receipt showed |
+| [cut-output-succeeds](cut-output-succeeds.md) | Output that was cut or unread passed for a success |
+| [damaged-cached-image-runs](damaged-cached-image-runs.md) | A damaged image ran from a worker's cache |
+| [disk-that-fails-reads](disk-that-fails-reads.md) | A disk that failed only its reads lost a spool's results |
+| [drain-leaves-refused-results](drain-leaves-refused-results.md) | A drain exited with code 0 while its disk had the only copy of results |
+| [drain-never-ends-on-slow-link](drain-never-ends-on-slow-link.md) | A drain never ended on a slow link |
+| [command-line-leaves-programs](command-line-leaves-programs.md) | The command line left programs running that nobody could find |
+| [command-line-small-faults](command-line-small-faults.md) | `results` called a lost sandbox not found, `exec -t` hung on piped input, and `version` hid a failed write |
+| [interrupt-as-a-start-returns](interrupt-as-a-start-returns.md) | Ctrl-C just as a blocking `spawn` or `start` returned left it running |
+| [held-try](held-try.md) | A dead trainer's later try arrived late, and ran beside the resumed job |
+| [e2b-call-held-before-worker](e2b-call-held-before-worker.md) | E2B's calls were held up between scheduler and worker, and landed late or read as timeouts |
+| [stopped-scheduler-is-scored](stopped-scheduler-is-scored.md) | A scheduler's restart was scored against programs (open for a scheduler that dies) |
+| [textual-import-failed-once](textual-import-failed-once.md) | The Python tests once could not import `textual.events` (not reproduced) |
+| [e2b-late-write](e2b-late-write.md) | A write of E2B's SDK that was held up undid a later one (partly open) |
+| [e2b-silent-cut](e2b-silent-cut.md) | Through E2B's SDK, a silent cut read as a timeout, and a stale list as whole (partly open) |
+| [e2b-timeouts](e2b-timeouts.md) | E2B's SDK took the platform's faults for timeouts |
+| [go-client-gives-up-on-failing-object](go-client-gives-up-on-failing-object.md) | The Go client gave a feed up while the store failed one object |
+| [elections-outlast-a-lease](elections-outlast-a-lease.md) | An election on slow disks or links outlasted a lease |
+| [empty-ledger-founds-a-cell](empty-ledger-founds-a-cell.md) | Empty ledger directories founded an empty cell |
+| [empty-replica-passes-on-foreign-tenures](empty-replica-passes-on-foreign-tenures.md) | A replica on an empty disk passed on another founding's tenures |
+| [exec-batch-hangs](exec-batch-hangs.md) | One local exception hung every exec of its batch |
+| [expired-key-gives-a-dead-id](expired-key-gives-a-dead-id.md) | Around its expiry, a key gave an ID that never ran |
+| [expiry-of-many-runs-stalls-ledger](expiry-of-many-runs-stalls-ledger.md) | The expiry of many runs stalled the ledger |
+| [failed-trim-damages-a-log](failed-trim-damages-a-log.md) | One failed trim made a sound log read as damaged |
+| [failing-disk-blames-program](failing-disk-blames-program.md) | A disk that failed a read, or stalled, was blamed on the program |
+| [direct-write-blames-program](direct-write-blames-program.md) | A full disk failed a direct write, and the program was blamed |
+| [bad-disk-of-a-root](bad-disk-of-a-root.md) | A failed read of a root is blamed on the program (open) |
+| [stalled-disk-blames-caller](stalled-disk-blames-caller.md) | A stalled disk was blamed on a file call, or on a start |
+| [memory-beyond-high-mark](memory-beyond-high-mark.md) | A worker promised memory beyond its cgroup's `memory.high` |
+| [witness-cannot-read-ledger](witness-cannot-read-ledger.md) | A witness could not read a long list of keys, or a silent scan |
+| [failing-index-copy](failing-index-copy.md) | One failing copy of an index hid the other |
+| [failing-object-stops-its-feed](failing-object-stops-its-feed.md) | An object that failed, or was slow, stopped its feed for good |
+| [falling-numbers-stop-ledger](falling-numbers-stop-ledger.md) | Falling sequence numbers stopped the ledger |
+| [first-cursor-skips-expired-results](first-cursor-skips-expired-results.md) | A first cursor skipped a cell's expired results |
+| [foreign-ledger-disk-overwrites-a-cell](foreign-ledger-disk-overwrites-a-cell.md) | One foreign ledger disk overwrote a cell's history |
+| [full-disk-and-restart-stop-a-ledger](full-disk-and-restart-stop-a-ledger.md) | A full disk and a restart stopped a ledger |
+| [full-disk-spoils-output](full-disk-spoils-output.md) | A full disk spoiled files under exit 0, and then spoiled later sandboxes |
+| [full-publish-drops-a-sandbox](full-publish-drops-a-sandbox.md) | A full publish left out a sandbox that its mark had passed |
+| [given-up-create-starts](given-up-create-starts.md) | A create that was given up on started later, or ran on with no owner |
+| [held-publish-reads-running](held-publish-reads-running.md) | A publish that was held up across a restart read `running` (S13) |
+| [host-failure-reads-failed-to-start](host-failure-reads-failed-to-start.md) | A failure of the host at a start read `failed_to_start` |
+| [host-out-of-memory-blames-program](host-out-of-memory-blames-program.md) | The host's want of memory was the program's |
+| [host-without-pids-blames-program](host-without-pids-blames-program.md) | A program failed for its host's want of processes |
+| [image-changes-under-a-sandbox](image-changes-under-a-sandbox.md) | A sandbox that was running read damage to its image |
+| [image-watches-neighbours](image-watches-neighbours.md) | A sandbox with an image and a root watched its neighbours |
+| [inode-numbers-are-too-large](inode-numbers-are-too-large.md) | Inode numbers were too large for JavaScript, and in a writable root still are |
+| [join-with-a-witness-boot](join-with-a-witness-boot.md) | A join with a witness's boot erased a cell's keys |
+| [joins-stop-schedulers](joins-stop-schedulers.md) | One worker's joins stopped every scheduler |
+| [key-expiry-starts-again](key-expiry-starts-again.md) | A key's expiry started again |
+| [kill-from-the-host-reads-137](kill-from-the-host-reads-137.md) | A kill by a program of the host read as the program's own |
+| [kill-run-after-a-repair](kill-run-after-a-repair.md) | `KillRun` returned early after a repair |
+| [killed-sandbox-runs-later](killed-sandbox-runs-later.md) | A program began seconds after its kill was answered |
+| [labels-outgrow-ledger](labels-outgrow-ledger.md) | Labels took a replica past its documented memory |
+| [large-directory-never-converts](large-directory-never-converts.md) | An image with one large directory got 429 for ever |
+| [large-look-up-refused](large-look-up-refused.md) | With credentials, a large look-up was refused |
+| [last-bytes](last-bytes.md) | A connection lost its last bytes |
+| [last-life-decides-keys](last-life-decides-keys.md) | The last life's witnesses went on deciding keys |
+| [late-calls](late-calls.md) | A call that was given up on landed after a later one |
+| [late-consent-approves-next-loss](late-consent-approves-next-loss.md) | A late consent approved the next loss |
+| [late-host-refuses-on-slow-links](late-host-refuses-on-slow-links.md) | On slow links, a host that was briefly late caused refusals |
+| [leaders-retention-rules-the-cell](leaders-retention-rules-the-cell.md) | One replica's retention flag ruled the cell once it led |
+| [lean-worker-takes-networks](lean-worker-takes-networks.md) | Lean workers accepted creates that need a network |
+| [ledger-rolls-back-silently](ledger-rolls-back-silently.md) | A ledger that was rolled back went on in the same life |
+| [hung-disk-keeps-lists-stale](hung-disk-keeps-lists-stale.md) | One hung disk kept every list stale |
+| [list-hides-that-it-is-behind](list-hides-that-it-is-behind.md) | `List` did not say that it might be missing sandboxes |
+| [list-of-runs-stops-ledger](list-of-runs-stops-ledger.md) | A long list of runs stopped the ledger |
+| [list-says-running-after-fence](list-says-running-after-fence.md) | `List` said `running` long after the fence |
+| [locked-pages-starve-neighbour](locked-pages-starve-neighbour.md) | A sandbox made its neighbour read `out_of_memory`, with `mlock` |
+| [locked-terminal-reads-as-bad-disk](locked-terminal-reads-as-bad-disk.md) | A program got itself lost with a link to a locked terminal |
+| [lost-is-late-after-restart](lost-is-late-after-restart.md) | A restart of the ledger made `lost` late |
+| [lost-reads-as-ended](lost-reads-as-ended.md) | A lost sandbox was scored |
+| [missing-ledger-and-store-read-as-empty](missing-ledger-and-store-read-as-empty.md) | A cell whose ledger and store were both missing read as empty |
+| [mixed-shapes-refused](mixed-shapes-refused.md) | A mixed fleet refused creates with a third of its CPUs free |
+| [model-escapes-score](model-escapes-score.md) | A model could fail its own sample, and so escape its score |
+| [mute-replica-says-ready](mute-replica-says-ready.md) | A replica that nobody heard said that it was ready |
+| [neighbour-holds-a-lock](neighbour-holds-a-lock.md) | A neighbour's lock on a file of the root times a program out (open) |
+| [new-life-forgets-keys](new-life-forgets-keys.md) | A new life threw the witnesses' keys away |
+| [losses-wait-for-the-whole-store](losses-wait-for-the-whole-store.md) | After a repair, losses and lists waited for the whole store |
+| [new-life-leaves-lost-ids-out](new-life-leaves-lost-ids-out.md) | Lost IDs reached no feed after a repair |
+| [new-life-refuses-spooled-results](new-life-refuses-spooled-results.md) | A new life refused the results in workers' spools |
+| [new-life-strands-stored-results](new-life-strands-stored-results.md) | A new life stranded stored results, and then deleted them |
+| [new-life-turns-exited-into-lost](new-life-turns-exited-into-lost.md) | A new life turned `exited` into `lost` |
+| [no-quorum-delays-lost](no-quorum-delays-lost.md) | Without a quorum, nothing reads `lost` (open) |
+| [old-backup-calls-expired-lost](old-backup-calls-expired-lost.md) | After a repair from a very old disk, sandboxes that had expired are called lost (open) |
+| [old-copy-of-store](old-copy-of-store.md) | An old copy of a store, or a balancer, made results read `result_lost` |
+| [two-lives-from-one-disk](two-lives-from-one-disk.md) | The disks of one repair came back after another, and nothing showed it (partly open) |
+| [checker-forgets-a-new-lifes-fence](checker-forgets-a-new-lifes-fence.md) | The checker blamed a new life for an exit that raced its fence |
+| [old-disk-lists-deleted-segments](old-disk-lists-deleted-segments.md) | After a repair from an old disk, a feed waited for segments that had expired (partly open) |
+| [old-disk-shortens-retention](old-disk-shortens-retention.md) | A repair from an old disk brought a shorter retention back |
+| [old-ledger-acts-before-it-is-found-out](old-ledger-acts-before-it-is-found-out.md) | Old ledger disks did harm before the rollback was found |
+| [old-witness-disks-forget-published-keys](old-witness-disks-forget-published-keys.md) | Old witness disks forgot published keys |
+| [old-witness-disks-forget-unpublished-keys](old-witness-disks-forget-unpublished-keys.md) | Old witness disks forgot keys that were never published |
+| [slow-ledger-disks-refuse-lists](slow-ledger-disks-refuse-lists.md) | Slow ledger disks made `List` give 503 |
+| [client-attempt-races-on-its-timeout](client-attempt-races-on-its-timeout.md) | An attempt of the Go client raced with the next for its timeout |
+| [slow-store-starves-notes](slow-store-starves-notes.md) | On a slow store, some workers' keys never expired |
+| [status-refused-before-a-verdict](status-refused-before-a-verdict.md) | A sound ledger refuses a status just before its verdict (open) |
+| [restarted-witnesses-wait-for-other-cell](restarted-witnesses-wait-for-other-cell.md) | Restarted witnesses wait for another cell's ledger (open) |
+| [one-ledger-down-and-one-reboots](one-ledger-down-and-one-reboots.md) | With one ledger node down, a reboot of another stops the cell. No safe mend exists |
+| [one-ledger-down-and-one-restarts](one-ledger-down-and-one-restarts.md) | With one ledger node down, a restart of another lost the cell's sandboxes |
+| [old-id-reads-lost](old-id-reads-lost.md) | After a rebuild, an ID that had expired long ago read `lost` |
+| [one-repair-begins-two-lives](one-repair-begins-two-lives.md) | One founding or repair began two lives |
+| [outage-gives-new-scheduler-old-image](outage-gives-new-scheduler-old-image.md) | In a registry's outage, a scheduler that had just started got an older image |
+| [outage-of-one-object](outage-of-one-object.md) | An outage of one object read as `result_lost` |
+| [hung-file-blocks-its-feed](hung-file-blocks-its-feed.md) | A file whose reads hung blocked its feeds |
+| [rare-reader-never-hears-of-damage](rare-reader-never-hears-of-damage.md) | A reader that came seldom never heard of damage |
+| [unstorable-result-holds-up-full-spool](unstorable-result-holds-up-full-spool.md) | A result that could not be stored held up a full spool |
+| [paused-scheduler-runs-keys-again](paused-scheduler-runs-keys-again.md) | A scheduler woke from a pause, and ran keys again |
+| [paused-worker-holds-up-network](paused-worker-holds-up-network.md) | A paused worker made a program fail for want of its network |
+| [platform-delay-reads-timeout](platform-delay-reads-timeout.md) | The platform's delays read as timeouts |
+| [pull-takes-an-earlier-pulls-answer](pull-takes-an-earlier-pulls-answer.md) | A pull gave the image from before a push |
+| [pulled-digest-needs-registry](pulled-digest-needs-registry.md) | The digest that a pull had printed needed the registry |
+| [refused-password-keeps-its-images](refused-password-keeps-its-images.md) | A password that had been refused kept its images |
+| [registry-outage-forgets-image](registry-outage-forgets-image.md) | A registry's outage gave a final 400, and deleted an image's record |
+| [relay-asked-twice-on-slow-links](relay-asked-twice-on-slow-links.md) | On slow links, a key that needed the ledger was asked about twice |
+| [removed-token-still-works](removed-token-still-works.md) | A token that was removed still worked |
+| [renewal-waits-behind-cancellations](renewal-waits-behind-cancellations.md) | On a slow link, a renewal's answer waited behind cancelled runs |
+| [renewal-waits-behind-changes](renewal-waits-behind-changes.md) | On a slow link, a renewal waited behind its own changes |
+| [reopened-run-needs-store](reopened-run-needs-store.md) | A trainer that restarted could not create while the store was down |
+| [repair-changes-statuses](repair-changes-statuses.md) | A repair changed statuses that had been read |
+| [repair-fills-ledger](repair-fills-ledger.md) | Indexing a large store again filled the ledger's memory |
+| [replica-trims-its-checkpoint-record](replica-trims-its-checkpoint-record.md) | A replica trimmed the record of its checkpoint |
+| [result-after-seven-days](result-after-seven-days.md) | A result that comes after 7 days is not stored (open) |
+| [resume-misses-a-try](resume-misses-a-try.md) | A trainer that resumed missed a job's later try, or believed a false `result_lost` |
+| [resume-runs-job-twice](resume-runs-job-twice.md) | A resume ran a job twice |
+| [resume-with-new-token](resume-with-new-token.md) | A trainer that resumed with another token ran finished jobs again |
+| [resumed-ledger-machine-forgets](resumed-ledger-machine-forgets.md) | A ledger machine that was resumed from a snapshot forgot what it had confirmed |
+| [reused-key-gets-expired-id](reused-key-gets-expired-id.md) | A reused key got its expired ID |
+| [rollback-that-nothing-shows](rollback-that-nothing-shows.md) | A rollback that nothing shows forgets sandboxes (open) |
+| [rootless-worker-loses-last-output](rootless-worker-loses-last-output.md) | Without root, a command's last output was dropped |
+| [run-code-overload](run-code-overload.md) | `/run_code` gave 503 |
+| [run-code-runs-twice](run-code-runs-twice.md) | `/run_code` ran a program twice |
+| [run-numbers-wrap](run-numbers-wrap.md) | Run numbers wrapped onto a run that existed |
+| [salvaged-results-lost-at-next-restart](salvaged-results-lost-at-next-restart.md) | Intact results after a damaged one were lost at the second restart |
+| [scheduler-runs-out-of-connections](scheduler-runs-out-of-connections.md) | Sandboxes, or a flood of handshakes, used up a scheduler's connections (partly open) |
+| [sdk-takes-forged-result](sdk-takes-forged-result.md) | The SDK took a forged result |
+| [sdk-takes-forged-tag](sdk-takes-forged-tag.md) | A worker that knew a job's request could forge its result |
+| [same-uid-elsewhere-fails-forks](same-uid-elsewhere-fails-forks.md) | Other processes with a sandbox's uid fail its forks (mended between workers) |
+| [slow-disk-reads-timeout](slow-disk-reads-timeout.md) | A slow disk read as a program's timeout |
+| [starts-wait-behind-their-keys](starts-wait-behind-their-keys.md) | On a slow link, a burst of starts read `accepted` for seconds (its exits are still late) |
+| [signal-stops-a-worker-from-opening](signal-stops-a-worker-from-opening.md) | A signal stopped a worker from opening its runtime |
+| [failed-bpf-call-closes-a-file](failed-bpf-call-closes-a-file.md) | A failed `bpf` call closed another file |
+| [tiny-disk-refuses-creates](tiny-disk-refuses-creates.md) | A quota that no disk could hold was refused for ever, as if for a moment (a program can still fill a tiny disk) |
+| [workers-share-one-disk](workers-share-one-disk.md) | Workers that shared a disk each promised all of it (mended within a cluster and a container) |
+| [workers-share-cgroups](workers-share-cgroups.md) | Two workers took the same cgroups, and one killed the other's programs |
+| [shared-quota-end-queues-starts](shared-quota-end-queues-starts.md) | Starts waited while a shared CPU quota ended |
+| [slow-clock-reads-running](slow-clock-reads-running.md) | A replica whose clock had fallen behind said `running` late |
+| [slow-disks-depose-a-working-leader](slow-disks-depose-a-working-leader.md) | Slow disks deposed a leader that was committing |
+| [slow-host-drops-last-output](slow-host-drops-last-output.md) | A slow host dropped a command's last output |
+| [slow-peer-loses-last-bytes](slow-peer-loses-last-bytes.md) | A peer that paused, or whose worker drained, lost a connection's last bytes |
+| [slow-registry-blocks-other-images](slow-registry-blocks-other-images.md) | One slow registry blocked every other image |
+| [slow-registry-gives-old-image](slow-registry-gives-old-image.md) | A slow registry made a tag give the image from before a push |
+| [small-images-kill-collector](small-images-kill-collector.md) | Four small images killed a collector |
+| [small-sandbox-loses-output](small-sandbox-loses-output.md) | A small sandbox's output was lost with a scheduler |
+| [socket-options-take-host-memory](socket-options-take-host-memory.md) | A sandbox took the host's memory with socket options |
+| [spliced-pages-starve-neighbour](spliced-pages-starve-neighbour.md) | A sandbox made its neighbour read `out_of_memory`, with `splice` |
+| [stale-view-gives-final-refusal](stale-view-gives-final-refusal.md) | A scheduler with a stale view gave a final 400 |
+| [stalled-kernel](stalled-kernel.md) | On a stalled kernel a restarted worker exited, and an accepted sandbox waited |
+| [silent-witness-delays-a-restart](silent-witness-delays-a-restart.md) | After a power loss, one silent witness kept its cell from taking keys for over 10 s |
+| [status-keeps-result-lost](status-keeps-result-lost.md) | A status kept `result_lost` after a repair |
+| [stdin-dropped](stdin-dropped.md) | Input was dropped or doubled |
+| [stopped-scheduler-kills-commands](stopped-scheduler-kills-commands.md) | A scheduler that was stopped killed the commands that had no key |
+| [stuck-cell-stalls-others](stuck-cell-stalls-others.md) | One cell that could not decide keys stalled the others |
+| [tag-moves-backwards](tag-moves-backwards.md) | A second collector moved a tag backwards |
+| [tar-fails-in-an-overlay](tar-fails-in-an-overlay.md) | `tar -x` failed at random in an image or a writable root |
+| [transfers-have-fixed-times](transfers-have-fixed-times.md) | Large results, narrow links and slow stores kept results from ever arriving |
+| [two-collectors-convert-one-image](two-collectors-convert-one-image.md) | Two collectors converted one image, and a test failed by chance |
+| [two-processes-as-one-replica](two-processes-as-one-replica.md) | Two processes counted as one replica |
+| [two-spellings-give-two-images](two-spellings-give-two-images.md) | Two spellings of one name gave two images |
+| [uncharged-memory](uncharged-memory.md) | A sandbox took the host's memory through sockets and file locks |
+| [uncharged-packets-and-access-lists](uncharged-packets-and-access-lists.md) | A sandbox took the host's memory through TCP, UDP and access lists |
+| [shared-pages-count-many-times](shared-pages-count-many-times.md) | One file in many sockets reads `out_of_memory` |
+| [uncounted-result-is-acknowledged](uncounted-result-is-acknowledged.md) | The ledger acknowledged a result that it had never counted |
+| [unwritten-tag-gives-old-image](unwritten-tag-gives-old-image.md) | A pull succeeded though its record was not written |
+| [valid-images-fail-to-start](valid-images-fail-to-start.md) | Images that Docker runs read `failed_to_start` |
+| [waiting-calls-crowd-out-renewals](waiting-calls-crowd-out-renewals.md) | Calls that waited took the renewals' memory |
+| [window-on-slow-links](window-on-slow-links.md) | On slow links, the window refused creates |
+| [witnesses-never-catch-up](witnesses-never-catch-up.md) | Witnesses never caught up on slow links, or with a large map |
+| [witnesses-that-cannot-write](witnesses-that-cannot-write.md) | Witnesses that could not write kept their seats |
+| [woken-witness-splits-the-vote](woken-witness-splits-the-vote.md) | A witness that woke from a pause split the vote |
+| [worker-adds-false-lost-ids](worker-adds-false-lost-ids.md) | A hostile worker reported others' sandboxes that never existed |
+| [worker-adopts-others-results](worker-adopts-others-results.md) | A worker moved another's results into a run of its choice |
+| [worker-at-dead-workers-address](worker-at-dead-workers-address.md) | A hostile worker answered for a dead one |
+| [worker-hides-others-results](worker-hides-others-results.md) | A worker hid other workers' results |
+| [worker-is-slow-to-stop](worker-is-slow-to-stop.md) | A worker on a crowded host is slow to join and to stop |
+| [worker-joins-another-cluster](worker-joins-another-cluster.md) | A few seconds in the wrong cluster erased a witness's keys |
+| [worker-keeps-kill-run-waiting](worker-keeps-kill-run-waiting.md) | A hostile worker kept `KillRun` waiting |
+| [worker-outgrows-its-bounds](worker-outgrows-its-bounds.md) | Four things that a hostile worker could do without bound |
+| [worker-promises-what-it-lacks](worker-promises-what-it-lacks.md) | A worker promised disk, memory, processes and descriptors that it had not got |
+| [worker-says-ended-of-lost-sandbox](worker-says-ended-of-lost-sandbox.md) | A worker said "ended" of a sandbox that it had lost |
+| [worker-short-of-descriptors](worker-short-of-descriptors.md) | A worker that was short of descriptors panicked, or broke its programs |
+| [worker-shortens-new-lifes-wait](worker-shortens-new-lifes-wait.md) | A hostile worker shortened a new life's wait for the last witnesses |
+| [worker-takes-earlier-incarnation](worker-takes-earlier-incarnation.md) | After a repair, a hostile worker could take another's incarnation |
+| [procedures-test-empties-too-soon](procedures-test-empties-too-soon.md) | The test of the procedures failed by chance, and CI refused a session |
+| [worker-takes-every-turn](worker-takes-every-turn.md) | One worker's certificate took every turn, and shipped past its share |
+| [worker-waits-for-anothers-sandboxes](worker-waits-for-anothers-sandboxes.md) | A worker waited 10 s for another worker's sandboxes |
+| [workers-cut-from-witnesses](workers-cut-from-witnesses.md) | Workers that were cut from the witnesses stalled creates |
+| [working-dir-in-dev](working-dir-in-dev.md) | A working directory in `/dev`, or a user with a high number, read `failed_to_start` |
+| [odd-users-and-mnt](odd-users-and-mnt.md) | An odd `/etc/passwd` read `failed_to_start`, and a link at `/mnt` was emptied |
+| [write-cut-by-a-loss-reads-conflict](write-cut-by-a-loss-reads-conflict.md) | A write to stdin that a loss cut short got 409 |
