@@ -174,14 +174,14 @@ func (cfg Config) logConfig() (c raftlog.Config, err error) {
 
 // Apply implements raftlog.Machine.
 func (l *ledger) Apply(entry []byte) {
-	var commands ledgerv1.Batch
-	if err := commands.UnmarshalVT(entry); err != nil {
-		panic(fmt.Sprintf("the log has an entry that this version cannot read: %v", err))
+	commands, err := state.ReadEntry(entry)
+	if err != nil { // to go on would be to differ from the replicas that can read it
+		panic(fmt.Sprintf("the log has an entry that this version of Swarmbox cannot apply, so start a later version: %v", err))
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	head, panel := l.state.FeedHead(), l.state.Panel()
-	l.state.Apply(&commands, l.env.Now())
+	l.state.Apply(commands, l.env.Now())
 	if l.state.FeedHead() != head {
 		close(l.feedGrew)
 		l.feedGrew = make(chan struct{})

@@ -15,10 +15,11 @@ import (
 	"github.com/swarmbox/swarmbox/internal/worker"
 )
 
-// testOldProtocol greets a ledger as the workers of 0.2.0 and 0.3.0 do.
+// testOldProtocol greets a ledger as the workers of 0.2.0 to 0.4.0 do.
 func (c secured) testOldProtocol(t *testing.T) {
 	c.requireRefused(t, "swarmbox wire 1\n")
 	c.requireRefused(t, "swarmbox wire 2\n")
+	c.requireRefused(t, "swarmbox wire 3\n")
 }
 
 func (c secured) requireRefused(t *testing.T, greeting string) {
@@ -30,7 +31,7 @@ func (c secured) requireRefused(t *testing.T, greeting string) {
 	require.NoError(t, err)
 	heard, err := io.ReadAll(conn)
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded, "the ledger kept the connection")
-	require.True(t, strings.HasPrefix(string(heard), "swarmbox wire 3\n"), "%q", heard)
+	require.True(t, strings.HasPrefix(string(heard), "swarmbox wire 4\n"), "%q", heard)
 }
 
 func TestSystemdAndHelmAllowForTheDefaultDrain(t *testing.T) {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -44,6 +45,9 @@ func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
 	}
 	if c.Header.GetPanel() == nil || c.Header.Counts == nil {
 		return nil, errors.New("reading a checkpoint: it has no header")
+	}
+	if err := cmp.Or(checkKnown(&c), checkKnown(c.Header)); err != nil {
+		return nil, fmt.Errorf("a later version of Swarmbox wrote this checkpoint: %w", err)
 	}
 	s := New(cfg)
 	s.head = c.Header

@@ -18,7 +18,7 @@ import (
 
 const (
 	// greeting has the protocol's version. Raise it for any change after which an older node would misunderstand a newer.
-	greeting       = greetingPrefix + "3\n"
+	greeting       = greetingPrefix + "4\n"
 	greetingPrefix = "swarmbox wire "
 	identityBytes  = 8 + 4 + 8
 )

@@ -44,7 +44,7 @@ func TestAServerDoesNotRelyOnItsCallerToCheck(t *testing.T) {
 	f := new(fake)
 	f.Cell = 1
 	address := f.serve(t)
-	for _, says := range []string{hello, "swarmbox wire 1\n", "swarmbox wire 2\n", "swarmbox wire 4\n"} {
+	for _, says := range []string{hello, "swarmbox wire 1\n", "swarmbox wire 3\n", "swarmbox wire 4\n"} {
 		heard, err := io.ReadAll(rawConn(t, address, says))
 		require.NoError(t, err)
 		require.Len(t, heard, len(hello), "and then it hangs up")
@@ -52,7 +52,7 @@ func TestAServerDoesNotRelyOnItsCallerToCheck(t *testing.T) {
 }
 
 func TestACallerSaysThatANodeIsOfAnotherVersion(t *testing.T) {
-	for answer, why := range map[string]string{"": "older version", "swarmbox wire 2\n": `it speaks "swarmbox wire 2", and this node "swarmbox wire 3"`} {
+	for answer, why := range map[string]string{"": "older version", "swarmbox wire 3\n": `it speaks "swarmbox wire 3", and this node "swarmbox wire 4"`} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		defer listener.Close()
