@@ -13,7 +13,7 @@ store:
 
 # Each role's `args` are added to its command. See `swarmbox ROLE --help`.
 ledger:
-  replicas: 3 # for each cell: 3 or 5
+  replicas: 5 # for each cell. With 3, a reboot of one while another is down stops the cell.
   storage: 20Gi
   storageClass: ""
   args: []

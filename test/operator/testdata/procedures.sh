@@ -8,7 +8,7 @@ cp -r "$root/deploy" "$root/docs/operations.md" .
 . "$root/test/operator/testdata/machines.sh"
 export SWARMBOX_RETRY_FOR=2m # the tests share a busy machine
 export GORACE=atexit_sleep_ms=0
-control="c1 c2 c3"
+control="c1 c2 c3 c4 c5"
 for host in $control m1 m2 m3; do new_machine $host; done
 
 # block prints a block, with an operator's own values put in by a script of sed's.
@@ -54,7 +54,7 @@ all_is_kept
 
 step Grow
 eval "$(block 1 s/m1,m2/m3/)"
-eval "$(block 2 's/in c1 c2 c3 m1 m2/in m3/; s/in c1 c2 c3/in/; s/in m1 m2/in m3/')"
+eval "$(block 2 's/in c1 c2 c3 c4 c5 m1 m2/in m3/; s/in c1 c2 c3 c4 c5/in/; s/in m1 m2/in m3/')"
 on m3 "$(block 5)"
 eventually has_worker m3-1
 on m3 "echo SWARMBOX_COUNT=3 >>/etc/swarmbox/worker.env; systemctl restart swarmbox@worker"
