@@ -39,7 +39,8 @@ type packer struct {
 	queue         []parcel
 	queuedBytes   int
 	queuedResults int
-	writes        int       // under way
+	writes        int // under way
+	window        window
 	progressAt    time.Time // when a write last moved or ended, or began with none under way
 	creditAt      time.Time // when a segment that is not full may next be written
 	loneAt        time.Time // when one result may be written by itself; zero unless the last was
@@ -70,7 +71,7 @@ func (p *packer) add(item parcel) {
 // next returns the parcels of a segment to write now. If there are none, it returns how long until
 // there will be, or zero if only add or finished can change that.
 func (p *packer) next(now time.Time) (parcels []parcel, wait time.Duration) {
-	if len(p.queue) == 0 || p.writes == maxWrites {
+	if len(p.queue) == 0 || p.writes == maxWrites || !p.window.admits(now) {
 		return nil, 0
 	}
 	full := p.queuedBytes >= shipment.SegmentBytes || p.queuedResults >= shipment.SegmentResults
@@ -102,7 +103,8 @@ func (p *packer) next(now time.Time) (parcels []parcel, wait time.Duration) {
 
 func (p *packer) take() []parcel {
 	var n, bytes, count, exitBytes int
-	for ; n < len(p.queue) && bytes < maxSegmentBytes && count < shipment.SegmentResults && exitBytes < shipment.ExitBytes; n++ {
+	room := min(maxSegmentBytes, p.window.size()-p.window.used)
+	for ; n < len(p.queue) && bytes < room && count < shipment.SegmentResults && exitBytes < shipment.ExitBytes; n++ {
 		exitBytes += p.queue[n].exitBytes
 		bytes += p.queue[n].bytes
 		count += len(p.queue[n].request.Shipments)
@@ -111,11 +113,15 @@ func (p *packer) take() []parcel {
 	p.queue = slices.Delete(p.queue, 0, n)
 	p.queuedBytes -= bytes
 	p.queuedResults -= count
+	p.window.used += bytes
 	return taken
 }
 
 // finished notes that a write has ended, well or badly.
-func (p *packer) finished(now time.Time) {
+func (p *packer) finished(parcels []parcel, now time.Time) {
 	p.writes--
+	for _, item := range parcels {
+		p.window.used -= item.bytes
+	}
 	p.progressAt = now
 }

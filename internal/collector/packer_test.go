@@ -28,7 +28,7 @@ func offer(perS int) (segments int, longest time.Duration) {
 		p.add(parcelOf(20_000))
 		if parcels, _ := p.next(now); parcels != nil {
 			segments, longest = segments+1, max(longest, now.Sub(oldest))
-			p.finished(now)
+			p.finished(parcels, now)
 		}
 	}
 	return segments, longest
@@ -56,7 +56,7 @@ func TestJobsThatWaitForEachOtherDoNotWaitForCompany(t *testing.T) {
 			parcels, _ = p.next(now)
 		}
 		require.Len(t, parcels, 1)
-		p.finished(now)
+		p.finished(parcels, now)
 		now = now.Add(5 * time.Millisecond)
 	}
 }
@@ -73,7 +73,7 @@ func TestRandomArrivalsAtAnyRateGiveFewSegments(t *testing.T) {
 			}
 			if parcels, _ := p.next(now); parcels != nil {
 				segments++
-				p.finished(now)
+				p.finished(parcels, now)
 			}
 		}
 		require.Less(t, float64(segments)/seconds, most, "segments a second, for %v results", perS)
@@ -88,15 +88,51 @@ func TestHungWritesBoundTheQueueAndThenRefuseEverything(t *testing.T) {
 		p.add(parcelOf(shipment.SegmentBytes))
 		p.next(now)
 	}
-	require.Equal(t, maxWrites+maxQueuedBytes/shipment.SegmentBytes, taken)
+	require.Equal(t, (firstWindowBytes+maxQueuedBytes)/shipment.SegmentBytes, taken)
 
 	p = packer{}
 	p.add(parcelOf(1))
-	p.next(now)
+	parcels, _ := p.next(now)
 	require.Empty(t, p.refusal(now.Add(stuckAfter)))
 	require.NotEmpty(t, p.refusal(now.Add(2*stuckAfter)))
-	p.finished(now.Add(2 * stuckAfter))
+	p.finished(parcels, now.Add(2*stuckAfter))
 	require.Empty(t, p.refusal(now.Add(time.Hour)))
+}
+
+// underWay gives a packer a backlog of 1 MiB results, and returns the bytes that it writes at once after so many commits.
+func underWay(p *packer, now *time.Time, commits int, each time.Duration) int {
+	var writes [][]parcel
+	defer func() {
+		for _, parcels := range writes {
+			p.finished(parcels, *now)
+		}
+	}()
+	for ; ; commits-- {
+		for p.queuedBytes < maxQueuedBytes {
+			p.add(parcelOf(1 << 20))
+		}
+		for parcels, _ := p.next(*now); parcels != nil; parcels, _ = p.next(*now) {
+			writes = append(writes, parcels)
+		}
+		if commits == 0 {
+			return p.window.used
+		}
+		*now = now.Add(each)
+		p.window.committed(len(writes[0])<<20, each)
+		p.finished(writes[0], *now)
+		writes = writes[1:]
+	}
+}
+
+func TestWritesSlowDownWhenTheLedgersCommitsDo(t *testing.T) {
+	var p packer
+	now := time.Now()
+	require.Equal(t, firstWindowBytes, underWay(&p, &now, 0, 0))
+	require.Equal(t, maxWindowBytes, underWay(&p, &now, 40, 10*time.Millisecond))
+	require.Equal(t, minWindowBytes, underWay(&p, &now, 10, slowCommit))
+	require.Equal(t, maxWindowBytes, underWay(&p, &now, 50, 10*time.Millisecond))
+	now = now.Add(2 * calmAfter)
+	require.Equal(t, firstWindowBytes, underWay(&p, &now, 0, 0), "what held before a calm may not hold now")
 }
 
 func TestCacheDropsTheOldest(t *testing.T) {

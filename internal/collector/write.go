@@ -66,7 +66,7 @@ func (c *collector) deliver(parcels []parcel) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.packer.finished(time.Now())
+	c.packer.finished(parcels, time.Now())
 	c.startWrites()
 }
 
@@ -125,7 +125,11 @@ func (c *collector) write(d *delivery, from, to, limit int) error {
 	// Readers may ask as soon as the ledger has the commit.
 	c.cache.add(id, data)
 	req := &nodev1.CommitRequest{Segment: id, Collector: c.Advertise, Entries: entries}
+	commitBegan := time.Now()
 	resp, err := c.commit(ctx, req)
+	c.mu.Lock()
+	c.packer.window.committed(bytes, time.Since(commitBegan))
+	c.mu.Unlock()
 	if err != nil {
 		c.sizes.failed(bytes)
 		if bytes > minSegmentBytes && (err == errCutShort || resp.GetTooOld() && len(entries) == 1) {
