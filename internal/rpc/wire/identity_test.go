@@ -44,7 +44,7 @@ func TestAServerDoesNotRelyOnItsCallerToCheck(t *testing.T) {
 	f := new(fake)
 	f.Cell = 1
 	address := f.serve(t)
-	for _, says := range []string{hello, "swarmbox wire 1\n", "swarmbox wire 3\n", "swarmbox wire 4\n"} {
+	for _, says := range []string{hello, "swarmbox wire 1\n", "swarmbox wire 3\n", "swarmbox wire 5\n"} {
 		heard, err := io.ReadAll(rawConn(t, address, says))
 		require.NoError(t, err)
 		require.Len(t, heard, len(hello), "and then it hangs up")
