@@ -113,6 +113,12 @@ func ApplyImage(spec *Spec, config *apiv1.ImageConfig) {
 	spec.Env, spec.User = env, cmp.Or(spec.User, config.GetUser())
 }
 
+// Entrypoint returns the part of an image's command that Docker keeps when it is given another.
+func Entrypoint(config *apiv1.ImageConfig) []string {
+	command := config.GetCommand()
+	return command[:min(int(config.GetEntrypointWords()), len(command))]
+}
+
 // ImageOnItsWay refuses a create for now. The longer the image has taken so far, the later the client
 // is to come back, so that a crowd which waits for a large one costs little.
 func ImageOnItsWay(status *apiv1.Image, taken time.Duration) *apiv1.Error {

@@ -140,6 +140,7 @@ func (w *worker) Inspect(ctx context.Context, req *apiv1.SandboxRequest) (*apiv1
 
 func (w *worker) details(b *box) *apiv1.Details {
 	details := &apiv1.Details{CpuMillis: b.cpuMillis, MemoryMib: b.memoryMiB, Tag: b.tag, ClockUs: clockUs()}
+	details.Entrypoint = sandbox.Entrypoint(b.image.GetConfig())
 	details.StartedUs, details.DeadlineUs = b.process.Lifetime()
 	if ended := b.process.LastPause(); !ended.IsZero() {
 		details.SincePauseS = new(time.Since(ended).Seconds())

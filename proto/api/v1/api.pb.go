@@ -924,9 +924,11 @@ type ImageConfig struct {
 	Env        map[string]string `protobuf:"bytes,2,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	WorkingDir string            `protobuf:"bytes,3,opt,name=working_dir,json=workingDir,proto3" json:"working_dir,omitempty"`
 	// Empty means root.
-	User          string `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	User string `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
+	// How many of the words of command are its entrypoint.
+	EntrypointWords uint32 `protobuf:"varint,5,opt,name=entrypoint_words,json=entrypointWords,proto3" json:"entrypoint_words,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ImageConfig) Reset() {
@@ -985,6 +987,13 @@ func (x *ImageConfig) GetUser() string {
 		return x.User
 	}
 	return ""
+}
+
+func (x *ImageConfig) GetEntrypointWords() uint32 {
+	if x != nil {
+		return x.EntrypointWords
+	}
+	return 0
 }
 
 type Sandbox struct {
@@ -2660,6 +2669,8 @@ type Details struct {
 	MemoryMib  uint32 `protobuf:"varint,4,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
 	// In order of start.
 	Commands []*Details_Command `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
+	// Its image's. A create that has a command, or is idle, does not run it.
+	Entrypoint []string `protobuf:"bytes,6,rep,name=entrypoint,proto3" json:"entrypoint,omitempty"`
 	// Of the request that made the sandbox.
 	Tag []byte `protobuf:"bytes,120,opt,name=tag,proto3" json:"tag,omitempty"`
 	// A reading of the worker's steady clock, by which several clients can order their calls.
@@ -2731,6 +2742,13 @@ func (x *Details) GetMemoryMib() uint32 {
 func (x *Details) GetCommands() []*Details_Command {
 	if x != nil {
 		return x.Commands
+	}
+	return nil
+}
+
+func (x *Details) GetEntrypoint() []string {
+	if x != nil {
+		return x.Entrypoint
 	}
 	return nil
 }
@@ -3887,10 +3905,12 @@ func (x *AcceptKeyLossRequest) GetCell() uint32 {
 }
 
 type ExecEvent_Exit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ExitCode      int32                  `protobuf:"varint,1,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
-	Reason        Reason                 `protobuf:"varint,2,opt,name=reason,proto3,enum=swarmbox.v1.Reason" json:"reason,omitempty"`
-	Usage         *Usage                 `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ExitCode int32                  `protobuf:"varint,1,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	Reason   Reason                 `protobuf:"varint,2,opt,name=reason,proto3,enum=swarmbox.v1.Reason" json:"reason,omitempty"`
+	Usage    *Usage                 `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
+	// How many of the sandbox's processes have been killed for lack of memory so far, in any command.
+	MemoryKills   uint32 `protobuf:"varint,4,opt,name=memory_kills,json=memoryKills,proto3" json:"memory_kills,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3944,6 +3964,13 @@ func (x *ExecEvent_Exit) GetUsage() *Usage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *ExecEvent_Exit) GetMemoryKills() uint32 {
+	if x != nil {
+		return x.MemoryKills
+	}
+	return 0
 }
 
 type ExecEvent_Attached struct {
@@ -4502,13 +4529,14 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\vtotal_bytes\x18\x05 \x01(\x04R\n" +
 	"totalBytes\x120\n" +
 	"\x06config\x18\x06 \x01(\v2\x18.swarmbox.v1.ImageConfigR\x06config\x12\x12\n" +
-	"\x04name\x18\a \x01(\tR\x04name\"\xc9\x01\n" +
+	"\x04name\x18\a \x01(\tR\x04name\"\xf4\x01\n" +
 	"\vImageConfig\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x123\n" +
 	"\x03env\x18\x02 \x03(\v2!.swarmbox.v1.ImageConfig.EnvEntryR\x03env\x12\x1f\n" +
 	"\vworking_dir\x18\x03 \x01(\tR\n" +
 	"workingDir\x12\x12\n" +
-	"\x04user\x18\x04 \x01(\tR\x04user\x1a6\n" +
+	"\x04user\x18\x04 \x01(\tR\x04user\x12)\n" +
+	"\x10entrypoint_words\x18\x05 \x01(\rR\x0fentrypointWords\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9b\x03\n" +
@@ -4616,16 +4644,17 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\r_arrive_by_us\"8\n" +
 	"\bTerminal\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\rR\x04rows\x12\x18\n" +
-	"\acolumns\x18\x02 \x01(\rR\acolumns\"\xdb\x02\n" +
+	"\acolumns\x18\x02 \x01(\rR\acolumns\"\xff\x02\n" +
 	"\tExecEvent\x12\x16\n" +
 	"\x06stdout\x18\x01 \x01(\fR\x06stdout\x12\x16\n" +
 	"\x06stderr\x18\x02 \x01(\fR\x06stderr\x12/\n" +
 	"\x04exit\x18\x03 \x01(\v2\x1b.swarmbox.v1.ExecEvent.ExitR\x04exit\x12;\n" +
-	"\battached\x18\x04 \x01(\v2\x1f.swarmbox.v1.ExecEvent.AttachedR\battached\x1az\n" +
+	"\battached\x18\x04 \x01(\v2\x1f.swarmbox.v1.ExecEvent.AttachedR\battached\x1a\x9d\x01\n" +
 	"\x04Exit\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12+\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x13.swarmbox.v1.ReasonR\x06reason\x12(\n" +
-	"\x05usage\x18\x03 \x01(\v2\x12.swarmbox.v1.UsageR\x05usage\x1a4\n" +
+	"\x05usage\x18\x03 \x01(\v2\x12.swarmbox.v1.UsageR\x05usage\x12!\n" +
+	"\fmemory_kills\x18\x04 \x01(\rR\vmemoryKills\x1a4\n" +
 	"\bAttached\x12\x10\n" +
 	"\x03pid\x18\x01 \x01(\rR\x03pid\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"h\n" +
@@ -4665,7 +4694,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x11SetTimeoutRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\ttimeout_s\x18\x02 \x01(\x01R\btimeoutS\x12'\n" +
-	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\xa0\x03\n" +
+	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\xc0\x03\n" +
 	"\aDetails\x12\x1d\n" +
 	"\n" +
 	"started_us\x18\x01 \x01(\x03R\tstartedUs\x12\x1f\n" +
@@ -4675,7 +4704,10 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"cpu_millis\x18\x03 \x01(\rR\tcpuMillis\x12\x1d\n" +
 	"\n" +
 	"memory_mib\x18\x04 \x01(\rR\tmemoryMib\x128\n" +
-	"\bcommands\x18\x05 \x03(\v2\x1c.swarmbox.v1.Details.CommandR\bcommands\x12\x10\n" +
+	"\bcommands\x18\x05 \x03(\v2\x1c.swarmbox.v1.Details.CommandR\bcommands\x12\x1e\n" +
+	"\n" +
+	"entrypoint\x18\x06 \x03(\tR\n" +
+	"entrypoint\x12\x10\n" +
 	"\x03tag\x18x \x01(\fR\x03tag\x12\x19\n" +
 	"\bclock_us\x18y \x01(\x03R\aclockUs\x12'\n" +
 	"\rsince_pause_s\x18z \x01(\x01H\x00R\vsincePauseS\x88\x01\x01\x1au\n" +

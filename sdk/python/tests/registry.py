@@ -26,7 +26,7 @@ def serve() -> Iterator[str]:
 
 
 def extend_debian(
-    host: str, tag: str, files: Mapping[str, bytes | None], *, owner: int = 0, **config: str
+    host: str, tag: str, files: Mapping[str, bytes | None], *, owner: int = 0, **config: object
 ) -> str:
     """Push debian:test with one more layer, and return its name. None is `owner`'s directory."""
 

@@ -102,6 +102,11 @@ KEYS = {"a": "k", "b": "k~rerun1", "old": "k"}
         (1, "accept a, lose a, accept b, result a, lose b", "Result a", "k k~rerun1"),
         (1, "accept a, lose a, lose a, accept b, lose b", "Lost b", "k k~rerun1"),
         (1, "accept a, kill a, accept b, result b", "Result b", "k k~rerun1"),
+        (0, "accept a, freeze a", "Lost a", "k"),
+        (1, "accept a, freeze a, accept b, result b", "Result b", "k k~rerun1"),
+        (1, "freeze a, accept a, accept b, result b", "Result b", "k k~rerun1"),
+        (1, "accept a, lose a, freeze a, accept b, result b", "Result b", "k k~rerun1"),
+        (1, "accept a, freeze a, accept b, freeze b", "Lost b", "k k~rerun1"),
     ],
 )
 @pytest.mark.parametrize("named", [False, True])
@@ -116,6 +121,7 @@ def test_order(named: bool, max_reruns: int, script: str, outcomes: str, keys_se
         else:
             result = completed(box, KEYS[box], b"" if box == "old" else story.sent[0].tag)
             result.reason = pb.killed if action == "kill" else pb.completed
+            result.usage.frozen_s = 0.9 if action == "freeze" else 0.8
             story.page(result)
     assert (story.outcomes(), story.keys_sent, story.state.jobs.open) == (outcomes, keys_sent, 0)
 

@@ -219,7 +219,7 @@ func (c *command) parseExit(body []byte) (*apiv1.ExecEvent_Exit, error) {
 		}
 		result.Reason = apiv1.Reason_out_of_memory
 	}
-	return &apiv1.ExecEvent_Exit{ExitCode: result.ExitCode, Reason: result.Reason}, nil
+	return &apiv1.ExecEvent_Exit{ExitCode: result.ExitCode, Reason: result.Reason, MemoryKills: uint32(kills)}, nil
 }
 
 func (c *command) WriteStdin(ctx context.Context, data []byte, last bool) (written int, err error) {

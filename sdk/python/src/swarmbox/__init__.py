@@ -21,7 +21,7 @@ from ._errors import (
 )
 from ._run import AsyncRun
 from ._sandbox import AsyncSandbox
-from ._types import ExecResult, Exit, Job, Lost, Outcome, Output, Page, Reason, Result, State
+from ._types import ExecResult, Exit, Job, Lost, Outcome, Output, Page, Reason, Result, State, Usage
 
 __all__ = [
     "AsyncClient",
@@ -52,4 +52,5 @@ __all__ = [
     "SwarmboxError",
     "Unauthenticated",
     "Unavailable",
+    "Usage",
 ]

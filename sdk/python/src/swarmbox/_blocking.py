@@ -168,6 +168,7 @@ class Sandbox(_Block[AsyncSandbox]):
     exec = _blocking(AsyncSandbox.exec)
     stream = _returning(_iterate, AsyncSandbox.stream)
     spawn = _starting(Command._of, AsyncSandbox.spawn, _undo_spawn)
+    run_entrypoint = _blocking(AsyncSandbox.run_entrypoint)
     command = _returning(Command._of, AsyncSandbox.command)
     url = _blocking(AsyncSandbox.url)
     set_timeout = _blocking(AsyncSandbox.set_timeout)

@@ -11,7 +11,7 @@ from ._errors import SwarmboxError, Unavailable
 from ._inside import Inside
 from ._proto import api_pb2 as pb
 from ._scheduler import Manner, Scheduler, Stream
-from ._types import REASONS, ExecResult, Exit, Output, to_bytes
+from ._types import REASONS, ExecResult, Exit, Output, from_usage, to_bytes
 
 MAX_OUTPUT_BYTES = 16 << 20
 FOLLOWING = Manner(wait_s=math.inf, grace_s=1, output=True)
@@ -41,7 +41,15 @@ class Collector:
             return None
         ending, stdout, stderr = event.exit, bytes(self.stdout), bytes(self.stderr)
         truncated = self.offset > len(stdout) + len(stderr)
-        return ExecResult(ending.exit_code, REASONS[ending.reason], stdout, stderr, truncated)
+        return ExecResult(
+            ending.exit_code,
+            REASONS[ending.reason],
+            stdout,
+            stderr,
+            truncated,
+            usage=from_usage(ending.usage),
+            memory_kills=ending.memory_kills,
+        )
 
     async def take_all(self, events: AsyncGenerator[pb.ExecEvent, None]) -> ExecResult:
         async with contextlib.aclosing(events):
@@ -99,7 +107,12 @@ async def as_output(
             if event.stdout or event.stderr:
                 yield Output(event.stdout, event.stderr)
             if event.HasField("exit"):
-                yield Exit(event.exit.exit_code, REASONS[event.exit.reason])
+                yield Exit(
+                    event.exit.exit_code,
+                    REASONS[event.exit.reason],
+                    usage=from_usage(event.exit.usage),
+                    memory_kills=event.exit.memory_kills,
+                )
 
 
 class AsyncCommand:

@@ -1,8 +1,8 @@
 """Gives each of a run's jobs exactly one outcome, from what the cluster says. No I/O, and no clock.
 
 A job is tried under its own key, and then under new ones, since a key stays bound to a sandbox that
-was lost or killed. A result belongs to a job if it has an ID that one of the job's creates was
-answered with. Where no create can give the ID any more, and for what an earlier trainer ran, it
+was lost, frozen or killed. A result belongs to a job if it has an ID that one of the job's creates
+was answered with. Where no create can give the ID any more, and for what an earlier trainer ran, it
 must have the job's sealed tag. Only a worker that was offered the job can know that.
 """
 
@@ -13,7 +13,7 @@ from ._errors import Conflict, SwarmboxError
 from ._proto import api_pb2 as pb
 from ._request import Request, Sealer, fingerprint, key_of_try
 from ._shelf import Shelf, Shelved
-from ._types import LossCause, Lost
+from ._types import MAX_FROZEN_S, LossCause, Lost
 
 # Beyond this, a sandbox that ended before its create was answered is found by a look-up instead.
 _MAX_UNCLAIMED_ENDINGS = 200_000
@@ -137,6 +137,9 @@ class Jobs:
     def result(self, result: pb.Result, *, to_disk: bool = False) -> None:
         if result.reason == pb.killed:
             self.no_result(result.id, "killed", result.tag)
+            return
+        if result.usage.frozen_s > MAX_FROZEN_S:
+            self.no_result(result.id, "frozen")
             return
         job = self.by_id.get(result.id) or self._match(result)
         if not job:

@@ -213,6 +213,10 @@ def _settings(job: Job, run: str) -> pb.CreateRequest:
         request.timeout_s, request.max_result_bytes = job.timeout_s, job.max_result_bytes
     if job.image or job.user or job.disk_mib:
         request.image, request.user, request.disk_mib = job.image, job.user, job.disk_mib
+    if job.cpu_request_millis or job.disk_request_mib or job.max_processes:
+        request.cpu_request_millis = job.cpu_request_millis
+        request.disk_request_mib = job.disk_request_mib
+        request.max_processes = job.max_processes
     if job.idle or job.allow_network:
         request.idle = job.idle
         request.allow_network.extend(job.allow_network)

@@ -42,8 +42,10 @@ _FILE_WAIT_S = 60.0  # for up to 100 MiB
 _WRITING = Manner(_FILE_WAIT_S, grace_s=math.inf, bulk=True)
 _RESULT_WAIT_S = 2.0
 _KILL_AT_CLOSE_S = 5.0
-_MAX_ARGUMENT_BYTES = 1 << 20  # more than Linux takes, and less than the platform does
-_FAILED_TO_START_CODE = 127
+_ENTRYPOINT_KEY = "swarmbox.entrypoint"
+_ENTRYPOINT_IS_UP = "swarmbox: the entrypoint has run"
+_ENTRYPOINT_WAIT_S = 5.0
+_ENTRYPOINT_TAIL_BYTES = 2000
 
 
 class ExecOptions(TypedDict, total=False):
@@ -122,6 +124,37 @@ class AsyncSandbox(Block):
             async with contextlib.aclosing(follow(self._inside, request)) as events:
                 await anext(events)
         return AsyncCommand(self._inside, self.id, request.key, starter=secrets.token_urlsafe(12))
+
+    async def run_entrypoint(self) -> None:
+        """Start the image's entrypoint, if it has one, as Docker does for a container that idles.
+
+        This waits until it runs the command that it was given, or for 5 s, since some never do.
+        If it ends first, which would end a container, this raises `Conflict`.
+        """
+        entrypoint = (await self._inspect()).entrypoint
+        if not entrypoint:
+            return
+        # In two parts, so that an entrypoint which prints its arguments does not say it.
+        first, rest = _ENTRYPOINT_IS_UP.split(maxsplit=1)
+        idle = ["sh", "-c", f"echo {first} '{rest}'; exec sleep infinity"]
+        request = self._exec_request([*entrypoint, *idle], {"key": _ENTRYPOINT_KEY})
+        request.drop_unread = True
+        tail = b""
+        async with contextlib.aclosing(follow(self._inside, request)) as events:
+            event = await anext(events)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_ENTRYPOINT_WAIT_S):
+                    while not event.HasField("exit"):
+                        tail = tail[-_ENTRYPOINT_TAIL_BYTES:] + event.stdout + event.stderr
+                        if _ENTRYPOINT_IS_UP.encode() in tail:
+                            return
+                        event = await anext(events)
+        if event.HasField("exit"):
+            said = (tail + event.stdout + event.stderr)[-_ENTRYPOINT_TAIL_BYTES:]
+            raise Conflict(
+                f"the image's entrypoint {list(entrypoint)} ended with code "
+                f"{event.exit.exit_code}: {said.decode(errors='replace')}"
+            )
 
     def command(self, key: str) -> AsyncCommand:
         """Use a command that was started elsewhere."""
@@ -245,31 +278,3 @@ class AsyncSandbox(Block):
             options["stdin"] = to_bytes(options["stdin"])
         options["key"] = options.get("key") or self._execs.mint_key()
         return pb.ExecRequest(id=self.id, command=to_argv(command), **options)  # type: ignore[arg-type]
-
-
-def failure_to_start(command: Sequence[str]) -> ExecResult | None:
-    """Return the result of a command that no program could be given, or None for any other.
-
-    It is for an adapter whose commands a model writes. An error would spare the model its score.
-    """
-    for argument in command:
-        try:
-            size_bytes = len(argument.encode())
-        except UnicodeEncodeError:
-            problem = b"is not valid text"
-        else:
-            if size_bytes <= _MAX_ARGUMENT_BYTES and "\0" not in argument:
-                continue
-            problem = b"has a NUL in it" if "\0" in argument else b"is too long"
-        stderr = b"swarmbox: the command %s\n" % problem
-        return ExecResult(_FAILED_TO_START_CODE, Reason.FAILED_TO_START, b"", stderr, False)
-    return None
-
-
-def check_not_killed(done: ExecResult) -> None:
-    """For an adapter that kills no command itself, and must not have an operator's kill scored.
-
-    A command that another in its sandbox kills has the reason `COMPLETED`.
-    """
-    if done.reason is Reason.KILLED:
-        raise Conflict("the command was killed from outside its sandbox, or the sandbox has ended")

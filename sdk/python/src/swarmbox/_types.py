@@ -10,6 +10,9 @@ from ._proto import api_pb2 as pb
 TRY_LABEL = "swarmbox.try"
 """On a later try of a job, so that a trainer that resumes can find it in a list of sandboxes."""
 
+MAX_FROZEN_S = 0.8
+"""In a longer stop, a program's own timers may fire."""
+
 
 class State(StrEnum):
     """A sandbox's state, which only moves forward."""
@@ -56,9 +59,13 @@ class Job:
     output_files: Sequence[str] = ()
     """Files of the working directory to return in the result."""
     cpu_millis: int = 0
-    """Default 1000."""
+    """The most CPU that it can use. Default 1000."""
+    cpu_request_millis: int = 0
+    """The CPU that is reserved for it. Default `cpu_millis`."""
     memory_mib: int = 0
     """Default 512."""
+    max_processes: int = 0
+    """How many processes and threads it may have at once."""
     timeout_s: float = 0
     """Default 3600."""
     max_result_bytes: int = 0
@@ -71,6 +78,8 @@ class Job:
     """Whom to run as, in place of the image's user."""
     disk_mib: int = 0
     """The quota for what is written to the image. Default 4096."""
+    disk_request_mib: int = 0
+    """The disk that is reserved for it. Default `disk_mib`."""
     root: str = ""
     """A named root filesystem that workers were given."""
     writable_root: bool = False
@@ -81,12 +90,33 @@ class Job:
 
 
 @dataclass(slots=True, unsafe_hash=True)
+class Usage:
+    """What a sandbox or a command used, and how the platform delayed it."""
+
+    cpu_s: float = 0
+    peak_memory_mib: float = 0
+    stalled_s: float = 0
+    """Time spent waiting for the platform. It has extended the timeout."""
+    frozen_s: float = 0
+    """The longest time for which the platform stopped its processes."""
+
+
+@dataclass(slots=True, unsafe_hash=True)
 class Exit:
     """How a program ended."""
 
     exit_code: int
     """The program's own, or 128 plus the signal that ended it."""
     reason: Reason
+    _: KW_ONLY
+    usage: Usage = field(default_factory=Usage, compare=False)
+    memory_kills: int = field(default=0, compare=False)
+    """For a command: how many of its sandbox's processes have been killed for memory so far."""
+
+    @property
+    def scorable(self) -> bool:
+        """False if the platform froze it for so long that its outcome says nothing about it."""
+        return self.usage.frozen_s <= MAX_FROZEN_S
 
     @property
     def ok(self) -> bool:
@@ -126,7 +156,7 @@ class Result(ExecResult):
     """Output files that may exist but could not be read, with why. Do not score them as absent."""
 
 
-LossCause = Literal["lost", "result_lost", "killed"]
+LossCause = Literal["lost", "result_lost", "killed", "frozen"]
 
 
 @dataclass(frozen=True, slots=True)
@@ -137,7 +167,8 @@ class Lost:
     key: str
     labels: dict[str, str]
     cause: LossCause
-    """Its worker went away before it exited, or before shipping its result; or it was killed."""
+    """Its worker went away before it exited, or before shipping its result; or it was killed; or
+    its host froze it."""
 
 
 Outcome = Result | Lost
@@ -165,6 +196,10 @@ def to_argv(command: Sequence[str]) -> Sequence[str]:
     return command
 
 
+def from_usage(usage: pb.Usage) -> Usage:
+    return Usage(usage.cpu_s, usage.peak_memory_mib, usage.stalled_s, usage.frozen_s)
+
+
 def from_result(result: pb.Result, key: str) -> Result:
     labels, files, started_us = result.labels, result.files, result.started_us
     unread = result.unread_files
@@ -181,4 +216,5 @@ def from_result(result: pb.Result, key: str) -> Result:
         (result.ended_us - started_us) / 1e6 if started_us else 0,
         result.image_digest,
         {file.path: file.error for file in unread} if unread else {},
+        usage=from_usage(result.usage),
     )

@@ -5,7 +5,7 @@ harbor run --env swarmbox.harbor_provider:SwarmboxEnvironment ...
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
+import re
 from pathlib import Path
 from typing import Any
 
@@ -17,15 +17,20 @@ from harbor.environments.capabilities import (
 )
 from harbor.models.task.config import NetworkMode
 
+from ._adapters import check_scorable, failure_to_start
 from ._client import AsyncClient
-from ._errors import Conflict
-from ._sandbox import AsyncSandbox, check_not_killed, failure_to_start
+from ._errors import Conflict, SandboxLost
+from ._sandbox import AsyncSandbox
+from ._types import ExecResult as Done
 from ._types import Job, Reason
 
 _RUN = "harbor"
 _ALLOWED_PORTS = 80, 443
 _MAX_DOWNLOAD_BYTES = 1 << 30
 _MAX_OUTPUT_BYTES = 16 << 20
+_MEMORY_WITH_NO_LIMIT_MIB = 2048
+# GNU tar exits with 1 for these, and with 2 if it failed. Other tars fail with 1.
+_TAR_SAW_A_CHANGE = re.compile(rb"changed as we read it|removed before we read it|File shrank by")
 
 
 class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
@@ -33,7 +38,7 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
 
     Options, each given as `--environment-kwarg NAME=VALUE`:
         public_network: What stands in for the internet, for a task that asks for that: HOST:PORT
-            destinations with commas between. By default such a task has no network.
+            destinations with commas between. Without it, such a task is refused.
         sandbox_timeout_s: When a sandbox that Harbor did not stop is killed.
     """
 
@@ -49,6 +54,7 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
         self._sandbox_timeout_s = float(sandbox_timeout_s)
         self._undo = contextlib.AsyncExitStack()
         self._started: AsyncSandbox | None = None
+        self._spoiled: SandboxLost | None = None
 
     @staticmethod
     def type() -> str:
@@ -90,7 +96,7 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
             env=self._startup_env(),
             labels={"task": self.environment_name, "trial": self.session_id},
             cpu_millis=round(1000 * (self._effective_cpus or 0)),
-            memory_mib=self._effective_memory_mb or 0,
+            memory_mib=self._effective_memory_mb or _MEMORY_WITH_NO_LIMIT_MIB,
             disk_mib=self._effective_storage_mb or 0,
             timeout_s=self._sandbox_timeout_s,
             allow_network=self._destinations(),
@@ -98,10 +104,14 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
         client = await self._undo.enter_async_context(AsyncClient())
         sandbox = await client.start(job, run=_RUN, progress=False)
         self._started = await self._undo.enter_async_context(sandbox)
-        await self._as_root(["mkdir", "-p", self.task_env_config.workdir or "/"])
+        workdir = self.task_env_config.workdir or "/"
+        done = await sandbox.exec(["mkdir", "-p", workdir], user="root")
+        if not done.ok:
+            raise OSError(f"cannot make {workdir}: {done.stderr.decode(errors='replace')}")
         made = await self.ensure_dirs(self._mount_targets(writable_only=True))
         if made and made.return_code:
             raise OSError(f"cannot make Harbor's directories, which needs bash: {made.stderr}")
+        await sandbox.run_entrypoint()
         await self._upload_environment_dir_after_start()
 
     async def stop(self, delete: bool) -> None:
@@ -125,7 +135,7 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
             user="" if user is None else str(user),
             max_output_bytes=_MAX_OUTPUT_BYTES,
         )
-        check_not_killed(done)
+        self._check_scorable(done)
         if done.reason is Reason.TIMEOUT:
             raise RuntimeError(f"Command timed out after {timeout_sec} seconds")  # as with Docker
         stdout, stderr = done.stdout.decode(errors="replace"), done.stderr.decode(errors="replace")
@@ -161,8 +171,17 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
         await asyncio.to_thread(write, await self._sandbox.read_file(source_path, user="root"))
 
     async def download_dir(self, source_dir: str, target_dir: Path | str) -> None:
-        archive = await self._as_root(["tar", "-c", "-C", source_dir, "."])
-        await asyncio.to_thread(tar_transfer.extract_dir_from_bytes, archive, target_dir)
+        done = await self._sandbox.exec(
+            ["tar", "-c", "-C", source_dir, "."],
+            env={"LC_ALL": "C"},
+            user="root",
+            max_output_bytes=_MAX_DOWNLOAD_BYTES,
+        )
+        if done.truncated:
+            raise OSError(f"{source_dir} has more than {_MAX_DOWNLOAD_BYTES} bytes")
+        if not done.ok and not (done.exit_code == 1 and _TAR_SAW_A_CHANGE.search(done.stderr)):
+            raise OSError(f"cannot download {source_dir}: {done.stderr.decode(errors='replace')}")
+        await asyncio.to_thread(tar_transfer.extract_dir_from_bytes, done.stdout, target_dir)
 
     @property
     def _sandbox(self) -> AsyncSandbox:
@@ -172,14 +191,26 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
 
     def _destinations(self) -> list[str]:
         policy = self.network_policy
+        if policy.network_mode == NetworkMode.PUBLIC and not self._public_network:
+            raise ValueError(
+                "the task asks for the internet, and Swarmbox reaches only named destinations: "
+                "give those that it needs as --environment-kwarg public_network=HOST:PORT,..., "
+                'or set network_mode = "no-network" under [environment] in task.toml'
+            )
         if policy.network_mode == NetworkMode.PUBLIC:
             return self._public_network
         return [f"{host}:{port}" for host in policy.allowed_hosts for port in _ALLOWED_PORTS]
 
-    async def _as_root(self, command: Sequence[str]) -> bytes:
-        done = await self._sandbox.exec(command, user="root", max_output_bytes=_MAX_DOWNLOAD_BYTES)
-        if done.truncated:
-            raise OSError(f"{command} printed more than {_MAX_DOWNLOAD_BYTES} bytes")
-        if not done.ok:
-            raise OSError(f"{command} failed: {done.stderr.decode(errors='replace')}")
-        return done.stdout
+    def _check_scorable(self, done: Done) -> None:
+        """An agent may catch the error and go on, so the verifier's commands raise it too."""
+        try:
+            check_scorable(done)
+        except SandboxLost as error:
+            self._spoiled = error
+        if done.memory_kills and not self._effective_memory_mb:
+            self._spoiled = SandboxLost(
+                f"the task names no memory_mb, and needed over {_MEMORY_WITH_NO_LIMIT_MIB} MiB: "
+                "set that in task.toml, or give --override-memory-mb"
+            )
+        if self._spoiled:
+            raise self._spoiled

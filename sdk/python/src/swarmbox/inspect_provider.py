@@ -21,9 +21,10 @@ from inspect_ai.util import (
 )
 from pydantic import BaseModel
 
+from ._adapters import check_scorable, failure_to_start
 from ._client import AsyncClient
 from ._errors import BadRequest, Conflict, Forbidden, NotFound
-from ._sandbox import AsyncSandbox, check_not_killed, failure_to_start
+from ._sandbox import AsyncSandbox
 from ._types import Job, Reason
 
 _RUN = "inspect"
@@ -39,12 +40,15 @@ class SwarmboxConfig(BaseModel, frozen=True, extra="forbid"):
     """
 
     cpu_millis: int = 0
+    cpu_request_millis: int = 0
     memory_mib: int = 0
+    max_processes: int = 0
     timeout_s: float = 6 * 3600
     """For the whole sample, so that a crashed evaluation leaves nothing for ever."""
     image: str = ""
     user: str = ""
     disk_mib: int = 0
+    disk_request_mib: int = 0
     root: str = ""
     writable_root: bool = True
 
@@ -75,7 +79,9 @@ class SwarmboxEnvironment(SandboxEnvironment):
         async with contextlib.AsyncExitStack() as undo:
             client = await undo.enter_async_context(AsyncClient())
             sandbox = await undo.enter_async_context(await client.start(job, run=_RUN))
-            if not job.image:
+            if job.image:
+                await sandbox.run_entrypoint()
+            else:
                 await sandbox.exec(["sh", "-c", _PREPARE])
             return {"default": cls(sandbox, undo.pop_all(), has_users=bool(job.image))}
 
@@ -116,7 +122,7 @@ class SwarmboxEnvironment(SandboxEnvironment):
                 timeout_s=timeout or 0,
                 max_output_bytes=SandboxEnvironmentLimits.MAX_EXEC_OUTPUT_SIZE,
             )
-        check_not_killed(done)
+        check_scorable(done)
         stdout, stderr = done.stdout.decode(errors="replace"), done.stderr.decode(errors="replace")
         if done.reason is Reason.TIMEOUT:
             message = f"the command timed out after {timeout} seconds"

@@ -10,8 +10,8 @@ from typing import Any
 from minisweagent.exceptions import Submitted
 from pydantic import BaseModel
 
+from ._adapters import check_scorable, failure_to_start
 from ._blocking import Client
-from ._sandbox import check_not_killed, failure_to_start
 from ._types import Job, Reason
 
 _RUN = "mini-swe-agent"
@@ -53,6 +53,7 @@ class SwarmboxEnvironment:
         with contextlib.ExitStack() as undo:
             client = undo.enter_context(Client())
             self.sandbox = undo.enter_context(client.start(job, run=_RUN))
+            self.sandbox.run_entrypoint()
             self._undo = undo.pop_all()
 
     def execute(
@@ -64,7 +65,7 @@ class SwarmboxEnvironment:
         done = failure_to_start(command) or self.sandbox.exec(
             command, cwd=cwd or self.config.cwd, timeout_s=timeout
         )
-        check_not_killed(done)
+        check_scorable(done)
         output = (done.stdout + done.stderr).decode(errors="replace")
         first_line, _, rest = output.lstrip().partition("\n")
         if done.ok and not done.truncated and first_line.strip() == _SUBMIT:

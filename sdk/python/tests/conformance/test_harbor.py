@@ -9,6 +9,7 @@ from typing import Any
 import pytest
 
 from ..cluster import REPOSITORY, Cluster, eventually
+from ..registry import extend_debian
 from ..test_run import counts
 
 HARBOR = REPOSITORY / ".tools/harbor/bin/harbor"
@@ -23,13 +24,23 @@ if [ "$(cat sum.txt)" = 42 ]; then echo 1; else echo 0; fi >/logs/verifier/rewar
 }
 
 
-def trial(cluster: Cluster, directory: Path, agent: str, image: str) -> Any:
+OFFLINE = 'network_mode = "no-network"\n'
+SMALL = OFFLINE + "memory_mb = 256\n"
+
+
+def trial(
+    cluster: Cluster, directory: Path, agent: str, image: str, settings: str = SMALL, test: str = ""
+) -> Any:
+    """`test` is run before the task's own test, which gives 0 if it fails."""
     if not HARBOR.exists():
         pytest.xfail("Harbor needs Python 3.12, which this machine lacks")
     image_line = f'docker_image = "{image}"'
-    config = f"""[environment]\n{image_line}\nworkdir = "/app"\nmemory_mb = 256
-network_mode = "no-network"\nenv = {{ WORD = "hello" }}\n"""
-    for name, content in (TASK | {"task.toml": config}).items():
+    config = f"""[environment]\n{image_line}\nworkdir = "/app"
+{settings}env = {{ WORD = "hello" }}\n"""
+    files = TASK | {"task.toml": config}
+    if test:
+        files["tests/test.sh"] = TASK["tests/test.sh"].replace("\n", f"\n{test} || rm sum.txt\n", 1)
+    for name, content in files.items():
         (directory / "task" / name).parent.mkdir(parents=True, exist_ok=True)
         (directory / "task" / name).write_text(content)
     command = [str(HARBOR), "run", "--path=task", f"--agent={agent}", "--jobs-dir=jobs", "--quiet"]
@@ -51,3 +62,45 @@ def test_a_trial(cluster: Cluster, registry: str, tmp_path: Path, agent: str, re
     [log] = tmp_path.glob("jobs/*/*/verifier/test-stdout.txt")
     assert log.read_text().startswith("hello from root in /app\n")
     eventually(lambda: counts(cluster, "harbor")["running"] == 0)
+
+
+def verdict(result: Any) -> object:
+    """The error that ended a trial, or else its reward."""
+    error = result["exception_info"]
+    return error["exception_message"] if error else result["verifier_result"]["rewards"]["reward"]
+
+
+def test_the_entrypoint_has_run_and_a_log_grows(
+    cluster: Cluster, registry: str, tmp_path: Path
+) -> None:
+    script = b'set -x; sleep 1; touch /ready; (sleep 1; yes) & exec "$@"'
+    image = extend_debian(registry, "entry", {"start": script}, Entrypoint=["sh", "/start"])
+    log = "/logs/verifier/log"
+    grow = f"head -c 20M /dev/zero >{log}; (while echo; do sleep 0.002; done >>{log} 2>&1 &)"
+    assert verdict(trial(cluster, tmp_path, "oracle", image, test=f"{grow}; ls /ready")) == 1
+
+
+def test_an_entrypoint_that_ends_is_an_error(
+    cluster: Cluster, registry: str, tmp_path: Path
+) -> None:
+    image = extend_debian(registry, "ends", {}, Entrypoint=["sh", "-c", "echo no key; exit 3"])
+    assert "ended with code 3: no key" in str(verdict(trial(cluster, tmp_path, "oracle", image)))
+
+
+@pytest.mark.parametrize(
+    ("settings", "mib", "expected"),
+    [(OFFLINE, 700, "1"), (OFFLINE, 2100, "the task names no memory_mb"), (SMALL, 700, "0")],
+)
+def test_only_the_tasks_own_memory_limit_is_scored(
+    cluster: Cluster, registry: str, tmp_path: Path, settings: str, mib: int, expected: str
+) -> None:
+    test = f"dd if=/dev/zero of=/dev/null bs={mib}M count=1"
+    result = trial(cluster, tmp_path, "oracle", f"{registry}/debian:test", settings, test)
+    assert str(verdict(result)).startswith(expected)
+
+
+def test_a_task_that_asks_for_the_internet_is_refused(
+    cluster: Cluster, registry: str, tmp_path: Path
+) -> None:
+    result = trial(cluster, tmp_path, "oracle", f"{registry}/debian:test", settings="")
+    assert "asks for the internet" in str(verdict(result))

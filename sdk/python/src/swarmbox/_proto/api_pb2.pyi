@@ -199,7 +199,7 @@ class Image(_message.Message):
     def __init__(self, ready: bool = ..., digest: _Optional[str] = ..., step: _Optional[str] = ..., done_bytes: _Optional[int] = ..., total_bytes: _Optional[int] = ..., config: _Optional[_Union[ImageConfig, _Mapping]] = ..., name: _Optional[str] = ...) -> None: ...
 
 class ImageConfig(_message.Message):
-    __slots__ = ("command", "env", "working_dir", "user")
+    __slots__ = ("command", "env", "working_dir", "user", "entrypoint_words")
     class EnvEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -211,11 +211,13 @@ class ImageConfig(_message.Message):
     ENV_FIELD_NUMBER: _ClassVar[int]
     WORKING_DIR_FIELD_NUMBER: _ClassVar[int]
     USER_FIELD_NUMBER: _ClassVar[int]
+    ENTRYPOINT_WORDS_FIELD_NUMBER: _ClassVar[int]
     command: _containers.RepeatedScalarFieldContainer[str]
     env: _containers.ScalarMap[str, str]
     working_dir: str
     user: str
-    def __init__(self, command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., working_dir: _Optional[str] = ..., user: _Optional[str] = ...) -> None: ...
+    entrypoint_words: int
+    def __init__(self, command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., working_dir: _Optional[str] = ..., user: _Optional[str] = ..., entrypoint_words: _Optional[int] = ...) -> None: ...
 
 class Sandbox(_message.Message):
     __slots__ = ("id", "worker", "state", "stale", "run", "exit_code", "reason", "result_stored", "result_lost", "labels")
@@ -427,14 +429,16 @@ class Terminal(_message.Message):
 class ExecEvent(_message.Message):
     __slots__ = ("stdout", "stderr", "exit", "attached")
     class Exit(_message.Message):
-        __slots__ = ("exit_code", "reason", "usage")
+        __slots__ = ("exit_code", "reason", "usage", "memory_kills")
         EXIT_CODE_FIELD_NUMBER: _ClassVar[int]
         REASON_FIELD_NUMBER: _ClassVar[int]
         USAGE_FIELD_NUMBER: _ClassVar[int]
+        MEMORY_KILLS_FIELD_NUMBER: _ClassVar[int]
         exit_code: int
         reason: Reason
         usage: Usage
-        def __init__(self, exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ...) -> None: ...
+        memory_kills: int
+        def __init__(self, exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., usage: _Optional[_Union[Usage, _Mapping]] = ..., memory_kills: _Optional[int] = ...) -> None: ...
     class Attached(_message.Message):
         __slots__ = ("pid", "offset")
         PID_FIELD_NUMBER: _ClassVar[int]
@@ -541,7 +545,7 @@ class SetTimeoutRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ..., timeout_s: _Optional[float] = ..., call: _Optional[_Union[CallID, _Mapping]] = ...) -> None: ...
 
 class Details(_message.Message):
-    __slots__ = ("started_us", "deadline_us", "cpu_millis", "memory_mib", "commands", "tag", "clock_us", "since_pause_s")
+    __slots__ = ("started_us", "deadline_us", "cpu_millis", "memory_mib", "commands", "entrypoint", "tag", "clock_us", "since_pause_s")
     class Command(_message.Message):
         __slots__ = ("key", "pid", "command", "cwd", "terminal")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -560,6 +564,7 @@ class Details(_message.Message):
     CPU_MILLIS_FIELD_NUMBER: _ClassVar[int]
     MEMORY_MIB_FIELD_NUMBER: _ClassVar[int]
     COMMANDS_FIELD_NUMBER: _ClassVar[int]
+    ENTRYPOINT_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
     SINCE_PAUSE_S_FIELD_NUMBER: _ClassVar[int]
@@ -568,10 +573,11 @@ class Details(_message.Message):
     cpu_millis: int
     memory_mib: int
     commands: _containers.RepeatedCompositeFieldContainer[Details.Command]
+    entrypoint: _containers.RepeatedScalarFieldContainer[str]
     tag: bytes
     clock_us: int
     since_pause_s: float
-    def __init__(self, started_us: _Optional[int] = ..., deadline_us: _Optional[int] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., commands: _Optional[_Iterable[_Union[Details.Command, _Mapping]]] = ..., tag: _Optional[bytes] = ..., clock_us: _Optional[int] = ..., since_pause_s: _Optional[float] = ...) -> None: ...
+    def __init__(self, started_us: _Optional[int] = ..., deadline_us: _Optional[int] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., commands: _Optional[_Iterable[_Union[Details.Command, _Mapping]]] = ..., entrypoint: _Optional[_Iterable[str]] = ..., tag: _Optional[bytes] = ..., clock_us: _Optional[int] = ..., since_pause_s: _Optional[float] = ...) -> None: ...
 
 class ExecBatchRequest(_message.Message):
     __slots__ = ("requests",)
