@@ -168,12 +168,16 @@ func workerCommand() *cobra.Command {
 	var killTime time.Duration
 	cmd := n.command("worker", "Run sandboxes", func(ctx context.Context) error {
 		c := &cfg.Capacity
-		memoryMiB := c.Slots * sandbox.DefaultMemoryMiB
+		cpuMillis, memoryMiB := c.Slots*sandbox.DefaultCPUMillis, c.Slots*sandbox.DefaultMemoryMiB
+		if runtimeName == "linux" && c.CPUMillis == 0 {
+			sandboxes.CPUMillis = linux.CPUMillis()
+			cpuMillis = min(cpuMillis, sandboxes.CPUMillis)
+		}
 		if runtimeName == "linux" && c.MemoryMiB == 0 {
 			sandboxes.MemoryMiB = max(linux.MemoryMiB(), 1)
 			memoryMiB = min(memoryMiB, sandboxes.MemoryMiB)
 		}
-		c.CPUMillis, c.MemoryMiB = cmp.Or(c.CPUMillis, c.Slots*sandbox.DefaultCPUMillis), cmp.Or(c.MemoryMiB, memoryMiB)
+		c.CPUMillis, c.MemoryMiB = cmp.Or(c.CPUMillis, cpuMillis), cmp.Or(c.MemoryMiB, memoryMiB)
 		if min(c.Slots, c.CPUMillis, c.MemoryMiB) <= 0 || min(spoolMiB, imageCacheMiB, cfg.ScratchMiB) < 0 {
 			return errors.New("--slots, --cpu-millis, --memory-mib and the sizes on disk must be positive")
 		}
@@ -199,8 +203,8 @@ results are stored. Another SIGTERM changes nothing. SIGINT stops it at once, an
 	flags.StringVar(&cfg.Advertise, "advertise", "", advertiseHelp)
 	flags.StringVar(&cfg.Host, "host", hostname(), "what this worker fails together with; witnesses are spread over hosts")
 	flags.Int64Var(&cfg.Capacity.Slots, "slots", 70, "how many sandboxes it holds")
-	flags.Int64Var(&cfg.Capacity.CPUMillis, "cpu-millis", 0, "CPU that it declares (default: enough for --slots of the default shape)")
-	flags.Int64Var(&cfg.Capacity.MemoryMiB, "memory-mib", 0, "memory that it declares (default: likewise, but no more than its host and its cgroup have)")
+	flags.Int64Var(&cfg.Capacity.CPUMillis, "cpu-millis", 0, "CPU that sandboxes' requests may add up to; more than the host has oversells it (default: a core for each slot, but no more than its host and its cgroup have, shared with the host's other workers)")
+	flags.Int64Var(&cfg.Capacity.MemoryMiB, "memory-mib", 0, "memory that it declares (default: 512 for each slot, likewise)")
 	flags.Int64Var(&spoolMiB, "spool-mib", 0, "disk for results, reserved at admission; at least 16 (default: 1 for each slot, and 4096 more)")
 	flags.Int64Var(&imageCacheMiB, "image-cache-mib", 0, "disk for images (default: 65536, or what is free)")
 	flags.Int64Var(&cfg.ScratchMiB, "scratch-mib", 0, "disk that the quotas of sandboxes with images may add up to (default: the free room on --dir's disk)")

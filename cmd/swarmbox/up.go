@@ -39,7 +39,8 @@ left out keeps its last value. Workers can be added then, but not cells or ledge
 	flags.SortFlags = false
 	flags.StringVar(&config.Dir, "dir", cluster.DefaultDir(), "where the nodes keep their disks and logs")
 	flags.IntVar(&config.Workers[0].Count, "workers", 4, "number of workers")
-	flags.IntVar(&config.Workers[0].Slots, "slots", 16, "sandboxes of the default shape that fit on each worker")
+	flags.IntVar(&config.Workers[0].Slots, "slots", 16, "the most sandboxes on each worker")
+	flags.IntVar(&config.Workers[0].CPUMillis, "cpu-millis", 0, "CPU that each worker may promise, to oversell this machine (default: the workers share its cores)")
 	flags.Int64Var(&config.ScratchMiB, "scratch-mib", 0, "disk that each worker may promise to sandboxes with images (default: the free room on DIR's disk)")
 	flags.IntVar(&config.Schedulers, "schedulers", 2, "number of schedulers")
 	flags.IntVar(&config.Cells, "cells", 1, "number of cells, each with its ledger nodes and two collectors")
@@ -71,6 +72,7 @@ func keepSavedValues(flags *pflag.FlagSet, plan *cluster.Plan, saved cluster.Pla
 	for name, keep := range map[string]func(){
 		"workers":          func() { plan.Workers[0].Count = saved.WorkerCount() },
 		"slots":            func() { plan.Workers[0].Slots = saved.KindOf(0).Slots },
+		"cpu-millis":       func() { plan.Workers[0].CPUMillis = saved.KindOf(0).CPUMillis },
 		"scratch-mib":      func() { plan.ScratchMiB = saved.ScratchMiB },
 		"schedulers":       func() { plan.Schedulers = saved.Schedulers },
 		"cells":            func() { plan.Cells = saved.Cells },

@@ -11,9 +11,9 @@ type Resources struct {
 	Slots, CPUMillis, MemoryMiB int64
 }
 
-// Shape returns what one sandbox takes.
+// Shape returns what is reserved for one sandbox.
 func Shape(spec *Spec) Resources {
-	return Resources{1, int64(spec.CpuMillis), int64(spec.MemoryMib)}
+	return Resources{1, int64(CPURequestMillis(spec)), int64(spec.MemoryMib)}
 }
 
 // Plus returns r + o.

@@ -31,7 +31,7 @@ func TestOneCommandPerMachineAndRoleMakesACluster(t *testing.T) {
 		fleet("ledger")
 		fleet("collector", "--", "--store", store)
 		schedulerFleets = append(schedulerFleets, fleet("scheduler"))
-		workerFleets = append(workerFleets, fleet("worker", "--count", "2", "--", "--slots", "2"))
+		workerFleets = append(workerFleets, fleet("worker", "--count", "2", "--", "--slots", "2", "--cpu-millis", "2000"))
 		dirs, urls = append(dirs, dir), append(urls, "http://"+host+":7000")
 	}
 	for _, url := range urls {

@@ -34,8 +34,9 @@ type up struct {
 	nodes []node
 }
 
+// beginUp oversells, so that this machine's cores do not decide how many sandboxes a test can run.
 func beginUp(t *testing.T, dir string, flags ...string) *command {
-	return swarmbox(t, append([]string{"up", "--dir", dir}, flags...)...).begin()
+	return swarmbox(t, append([]string{"up", "--dir", dir, "--cpu-millis", "64000"}, flags...)...).begin()
 }
 
 func (c *command) ready(dir string) up {

@@ -35,7 +35,7 @@ const (
 const UnboundedScratch = "--scratch-mib=1000000000"
 
 // Workers is a number of like workers. Zero CPU or memory means enough for every slot to hold a
-// sandbox of the default shape.
+// sandbox of the default shape, as far as the host has it.
 type Workers struct {
 	Count     int `json:"count"`
 	Slots     int `json:"slots"`
@@ -109,6 +109,9 @@ func (p Plan) check() error {
 	for _, kind := range p.Workers {
 		if kind.Count < 1 || kind.Slots < 1 {
 			return errors.New("workers and slots must be at least 1")
+		}
+		if kind.CPUMillis < 0 {
+			return errors.New("a worker's CPU cannot be negative")
 		}
 	}
 	switch {

@@ -27,8 +27,8 @@ const (
 	run = "demo"
 	// Each sandbox encodes this many random bytes as base64, which makes a result of 20 KB.
 	inputBytes = 15000
-	// memoryMiB is small, so that a small machine can fill its slots.
-	memoryMiB = 16
+	// These are small, so that a small machine can fill its slots.
+	memoryMiB, cpuRequestMillis = 16, 10
 	// One key in this many is sent again, as a trainer would after a timeout.
 	resendEvery = 10
 	// stallLimit is the longest that a result may take to be stored.
@@ -84,7 +84,7 @@ func sendAll(ctx context.Context, c *client.Client, jobs []job) error {
 }
 
 func (j *job) send(ctx context.Context, c *client.Client, index int) error {
-	req := &apiv1.CreateRequest{Run: run, Key: strconv.Itoa(index), Command: []string{"base64", "-w0"}, Stdin: j.input, MemoryMib: memoryMiB}
+	req := &apiv1.CreateRequest{Run: run, Key: strconv.Itoa(index), Command: []string{"base64", "-w0"}, Stdin: j.input, MemoryMib: memoryMiB, CpuRequestMillis: cpuRequestMillis}
 	j.sent = time.Now()
 	first, err := c.Create(ctx, req)
 	if err != nil {

@@ -178,7 +178,7 @@ func (v *View) CannotRefuse(now time.Time, spec *sandbox.Spec) *apiv1.Error {
 	if len(spec.AllowNetwork) > 0 {
 		also += " and a network for its sandboxes, which lean workers lack"
 	}
-	return sandbox.BadRequest("no worker has %d cpu_millis and %d memory_mib%s, even when it is empty", spec.CpuMillis, spec.MemoryMib, also)
+	return sandbox.BadRequest("no worker has %d cpu_millis and %d memory_mib%s, even when it is empty", sandbox.CPURequestMillis(spec), spec.MemoryMib, also)
 }
 
 // current reports whether every cell has been heard from lately. Even then, a worker may have just joined unseen.

@@ -21,8 +21,8 @@ type Promises struct {
 }
 
 type row struct {
-	untilTick               atomic.Int64
-	disk, memory, processes promise
+	untilTick                    atomic.Int64
+	cpu, disk, memory, processes promise
 }
 
 // A promise is an amount of some source.
@@ -32,11 +32,12 @@ type promise struct {
 }
 
 // Sources name where a worker's supplies come from. Workers that give the same number share that supply, unless it is 0.
-type Sources struct{ Disk, Memory, Processes uint64 }
+type Sources struct{ CPU, Disk, Memory, Processes uint64 }
 
 // DrawFrom is called before the worker admits anything, and again if its sources change.
 func (h Host) DrawFrom(s Sources) {
 	own := &h.Promises.rows[h.Row]
+	own.cpu.source.Store(s.CPU)
 	own.disk.source.Store(s.Disk)
 	own.memory.source.Store(s.Memory)
 	own.processes.source.Store(s.Processes)
@@ -51,6 +52,7 @@ func (h Host) promise(s Supplies) {
 		return
 	}
 	own := &h.Promises.rows[h.Row]
+	own.cpu.amount.Store(s.CPUMillis)
 	own.disk.amount.Store(s.DiskMiB)
 	own.memory.amount.Store(s.MemoryMiB)
 	own.processes.amount.Store(s.Processes)
@@ -72,6 +74,7 @@ func (h Host) promisedByOthers(now time.Time) (sum Supplies) {
 	for i := range h.Promises.rowsUsed.Load() {
 		other := &h.Promises.rows[i]
 		if other != own && other.untilTick.Load() >= thisTick {
+			sum.CPUMillis += other.cpu.sharedWith(&own.cpu)
 			sum.DiskMiB += other.disk.sharedWith(&own.disk)
 			sum.MemoryMiB += other.memory.sharedWith(&own.memory)
 			sum.Processes += other.processes.sharedWith(&own.processes)

@@ -2,10 +2,11 @@ package admission
 
 import "github.com/swarmbox/swarmbox/internal/sandbox"
 
-// Supplies are what sandboxes draw from their host, besides CPU. If a host runs short of one, the
-// sandboxes that notice are lost. So a worker admits no more than could all go to their limits at once.
+// Supplies are what sandboxes draw from their host. If a host runs short of one, the
+// sandboxes that notice are late or lost. So a worker admits no more than could all go to their limits at once.
 // Otherwise a program could escape its verdict, and take its neighbours' with it.
 type Supplies struct {
+	CPUMillis   int64
 	DiskMiB     int64
 	MemoryMiB   int64
 	Descriptors int64 // the worker's
@@ -13,11 +14,11 @@ type Supplies struct {
 }
 
 func (s Supplies) plus(other Supplies) Supplies {
-	return Supplies{s.DiskMiB + other.DiskMiB, s.MemoryMiB + other.MemoryMiB, s.Descriptors + other.Descriptors, s.Processes + other.Processes}
+	return Supplies{s.CPUMillis + other.CPUMillis, s.DiskMiB + other.DiskMiB, s.MemoryMiB + other.MemoryMiB, s.Descriptors + other.Descriptors, s.Processes + other.Processes}
 }
 
 func (s Supplies) minus(other Supplies) Supplies {
-	return Supplies{s.DiskMiB - other.DiskMiB, s.MemoryMiB - other.MemoryMiB, s.Descriptors - other.Descriptors, s.Processes - other.Processes}
+	return Supplies{s.CPUMillis - other.CPUMillis, s.DiskMiB - other.DiskMiB, s.MemoryMiB - other.MemoryMiB, s.Descriptors - other.Descriptors, s.Processes - other.Processes}
 }
 
 func (d *Desk) needs(spec *sandbox.Spec) Supplies {
@@ -53,6 +54,8 @@ func (d *Desk) shortage(c Conditions, needs Supplies) string {
 		return "its scratch space is full"
 	case !bounded && needs.DiskMiB > 0 && all.DiskMiB+d.resultBytes>>20 > c.Supplies.DiskMiB:
 		return "its disk has too little free room for that disk_mib"
+	case all.CPUMillis > c.Supplies.CPUMillis:
+		return "its host's CPU has been promised to other sandboxes"
 	case all.MemoryMiB > c.Supplies.MemoryMiB:
 		return "its host's memory has been promised to other sandboxes"
 	case needs.Descriptors > 0 && all.Descriptors > c.Supplies.Descriptors:

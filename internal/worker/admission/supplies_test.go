@@ -56,14 +56,14 @@ func TestAWorkerOffersNoSlotThatItHasNoProcessesFor(t *testing.T) {
 }
 
 func TestWorkersDoNotPromiseTheSameSupplyTwice(t *testing.T) {
-	for name, needs := range map[string]Supplies{"disk": {DiskMiB: 10}, "memory": {MemoryMiB: 10}, "processes": {Processes: 10}} {
+	for name, needs := range map[string]Supplies{"CPU": {CPUMillis: 10}, "disk": {DiskMiB: 10}, "memory": {MemoryMiB: 10}, "processes": {Processes: 10}} {
 		promises := new(Promises)
 		join := func(row int, source uint64) *worker {
 			w := newWorker(new(Starts))
 			w.cfg.Needs = func(*sandbox.Spec) Supplies { return needs }
 			w.cfg.Host.Promises, w.cfg.Host.Row = promises, row
-			w.Supplies = Supplies{DiskMiB: 30, MemoryMiB: 30, Processes: 30}
-			w.cfg.Host.DrawFrom(Sources{source, source, source})
+			w.Supplies = Supplies{CPUMillis: 30, DiskMiB: 30, MemoryMiB: 30, Processes: 30}
+			w.cfg.Host.DrawFrom(Sources{source, source, source, source})
 			w.Report(w.Conditions, new(nodev1.PublishRequest))
 			return w
 		}

@@ -34,8 +34,8 @@ def up(*flags: str, credentials: Path | None = None) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory(prefix="swarmbox-python-") as directory:
         if credentials:
             shutil.copytree(credentials, Path(directory, "credentials"))
-        # Their sandboxes write little, so the free disk must not decide how many may run.
-        flags = ("--scratch-mib=1000000000", *flags)
+        # Their sandboxes use little, so the machine's size must not decide how many may run.
+        flags = ("--scratch-mib=1000000000", "--cpu-millis=1000000", *flags)
         command = [str(REPOSITORY / "bin/swarmbox"), "up", "--dir", directory, *flags]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
             try:

@@ -53,6 +53,7 @@ class Cluster:
     collectors: int = 1  # in each cell
     workers: int = 1  # in each cell
     slots: int = 16
+    oversold: bool = True  # each worker declares a core for each slot, whatever the machine has
     runtime: str = "linux"
     worker_flags: tuple = ()
     tls: bool = False  # the machines `worker` and `bad` get certificates
@@ -127,7 +128,8 @@ class Cluster:
         return node
 
     def add_worker(self, cell=0, name=None):
-        worker = self.add("worker", *self.worker_flags, cell=cell, name=name)
+        cpu = ("--cpu-millis", 1000 * self.slots) if self.oversold else ()
+        worker = self.add("worker", *cpu, *self.worker_flags, cell=cell, name=name)
         worker.flags += ["--dir", self.worker_disk / worker.name]
         worker.flags += ["--slots", self.slots, "--runtime", self.runtime]
         return worker

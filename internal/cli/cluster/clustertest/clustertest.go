@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
 const (
@@ -88,6 +89,10 @@ func Start(t testing.TB, config cluster.Config) *cluster.Cluster {
 	}
 	if config.Workers == nil {
 		config.Workers = []cluster.Workers{{Count: 3, Slots: 8}}
+	}
+	config.Workers = slices.Clone(config.Workers)
+	for i, kind := range config.Workers { // this machine's cores must not decide how many sandboxes a test can run
+		config.Workers[i].CPUMillis = cmp.Or(kind.CPUMillis, kind.Slots*sandbox.DefaultCPUMillis)
 	}
 	config.Cells, config.Schedulers = cmp.Or(config.Cells, 1), cmp.Or(config.Schedulers, 2)
 	config.AllowNoLimits = os.Geteuid() != 0

@@ -98,7 +98,7 @@ func newCreate(j job, purpose history.Purpose) *create {
 	command[0] = j.imageDir + command[0]
 	return &create{job: j, purpose: purpose, request: apiv1.CreateRequest{
 		Run: j.run, Key: j.spec.Key, Command: command, Root: payload.Root, Image: j.image, Labels: j.labels,
-		CpuMillis: j.shape.CPUMillis, MemoryMib: j.shape.MemoryMiB,
+		CpuMillis: j.shape.CPUMillis, CpuRequestMillis: j.shape.CPURequestMillis, MemoryMib: j.shape.MemoryMiB,
 		MaxResultBytes: uint32(j.spec.ResultBytes + resultSlackBytes),
 		TimeoutS:       (j.spec.Lifetime + timeoutSlack).Seconds(),
 	}}
@@ -157,7 +157,7 @@ func (g *Generator) settle(ctx context.Context, through *client.Client, creates 
 
 func (c *create) record(record history.Create, again bool) *history.Create {
 	record.Run, record.Key, record.Purpose = c.run, c.spec.Key, c.purpose
-	record.CPUMillis, record.MemoryMiB = c.shape.CPUMillis, c.shape.MemoryMiB
+	record.CPUMillis, record.MemoryMiB = c.shape.ReservedCPUMillis(), c.shape.MemoryMiB
 	record.Lifetime, record.ResultBytes, record.ExitCode = c.spec.Lifetime, uint32(c.spec.ResultBytes), int32(c.spec.ExitCode)
 	if again && c.purpose == history.Offer {
 		record.Purpose = history.Failover

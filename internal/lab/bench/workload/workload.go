@@ -4,6 +4,7 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -115,7 +116,12 @@ type Shape struct {
 	Weight    float64 `json:"weight"`
 	CPUMillis uint32  `json:"cpu_millis"`
 	MemoryMiB uint32  `json:"memory_mib"`
+	// CPURequestMillis is 0 to reserve all of CPUMillis.
+	CPURequestMillis uint32 `json:"cpu_request_millis,omitempty"`
 }
+
+// ReservedCPUMillis is what counts against a worker's capacity.
+func (s Shape) ReservedCPUMillis() uint32 { return cmp.Or(s.CPURequestMillis, s.CPUMillis) }
 
 // Runs says how creates spread over runs, and what their trainers do besides.
 type Runs struct {

@@ -29,7 +29,7 @@ type berth struct {
 }
 
 // inheritedLimits stands for the limits of cgroups that a killed worker left, which could be any.
-var inheritedLimits = limits{-2, -2, -2}
+var inheritedLimits = limits{quotaMillis: -2}
 
 func (b *berth) prepare(l limits) error {
 	if b.cgroups == nil {

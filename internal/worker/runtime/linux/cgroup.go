@@ -13,6 +13,8 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
 
 // Sandboxes' cgroups are INHERITED/swarmbox/DOCK/BERTH, so whatever limits or freezes a worker does
@@ -34,12 +36,16 @@ type cgroups struct {
 type limits struct {
 	cpuMillis, memoryBytes int64
 	quotaMillis            int64 // cpuMillis, or noQuota
+	weightMillis           int64 // its request, by which it shares a busy CPU
 }
 
 const noQuota = -1
 
-func limitsOf(cpuMillis, memoryMiB uint32) limits {
-	return limits{int64(cpuMillis), int64(memoryMiB) << 20, int64(cpuMillis)}
+func limitsOf(spec *sandbox.Spec) limits {
+	return limits{
+		cpuMillis: int64(spec.CpuMillis), quotaMillis: int64(spec.CpuMillis), weightMillis: int64(sandbox.CPURequestMillis(spec)),
+		memoryBytes: int64(spec.MemoryMib) << 20,
+	}
 }
 
 // findCgroups returns the cgroups that this process has inherited, if it may make others there.
@@ -262,13 +268,13 @@ func (c *cgroups) limit(l limits) error {
 		return cmp.Or(err, apply(c.dirs[0],
 			setting{file: "memory.max", value: l.memoryBytes},
 			setting{file: "memory.swap.max", value: 0, optional: true},
-			setting{file: "cpu.weight", value: min(l.cpuMillis/10, 10_000)}))
+			setting{file: "cpu.weight", value: min(l.weightMillis/10, 10_000)}))
 	}
 	if errors.Is(err, unix.EINVAL) { // v1 refuses a quota above an ancestor's, which then is the limit
 		err = c.setQuota(noQuota)
 	}
 	return cmp.Or(err,
-		apply(c.cpuDir(), setting{file: "cpu.shares", value: l.cpuMillis * 1024 / 1000}),
+		apply(c.cpuDir(), setting{file: "cpu.shares", value: l.weightMillis * 1024 / 1000}),
 		apply(c.memoryDir(),
 			setting{file: "memory.limit_in_bytes", value: l.memoryBytes},
 			// v1 counts the buffers of TCP and UDP apart.

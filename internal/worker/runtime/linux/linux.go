@@ -47,9 +47,9 @@ type Config struct {
 	// until they need more between them. It is for hosts with tens of thousands that are mostly asleep.
 	// Until it ends, a busy sandbox starves its neighbours, so it is not for work that is timed or rewarded.
 	SharedCPUMillis int64
-	// MemoryMiB, if not 0, is what the host has for the sandboxes of all its workers.
-	MemoryMiB int64
-	// Cluster names the worker's cluster. The workers of one count each other's promises of disk, memory and processes.
+	// CPUMillis and MemoryMiB, if not 0, are what the host has for the sandboxes of all its workers.
+	CPUMillis, MemoryMiB int64
+	// Cluster names the worker's cluster. The workers of one count each other's promises of CPU, disk, memory and processes.
 	Cluster string
 	// Logger is told why sandboxes were lost. The default is slog's.
 	Logger *slog.Logger
@@ -92,6 +92,7 @@ type linuxRuntime struct {
 	lingeringFiles atomic.Int64 // of the connections of sandboxes that have ended
 	diskMiB        atomic.Int64
 	processLimit   atomic.Int64
+	cpuMillis      int64
 	memoryMiB      int64
 	diskSizeMiB    int64
 	cluster        string

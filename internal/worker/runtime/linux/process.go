@@ -126,7 +126,7 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec, watch *startWat
 	}
 	p.standing.delays = p.delays()
 	pass := e.gate.enter()
-	p.berth, err = e.berths.take(limitsOf(spec.CpuMillis, spec.MemoryMib))
+	p.berth, err = e.berths.take(limitsOf(spec))
 	if err == nil {
 		err = ctx.Err()
 	}

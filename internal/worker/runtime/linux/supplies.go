@@ -45,7 +45,10 @@ func (f spareFiles) sandboxes() int64   { return int64(f)/2 - reservedFiles/4 }
 func (f spareFiles) unusedDisks() int64 { return int64(f) / 12 / filesPerDisk }
 
 func (r *linuxRuntime) Needs(spec *sandbox.Spec) admission.Supplies {
-	needs := admission.Supplies{MemoryMiB: int64(spec.MemoryMib), Descriptors: egress.MostDescriptors(len(spec.AllowNetwork)), Processes: processesPerSandbox}
+	needs := admission.Supplies{
+		CPUMillis: int64(sandbox.CPURequestMillis(spec)), MemoryMiB: int64(spec.MemoryMib),
+		Descriptors: egress.MostDescriptors(len(spec.AllowNetwork)), Processes: processesPerSandbox,
+	}
 	if spec.Image != "" {
 		needs.DiskMiB = int64(sandbox.DiskMiB(spec))
 		needs.Descriptors += filesPerContainer
@@ -55,6 +58,7 @@ func (r *linuxRuntime) Needs(spec *sandbox.Spec) admission.Supplies {
 
 func (r *linuxRuntime) Supplies() admission.Supplies {
 	return admission.Supplies{
+		CPUMillis:   r.cpuMillis,
 		DiskMiB:     r.diskMiB.Load(),
 		MemoryMiB:   r.memoryMiB,
 		Descriptors: r.spareFiles.sandboxes() - r.lingeringFiles.Load(),
@@ -73,14 +77,15 @@ func (r *linuxRuntime) findSupplies(config Config) (err error) {
 	}
 	rootsOwn := disk.Bfree - disk.Bavail
 	r.diskSizeMiB = max(int64(disk.Blocks-rootsOwn)*int64(disk.Bsize)>>20-ownDiskMiB, 1)
-	r.memoryMiB = cmp.Or(config.MemoryMiB, math.MaxInt64)
+	r.cpuMillis, r.memoryMiB = cmp.Or(config.CPUMillis, math.MaxInt64), cmp.Or(config.MemoryMiB, math.MaxInt64)
 
 	// The same addresses are another cluster's in another network namespace.
 	r.cluster = config.Cluster + identify("/proc/self/ns/net")
 	_, memoryCgroup := memoryLimit()
-	r.sources = admission.Sources{Disk: r.source(fmt.Sprint(dir.Dev)), Memory: r.source(identify(memoryCgroup))}
+	_, cpus := cpuLimit()
+	r.sources = admission.Sources{CPU: r.source(cpus), Disk: r.source(fmt.Sprint(dir.Dev)), Memory: r.source(identify(memoryCgroup))}
 	r.host.Row = r.dock.number
-	r.host.Promises, err = mapShared[admission.Promises](filepath.Join(r.hostDir, "promises"))
+	r.host.Promises, err = mapShared[admission.Promises](filepath.Join(r.hostDir, "promises-2")) // 0.4.0 has another layout
 	return err
 }
 
