@@ -537,3 +537,11 @@ Each test keeps its fault, its waits, its sizes and its verdict. Each was seen t
 | test | change | a non-author's verdict |
 |---|---|---|
 | Every fault scenario and workload, through `load.Generator` | A caller's context [ends only with the load](bugs/bench-cancels-its-racers.md) (`f7b06598`). | As strict, by reading. Racers and agents do run on the context of the goroutine that began them, which ended when 10,000 others were idle. No rule, limit, seed or planned call has changed, and below that number nothing differs until all calls have ended. Calls that were cut short now run to their end and are judged. The load still gives up at the same time, which cancels them all and fails the run. |
+
+## Two excuses narrowed, and the independent check's pauses
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| `racedNewLife` | As proposed above: a worker's unfinished processes that no client killed date its fence, and only an exit from a second before it until its last death is excused. Two stories plant a result that is dropped 3 s before the fence, and one just after it. | |
+| `mayHaveAbandoned` | Counts only faults between the sandbox's own worker and its key's home cell, and is cut to what the old rule excused. Four stories that the old rule excused now break `P9.explained`. | |
+| `Cluster.pause` of the independent check | With seed 5108 two pauses hit one worker, and the shorter one's end woke it while the record said that it was stopped. A node now goes on only when its last pause ends, so the fault is what the judge takes it for. | |

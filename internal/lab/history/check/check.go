@@ -44,6 +44,9 @@ func Run(ctx context.Context, parts []history.Part, shard Shard) (*Findings, err
 	if err := s.prepare(); err != nil {
 		return nil, err
 	}
+	if err := s.dateFences(ctx, parts); err != nil {
+		return nil, err
+	}
 
 	var taken atomic.Int64
 	judges := make([]*judge, runtime.GOMAXPROCS(0))

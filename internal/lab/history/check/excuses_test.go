@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/lab/history"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -331,5 +333,34 @@ func TestAnOutageOfTheWitnessesDoesNotExplainTheLossOfAnUnknownID(t *testing.T) 
 		s.fault(do, 20, 40, nodes...).Amount = 1000
 		add(s, &history.Loss{Run: "r", ID: "x", At: at(42)})
 		require.Contains(t, s.judge(t).Broken(), "P9.explained", do)
+	}
+}
+
+func TestOnlyItsOwnWorkerAndHomeCellExplainAnAbandonedSandbox(t *testing.T) {
+	for name, c := range map[string]struct {
+		do        string
+		nodes     []string
+		explained bool
+	}{
+		"its home's witnesses are paused":         {"pause", []string{"x0", "x1", "x2"}, true},
+		"another cell's are":                      {"pause", []string{"w1", "w2", "w3"}, false},
+		"its home is split off":                   {"split", []string{"x0", "x1", "x2", "m"}, true},
+		"a witness and the ledger are":            {"split", []string{"x0", "m"}, true},
+		"one witness is, so the ledger decides":   {"split", []string{"x0"}, false},
+		"a worker that is not of its home is":     {"split", []string{"w1"}, false},
+		"a scheduler is, which decides no winner": {"split", []string{"s1"}, false},
+	} {
+		s := newStory()
+		for name, role := range map[string]string{"x0": history.Worker, "x1": history.Worker, "x2": history.Worker, "m": history.Ledger} {
+			add(s, &history.Node{Name: name, Role: role, Cell: 1})
+		}
+		s.fault(c.do, 20, 40, c.nodes...)
+		for sandbox.KeyOf(&sandbox.Spec{Run: "r", Key: fmt.Sprint("k", s.keys+1)})[7]%2 != 1 {
+			s.keys++
+		}
+		a := s.run("w0", 20, 100)
+		s.drop(a.proc)
+		a.lost(42)
+		require.Equal(t, !c.explained, slices.Contains(s.judge(t).Broken(), "P9.explained"), name)
 	}
 }

@@ -136,20 +136,19 @@ func (s *setting) allDown(group cellRole) intervals {
 	return atLeast(len(s.members[group]), s.each(group, hinders))
 }
 
+// between returns the faults that hit one of two nodes and not the other.
+func (s *setting) between(a, b *history.Node) faults {
+	ofA, ofB := s.faultsOf[a.Name], s.faultsOf[b.Name]
+	return slices.DeleteFunc(slices.Concat(ofA, ofB), func(f *history.Fault) bool { return slices.Contains(ofA, f) == slices.Contains(ofB, f) })
+}
+
 // withoutQuorum returns when a node had too few of a cell's ledger nodes to talk to, given when one
 // is out of reach. That is told from the ledger node's own faults, and the splits between the two.
 func (s *setting) withoutQuorum(n *history.Node, cell int, outOfReach func(own, between faults) intervals) intervals {
 	ledgers := s.members[cellRole{cell, history.Ledger}]
 	var down []intervals
 	for _, ledger := range ledgers {
-		own := s.faultsOf[ledger.Name]
-		var between faults
-		for _, f := range slices.Concat(own, s.faultsOf[n.Name]) {
-			if slices.Contains(own, f) != slices.Contains(s.faultsOf[n.Name], f) {
-				between = append(between, f)
-			}
-		}
-		down = append(down, outOfReach(own, between))
+		down = append(down, outOfReach(s.faultsOf[ledger.Name], s.between(n, ledger)))
 	}
 	return atLeast(len(ledgers)-len(ledgers)/2, down)
 }

@@ -103,6 +103,9 @@ func atLeast(n int, lists []intervals) (out intervals) {
 	return union(out)
 }
 
+// overlap returns the times that are in both.
+func overlap(a, b intervals) intervals { return atLeast(2, []intervals{a, b}) }
+
 func sorted(lists []intervals) intervals {
 	all := slices.Concat(lists...)
 	slices.SortFunc(all, func(a, b interval) int { return cmp.Compare(a.from, b.from) })

@@ -24,8 +24,10 @@ func acceptedLoss(s *story) bugs {
 	}
 	exitsAndIsLost(53) // the new life's fence caught it as it was about to exit
 	return bugs{
-		"P10.in-time: it was gone before the repair": func() { exitsAndIsLost(51.8) },
-		"P10.in-time: it outlived the fence":         func() { exitsAndIsLost(62.5) },
+		"P10.in-time: it was gone before the repair":  func() { exitsAndIsLost(51.8) },
+		"P10.in-time: it outlived the fence":          func() { exitsAndIsLost(62.5) },
+		"P10.in-time: it exited 3 s before the fence": func() { fenced.dies(56); exitsAndIsLost(53.01) },
+		"P10.in-time: it exited after the fence":      func() { exitsAndIsLost(54) },
 		"P3.distinct-ids: an ID is given twice": func() {
 			later.create.ID, later.proc.ID, later.result.ID = fenced.proc.ID, fenced.proc.ID, fenced.proc.ID
 		},

@@ -18,8 +18,7 @@ type paths struct {
 	noScheduler intervals
 	// toLedger is for a call through one scheduler to one cell's ledger.
 	toLedger map[route]intervals
-	// toKey is for a create through one scheduler. A key's home cell is the system's business, so
-	// every cell counts.
+	// toKey is for a create through one scheduler. Every cell counts.
 	toKey map[string]intervals
 	// toWorker is for the offer of a new key, which could go to any worker.
 	toWorker intervals
@@ -42,15 +41,15 @@ type route struct {
 func (s *setting) findPaths() paths {
 	p := paths{toScheduler: map[string]intervals{}, toLedger: map[route]intervals{}, toKey: map[string]intervals{}}
 	p.noScheduler = s.allDown(cellRole{role: history.Scheduler}).lingering(aftermath)
-	p.newLife = s.faultsOn(history.Ledger).maybe(forgets).lingering(func(interval) time.Duration { return newLifeWithin })
+	p.newLife = beginningAgain(s.faultsOn(history.Ledger).maybe(forgets))
 	var cells []int
 	for group := range s.members {
 		if group.role == history.Ledger {
 			cells = append(cells, group.cell)
 		} else if group.role == history.Worker {
-			p.noWitness = union(p.noWitness, s.allWitnessesDown(group, hinders|splits))
-			p.noVotes = union(p.noVotes, s.allWitnessesDown(group, silences|splits|chokes|jams))
-			p.keysErased = union(p.keysErased, atLeast(min(witnesses, len(s.members[group])), s.each(group, erases)))
+			p.noWitness = union(p.noWitness, allWitnessesDown(s.each(group, hinders|splits)))
+			p.noVotes = union(p.noVotes, allWitnessesDown(s.each(group, silences|splits|chokes|jams)))
+			p.keysErased = union(p.keysErased, s.keysErasedIn(group))
 		}
 	}
 	for _, n := range s.members[cellRole{role: history.Scheduler}] {
@@ -65,6 +64,15 @@ func (s *setting) findPaths() paths {
 		}
 	}
 	return p
+}
+
+// beginningAgain adds to a ledger's repairs the time until its cell has witnesses.
+func beginningAgain(repairs intervals) intervals {
+	return repairs.lingering(func(interval) time.Duration { return newLifeWithin })
+}
+
+func (s *setting) keysErasedIn(workers cellRole) intervals {
+	return atLeast(min(witnesses, len(s.members[workers])), s.each(workers, erases))
 }
 
 // troubleBetween returns when a scheduler may have been impaired, or had no ledger in a cell to ask.
@@ -83,8 +91,8 @@ func (s *setting) troubleBetween(scheduler *history.Node, cell int) intervals {
 
 // allWitnessesDown returns when so many of a cell's workers were impaired that all its witnesses may have
 // been among them. Who they are is the system's word, so it is not used. After a crash it takes two to resume.
-func (s *setting) allWitnessesDown(workers cellRole, by effect) intervals {
-	hit, all := s.each(workers, by), min(witnesses, len(s.members[workers]))
+func allWitnessesDown(hit []intervals) intervals {
+	all := min(witnesses, len(hit))
 	down, allButOne := atLeast(all, hit), atLeast(max(all-1, 1), hit)
 	for n, i := range down {
 		if longer, _ := allButOne.find(i.until, i.until); i.crash {
@@ -135,7 +143,7 @@ func (s *setting) keysInDoubt(erased interval) interval {
 // out of a scheduler's reach, or it is held by keys that no witness can decide.
 func (s *setting) storms() intervals { return union(s.noWitness, s.undecided()) }
 
-// undecided returns when a worker may have had no way to learn whether it had won a key.
+// undecided returns when some worker may have had no way to learn whether it had won some key.
 func (s *setting) undecided() intervals {
 	is := union(s.noVotes, s.split, s.newLife)
 	for _, erased := range s.keysErased {

@@ -176,11 +176,3 @@ func (j *judge) undisturbed(w *worker, t history.Time) bool {
 		return t.Add(recordWithin+j.e) > i.from.Add(earliestFence) && t < i.until.Add(maxStatusLag)
 	})
 }
-
-// racedNewLife says whether a new life's fence may have killed a process that was about to exit. That fence does not wait
-// for the lease, but it cannot come before the ledger is started again.
-func (j *judge) racedNewLife(w *worker, p *history.Proc) bool {
-	return slices.ContainsFunc(w.newLife, func(i interval) bool {
-		return max(i.from, i.cause.Undoing) <= p.Gone.Add(j.e) && p.Finished <= i.until
-	})
-}

@@ -31,6 +31,7 @@ type setting struct {
 	meta *history.Meta
 	// e is the clocks' error.
 	e                          time.Duration
+	cells                      int
 	retention, resultRetention time.Duration
 	faultsOf                   map[string]faults
 	members                    map[cellRole][]*history.Node
@@ -138,6 +139,7 @@ func (s *setting) prepareFaults() error {
 		if n.Role == history.Scheduler {
 			group.cell = 0
 		}
+		s.cells = max(s.cells, group.cell+1)
 		s.members[group] = append(s.members[group], n)
 	}
 	for _, f := range s.faults {

@@ -20,6 +20,8 @@ type worker struct {
 	crashes, fences intervals
 	// newLife is when a repair of its ledger may have fenced it at once.
 	newLife intervals
+	// fenceVictims are the deaths, in a history with a repair, that neither a client nor the program explains.
+	fenceVictims intervals
 	// unfit is when its capacity cannot be counted on. A short outage of its ledger is not in it.
 	unfit intervals
 	// silent is when it surely could not publish for long enough to be fenced, or was killed.
@@ -147,16 +149,6 @@ func (j *judge) mayHaveTaken(s *sandbox, by history.Time) bool {
 	}
 	// A worker whose cut has healed accepts more until its lease runs out.
 	return took(s.worker.crashes, 0) || took(s.worker.fences, maxStatusLag)
-}
-
-// mayHaveAbandoned says whether a worker can have given up on a sandbox by some time, because a fault kept it from
-// hearing its witnesses for all of decideWithin. Such a sandbox never has a process. A fault that began
-// well after the key was bound does not explain why it had not started by then.
-func (j *judge) mayHaveAbandoned(s *sandbox, by history.Time) bool {
-	return s.proc == nil && slices.ContainsFunc(j.undecided(), func(i interval) bool {
-		givenUp := max(i.from.Add(-observeWithin), s.sent).Add(decideWithin - j.e)
-		return i.from.Add(-maxStatusLag) <= s.bound && givenUp <= min(i.until, by)
-	})
 }
 
 // mayHaveKilled says whether a crash or a fence can have killed a process at t. No fence comes
