@@ -200,3 +200,20 @@ func crash(t *testing.T, n *cluster.Node) []byte {
 	require.NoError(t, err)
 	return text
 }
+
+func TestCommandsRunInImages(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "agents.json")
+	require.NoError(t, os.WriteFile(path, []byte(`{"name": "agents", "seed": 7, "then": "cancel",
+		"fleet": {"schedulers": 1, "workers": [{"count": 3, "slots": 10}]},
+		"phases": [{"seconds": 3, "creates_per_s": 4, "arrivals": "uniform", "batch": 1}],
+		"lifetime_s": {"fixed": 60}, "result_bytes": {"fixed": 100}, "retries": {"refused_for_s": 60},
+		"images": {"count": 2, "mib": {"fixed": 1}, "pull_first": true},
+		"execs": {"fraction": 1, "pause_s": {"fixed": 0.1}, "lifetime_s": {"fixed": 0}, "output_bytes": {"fixed": 100}}}`), 0o644))
+	text, err := exec.Command(clustertest.Binary(t), "bench", path, "--dir", clustertest.Dir(t), "--report", path+".report").CombinedOutput()
+	require.NoError(t, err, "%s", text)
+	var r report.Report
+	require.NoError(t, report.ReadJSON(path+".report", &r))
+	require.Positive(t, r.Cases["exec.output"])
+}

@@ -3,11 +3,15 @@ package imagetest
 import (
 	"archive/tar"
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
+	"iter"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 
@@ -48,16 +52,22 @@ func HardLink(name, target string) Entry {
 // Layer returns a gzipped tar archive. It panics on an entry that no archive could hold.
 func Layer(entries ...Entry) []byte {
 	var layer bytes.Buffer
-	zipped, _ := gzip.NewWriterLevel(&layer, gzip.BestSpeed)
-	archive := tar.NewWriter(zipped)
-	for _, entry := range entries {
-		must(archive.WriteHeader(&entry.Header))
-		_, err := archive.Write([]byte(entry.Content))
-		must(err)
-	}
-	must(archive.Close())
-	must(zipped.Close())
+	must(writeLayer(&layer, slices.Values(entries)))
 	return layer.Bytes()
+}
+
+func writeLayer(to io.Writer, entries iter.Seq[Entry]) error {
+	zipped, _ := gzip.NewWriterLevel(to, gzip.BestSpeed)
+	archive := tar.NewWriter(zipped)
+	for entry := range entries {
+		if err := archive.WriteHeader(&entry.Header); err != nil {
+			return err
+		}
+		if _, err := io.WriteString(archive, entry.Content); err != nil {
+			return err
+		}
+	}
+	return errors.Join(archive.Close(), zipped.Close())
 }
 
 // Image returns an image of some layers, lowest first. They may be any bytes at all.

@@ -19,7 +19,7 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/remote"
 )
 
-// A Registry is go-containerregistry's, on a real port. It keeps images in memory, and counts what is read.
+// A Registry is go-containerregistry's, on a real port. It keeps what is pushed in memory, and counts what is read.
 type Registry struct {
 	// Host is its HOST:PORT.
 	Host string
@@ -28,6 +28,7 @@ type Registry struct {
 
 	server *http.Server
 	inner  http.Handler
+	blobs  blobs
 
 	mu       sync.Mutex
 	password map[string]string // by repository
@@ -45,7 +46,9 @@ func Listen(address string) (*Registry, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Registry{Host: listener.Addr().String(), inner: registry.New(registry.Logger(log.New(io.Discard, "", 0))), password: map[string]string{}}
+	r := &Registry{Host: listener.Addr().String(), password: map[string]string{}}
+	r.blobs.blobStore = registry.NewInMemoryBlobHandler().(blobStore)
+	r.inner = registry.New(registry.Logger(log.New(io.Discard, "", 0)), registry.WithBlobHandler(&r.blobs))
 	r.server = &http.Server{Handler: r}
 	go func() { _ = r.server.Serve(listener) }() // it ends with Close
 	return r, nil

@@ -5,10 +5,12 @@ import (
 	"context"
 	crand "crypto/rand"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"time"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/mutate"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swarmbox/swarmbox/client"
@@ -32,7 +34,7 @@ type Registry struct {
 	notes    report.Images
 }
 
-// Serve listens on an address, and returns once it has the images, whose bytes are new in every run.
+// Serve listens on an address, and returns once it has the images, whose bytes are new in every run and are generated as they are read.
 func Serve(ctx context.Context, address string, w *workload.Workload) (*Registry, error) {
 	if w.Images == nil {
 		return nil, nil
@@ -47,10 +49,7 @@ func Serve(ctx context.Context, address string, w *workload.Workload) (*Registry
 	for i := range w.Images.Count {
 		bytes := w.Images.Bytes(w.Seed, i)
 		r.notes.MiB += float64(bytes) / (1 << 20)
-		group.Go(func() error {
-			_, err := server.Push(ctx, workload.ImageName("", i)[1:], build(i, bytes))
-			return err
-		})
+		group.Go(func() error { return r.push(ctx, i, bytes) })
 	}
 	if err := group.Wait(); err != nil {
 		r.Close()
@@ -59,19 +58,32 @@ func Serve(ctx context.Context, address string, w *workload.Workload) (*Registry
 	return r, nil
 }
 
-// build makes an image of two layers. The payload and the files by which it is observed are in a named root,
+// push makes an image of two layers. The payload and the files by which it is observed are in a named root,
 // which such a sandbox has at /mnt.
-func build(i, bytes int) v1.Image {
-	var files []imagetest.Entry
-	content := make([]byte, fileBytes)
-	for n := range bytes / fileBytes {
-		crand.Read(content[:fileBytes/2])
-		files = append(files, imagetest.File(fmt.Sprintf("data/%d/%d", n/100, n), 0o644, string(content)))
+func (r *Registry) push(ctx context.Context, i, bytes int) error {
+	var seed [32]byte
+	crand.Read(seed[:])
+	data, err := r.server.Generate(func(yield func(imagetest.Entry) bool) {
+		random, content := rand.NewChaCha8(seed), make([]byte, fileBytes)
+		for n := range bytes / fileBytes {
+			_, _ = random.Read(content[:fileBytes/2]) // it cannot fail
+			if !yield(imagetest.File(fmt.Sprintf("data/%d/%d", n/100, n), 0o644, string(content))) {
+				return
+			}
+		}
+	})
+	if err != nil {
+		return err
 	}
-	return imagetest.Image(v1.Config{}, imagetest.Layer(files...), imagetest.Layer(
+	image, err := mutate.AppendLayers(imagetest.Image(v1.Config{}, imagetest.Layer(
 		imagetest.Symlink(workload.ImageDir(i)+payload.Path, "/mnt"+payload.Path),
 		imagetest.Symlink(payload.ReportsFile, "mnt/"+payload.ReportsFile),
-		imagetest.Symlink(payload.AliveFile, "mnt/"+payload.AliveFile)))
+		imagetest.Symlink(payload.AliveFile, "mnt/"+payload.AliveFile))), data)
+	if err != nil {
+		return err
+	}
+	_, err = r.server.Push(ctx, workload.ImageName("", i)[1:], image)
+	return err
 }
 
 // Host is its HOST:PORT, as it listens.

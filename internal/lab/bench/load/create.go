@@ -93,11 +93,16 @@ type create struct {
 	request apiv1.CreateRequest
 }
 
+// commandIn runs the payload from an image's own directory, if there is one.
+func commandIn(imageDir string, spec payload.Spec) []string {
+	command := spec.Command()
+	command[0] = imageDir + command[0]
+	return command
+}
+
 func newCreate(j job, purpose history.Purpose) *create {
-	command := j.spec.Command()
-	command[0] = j.imageDir + command[0]
 	return &create{job: j, purpose: purpose, request: apiv1.CreateRequest{
-		Run: j.run, Key: j.spec.Key, Command: command, Root: payload.Root, Image: j.image, Labels: j.labels,
+		Run: j.run, Key: j.spec.Key, Command: commandIn(j.imageDir, j.spec), Root: payload.Root, Image: j.image, Labels: j.labels,
 		CpuMillis: j.shape.CPUMillis, CpuRequestMillis: j.shape.CPURequestMillis, MemoryMib: j.shape.MemoryMiB,
 		MaxResultBytes: uint32(j.spec.ResultBytes + resultSlackBytes),
 		TimeoutS:       (j.spec.Lifetime + timeoutSlack).Seconds(),

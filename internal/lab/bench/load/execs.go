@@ -17,7 +17,7 @@ import (
 // An agent sends commands to one sandbox, each some time after the last has ended.
 type agent struct {
 	*Generator
-	sandboxKey, id string
+	sandboxKey, id, imageDir string
 }
 
 // startAgent does nothing unless the workload gives this sandbox an agent.
@@ -25,7 +25,7 @@ func (g *Generator) startAgent(ctx context.Context, j job, id string) {
 	const stream = 1 << 63 // apart from the draws of the job itself
 	rng := rand.New(rand.NewPCG(g.Workload.Seed, stream|uint64(j.seq)))
 	if rng.Float64() < g.Workload.Execs.Fraction {
-		g.calls.Go(func() { agent{g, j.spec.Key, id}.run(ctx, rng) })
+		g.calls.Go(func() { agent{g, j.spec.Key, id, j.imageDir}.run(ctx, rng) })
 	}
 }
 
@@ -75,7 +75,7 @@ func (a agent) exec(ctx context.Context, spec payload.Spec, record history.Exec,
 	record.Key, record.ID, record.Sent = spec.Key, a.id, a.Clock.Now()
 	record.Lifetime, record.WantBytes, record.WantExitCode = spec.Lifetime, uint32(spec.ResultBytes), int32(spec.ExitCode)
 	var stdout, stderr, both bytes.Buffer
-	req := &apiv1.ExecRequest{Id: a.id, Key: spec.Key, Command: spec.Command(), Offset: uint64(record.Offset)}
+	req := &apiv1.ExecRequest{Id: a.id, Key: spec.Key, Command: commandIn(a.imageDir, spec), Offset: uint64(record.Offset)}
 	exit, err := a.insistent.Exec(ctx, req, io.MultiWriter(&stdout, &both), io.MultiWriter(&stderr, &both))
 	record.Returned, record.Code, record.ExitCode, record.Reason = a.Clock.Now(), codeOf(err), exit.GetExitCode(), exit.GetReason()
 	record.Bytes = uint32(stdout.Len())

@@ -39,7 +39,7 @@ type place struct {
 
 const preferredWitness = "--preferred-witness"
 
-// witness reports whether the layout gives the node a seat. The load begins only once it has it.
+// witness reports whether the layout prefers the node for a seat.
 func (n place) witness() bool { return slices.Contains(n.flags, preferredWitness) }
 
 func newPlan(l *Layout, w *workload.Workload, hosts []string) (*plan, error) {

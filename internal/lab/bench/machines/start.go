@@ -45,13 +45,24 @@ func (m *machine) awaitFleet(ctx context.Context) error {
 	conn := rpc.Network{}.DialPublic(m.address(m.where(func(n place) bool { return n.role == cluster.Scheduler })[0]))
 	defer conn.Close()
 	want, ready := m.Workload.Fleet.WorkerCount(), 0
-	witnesses := map[string]bool{}
+	// A ledger rightly puts a host of its own before the operator's preference, so a machine is owed one seat in a cell.
+	type seat struct{ cell, machine int }
+	seatOf := map[string]seat{}
 	for _, n := range m.where(place.witness) {
-		witnesses[m.name(n)] = true
+		seatOf[m.name(n)] = seat{n.cell, n.machine}
 	}
 	for range ctxtime.Ticks(ctx, 2*time.Second) {
 		fleet, _ := apiv1.NewSwarmboxClient(conn).GetFleet(ctx, &apiv1.GetFleetRequest{}) // it may not be up yet
-		ready = len(slices.DeleteFunc(fleet.GetWorkers(), func(w *apiv1.Fleet_Worker) bool { return w.Free.GetSlots() == 0 || witnesses[w.Name] && !w.Witness }))
+		taken := map[seat]bool{}
+		for _, w := range fleet.GetWorkers() {
+			if s, preferred := seatOf[w.Name]; preferred && w.Witness {
+				taken[s] = true
+			}
+		}
+		ready = len(slices.DeleteFunc(fleet.GetWorkers(), func(w *apiv1.Fleet_Worker) bool {
+			s, preferred := seatOf[w.Name]
+			return w.Free.GetSlots() == 0 || preferred && !taken[s]
+		}))
 		behind := slices.DeleteFunc(fleet.GetCells(), func(c *apiv1.Fleet_Cell) bool { return c.FastPath && len(c.Collectors) > 0 })
 		m.say("%d of %d workers are ready, and %d cells are not", ready, want, len(behind))
 		if ready == want && len(behind) == 0 {

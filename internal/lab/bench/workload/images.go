@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 )
 
-// maxImages and maxImageMiB keep the registry, which is in memory, within a machine.
-const maxImages, maxImageMiB = 4096, 2048
+// Each image is generated once before the load, for its digest.
+const maxImages, maxImageMiB = 100_000, 16 << 10
 
 // Images says which images sandboxes run in. The run makes them, and serves them from a registry of its own.
 type Images struct {
