@@ -58,6 +58,8 @@ type Error struct {
 	Image *apiv1.Image
 	// Key is set for a create or an Exec. It is the request's, or the one that the client made up.
 	Key string
+	// Cursor is set if only a part of a feed is lost or has expired. Reading from it goes on without that part.
+	Cursor string
 
 	cause error // the context's error, if that ended the call
 }
@@ -76,5 +78,5 @@ func (e *Error) Retryable() bool { return e.Kind == ErrRefused || e.Kind == ErrU
 func errorOf(err error) *Error {
 	e := apiv1.ErrorOf(err)
 	retryAfter := time.Duration(e.RetryAfterS * float64(time.Second))
-	return &Error{Kind: cmp.Or(kinds[e.Code], ErrUnavailable), Message: e.Message, Code: e.Code, RetryAfter: retryAfter, Image: e.Image}
+	return &Error{Kind: cmp.Or(kinds[e.Code], ErrUnavailable), Message: e.Message, Code: e.Code, RetryAfter: retryAfter, Image: e.Image, Cursor: e.GetCursor()}
 }

@@ -18,9 +18,9 @@ const (
 	lightFeedBytes          = 8 << 20
 	// A page that is on its way is worth waiting for, in case its scheduler was only busy.
 	silentGrace = time.Second
-	// A store must fail an object for 10 minutes before its results read as lost, and an object that many runs share
-	// takes some more. A feed that lacks only those is waited for this long.
-	failingObjectPatience = 30 * time.Minute
+	// failingObjectPatience is how long Read waits for results that the store is failing. It outlasts the repair of one of
+	// a store's machines. Follow has no end to reach, and waits for ever.
+	failingObjectPatience, forever = 30 * time.Minute, 100 * 365 * 24 * time.Hour
 )
 
 // A Feed names a run's feed, or one partition of it, and a place in it.
@@ -32,11 +32,14 @@ type Feed struct {
 	Partition, Partitions uint32
 	// Wait is how long Follow waits for news before it yields an empty page. Default 5 s.
 	Wait time.Duration
+	// WithUnreadable is for a reader that looks at each page's Unreadable. Results that the store is failing then neither
+	// keep Read from ending nor a page from being CaughtUp. The cursor still owes them, so reading on from it tries them again.
+	WithUnreadable bool
 }
 
 // Read yields the feed's pages until there is nothing new, or an error. Save each page's cursor
-// together with its effects, and every result takes effect once. If the store is failing one object, Read waits
-// for up to 30 minutes until its results come or are called lost, unless RetryFor is negative.
+// together with its effects, and every result takes effect once. Results that the store is failing come after the others.
+// Read waits for them for up to 30 minutes, unless RetryFor is negative. After its error, the last cursor still owes them.
 func (c *Client) Read(ctx context.Context, feed Feed) iter.Seq2[*apiv1.ReadFeedResponse, error] {
 	return c.pages(ctx, feed, 0)
 }
@@ -50,6 +53,11 @@ func (c *Client) pages(ctx context.Context, feed Feed, wait time.Duration) iter.
 	return func(yield func(*apiv1.ReadFeedResponse, error) bool) {
 		req := &apiv1.ReadFeedRequest{
 			Run: feed.Run, Cursor: feed.Cursor, Partition: feed.Partition, Partitions: feed.Partitions, WaitS: wait.Seconds(),
+			WithUnreadable: feed.WithUnreadable,
+		}
+		objectPatience := failingObjectPatience
+		if wait > 0 {
+			objectPatience = forever
 		}
 		var outage, failingObject patience
 		timeout, more := c.config.AttemptTimeout, true
@@ -71,7 +79,7 @@ func (c *Client) pages(ctx context.Context, feed Feed, wait time.Duration) iter.
 				retrying, p := c, &outage
 				if apiv1.ErrorOf(err).GetObjectFailing() && c.config.RetryFor >= 0 {
 					outage = patience{} // all else works
-					retrying, p = c.WithPatience(max(c.config.RetryFor, failingObjectPatience), 0), &failingObject
+					retrying, p = c.WithPatience(max(c.config.RetryFor, objectPatience), 0), &failingObject
 				}
 				if e := errorOf(err); !retrying.pause(ctx, p, e) {
 					yield(nil, e)

@@ -32,12 +32,13 @@ func TestAFeedOutlastsAnObjectThatTheStoreIsFailing(t *testing.T) {
 	failing.ObjectFailing = new(true)
 	for name, test := range map[string]struct {
 		retryFor, failingFor, thenDownFor time.Duration
-		givesUp                           bool
+		follows, givesUp                  bool
 	}{
-		"until the verdict":     {failingFor: 11 * time.Minute},
+		"for a long repair":     {failingFor: 11 * time.Minute},
 		"and a short outage":    {failingFor: 11 * time.Minute, thenDownFor: 20 * time.Second},
 		"but not a long outage": {failingFor: time.Minute, thenDownFor: time.Minute, givesUp: true},
 		"nor for ever":          {failingFor: time.Hour, givesUp: true},
+		"unless it is followed": {failingFor: time.Hour, follows: true},
 		"nor with no retries":   {retryFor: -1, failingFor: time.Second, givesUp: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -56,7 +57,12 @@ func TestAFeedOutlastsAnObjectThatTheStoreIsFailing(t *testing.T) {
 				}
 				return nil
 			}}
-			for _, err = range c.Read(t.Context(), Feed{Run: "r"}) {
+			read := c.Read
+			if test.follows {
+				read = c.Follow
+			}
+			for _, err = range read(t.Context(), Feed{Run: "r"}) {
+				break
 			}
 			require.Equal(t, test.givesUp, err != nil, "%s: %v", name, err)
 		})

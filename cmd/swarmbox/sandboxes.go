@@ -6,8 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/swarmbox/swarmbox/client"
-	"github.com/swarmbox/swarmbox/internal/cli/console"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -100,78 +98,6 @@ func listRun(ctx context.Context, s session, req *apiv1.ListRequest, limit int) 
 	s.show.Sandboxes(sandboxes)
 	if stale {
 		s.show.Note(staleList)
-	}
-	return nil
-}
-
-func resultsCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "results {ID | --run RUN}",
-		Short: "Print a sandbox's output, or a run's results and losses",
-		Example: `  swarmbox results --follow $(swarmbox run -d -- echo hi)
-  swarmbox results --run step-7
-  swarmbox results --run step-7 --follow --json | jq -r '.results[].stdout | @base64d'`,
-		Args: cobra.MaximumNArgs(1),
-	}
-	var feed client.Feed
-	flags := cmd.Flags()
-	flags.StringVar(&feed.Run, "run", "", "read this run's feed")
-	flags.StringVar(&feed.Cursor, "cursor", "", "start the feed after the page of --json that had this cursor")
-	follow := flags.BoolP("follow", "f", false, "wait for the result, or for more of the feed until Ctrl-C")
-	outputDir := flags.String("output-dir", "", "save the sandbox's output files here")
-	return withSession(withJSON(cmd), func(ctx context.Context, s session, ids []string) error {
-		if (len(ids) == 0) == (feed.Run == "") {
-			return errIDOrRun
-		}
-		if feed.Run != "" {
-			return showFeed(ctx, s, feed, *follow)
-		}
-		result, err := getResult(ctx, s, ids[0], *follow)
-		if err != nil {
-			return err
-		}
-		err = s.show.Result(result)
-		if *outputDir == "" {
-			return err
-		}
-		return errors.Join(err, console.SaveFiles(*outputDir, result.Files))
-	})
-}
-
-// getResult tells a result that is not stored yet from one that the platform has lost. The API calls both not found,
-// since a lost sandbox's result can still come late.
-func getResult(ctx context.Context, s session, id string, wait bool) (*apiv1.Result, error) {
-	if wait {
-		return s.WaitResult(ctx, id)
-	}
-	result, err := s.Result(ctx, id)
-	if !errors.Is(err, client.ErrNotFound) {
-		return result, err
-	}
-	sb, statusErr := s.Get(ctx, id)
-	if statusErr != nil {
-		return nil, statusErr
-	}
-	if sb.State == apiv1.State_lost || sb.ResultLost {
-		return s.WaitResult(ctx, id) // which has nothing to wait for
-	}
-	return nil, err
-}
-
-func showFeed(ctx context.Context, s session, feed client.Feed, follow bool) error {
-	read := s.Read
-	if follow {
-		read = s.Follow
-	}
-	show := console.Feed{Console: s.show}
-	for page, err := range read(ctx, feed) {
-		if follow && ctx.Err() != nil {
-			break
-		}
-		if err != nil {
-			return err
-		}
-		show.Page(page)
 	}
 	return nil
 }

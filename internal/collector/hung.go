@@ -8,6 +8,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/async/env"
 	"github.com/swarmbox/swarmbox/internal/async/progress"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // No context ends a read of a filesystem. So one that stands still is left behind, and its caller goes on without it.
@@ -62,13 +63,9 @@ func (r *storeRead) isDone() bool {
 	}
 }
 
+// getInTime returns progress.ErrStalled once a read has stood still for too long. That read may yet write to into.
 func (c *collector) getInTime(ctx context.Context, key extentKey, into []byte) ([]byte, error) {
-	return c.getWithin(ctx, key, into, readTimeout)
-}
-
-// getWithin returns progress.ErrStalled once a read has stood still for too long. That read may yet write to into.
-func (c *collector) getWithin(ctx context.Context, key extentKey, into []byte, patience time.Duration) ([]byte, error) {
-	patience += time.Duration(key.length/bufferedBytesPerS) * time.Second
+	patience := readTimeout + time.Duration(key.length/bufferedBytesPerS) * time.Second
 	watched, stop := progress.Watch(context.WithoutCancel(ctx), env.Env{}, patience) // the read may outlast ctx too
 	defer stop()
 	reading, cancel := context.WithCancelCause(watched)
@@ -76,18 +73,18 @@ func (c *collector) getWithin(ctx context.Context, key extentKey, into []byte, p
 	defer context.AfterFunc(ctx, func() { cancel(ctx.Err()) })()
 
 	for hung := c.reads.hung.ahead(key); hung != nil; hung = c.reads.hung.ahead(key) {
-		data, err := hung.wait(reading)
+		got, err := hung.wait(reading)
 		if reading.Err() != nil {
 			return nil, context.Cause(reading)
 		}
 		if err == nil && hung.extentKey == key {
-			return into[:copy(into, data)], nil
+			return into[:copy(into, got.Data)], nil
 		}
 	}
-	r := &storeRead{extentKey: key, done: make(chan struct{})}
+	r := &storeRead{extentKey: key, done: make(chan struct{}), got: &nodev1.ReadResponse{}}
 	go func() {
 		defer close(r.done)
-		r.data, r.err = c.get(reading, key.name, int64(key.offset), into)
+		r.got.Data, r.err = c.get(reading, key.name, int64(key.offset), into)
 	}()
 	select {
 	case <-r.done:
@@ -97,5 +94,5 @@ func (c *collector) getWithin(ctx context.Context, key extentKey, into []byte, p
 		}
 		<-r.done
 	}
-	return r.data, progress.Explain(reading, r.err)
+	return r.got.Data, progress.Explain(reading, r.err)
 }

@@ -1,7 +1,7 @@
 //go:build known
 
 // Known issue (Results): If a segment is deleted together with its `.written` mark, its results get 503, and not `result_lost`, until an
-// operator gives them up. A feed passes over 32 such entries, and then waits.
+// operator gives them up. Such a store holds the same objects as an old copy. Its feeds go on, and list those results as `unreadable`.
 
 package collector
 

@@ -30,17 +30,19 @@ func (c *collector) Read(ctx context.Context, extent *nodev1.Extent) (*nodev1.Re
 		return nil, err
 	}
 	key := extentKey{segment.Name(extent.Segment), extent.Offset, extent.Length}
-	if patience := c.reads.failing.patienceFor(key); patience > 0 {
+	if failing := c.reads.failing.errorFor(key); failing != nil {
+		if c.reads.failing.justFailed(key) {
+			return nil, failing
+		}
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, patience)
+		ctx, cancel = context.WithTimeout(ctx, failingPatience)
 		defer cancel()
 	}
-	data, err := c.readStore(ctx, key, extent.Lengths)
+	got, err := c.readStore(ctx, key, extent.Lengths)
 	if err != nil {
 		return nil, cmp.Or(c.reads.failing.errorFor(key), c.unavailable(fmt.Errorf("reading %s: %w", key.name, err)))
 	}
-	c.reads.failing.takeVerdict(key) // a later reader waits for a new one
-	return &nodev1.ReadResponse{Data: data}, nil
+	return &nodev1.ReadResponse{Data: got.Data, Unreadable: got.Unreadable}, nil
 }
 
 // Recall never waits, so one call can serve many readers.

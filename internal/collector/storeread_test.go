@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -20,7 +19,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/swarmbox/swarmbox/internal/async/progress"
 	"github.com/swarmbox/swarmbox/internal/results/segment"
 	"github.com/swarmbox/swarmbox/internal/store"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -37,22 +35,10 @@ type ailingStore struct {
 	takes   time.Duration
 	err     error
 	mended  atomic.Bool
-	putErr  error
 	touched atomic.Int32
 	// others has the other objects, with the error that each gives at once.
 	others map[string]error
 }
-
-func (s *ailingStore) Find(_ context.Context, _, prefix string) (names []string, err error) {
-	for name := range s.others {
-		if strings.HasPrefix(name, prefix) {
-			names = append(names, name)
-		}
-	}
-	return names, nil
-}
-
-func (s *ailingStore) Put(context.Context, string, string, []byte) error { return s.putErr }
 
 func (s *ailingStore) Get(ctx context.Context, _, name string, offset int64, into []byte) error {
 	for i := range into {
@@ -81,13 +67,13 @@ func readerOf(t *testing.T, s store.Store) *collector {
 }
 
 // keepReading tries as a scheduler does, for a minute. It returns nil if no read succeeds.
-func keepReading(c *collector, extent *nodev1.Extent) []byte {
+func keepReading(c *collector, extent *nodev1.Extent) *nodev1.ReadResponse {
 	for end := time.Now().Add(time.Minute); time.Now().Before(end) && c.ctx.Err() == nil; {
 		ctx, cancel := context.WithTimeout(c.ctx, readerPatience)
 		resp, err := c.Read(ctx, extent)
 		if err == nil {
 			cancel()
-			return resp.Data
+			return resp
 		}
 		<-ctx.Done()
 		cancel()
@@ -95,75 +81,55 @@ func keepReading(c *collector, extent *nodev1.Extent) []byte {
 	return nil
 }
 
-func TestARecordThatKeepsFailingCostsNoOtherAndCanBeMended(t *testing.T) {
-	for _, takes := range []time.Duration{0, 13 * time.Second} {
-		synctest.Test(t, func(t *testing.T) {
-			s := &ailingStore{takes: takes, err: syscall.EIO}
-			c, began := readerOf(t, s), time.Now()
-			require.Equal(t, []byte{1, 1, 0, 0, 1, 1}, keepReading(c, ailing))
-			require.GreaterOrEqual(t, time.Since(began), damagedAfter)
-
-			s.mended.Store(true)
-			time.Sleep(keptFor + time.Second)
-			require.Equal(t, []byte{1, 1, 1, 1, 1, 1}, keepReading(c, ailing))
-		})
-	}
-}
-
-func TestAnOutageIsNotDamage(t *testing.T) {
-	for name, s := range map[string]*ailingStore{
-		"the store takes no writes either": {err: syscall.EIO, putErr: syscall.EIO},
-		"it asks for fewer reads":          {err: errors.New("slow down")},
-		"it does not answer":               {takes: time.Hour},
+func TestNoErrorOfTheStoreMakesAResultLost(t *testing.T) {
+	for name, err := range map[string]error{
+		"a bad sector": syscall.EIO, "a server's error": minio.ErrorResponse{StatusCode: http.StatusInternalServerError},
+		"a refusal": minio.ErrorResponse{StatusCode: http.StatusForbidden}, "a stale file": syscall.ESTALE,
 	} {
-		synctest.Test(t, func(t *testing.T) { require.Nil(t, keepReading(readerOf(t, s), ailing), name) })
-	}
-}
+		for _, takes := range []time.Duration{0, 13 * time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				s := &ailingStore{takes: takes, err: err}
+				c, alone := readerOf(t, s), &nodev1.Extent{Segment: ailing.Segment, Offset: 12, Length: 2, Lengths: []uint32{2}}
+				for range 20 {
+					got := keepReading(c, ailing)
+					require.Equal(t, []byte{1, 1, 0, 0, 1, 1}, got.GetData(), name)
+					require.Equal(t, []uint32{1}, got.Unreadable, name)
+					require.Nil(t, keepReading(c, alone), name)
+				}
+				began := time.Now()
+				_, err := readOnce(c, alone)
+				require.Equal(t, codes.DataLoss, status.Code(err), "so that the feed goes on past %s", name)
+				require.LessOrEqual(t, time.Since(began), failingPatience)
 
-// otherSegments are an hour apart.
-func otherSegments(sound, failing int) map[string]error {
-	others := map[string]error{}
-	for i := range sound + failing {
-		name := segment.Name(&nodev1.Segment{BornMs: int64(i+1) * time.Hour.Milliseconds()})
-		others[name] = nil
-		if i >= sound {
-			others[name] = syscall.EIO
+				s.mended.Store(true)
+				require.Equal(t, []byte{1, 1}, keepReading(c, alone).GetData())
+				require.Empty(t, keepReading(c, ailing).Unreadable)
+			})
 		}
 	}
-	return others
 }
 
-func TestAnOutageOfPartOfAStoreIsNotDamage(t *testing.T) {
-	for _, others := range []map[string]error{otherSegments(20, 2), otherSegments(0, 1), {segment.Name(ailing.Segment): syscall.EIO}} {
-		synctest.Test(t, func(t *testing.T) {
-			s := &ailingStore{err: syscall.EIO, others: others}
-			c := readerOf(t, s)
-			require.Nil(t, keepReading(c, ailing))
-			s.mended.Store(true)
-			require.Equal(t, []byte{1, 1, 1, 1, 1, 1}, keepReading(c, ailing))
-		})
-	}
-}
-
-func TestOneOtherDamagedSegmentIsNoOutage(t *testing.T) {
+func TestABadSectorAmongManyRecordsCostsFewReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &ailingStore{err: syscall.EIO, others: otherSegments(2, 1)}
-		require.Equal(t, []byte{1, 1, 0, 0, 1, 1}, keepReading(readerOf(t, s), ailing))
+		s := &ailingStore{err: syscall.EIO}
+		extent := &nodev1.Extent{Segment: ailing.Segment, Length: 4096, Lengths: slices.Repeat([]uint32{1}, 4096)}
+		require.Equal(t, []uint32{12}, keepReading(readerOf(t, s), extent).Unreadable)
+		require.EqualValues(t, 13, s.touched.Load())
 	})
 }
 
-func TestARecordThatFailsBrieflyIsNotGivenUp(t *testing.T) {
+func TestAnOutageOfTheWholeStoreMakesNoGaps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &ailingStore{err: syscall.EIO}
-		time.AfterFunc(damagedAfter-time.Second, func() { s.mended.Store(true) })
-		require.Equal(t, []byte{1, 1, 1, 1, 1, 1}, keepReading(readerOf(t, s), ailing))
+		down := errors.New("connection refused")
+		_, err := readOnce(readerOf(t, &ailingStore{err: down, others: map[string]error{idPrefix + "id": down}}), ailing)
+		require.Equal(t, codes.Unavailable, status.Code(err))
 	})
 }
 
 func TestAReadThatOutlastsItsReaderIsNotBegunAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &ailingStore{takes: 2*readerPatience + time.Second}
-		require.Len(t, keepReading(readerOf(t, s), ailing), int(ailing.Length))
+		require.Len(t, keepReading(readerOf(t, s), ailing).GetData(), int(ailing.Length))
 		require.EqualValues(t, 1, s.touched.Load())
 	})
 }
@@ -179,25 +145,6 @@ func TestAnObjectThatHangsLeavesRoomForOthers(t *testing.T) {
 		require.NotNil(t, keepReading(c, &nodev1.Extent{Segment: &nodev1.Segment{Nonce: 2}, Length: 1}))
 		require.Zero(t, time.Since(began))
 	})
-}
-
-func TestAServersErrorForOneObjectIsNotDamageUntilItHasOutlastedAReboot(t *testing.T) {
-	for _, takes := range []time.Duration{0, 13 * time.Second} {
-		synctest.Test(t, func(t *testing.T) {
-			s := &ailingStore{takes: takes, err: minio.ErrorResponse{StatusCode: http.StatusInternalServerError}, others: otherSegments(20, 0)}
-			c := readerOf(t, s)
-			for began := time.Now(); time.Since(began) < serverErrorsFor-2*time.Minute; {
-				require.Nil(t, keepReading(c, ailing))
-			}
-			began := time.Now()
-			_, err := c.Read(t.Context(), ailing)
-			require.Equal(t, codes.DataLoss, status.Code(err), "so that the feed goes on")
-			require.LessOrEqual(t, time.Since(began), failingPatience)
-
-			time.Sleep(3 * time.Minute)
-			require.Equal(t, []byte{1, 1, 0, 0, 1, 1}, keepReading(c, ailing))
-		})
-	}
 }
 
 func TestEveryFeedGoesOnPastAnObjectThatManyRunsShare(t *testing.T) {
@@ -225,25 +172,6 @@ func TestEveryFeedGoesOnPastAnObjectThatManyRunsShare(t *testing.T) {
 			}
 			group.Wait()
 			require.EqualValues(t, runs, toldToGoOn.Load(), name)
-		})
-	}
-}
-
-func TestOnlyAnExtentsOwnServerErrorsCountTowardsDamage(t *testing.T) {
-	serverError := minio.ErrorResponse{StatusCode: http.StatusInternalServerError}
-	own, other := extentKey{"object", 0, 1}, extentKey{"object", 1, 1}
-	for name, before := range map[string]func(*failures){
-		"it hung":               func(fs *failures) { fs.note(own, progress.ErrStalled) },
-		"another extent failed": func(fs *failures) { fs.note(other, serverError) },
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			var fs failures
-			for began := time.Now(); time.Since(began) <= serverErrorsFor; time.Sleep(time.Minute) {
-				before(&fs)
-			}
-			require.Zero(t, fs.note(own, serverError), name)
-			time.Sleep(time.Minute)
-			require.Equal(t, time.Minute, fs.note(own, serverError), name)
 		})
 	}
 }
@@ -284,200 +212,24 @@ func TestAFileThatHangsIsPassedOverAndTakesFewThreads(t *testing.T) {
 		require.LessOrEqual(t, int(s.touched.Load()), maxReadsOfObject+maxBackgroundBytes/minBackgroundBytes)
 		s.mended.Store(true)
 		time.Sleep(hangsFor)
-		require.Equal(t, []byte{1, 1, 1, 1, 1, 1}, keepReading(c, ailing))
+		require.Equal(t, []byte{1, 1, 1, 1, 1, 1}, keepReading(c, ailing).GetData())
 	})
 }
 
 func TestAFileThatIsSlowerThanTheTimeoutIsStillRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &ailingStore{takes: readTimeout + 15*time.Second}
-		require.Len(t, keepReading(readerOf(t, deafStore{s}), ailing), int(ailing.Length))
+		require.Len(t, keepReading(readerOf(t, deafStore{s}), ailing).GetData(), int(ailing.Length))
 		require.EqualValues(t, 1, s.touched.Load())
 	})
 }
 
-func TestAReaderThatComesSeldomHearsOfDamage(t *testing.T) {
-	serverError := minio.ErrorResponse{StatusCode: http.StatusInternalServerError}
-	for _, tc := range []struct {
-		err          error
-		takes, every time.Duration
-		visits       int
-	}{
-		{syscall.EIO, 0, time.Minute, 2},
-		{syscall.EIO, 13 * time.Second, time.Hour, 2},
-		{serverError, 0, time.Minute, 12},
-		{serverError, 13 * time.Second, time.Hour, 12},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			c := readerOf(t, &ailingStore{err: tc.err, takes: tc.takes})
-			for range tc.visits - 1 {
-				_, err := readOnce(c, ailing)
-				require.Error(t, err)
-				time.Sleep(tc.every)
-			}
-			data, _ := readOnce(c, ailing)
-			require.Equal(t, []byte{1, 1, 0, 0, 1, 1}, data, "%+v", tc)
-		})
-	}
-}
-
-func TestAnOldVerdictIsNotRepeatedOnceSomethingHasChanged(t *testing.T) {
-	for name, change := range map[string]func(*ailingStore){
-		"the object is mended":      func(s *ailingStore) { s.mended.Store(true) },
-		"the store takes no writes": func(s *ailingStore) { s.putErr = syscall.EIO },
-		"it fails other objects":    func(s *ailingStore) { s.others = otherSegments(20, 2) },
-		"it fails in another way":   func(s *ailingStore) { s.err = errors.New("slow down") },
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			s := &ailingStore{err: syscall.EIO}
-			c := readerOf(t, s)
-			_, err := readOnce(c, ailing)
-			require.Error(t, err)
-			time.Sleep(time.Minute)
-			synctest.Wait()
-			change(s)
-			data, _ := readOnce(c, ailing)
-			require.NotContains(t, data, byte(0), name)
-		})
-	}
-}
-
-func TestAnOldVerdictIsNotRepeatedOfARecordThatIsBackAndSlow(t *testing.T) {
+func TestTheFirstReaderOfAFailingRecordIsToldAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &ailingStore{err: syscall.EIO}
-		c := readerOf(t, s)
-		_, err := readOnce(c, ailing)
-		require.Error(t, err)
-		time.Sleep(time.Hour)
-		synctest.Wait()
-		s.err, s.takes = nil, recheckPatience+time.Second
-		require.Equal(t, []byte{1, 1, 1, 1, 1, 1}, keepReading(c, ailing))
-	})
-}
-
-// A widelyAilingStore treats so many of its object's first bytes as it does the one at offset 12, and no others.
-type widelyAilingStore struct {
-	*ailingStore
-	bytes int64
-}
-
-func (s widelyAilingStore) Get(ctx context.Context, folder, name string, offset int64, into []byte) error {
-	if offset < s.bytes {
-		return s.ailingStore.Get(ctx, folder, name, 12, into)
-	}
-	return s.ailingStore.Get(ctx, folder, name, 13, into)
-}
-
-func TestManyRecordsThatEachFailQuicklyDoNotPassForSlowOnes(t *testing.T) {
-	const records = 10 * maxReadsOfObject
-	extent := &nodev1.Extent{Segment: ailing.Segment, Length: records, Lengths: slices.Repeat([]uint32{1}, records)}
-	for isBack, want := range map[bool]byte{false: 0, true: 1} {
-		synctest.Test(t, func(t *testing.T) {
-			s := &ailingStore{err: syscall.EIO, takes: recheckPatience / 3, others: otherSegments(20, 0)}
-			c := readerOf(t, widelyAilingStore{s, records})
-			_, err := readOnce(c, extent)
-			require.Error(t, err)
-			time.Sleep(time.Hour)
-			synctest.Wait()
-			if isBack {
-				s.err, s.takes = nil, recheckPatience+time.Second
-			}
-			data, _ := readOnce(c, extent)
-			require.Equal(t, slices.Repeat([]byte{want}, records), data)
-		})
-	}
-}
-
-func TestAnOldVerdictIsNotRepeatedOfAStretchOfRecordsThatIsBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const records = 10 * maxReadsOfObject
-		extent := &nodev1.Extent{Segment: ailing.Segment, Length: records, Lengths: slices.Repeat([]uint32{1}, records)}
-		s := &widelyAilingStore{&ailingStore{err: syscall.EIO, takes: recheckPatience / 3, others: otherSegments(20, 0)}, records}
-		c := readerOf(t, s)
-		_, err := readOnce(c, extent)
-		require.Error(t, err)
-		time.Sleep(time.Hour)
-		synctest.Wait()
-		s.bytes = records / 2
-		require.Equal(t, append(make([]byte, records/2), slices.Repeat([]byte{1}, records/2)...), keepReading(c, extent))
-	})
-}
-
-// One bad sector can hold many small results, and a read of a file cannot be cancelled.
-func TestAReaderThatComesSeldomHearsOfManyRecordsThatFailSlowly(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const damaged = maxReadsOfObject
-		extent := &nodev1.Extent{Segment: ailing.Segment, Length: damaged + 1, Lengths: slices.Repeat([]uint32{1}, damaged+1)}
-		s := &ailingStore{err: syscall.EIO, takes: 13 * time.Second, others: otherSegments(20, 0)}
-		c := readerOf(t, deafStore{widelyAilingStore{s, damaged}})
-		_, err := readOnce(c, extent)
-		require.Error(t, err)
-		time.Sleep(time.Hour)
-		data, _ := readOnce(c, extent)
-		time.Sleep(time.Hour) // for the reads that were left behind
-		require.Equal(t, append(make([]byte, damaged), 1), data)
-	})
-}
-
-// A twiceAilingStore also fails the byte at offset 14, until it is healed.
-type twiceAilingStore struct {
-	*ailingStore
-	healed atomic.Bool
-}
-
-func (s *twiceAilingStore) Get(ctx context.Context, folder, name string, offset int64, into []byte) error {
-	if offset == 14 && !s.healed.Load() {
-		return syscall.EIO
-	}
-	return s.ailingStore.Get(ctx, folder, name, offset, into)
-}
-
-func TestAnOldVerdictIsCheckedForEachOfItsRecords(t *testing.T) {
-	for _, takes := range []time.Duration{0, 13 * time.Second} {
-		synctest.Test(t, func(t *testing.T) {
-			s := &twiceAilingStore{ailingStore: &ailingStore{err: syscall.EIO, takes: takes}}
-			c := readerOf(t, s)
-			_, err := readOnce(c, ailing)
-			require.Error(t, err)
-			time.Sleep(time.Hour)
-			s.healed.Store(true)
-			require.Equal(t, []byte{1, 1, 0, 0, 1, 1}, keepReading(c, ailing))
-		})
-	}
-}
-
-func TestTheFirstReaderOfABadSectorIsToldAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, began := readerOf(t, &ailingStore{err: syscall.EIO}), time.Now()
+		const takes = time.Second
+		c, began := readerOf(t, &ailingStore{err: syscall.EIO, takes: takes}), time.Now()
 		_, err := readOnce(c, ailing)
 		require.Equal(t, codes.DataLoss, status.Code(err), "so that the feed goes on")
-		require.LessOrEqual(t, time.Since(began), failingPatience)
-	})
-}
-
-// A slowlyMendedStore is as slow to give its object back as it was to fail it.
-type slowlyMendedStore struct {
-	*ailingStore
-	back atomic.Bool
-}
-
-func (s *slowlyMendedStore) Get(ctx context.Context, folder, name string, offset int64, into []byte) error {
-	err := s.ailingStore.Get(ctx, folder, name, offset, into)
-	if s.back.Load() && err == s.err {
-		return nil
-	}
-	return err
-}
-
-func TestAnOldVerdictIsNotRepeatedOfARecordThatFailedSlowlyAndIsBackAsSlow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := &slowlyMendedStore{ailingStore: &ailingStore{err: syscall.EIO, takes: 13 * time.Second}}
-		c := readerOf(t, s)
-		_, err := readOnce(c, ailing)
-		require.Error(t, err)
-		time.Sleep(time.Hour)
-		s.back.Store(true)
-		time.Sleep(2 * time.Minute)
-		require.Equal(t, []byte{1, 1, 1, 1, 1, 1}, keepReading(c, ailing))
+		require.LessOrEqual(t, time.Since(began), takes+failingPatience)
 	})
 }

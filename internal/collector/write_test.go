@@ -111,7 +111,7 @@ func TestASlowStoreIsWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := readerOf(t, &slowStore{})
 		require.NoError(t, c.putSegment(t.Context(), &nodev1.Segment{}, make([]byte, 300<<10), false))
-		require.Len(t, keepReading(c, &nodev1.Extent{Segment: &nodev1.Segment{}, Length: 50 << 10}), 50<<10)
+		require.Len(t, keepReading(c, &nodev1.Extent{Segment: &nodev1.Segment{}, Length: 50 << 10}).GetData(), 50<<10)
 	})
 }
 

@@ -24,15 +24,11 @@ type shard struct {
 	position          uint64
 	// With no origin: when the reader got its first page, in milliseconds since 1970. It is zero during that page.
 	unreadSinceMs int64
-	// through is set for a gap: an entry that another shard has passed over, because the store was failing it. It is that entry's position.
+	// through is set for a gap (gap.go), which is owed the results and losses after its position, up to this one.
 	through uint64
+	// owedAfter is past position if a gap begins inside an entry. The ledger lists only whole entries.
+	owedAfter uint64
 }
-
-// maxGaps bounds a cursor. A feed that has so many waits at the next entry that fails.
-const maxGaps = 32
-
-func (l shard) isGap() bool    { return l.through != 0 }
-func (l shard) isFilled() bool { return l.isGap() && l.position >= l.through }
 
 // A cursor is a reader's place in one partition of one run's feed.
 type cursor struct {
@@ -85,7 +81,7 @@ func parseCursor(req *apiv1.ReadFeedRequest, cells int) (cursor, error) {
 			fields[i], b = value, b[max(n, 0):]
 		}
 		gap := c.shards[fields[0]%uint64(own)]
-		gap.position, gap.through = fields[1], fields[2]
+		gap.position, gap.through, gap.owedAfter = fields[1], fields[2], fields[1]+fields[0]/uint64(own)
 		c.shards = append(c.shards, gap)
 	}
 	if c.String() != req.Cursor {
@@ -97,13 +93,15 @@ func parseCursor(req *apiv1.ReadFeedRequest, cells int) (cursor, error) {
 // String returns each shard's position and origin, the time of one that is unread, the gaps, and a checksum, in a form that is safe in a URL.
 func (c cursor) String() string {
 	var b []byte
+	own := uint64(len(c.shards) - c.gaps())
 	for _, l := range c.shards {
 		if l.isFilled() {
 			continue
 		}
 		if l.isGap() {
 			owner := slices.IndexFunc(c.shards, func(other shard) bool { return other.cell == l.cell })
-			b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, uint64(owner)), l.position), l.through)
+			skipped := max(l.owedAfter, l.position) - l.position
+			b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, uint64(owner)+own*skipped), l.position), l.through)
 			continue
 		}
 		b = binary.BigEndian.AppendUint64(binary.AppendUvarint(b, l.position), l.origin)

@@ -41,6 +41,8 @@ func (r *Reader) Result(ctx context.Context, cell uint32, extent *nodev1.Extent)
 	switch got := r.results(ctx, cell, extent); {
 	case got.err != nil:
 		return nil, got.err
+	case len(got.unreadable) > 0:
+		return nil, errFailing(cell, extent, "the store fails this result")
 	case len(got.results) == 0:
 		return nil, sandbox.ResultLost("the store has damaged or lost this result, in %s of cell %d", segment.Name(extent.Segment), cell)
 	default:
@@ -49,11 +51,26 @@ func (r *Reader) Result(ctx context.Context, cell uint32, extent *nodev1.Extent)
 }
 
 type fetched struct {
-	results []*apiv1.Result
-	damaged []*nodev1.ID
-	err     error
-	failing bool // err is of this extent, and not of the whole store
+	results    []*apiv1.Result
+	damaged    []*nodev1.ID
+	unreadable []uint32 // the records that the store is failing, in order
+	err        error
 }
+
+func (f fetched) missing() int { return len(f.damaged) + len(f.unreadable) }
+
+// errFailing is for an extent that the store fails to give, while it is otherwise up.
+func errFailing(cell uint32, extent *nodev1.Extent, why string) *apiv1.Error {
+	e := errUnread(cell, extent, why)
+	e.ObjectFailing = new(true)
+	return e
+}
+
+func errUnread(cell uint32, extent *nodev1.Extent, why string) *apiv1.Error {
+	return sandbox.Unavailable("cannot read %s of cell %d: %s", segment.Name(extent.Segment), cell, why)
+}
+
+func isFailing(err error) bool { return apiv1.ErrorOf(err).GetObjectFailing() }
 
 // startFetch reads an extent's results in the background, unless the recalled bytes are intact. An entry that has only
 // losses has no extent.
@@ -64,7 +81,7 @@ func (r *Reader) startFetch(ctx context.Context, cell uint32, extent *nodev1.Ext
 		return done
 	}
 	if len(recalled) > 0 {
-		if got := decode(cell, extent, recalled); got.damaged == nil {
+		if got := decode(cell, extent, &nodev1.ReadResponse{Data: recalled}); got.damaged == nil {
 			done <- got
 			return done
 		}
@@ -75,13 +92,13 @@ func (r *Reader) startFetch(ctx context.Context, cell uint32, extent *nodev1.Ext
 
 // results reads an extent, and tells the ledger of those of its results that the store has spoiled.
 func (r *Reader) results(ctx context.Context, cell uint32, extent *nodev1.Extent) (best fetched) {
-	failing, err := r.fetch(ctx, cell, extent, func(data []byte) bool {
-		if got := decode(cell, extent, data); best.damaged == nil || len(got.damaged) < len(best.damaged) {
+	err := r.fetch(ctx, cell, extent, func(read *nodev1.ReadResponse) bool {
+		if got := decode(cell, extent, read); best.missing() == 0 || got.missing() < best.missing() {
 			best = got
 		}
-		return best.damaged == nil
+		return best.missing() == 0
 	})
-	best.failing, best.err = failing, err
+	best.err = err
 	if best.damaged != nil {
 		r.seldom.Do(func() {
 			slog.Error("the store has damaged or lost results", "cell", cell, "object", segment.Name(extent.Segment), "results", len(best.damaged))
@@ -118,11 +135,14 @@ func (r *Reader) noteDamage(ctx context.Context, cell uint32, damage *nodev1.Dam
 }
 
 // decode finds each record by the index, so that not even a damaged length hides those after it.
-func decode(cell uint32, extent *nodev1.Extent, data []byte) (got fetched) {
+func decode(cell uint32, extent *nodev1.Extent, read *nodev1.ReadResponse) (got fetched) {
+	data := read.GetData()
 	for i := range min(len(extent.Lengths), len(extent.Incarnations), len(extent.Seqs)) {
-		id := sandbox.ID{Cell: cell, Incarnation: extent.Incarnations[i], Seq: extent.Seqs[i]}
+		id := idOf(cell, extent, i)
 		length := min(int(extent.Lengths[i]), len(data))
-		if results, _ := segment.Results(data[:length]); len(results) == 1 && results[0].Id == id.String() {
+		if _, failing := slices.BinarySearch(read.GetUnreadable(), uint32(i)); failing {
+			got.unreadable = append(got.unreadable, uint32(i))
+		} else if results, _ := segment.Results(data[:length]); len(results) == 1 && results[0].Id == id.String() {
 			got.results = append(got.results, results[0])
 		} else {
 			got.damaged = append(got.damaged, id.Proto())
@@ -130,6 +150,10 @@ func decode(cell uint32, extent *nodev1.Extent, data []byte) (got fetched) {
 		data = data[length:]
 	}
 	return got
+}
+
+func idOf(cell uint32, extent *nodev1.Extent, record int) sandbox.ID {
+	return sandbox.ID{Cell: cell, Incarnation: extent.Incarnations[record], Seq: extent.Seqs[record]}
 }
 
 // filed returns a run's entries in a chunk of an index file, from whichever copy is intact. It asks for the next copy if one is slow,
@@ -144,8 +168,8 @@ func (r *Reader) filed(ctx context.Context, cell uint32, chunk *nodev1.FeedRespo
 	outcomes := make(chan outcome, len(chunk.Copies))
 	read := func(extent *nodev1.Extent) {
 		var o outcome
-		_, o.outage = r.fetch(ctx, cell, extent, func(data []byte) bool {
-			o.entries, o.damage = feedindex.Entries(data, run)
+		o.outage = r.fetch(ctx, cell, extent, func(read *nodev1.ReadResponse) bool {
+			o.entries, o.damage = feedindex.Entries(read.Data, run)
 			return o.damage == nil
 		})
 		outcomes <- o
@@ -174,32 +198,32 @@ func (r *Reader) filed(ctx context.Context, cell uint32, chunk *nodev1.FeedRespo
 }
 
 // fetch reads an extent from one collector after another, until intact accepts the bytes. A collector may have a good copy
-// in memory of what the store has damaged. It fails if no collector answers, and then says whether
+// in memory of what the store has damaged. It fails if no collector answers, with errFailing if
 // one of them found the store failing this extent.
-func (r *Reader) fetch(ctx context.Context, cell uint32, extent *nodev1.Extent, intact func(data []byte) bool) (failing bool, err error) {
+func (r *Reader) fetch(ctx context.Context, cell uint32, extent *nodev1.Extent, intact func(*nodev1.ReadResponse) bool) (err error) {
 	type reply struct {
-		data []byte
+		read *nodev1.ReadResponse
 		err  error
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	addresses := inOrder(extent.Collector, r.collectors(cell))
 	replies := make(chan reply, len(addresses))
-	answered, began := false, time.Now()
+	answered, failing, began := false, false, time.Now()
 	for asked, ended := 0, 0; ended < len(addresses); {
 		if asked < len(addresses) {
 			go func(address string) {
-				data, err := r.readFrom(ctx, rpc.Target{Address: address, Cell: cell}, extent)
-				replies <- reply{data, err}
+				read, err := nodev1.NewCollectorClient(r.peers.Conn(rpc.Target{Address: address, Cell: cell})).Read(ctx, rangeOf(extent))
+				replies <- reply{read, err}
 			}(addresses[asked])
 			asked++
 		}
 		select {
 		case got := <-replies:
-			if got.err == nil && intact(got.data) {
-				return false, nil
+			if got.err == nil && intact(got.read) {
+				return nil
 			}
-			if got.err == nil && len(got.data) < int(extent.Length) && time.Since(began) > fetchTimeout {
+			if got.err == nil && len(got.read.Data) < int(extent.Length) && time.Since(began) > fetchTimeout {
 				got.err = errors.New("the answer came late, so the object may only have expired")
 			}
 			ended, answered, err = ended+1, answered || got.err == nil, cmp.Or(err, got.err)
@@ -212,14 +236,14 @@ func (r *Reader) fetch(ctx context.Context, cell uint32, extent *nodev1.Extent, 
 			}
 		}
 	}
-	if answered {
-		return false, nil
+	why := cmp.Or(apiv1.ErrorOf(err).GetMessage(), "it has no collector")
+	switch {
+	case answered:
+		return nil
+	case failing:
+		return errFailing(cell, extent, why)
 	}
-	e := sandbox.Unavailable("cannot read %s of cell %d: %s", segment.Name(extent.Segment), cell, cmp.Or(apiv1.ErrorOf(err).GetMessage(), "it has no collector"))
-	if failing {
-		e.ObjectFailing = &failing
-	}
-	return failing, e
+	return errUnread(cell, extent, why)
 }
 
 // inOrder puts the writer first, since it may have the extent in memory, or last if it has gone.
@@ -233,11 +257,6 @@ func inOrder(writer string, live []string) []string {
 		return append(others, writer)
 	}
 	return append([]string{writer}, others...)
-}
-
-func (r *Reader) readFrom(ctx context.Context, collector rpc.Target, extent *nodev1.Extent) ([]byte, error) {
-	resp, err := nodev1.NewCollectorClient(r.peers.Conn(collector)).Read(ctx, rangeOf(extent))
-	return resp.GetData(), err
 }
 
 // rangeOf leaves out what a collector does not need.

@@ -78,8 +78,10 @@ func (r *Reader) read(ctx context.Context, req *apiv1.ReadFeedRequest, loans *lo
 	defer cancel()
 
 	n, gaps := len(at.shards), at.gaps()
+	rand.Shuffle(gaps, func(i, j int) { at.shards[n-1-i], at.shards[n-1-j] = at.shards[n-1-j], at.shards[n-1-i] })
 	p := &page{
-		reader: r, run: req.Run, catchUp: req.CatchUp, shareBytes: pageBytes / (n - gaps), room: semaphore.NewWeighted(pageBytes), favoured: rand.N(n),
+		reader: r, run: req.Run, catchUp: req.CatchUp, withUnreadable: req.WithUnreadable,
+		shareBytes: pageBytes / (n - gaps), room: semaphore.NewWeighted(pageBytes), favoured: rand.N(n),
 		reports: make(chan report, 2*n), loans: loans, at: at, began: time.Now(), sights: make([]sight, n), shards: make([]shardState, n),
 	}
 	p.roomForGaps.Store(int32(maxGaps - gaps))

@@ -35,15 +35,19 @@ type cell struct {
 	number                uint32
 	collector             string
 	hung, expired         atomic.Bool
+	expiredBefore         atomic.Uint64
 	damagedPosition       atomic.Uint64
 	feeds, recalls        atomic.Int32
 	failFrom, failThrough atomic.Uint64 // the positions that the store is failing
+	failing               sync.Map      // the positions of single results that the store is failing
 	writerLives           bool
 	beforeRead            atomic.Pointer[func(context.Context)]
 
 	mu       sync.Mutex
 	entries  []*nodev1.FeedEntry
 	segments map[uint64][]byte
+	offsets  map[[2]uint64]uint64 // the position of the adjacent result at an offset of a segment
+	index    *nodev1.IndexFile
 	damage   []string
 	sound    []string
 	unreadMs int64 // of the latest request
@@ -54,7 +58,7 @@ func newCells(t *testing.T, n int) (*Reader, []*cell) {
 	var cells []*cell
 	var ledgers topology.Ledgers
 	for i := range n {
-		c := &cell{number: uint32(i), segments: map[uint64][]byte{}}
+		c := &cell{number: uint32(i), segments: map[uint64][]byte{}, offsets: map[[2]uint64]uint64{}}
 		c.collector = rpctest.ServeInCell(t, i, &nodev1.Collector_ServiceDesc, c)
 		cells, ledgers = append(cells, c), append(ledgers, []string{rpctest.ServeInCell(t, i, &nodev1.Ledger_ServiceDesc, c)})
 	}
@@ -85,6 +89,29 @@ func (c *cell) add(bytes int) string {
 	return id.String()
 }
 
+// addAdjacent stores some results as one entry.
+func (c *cell) addAdjacent(n int) (ids []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	extent, req := &nodev1.Extent{Collector: rpctest.Dead}, &nodev1.ShipRequest{}
+	for range n {
+		c.entries = append(c.entries, &nodev1.FeedEntry{Position: uint64(len(c.entries) + 1)})
+		id := sandbox.ID{Cell: c.number, Incarnation: 1, Seq: uint64(len(c.entries))}
+		result, _ := (&apiv1.Result{Id: id.String()}).MarshalVT()
+		ids, req.Shipments = append(ids, id.String()), append(req.Shipments, &nodev1.Shipment{Result: result})
+		extent.Incarnations, extent.Seqs = append(extent.Incarnations, 1), append(extent.Seqs, id.Seq)
+	}
+	data, index := segment.Pack([]*nodev1.ShipRequest{req})
+	for i, record := range index {
+		extent.Length, extent.Lengths = extent.Length+record.Length, append(extent.Lengths, record.Length)
+		c.offsets[[2]uint64{uint64(len(c.entries)), uint64(record.Offset)}] = extent.Seqs[i]
+	}
+	last := c.entries[len(c.entries)-1]
+	extent.Segment, extent.Offset = &nodev1.Segment{Nonce: last.Position}, index[0].Offset
+	last.Run, last.Results, c.segments[last.Position] = "run", extent, data
+	return ids
+}
+
 // skip takes a position for another run.
 func (c *cell) skip() {
 	c.mu.Lock()
@@ -100,10 +127,14 @@ func (c *cell) Feed(ctx context.Context, req *nodev1.FeedRequest) (*nodev1.FeedR
 	c.feeds.Add(1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	resp, bytes := &nodev1.FeedResponse{Origin: origin, Position: req.After, Expired: c.expired.Load()}, uint32(0)
+	resp, bytes := &nodev1.FeedResponse{Origin: origin, Position: req.After, Expired: c.expired.Load() || req.After < c.expiredBefore.Load()}, uint32(0)
 	resp.Damaged, c.unreadMs = len(c.damage) > 0, req.UnreadMs
 	resp.Foreign = req.After > uint64(len(c.entries))
 	if resp.Foreign {
+		return resp, nil
+	}
+	if req.After < c.index.GetThrough() {
+		resp.Filed, resp.More = feedindex.Find(c.index, feedindex.Fingerprint("run"), req.After), true
 		return resp, nil
 	}
 	for _, entry := range c.entries[req.After:] {
@@ -158,7 +189,13 @@ func (c *cell) Read(ctx context.Context, extent *nodev1.Extent) (*nodev1.ReadRes
 	if extent.Segment.Nonce == c.damagedPosition.Load() {
 		data[len(data)-1]++
 	}
-	return &nodev1.ReadResponse{Data: data}, nil
+	resp := &nodev1.ReadResponse{Data: data}
+	for i := range extent.Lengths {
+		if _, fails := c.failing.Load(c.offsets[[2]uint64{extent.Segment.Nonce, uint64(extent.Offset)}] + uint64(i)); fails {
+			resp.Unreadable = append(resp.Unreadable, uint32(i))
+		}
+	}
+	return resp, nil
 }
 
 func (c *cell) Recall(ctx context.Context, req *nodev1.RecallRequest) (*nodev1.RecallResponse, error) {
@@ -388,14 +425,14 @@ func TestAnyDamagedByteOrCutCostsOnlyTheResultsThatItTouches(t *testing.T) {
 	for at, owner := range owners {
 		flipped := bytes.Clone(data)
 		flipped[at] ^= 0x40
-		got := decode(0, extent, flipped)
+		got := decode(0, extent, &nodev1.ReadResponse{Data: flipped})
 		require.Equal(t, all[owner:owner+1], names(got.damaged))
 		require.Len(t, got.results, 2)
-		got = decode(0, extent, data[:at])
+		got = decode(0, extent, &nodev1.ReadResponse{Data: data[:at]})
 		require.Equal(t, all[owner:], names(got.damaged))
 		require.Len(t, got.results, owner)
 	}
-	require.Empty(t, decode(1, extent, data).results, "intact bytes of other sandboxes")
+	require.Empty(t, decode(1, extent, &nodev1.ReadResponse{Data: data}).results, "intact bytes of other sandboxes")
 }
 
 func TestAReaderThatKeepsUpMovesOnInEveryCellAndCostsTheLedgersNothing(t *testing.T) {

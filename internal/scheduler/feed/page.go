@@ -31,15 +31,17 @@ const (
 
 // A page is the state of one call of Read. Each shard that may have entries is read by its own goroutine.
 type page struct {
-	reader      *Reader
-	run         string
-	catchUp     bool
-	shareBytes  int // what each shard asks for; it may get one entry that is larger
-	room        *semaphore.Weighted
-	favoured    int // this shard is exempt from room, so that the slowest cell cannot starve
-	reports     chan report
-	loans       *loans
-	roomForGaps atomic.Int32
+	reader  *Reader
+	run     string
+	catchUp bool
+	// withUnreadable says that the reader looks at a page's unreadable results, so they need not fail it.
+	withUnreadable bool
+	shareBytes     int // what each shard asks for; it may get one entry that is larger
+	room           *semaphore.Weighted
+	favoured       int // this shard is exempt from room, so that the slowest cell cannot starve
+	reports        chan report
+	loans          *loans
+	roomForGaps    atomic.Int32
 
 	// Only gather's goroutine uses these.
 	at     cursor
@@ -50,16 +52,19 @@ type page struct {
 	// newGaps are for the next page to read, and gapErr says why there is one.
 	newGaps []shard
 	gapErr  error
+	// unnamed says that the page cannot list the results of one of those.
+	unnamed bool
 }
 
 // shardState is how far a page has got with one shard.
 type shardState struct {
-	reading bool
-	awaited bool      // the page waits for this shard even if others have given results
-	dry     bool      // its ledger has said, since the page began, that it has no more
-	sawHead uint64    // the tail's head when it was last read
-	err     error     // of the last read
-	retryAt time.Time // when to read again, if the last read failed
+	tried, reading bool
+	passedOver     bool      // it has made a new gap
+	awaited        bool      // the page waits for this shard even if others have given results
+	dry            bool      // its ledger has said, since the page began, that it has no more
+	sawHead        uint64    // the tail's head when it was last read
+	err            error     // of the last read
+	retryAt        time.Time // when to read again, if the last read failed
 }
 
 // gather builds the page. It ends once there is something to return and every awaited shard has reported, or once the wait
@@ -89,13 +94,17 @@ func (p *page) gather(ctx context.Context, wait time.Duration) (*apiv1.ReadFeedR
 			if !got.final {
 				continue
 			}
+			if len(resp.Unreadable) > maxUnreadable {
+				got.err = cmp.Or(got.err, got.gapErr)
+			}
 			l.reading, l.dry, l.err, p.at.shards[got.index] = false, got.dry, got.err, got.shard
-			p.newGaps = append(p.newGaps, got.gaps...)
+			p.newGaps = slices.Concat(p.newGaps, got.gaps, got.indexGaps)
+			l.passedOver, p.unnamed = got.gapErr != nil, p.unnamed || len(got.indexGaps) > 0
 			if p.gapErr == nil && got.gapErr != nil { // only the next page tries that entry again, so this one ends soon
 				p.gapErr, timeUp = got.gapErr, time.After(min(cellPatience, wait-time.Since(p.began)))
 			}
 			if e := apiv1.ErrorOf(got.err); e != nil {
-				if !e.Retryable && (isEmpty(resp) || e.Code != apiv1.Error_result_lost) {
+				if !e.Retryable && (isEmpty(resp) || !isOfAPart(e, got.shard)) {
 					return nil, p.explain(e, got)
 				}
 				if got.shard.isGap() {
@@ -159,6 +168,9 @@ func (p *page) startReads(ctx context.Context, over bool) (news <-chan struct{})
 		if l.reading || at.isFilled() || l.err != nil && (over || time.Now().Before(l.retryAt)) {
 			continue
 		}
+		if at.isGap() && !l.tried && !p.mayTryGap() {
+			continue
+		}
 		var listing *nodev1.FeedResponse
 		// A position beyond the tail is usually just newer. But it may be from another cluster, and only the ledger can
 		// tell.
@@ -176,7 +188,7 @@ func (p *page) startReads(ctx context.Context, over bool) (news <-chan struct{})
 				}
 			}
 		}
-		*l = shardState{reading: true, awaited: !p.healthOf(*at).suspect.Load(), sawHead: seen.head}
+		*l = shardState{tried: true, reading: true, awaited: !p.healthOf(*at).suspect.Load(), sawHead: seen.head}
 		go p.read(ctx, i, *at, listing)
 	}
 	return news
@@ -203,18 +215,33 @@ func (p *page) listRecent(l shard, seen sight) *nodev1.FeedResponse {
 	return listing
 }
 
-// explain returns a permanent error. If it is for a gap in the feed, it adds a cursor that skips the gap.
+// isOfAPart reports whether a permanent error concerns only a part of the feed, which a reader can go on without.
+func isOfAPart(e *apiv1.Error, l shard) bool {
+	return e.Code == apiv1.Error_result_lost || e.Code == apiv1.Error_expired && l.isGap()
+}
+
+// explain returns a permanent error. If it is of a part of the feed, it adds a cursor that skips that part.
 func (p *page) explain(e *apiv1.Error, got report) error {
-	if e.Code == apiv1.Error_result_lost {
-		p.at.shards[got.index].position = got.unreadableThrough
-		e.Cursor = new(p.cursor())
-		e.Message += "; to go on without them, read from the cursor " + *e.Cursor
+	if !isOfAPart(e, got.shard) {
+		return e
 	}
+	if e.Code == apiv1.Error_expired {
+		e.Message, got.unreadableThrough = "results that the store was failing to give have passed their retention", got.shard.through
+	}
+	p.at.shards[got.index].position = got.unreadableThrough
+	e.Cursor = new(p.cursor())
+	e.Message += "; to go on without them, read from the cursor " + *e.Cursor
 	return e
 }
 
 func (p *page) finish(resp *apiv1.ReadFeedResponse) (*apiv1.ReadFeedResponse, error) {
-	failure := p.gapErr
+	// owing says that the cursor owes results that the reader would not know of.
+	owing := p.unnamed || len(p.newGaps) > 0 && !p.withUnreadable ||
+		slices.ContainsFunc(p.shards[len(p.shards)-p.at.gaps():], func(l shardState) bool { return !l.tried })
+	var failure error
+	if owing {
+		failure = p.gapErr
+	}
 	for _, l := range p.shards {
 		failure = cmp.Or(failure, l.err)
 	}
@@ -227,7 +254,7 @@ func (p *page) finish(resp *apiv1.ReadFeedResponse) (*apiv1.ReadFeedResponse, er
 		p.reader.smallPages.Allow()
 	}
 	resp.Cursor = p.cursor()
-	resp.CaughtUp = isEmpty(resp) || len(p.newGaps) == 0 && !slices.ContainsFunc(p.shards, func(l shardState) bool { return !l.dry })
+	resp.CaughtUp = isEmpty(resp) || !owing && !slices.ContainsFunc(p.shards, func(l shardState) bool { return !l.dry })
 	return resp, nil
 }
 
@@ -257,6 +284,7 @@ func add(to, from *apiv1.ReadFeedResponse) {
 	to.Results = append(to.Results, from.GetResults()...)
 	to.Lost = append(to.Lost, from.GetLost()...)
 	to.ResultLost = append(to.ResultLost, from.GetResultLost()...)
+	to.Unreadable = append(to.Unreadable, from.GetUnreadable()...)
 }
 
 func isEmpty(resp *apiv1.ReadFeedResponse) bool {

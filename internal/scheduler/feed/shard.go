@@ -35,9 +35,9 @@ type report struct {
 	err   error
 	// unreadableThrough is the end of a stretch of the feed whose index the store has lost.
 	unreadableThrough uint64
-	// gaps are the entries that it passed over, and gapErr is what the store said of one.
-	gaps   []shard
-	gapErr error
+	// gaps are the results that it passed over, and indexGaps the stretches of which it cannot even name those.
+	gaps, indexGaps []shard
+	gapErr          error // what the store said of one
 }
 
 // read reads a shard once, and records its cell's health. If listing is nil, it gets one from the ledger. It sends at most
@@ -103,6 +103,9 @@ func (p *page) list(ctx context.Context, listing *nodev1.FeedResponse, got *repo
 		if listing.Filed != nil {
 			l.position = listing.Position
 			entries, err := p.reader.filed(ctx, l.cell, listing.Filed, p.run)
+			if isFailing(err) && p.passOverIndex(got, listing.Filed.Through, err) {
+				continue
+			}
 			if err != nil {
 				got.unreadableThrough = listing.Filed.Through
 				return nil, err
@@ -110,13 +113,15 @@ func (p *page) list(ctx context.Context, listing *nodev1.FeedResponse, got *repo
 			listing = &nodev1.FeedResponse{Position: listing.Filed.Through, More: true, Damaged: listing.Damaged}
 			listing.Fill(p.request(*l), slices.Values(entries))
 		}
-		if l.isGap() {
-			listing = upTo(listing, l.through)
-		}
 		if len(listing.Entries) > 0 {
 			// Skip the positions before the first entry. They are other runs', and their expiry must not expire this
 			// cursor.
 			l.position = max(l.position, positionBefore(listing.Entries[0]))
+		}
+		if l.isGap() {
+			listing = l.owed(listing)
+		}
+		if len(listing.Entries) > 0 {
 			return listing, nil
 		}
 		l.position, got.dry = listing.Position, !listing.More
@@ -128,25 +133,6 @@ func (p *page) list(ctx context.Context, listing *nodev1.FeedResponse, got *repo
 
 func positionBefore(entry *nodev1.FeedEntry) uint64 {
 	return entry.Position - uint64(max(1, len(entry.Results.GetSeqs())))
-}
-
-// upTo cuts a listing off after a position.
-func upTo(listing *nodev1.FeedResponse, through uint64) *nodev1.FeedResponse {
-	entries := slices.DeleteFunc(slices.Clone(listing.Entries), func(e *nodev1.FeedEntry) bool { return e.Position > through })
-	return &nodev1.FeedResponse{
-		Entries: entries, Position: min(listing.Position, through), More: listing.More && listing.Position < through, Damaged: listing.Damaged,
-	}
-}
-
-// passOver makes a gap of an entry that the store is failing, if the cursor has room for one.
-func (p *page) passOver(entry *nodev1.FeedEntry, got *report) bool {
-	if got.shard.isGap() || p.roomForGaps.Add(-1) < 0 {
-		return false
-	}
-	gap := got.shard
-	gap.position, gap.through = max(gap.position, positionBefore(entry)), entry.Position
-	got.gaps, got.shard.position = append(got.gaps, gap), entry.Position
-	return true
 }
 
 func (p *page) ask(ctx context.Context, l shard) (*nodev1.FeedResponse, error) {
@@ -202,9 +188,12 @@ func (p *page) load(ctx context.Context, listing *nodev1.FeedResponse, got *repo
 		}
 		select {
 		case f := <-fetches[i]:
-			if f.failing && p.passOver(entry, got) {
-				got.gapErr = f.err
-				continue
+			if isFailing(f.err) || f.err == nil && len(f.unreadable) > 0 {
+				listFrom := got.shard.position // a gap's first entry may have been cut
+				if i > 0 {
+					listFrom = positionBefore(entry)
+				}
+				f = p.passOverFailing(got, entry, listFrom, f)
 			}
 			got.err = f.err
 			if f.err != nil {

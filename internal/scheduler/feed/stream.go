@@ -36,7 +36,8 @@ func (r *Reader) Stream(ctx context.Context, req *apiv1.ReadFeedRequest, send fu
 			}
 			defer r.longStreams.Release(1)
 		}
-		req = &apiv1.ReadFeedRequest{Run: req.Run, Cursor: resp.Cursor, Partition: req.Partition, Partitions: req.Partitions, CatchUp: req.CatchUp}
+		req = req.CloneVT()
+		req.Cursor, req.WaitS = resp.Cursor, 0
 	}
 	return nil
 }

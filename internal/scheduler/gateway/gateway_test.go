@@ -97,7 +97,7 @@ func TestBothProtocolsShareThePort(t *testing.T) {
 	require.JSONEq(t, `{"id": "id", "worker": "w", "state": "accepted", "stale": false, "run": "r",
 		"reason": "reason_unspecified", "result_stored": false, "result_lost": false, "labels": {}}`, body)
 	_, body = curl(t, "GET", "http://"+address+"/v1/runs/a%2Fb:c/results?cursor=x", "")
-	require.JSONEq(t, `{"results": [], "caught_up": false, "lost": [], "result_lost": [], "cursor": "a/b:c|x"}`, body)
+	require.JSONEq(t, `{"results": [], "caught_up": false, "lost": [], "result_lost": [], "unreadable": [], "cursor": "a/b:c|x"}`, body)
 }
 
 func TestErrors(t *testing.T) {

@@ -271,13 +271,14 @@ type Error struct {
 	// About how long to wait before sending it again, or 0 for no advice. It grows with the crowd that is
 	// waiting, so a client needs no backoff of its own, only jitter.
 	RetryAfterS float64 `protobuf:"fixed64,4,opt,name=retry_after_s,json=retryAfterS,proto3" json:"retry_after_s,omitempty"`
-	// With result_lost from a feed whose index the store has lost: the cursor just after what cannot be read.
+	// With result_lost from a feed whose index the store has lost, and with expired for results that stayed unreadable until
+	// their retention passed: the cursor that goes on without them.
 	Cursor *string `protobuf:"bytes,10,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
 	// Set if a create was refused only because its image is on its way, from its registry or to a worker.
 	// That wait ends by itself, with the sandbox or with another error, so a client should not give up on it.
 	Image *Image `protobuf:"bytes,30,opt,name=image,proto3,oneof" json:"image,omitempty"`
-	// Set with unavailable if the store is failing the object that has what was asked for. The results then come, or read
-	// result_lost, which can take over 10 minutes. So a reader of a feed should not give up on it as soon as on an outage.
+	// Set with unavailable if the store is failing the object that has what was asked for. The results come once it is mended.
+	// All else works, so a reader of a feed should not give up on it as soon as on an outage.
 	ObjectFailing *bool `protobuf:"varint,200,opt,name=object_failing,json=objectFailing,proto3,oneof" json:"object_failing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3501,9 +3502,12 @@ type ReadFeedRequest struct {
 	// back a small or empty page for up to 0.75 s more.
 	WaitS float64 `protobuf:"fixed64,5,opt,name=wait_s,json=waitS,proto3" json:"wait_s,omitempty"`
 	// Asks every cell afresh, so that caught_up can be true of a page that is not empty. It never waits.
-	CatchUp       bool `protobuf:"varint,6,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CatchUp bool `protobuf:"varint,6,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
+	// For a reader that looks at `unreadable`. A page may then be empty, and caught_up, although its cursor owes those results.
+	// Any other reader gets unavailable, with object_failing, in place of such a page.
+	WithUnreadable bool `protobuf:"varint,420,opt,name=with_unreadable,json=withUnreadable,proto3" json:"with_unreadable,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadFeedRequest) Reset() {
@@ -3578,6 +3582,13 @@ func (x *ReadFeedRequest) GetCatchUp() bool {
 	return false
 }
 
+func (x *ReadFeedRequest) GetWithUnreadable() bool {
+	if x != nil {
+		return x.WithUnreadable
+	}
+	return false
+}
+
 // A result supersedes a loss of the same ID, in whichever order they are read.
 type ReadFeedResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3589,7 +3600,10 @@ type ReadFeedResponse struct {
 	ResultLost []string `protobuf:"bytes,3,rep,name=result_lost,json=resultLost,proto3" json:"result_lost,omitempty"`
 	Cursor     string   `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The cursor is past all that was in the feed when the call was made. True of every empty page.
-	CaughtUp      bool `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	CaughtUp bool `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// Sandboxes whose stored results the store has just failed to give. They are not lost. The cursor owes them, and later pages
+	// try them again. A page that is caught_up lists them all.
+	Unreadable    []string `protobuf:"bytes,420,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3657,6 +3671,13 @@ func (x *ReadFeedResponse) GetCaughtUp() bool {
 		return x.CaughtUp
 	}
 	return false
+}
+
+func (x *ReadFeedResponse) GetUnreadable() []string {
+	if x != nil {
+		return x.Unreadable
+	}
+	return nil
 }
 
 type Resources struct {
@@ -4778,7 +4799,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x06_lag_s\"4\n" +
 	"\x0eKillRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\xab\x01\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xd5\x01\n" +
 	"\x0fReadFeedRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1c\n" +
@@ -4787,14 +4808,18 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"partitions\x18\x04 \x01(\rR\n" +
 	"partitions\x12\x15\n" +
 	"\x06wait_s\x18\x05 \x01(\x01R\x05waitS\x12\x19\n" +
-	"\bcatch_up\x18\x06 \x01(\bR\acatchUp\"\xab\x01\n" +
+	"\bcatch_up\x18\x06 \x01(\bR\acatchUp\x12(\n" +
+	"\x0fwith_unreadable\x18\xa4\x03 \x01(\bR\x0ewithUnreadable\"\xcc\x01\n" +
 	"\x10ReadFeedResponse\x12-\n" +
 	"\aresults\x18\x01 \x03(\v2\x13.swarmbox.v1.ResultR\aresults\x12\x12\n" +
 	"\x04lost\x18\x02 \x03(\tR\x04lost\x12\x1f\n" +
 	"\vresult_lost\x18\x03 \x03(\tR\n" +
 	"resultLost\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x1b\n" +
-	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\"_\n" +
+	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12\x1f\n" +
+	"\n" +
+	"unreadable\x18\xa4\x03 \x03(\tR\n" +
+	"unreadable\"_\n" +
 	"\tResources\x12\x14\n" +
 	"\x05slots\x18\x01 \x01(\x03R\x05slots\x12\x1d\n" +
 	"\n" +

@@ -4031,8 +4031,10 @@ func (x *Extent) GetSize() uint32 {
 
 type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Shorter than the extent, or empty, if the store is up and has no more of it. Records that it keeps failing to read are zeros.
-	Data          []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// Shorter than the extent, or empty, if the store is up and has no more of it.
+	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// Which of the extent's records the store has failed to give, in order. Their bytes are zeros.
+	Unreadable    []uint32 `protobuf:"varint,420,rep,packed,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4070,6 +4072,13 @@ func (*ReadResponse) Descriptor() ([]byte, []int) {
 func (x *ReadResponse) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetUnreadable() []uint32 {
+	if x != nil {
+		return x.Unreadable
 	}
 	return nil
 }
@@ -6386,9 +6395,12 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\fincarnations\x18\x05 \x03(\rR\fincarnations\x12\x12\n" +
 	"\x04seqs\x18\x06 \x03(\x04R\x04seqs\x12\x18\n" +
 	"\alengths\x18\a \x03(\rR\alengths\x12\x12\n" +
-	"\x04size\x18\b \x01(\rR\x04size\"\"\n" +
+	"\x04size\x18\b \x01(\rR\x04size\"C\n" +
 	"\fReadResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"C\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1f\n" +
+	"\n" +
+	"unreadable\x18\xa4\x03 \x03(\rR\n" +
+	"unreadable\"C\n" +
 	"\rRecallRequest\x122\n" +
 	"\aextents\x18\x01 \x03(\v2\x18.swarmbox.node.v1.ExtentR\aextents\"$\n" +
 	"\x0eRecallResponse\x12\x12\n" +

@@ -416,7 +416,7 @@ async def test_a_run_outlasts_an_object_that_the_store_is_failing(
     monkeypatch: pytest.MonkeyPatch, ends: bool
 ) -> None:
     if not ends:
-        monkeypatch.setattr("swarmbox._driver._FAILING_OBJECT_S", 0.1)
+        monkeypatch.setattr("swarmbox._driver.GIVE_UP_AFTER_S", 0.1)
     reads = 0
 
     async def feed(_: bytes, context: Any) -> AsyncIterator[bytes]:

@@ -14,6 +14,7 @@ from ._scheduler import Manner, Scheduler
 from ._state import RunState, trusted_until
 from ._transport import Transport, reading
 from ._types import TRY_LABEL
+from ._unreadable import GIVE_UP_AFTER_S
 
 _BULK_BYTES = 256 << 10
 _MAX_FETCHES_IN_FLIGHT = 32
@@ -27,9 +28,6 @@ _GLANCE_S = 1.0
 # If the run has a past, its feed has this much longer, since it spares finished jobs their calls.
 _FEED_PATIENCE_S = 8.0
 _ERROR_STANDS_S = 1.0
-# A store must fail an object for 10 minutes before its results read as lost, and an object that
-# many runs share takes some more. A feed that lacks only those is waited for this long.
-_FAILING_OBJECT_S = 1800.0
 _FAILING_OBJECT_PAUSE_S = 0.25
 _LIST_LAG_S = 5.0  # the most, unless a list is stale
 # A list that may lack some is of no use unless it is good for this long.
@@ -223,6 +221,7 @@ class Driver:
         self._reading_from = None
         request = state.next_read()
         request.run, request.wait_s = self._run, 0 if request.catch_up else _FEED_WAIT_S
+        request.with_unreadable = True
         encoded, how = request.SerializeToString(), reading(request.wait_s)
         try:
             with scheduler.stream("ReadFeedStream", encoded, pb.ReadFeedResponse, how) as stream:
@@ -230,15 +229,17 @@ class Driver:
                     self._reading_from, self._object_failing_since = scheduler, math.inf
                     state.on_page(page, asked_at, time.monotonic())
                     self.step()
+                    if page.unreadable and not page.results:
+                        await asyncio.sleep(_FAILING_OBJECT_PAUSE_S)
                     if page.caught_up or not await self.wait(lambda: state.wants_page, _STAY_S):
                         return
         except SwarmboxError as error:
             gave_page, self._reading_from = self._reading_from, None
             if isinstance(error, Expired) and not request.cursor:
                 raise Unavailable(str(error)) from None  # the oldest expired as they were read
-            if isinstance(error, ObjectFailing):
+            if isinstance(error, ObjectFailing):  # the feed cannot even name what it owes
                 self._object_failing_since = min(self._object_failing_since, asked_at)
-                if asked_at - self._object_failing_since < _FAILING_OBJECT_S:
+                if asked_at - self._object_failing_since < GIVE_UP_AFTER_S:
                     await asyncio.sleep(_FAILING_OBJECT_PAUSE_S)
                     return
             if not (state.on_feed_error(error, time.monotonic()) or gave_page):

@@ -44,6 +44,9 @@ class SandboxLost(SwarmboxError):
 class Expired(SwarmboxError):
     """It was kept for its retention, and is gone."""
 
+    cursor = ""
+    """If only a part of a feed has expired: the cursor from which to read the rest."""
+
 
 class Refused(SwarmboxError):
     """There is no room. Nothing was started."""
@@ -68,7 +71,7 @@ class SchedulerDown(Unavailable):
 
 
 class ObjectFailing(Unavailable):
-    """The store is failing one object. Its results will come, or be called lost."""
+    """The store is failing one object. Its results come once that is mended."""
 
 
 class Unauthenticated(SwarmboxError):
@@ -112,7 +115,7 @@ def from_answer(error: pb.Error) -> SwarmboxError:
     if error.object_failing:
         failure = ObjectFailing(error.message)
     failure.retry_after_s = error.retry_after_s
-    if isinstance(failure, SandboxLost):
+    if isinstance(failure, SandboxLost | Expired):
         failure.cursor = error.cursor
     return failure
 

@@ -34,6 +34,7 @@ from ._offers import Batch, Offers
 from ._proto import api_pb2 as pb
 from ._request import NO_SECRET, Request, Sealer
 from ._shelf import Shelf
+from ._unreadable import Unreadable
 
 _KEY_MARGIN = 3  # a key is trusted for this many times less than the cluster keeps it
 _MAX_PAGES_AHEAD = 2
@@ -100,6 +101,7 @@ class RunState:
         self._lookups: list[tuple[float, list[str]]] = []  # a heap of IDs, by when they are due
         self._overdue: deque[_Overdue] = deque()
         self._fetches: deque[str] = deque()
+        self._unreadable = Unreadable(self.jobs, limits.max_reruns, limits.patience_s)
         self._cancelled_at = math.inf
         self._any_doubt = False
         self._patience = Patience(limits.patience_s)
@@ -318,16 +320,17 @@ class RunState:
             jobs.result(result, to_disk=to_disk)
         for sandbox_id in page.lost:
             jobs.no_result(sandbox_id, "lost")
-        # The store may only have failed one read. A job that has no ID yet is looked up later.
+        # Its result may have come since. A job that has no ID yet is looked up later.
         self._look_up([i for i in page.result_lost if i in jobs.by_id], now)
-        self._feed_had_results |= bool(page.results)
+        awaits_store = self._unreadable.on_page(page, now)
+        self._feed_had_results |= bool(page.results or page.unreadable)
         self._pages_ready += len(jobs.ready) > ready_before
         if len(jobs.by_id) < live_before:
             self._patience.reset()  # they have made room
         self._cursor, self._cursor_is_trainers = page.cursor, False
         if not jobs.holds_cursor_back:
             self._safe_cursor = page.cursor
-        if page.caught_up:
+        if page.caught_up and not awaits_store:
             self._caught_up_at = asked_at
             self.creates_wait_for_feed = False
             self._settle_overdue(now)
@@ -335,7 +338,7 @@ class RunState:
     def on_feed_error(self, error: SwarmboxError, now: float) -> bool:
         """Move past entries that the feed no longer has. Return False if that is no cure."""
         if isinstance(error, Expired):
-            self._cursor = ""
+            self._cursor = error.cursor
         elif isinstance(error, BadRequest) and self._cursor and not self._cursor_is_trainers:
             self._cursor = self._safe_cursor = ""  # a cell has begun a new life
         elif isinstance(error, SandboxLost) and error.cursor:

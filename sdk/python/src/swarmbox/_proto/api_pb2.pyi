@@ -707,34 +707,38 @@ class KillRunRequest(_message.Message):
     def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ...) -> None: ...
 
 class ReadFeedRequest(_message.Message):
-    __slots__ = ("run", "cursor", "partition", "partitions", "wait_s", "catch_up")
+    __slots__ = ("run", "cursor", "partition", "partitions", "wait_s", "catch_up", "with_unreadable")
     RUN_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     PARTITION_FIELD_NUMBER: _ClassVar[int]
     PARTITIONS_FIELD_NUMBER: _ClassVar[int]
     WAIT_S_FIELD_NUMBER: _ClassVar[int]
     CATCH_UP_FIELD_NUMBER: _ClassVar[int]
+    WITH_UNREADABLE_FIELD_NUMBER: _ClassVar[int]
     run: str
     cursor: str
     partition: int
     partitions: int
     wait_s: float
     catch_up: bool
-    def __init__(self, run: _Optional[str] = ..., cursor: _Optional[str] = ..., partition: _Optional[int] = ..., partitions: _Optional[int] = ..., wait_s: _Optional[float] = ..., catch_up: bool = ...) -> None: ...
+    with_unreadable: bool
+    def __init__(self, run: _Optional[str] = ..., cursor: _Optional[str] = ..., partition: _Optional[int] = ..., partitions: _Optional[int] = ..., wait_s: _Optional[float] = ..., catch_up: bool = ..., with_unreadable: bool = ...) -> None: ...
 
 class ReadFeedResponse(_message.Message):
-    __slots__ = ("results", "lost", "result_lost", "cursor", "caught_up")
+    __slots__ = ("results", "lost", "result_lost", "cursor", "caught_up", "unreadable")
     RESULTS_FIELD_NUMBER: _ClassVar[int]
     LOST_FIELD_NUMBER: _ClassVar[int]
     RESULT_LOST_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     CAUGHT_UP_FIELD_NUMBER: _ClassVar[int]
+    UNREADABLE_FIELD_NUMBER: _ClassVar[int]
     results: _containers.RepeatedCompositeFieldContainer[Result]
     lost: _containers.RepeatedScalarFieldContainer[str]
     result_lost: _containers.RepeatedScalarFieldContainer[str]
     cursor: str
     caught_up: bool
-    def __init__(self, results: _Optional[_Iterable[_Union[Result, _Mapping]]] = ..., lost: _Optional[_Iterable[str]] = ..., result_lost: _Optional[_Iterable[str]] = ..., cursor: _Optional[str] = ..., caught_up: bool = ...) -> None: ...
+    unreadable: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, results: _Optional[_Iterable[_Union[Result, _Mapping]]] = ..., lost: _Optional[_Iterable[str]] = ..., result_lost: _Optional[_Iterable[str]] = ..., cursor: _Optional[str] = ..., caught_up: bool = ..., unreadable: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Resources(_message.Message):
     __slots__ = ("slots", "cpu_millis", "memory_mib")
