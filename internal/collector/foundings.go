@@ -29,7 +29,7 @@ func (c *collector) storedFoundings() (foundings []uint64, listedUnder uint64) {
 	return c.foundings, c.listedUnder
 }
 
-// foundingMark is what stands for a ledger in the store. One that goes on after a rollback counts as a new founding.
+// foundingMark is what stands for a ledger in the store. One that goes on after a rollback or a loss counts as a new founding.
 func foundingMark(ledger *nodev1.AnnounceResponse) uint64 {
 	return cmp.Or(ledger.GetStoreMark(), ledger.GetFounding())
 }

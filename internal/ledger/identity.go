@@ -165,7 +165,7 @@ func (l *ledger) refusal(method string) error {
 	case renewals[method]:
 		return nil
 	}
-	why := l.whyMayNotBeNew()
+	why := cmp.Or(l.whyMayNotBeNew(), l.whyWorkersAreMissed())
 	switch {
 	case why != nil:
 		return why
@@ -194,14 +194,6 @@ func (l *ledger) whyHistoryIsInDoubt() error {
 		return sandbox.Unavailable("no worker has joined cell %d yet. If this is not its first start, its ledger's disks and its store are both missing", l.cfg.Cell)
 	}
 	return l.whyMayBeRolledBack()
-}
-
-func (l *ledger) whyMayBeRolledBack() error {
-	if peek(l, (*state.State).HeardEarlierWorker) || l.identity.storeVouched.Load() {
-		return nil
-	}
-	return sandbox.Unavailable("the ledger of cell %d has restarted, and waits for one of its workers, or a collector that can read the store, "+
-		"to show that it has not been rolled back", l.cfg.Cell)
 }
 
 // whyMayNotBeNew returns an error while there are signs that an earlier cell was here, whose ledger's disks and store are missing.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,11 +29,12 @@ type loneLog struct {
 	Log
 	machine raftlog.Machine
 
+	generation      atomic.Uint64 // less one
 	mu              sync.Mutex
 	asked, accepted string
 }
 
-func (*loneLog) Generation() uint64            { return 1 }
+func (l *loneLog) Generation() uint64          { return l.generation.Load() + 1 }
 func (*loneLog) Founding() uint64              { return testFounding }
 func (*loneLog) Leader() (int, bool)           { return 0, true }
 func (*loneLog) Ready() error                  { return nil }
@@ -158,6 +160,7 @@ func TestAnEmptyLedgerWhoseStoreHasACellNeedsConsent(t *testing.T) {
 		require.Error(t, err)
 
 		l.consent()
+		l.markIn(new([]uint64))
 		joined, err := l.join(&nodev1.JoinRequest{CellId: earlierID})
 		require.NoError(t, err)
 		require.Equal(t, earlierID, joined.CellId)
@@ -214,7 +217,7 @@ func TestANewCellDoesNotServeWhileItHearsAsManyOfAnotherCellsWorkers(t *testing.
 func TestAWorkerThatComesWhileTheLogIsReplayedIsNoStranger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		old := startLoneLedger(t, Config{}, nil)
-		old.found()
+		old.leave("w", old.found())
 		l := startLoneLedger(t, Config{}, nil)
 		time.Sleep(time.Second)
 		_, err := l.join(&nodev1.JoinRequest{CellId: newID})
@@ -266,6 +269,7 @@ func TestARestoredLedgerStopsForAReceiptUntilAnOperatorConsents(t *testing.T) {
 			require.Error(t, show(l, joined), name)
 			l.requireServes("rolled back")
 			l.consent()
+			l.markIn(new([]uint64))
 			require.NotEqual(t, joined.Panel.Life, peek(l.ledger, (*state.State).Life))
 			require.NoError(t, show(l, joined), name)
 		})
@@ -344,9 +348,11 @@ func TestARebuiltLedgerTakesTheWorkersOfItsEarlierDisks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		join := &nodev1.JoinRequest{Nonce: 1, CellId: newID, Receipt: startLoneLedger(t, Config{}, nil).found().Receipt}
 		rebuilt := startLoneLedger(t, Config{}, nil)
-		rebuilt.found()
-		_, err := rebuilt.join(join.CloneVT())
+		own := rebuilt.found()
+		joined, err := rebuilt.join(join.CloneVT())
 		require.NoError(t, err, "it has only just been founded, so it is the latest")
+		rebuilt.leave("w", own)
+		rebuilt.leave("w", joined)
 
 		restarted := startLoneLedger(t, Config{}, rebuilt.Snapshot())
 		time.Sleep(time.Second)
@@ -356,48 +362,41 @@ func TestARebuiltLedgerTakesTheWorkersOfItsEarlierDisks(t *testing.T) {
 	})
 }
 
-func TestARestartedLedgerLetsItsWorkersOrItsStoreSpeakBeforeItAnswers(t *testing.T) {
+func TestARestartedLedgerLetsItsWorkersSpeakBeforeItAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		old := startLoneLedger(t, Config{}, nil)
 		joined := old.found()
 
-		heard, unheard := startLoneLedger(t, Config{}, old.Snapshot()), startLoneLedger(t, Config{}, old.Snapshot())
+		heard := startLoneLedger(t, Config{}, old.Snapshot())
 		time.Sleep(time.Second)
 		require.Error(t, heard.read())
 		_, err := heard.join(&nodev1.JoinRequest{CellId: newID, Receipt: joined.Receipt})
 		require.NoError(t, err)
 		require.NoError(t, heard.read())
-
-		// A new worker has seen nothing, and nor has a collector whose store is down.
-		fresh, err := unheard.joinAs("new", &nodev1.JoinRequest{Nonce: 1})
-		require.NoError(t, err)
-		_, err = unheard.Publish(t.Context(), &nodev1.PublishRequest{Incarnation: fresh.Incarnation, Name: "new", Number: 1, Receipt: fresh.Receipt})
-		require.NoError(t, err)
-		unheard.announce(&nodev1.AnnounceRequest{})
-		time.Sleep(time.Minute)
-		require.ErrorContains(t, unheard.read(), "rolled back")
-		unheard.announce(&nodev1.AnnounceRequest{StoreReceiptRead: true})
-		require.NoError(t, unheard.read(), "a cell may have no workers left")
 	})
 }
 
 func TestARestartedLedgerGivesUpNoWorkerUntilItKnowsThatItWasNotRolledBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		old := startLoneLedger(t, Config{}, nil)
-		old.found()
+		joined := old.found()
+		_, err := old.joinAs("gone", &nodev1.JoinRequest{Nonce: 1})
+		require.NoError(t, err)
 		l := startLoneLedger(t, Config{}, old.Snapshot())
-		time.Sleep(time.Minute)
-		require.Equal(t, 1, peek(l.ledger, (*state.State).Workers), "its sandboxes may have exited in entries that this disk lacks")
 		l.announce(&nodev1.AnnounceRequest{StoreReceiptRead: true})
+		time.Sleep(time.Minute)
+		require.Equal(t, 2, peek(l.ledger, (*state.State).Workers), "their sandboxes may have exited in entries that this disk lacks")
+		_, err = l.join(&nodev1.JoinRequest{Nonce: 2, Receipt: joined.Receipt})
+		require.NoError(t, err)
 		time.Sleep(2 * choresEvery)
-		require.Zero(t, peek(l.ledger, (*state.State).Workers))
+		require.Equal(t, 1, peek(l.ledger, (*state.State).Workers), "only the new incarnation is left")
 	})
 }
 
 func TestARestartedLedgerConfirmsNoResultUntilItKnowsThatItWasNotRolledBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		old := startLoneLedger(t, Config{}, nil)
-		old.found()
+		old.leave("w", old.found())
 		l := startLoneLedger(t, Config{}, old.Snapshot())
 		time.Sleep(time.Minute)
 		require.Error(t, l.admits(nodev1.Ledger_Commit_FullMethodName), "the latest disks may come back, and would lack the segment")

@@ -222,7 +222,7 @@ func (l *ledger) append(ctx context.Context, commands []*ledgerv1.Command) error
 		return raftlog.ErrNoLeader
 	}
 	if generation > peek(l, (*state.State).Generation) { // a new life, before anything else is applied
-		commands = slices.Concat([]*ledgerv1.Command{{Found: l.env.Uint64() | 1, Generation: generation}}, commands)
+		commands = slices.Concat([]*ledgerv1.Command{{Found: l.env.Uint64() | 1, Generation: generation, AwaitsMark: true}}, commands)
 	}
 	entry, err := peek(l, func(s *state.State) *ledgerv1.Batch { return s.Batch(commands, l.env.Now()) }).MarshalVT()
 	if err != nil {

@@ -29,9 +29,9 @@ func (l *ledger) Join(ctx context.Context, req *nodev1.JoinRequest) (*nodev1.Joi
 	if !l.shares.take(wire.PeerOf(ctx), joinCost) {
 		return nil, errOverShare
 	}
-	vouches := peek(l, func(s *state.State) bool { return s.Signed(req.Receipt) })
-	if !vouches && len(req.Receipt) > 0 && l.mayPrecedeARebuild() {
-		return nil, errMayPrecedeARebuild
+	vouches, err := l.admitJoin(req)
+	if err != nil {
+		return nil, err
 	}
 	req.Receipt = l.receiptToLog(req.Receipt)
 	if err := l.leases.Do(ctx, &ledgerv1.Command{Join: req, Vouches: vouches, Certificate: wire.PeerOf(ctx)}); err != nil {

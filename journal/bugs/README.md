@@ -163,7 +163,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [resume-with-new-token](resume-with-new-token.md) | A trainer that resumed with another token ran finished jobs again |
 | [resumed-ledger-machine-forgets](resumed-ledger-machine-forgets.md) | A ledger machine that was resumed from a snapshot forgot what it had confirmed |
 | [reused-key-gets-expired-id](reused-key-gets-expired-id.md) | A reused key got its expired ID |
-| [rollback-that-nothing-shows](rollback-that-nothing-shows.md) | A rollback that nothing shows forgets sandboxes (open) |
+| [rollback-that-nothing-shows](rollback-that-nothing-shows.md) | A rollback that nothing shows forgets sandboxes |
 | [rootless-worker-loses-last-output](rootless-worker-loses-last-output.md) | Without root, a command's last output was dropped |
 | [run-code-overload](run-code-overload.md) | `/run_code` gave 503 |
 | [run-code-runs-twice](run-code-runs-twice.md) | `/run_code` ran a program twice |

@@ -1,4 +1,6 @@
-# A rollback that nothing shows forgets sandboxes (open)
+# A rollback that nothing shows forgets sandboxes
+
+This is as of 0.4.0. It was [mended later](../who-vouches-for-a-ledger.md).
 
 **How it shows.** `rollback_that_nothing_shows_forgets_sandboxes`. A ledger's disks are restored from backups. No result has been stored since those were made, and the workers are gone.
 The cell serves, and the sandboxes that started after the backup read `lost` but are not in their feed. Until 0.4.0 this was only a condition in limits.md.

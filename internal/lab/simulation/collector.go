@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -45,9 +46,12 @@ func (c *cell) runCollector(p *process) {
 }
 
 func (c *collector) announce(to nodev1.LedgerClient) {
+	var mark uint64
 	for pause := announceSooner; ; c.sleep(pause) {
 		ctx, cancel := c.env.WithTimeout(forever, time.Second)
-		resp, err := to.Announce(ctx, &nodev1.AnnounceRequest{Address: c.address, StoredCellIds: c.cell.storedIDs, StoreReceiptRead: true})
+		resp, err := to.Announce(ctx, &nodev1.AnnounceRequest{
+			Address: c.address, StoredCellIds: c.cell.storedIDs, StoreReceiptRead: true, StoredFoundings: c.cell.storedMarks, ListedUnder: mark,
+		})
 		cancel()
 		if err != nil {
 			continue
@@ -59,7 +63,10 @@ func (c *collector) announce(to nodev1.LedgerClient) {
 			pause = announceSooner
 			continue
 		}
-		pause = time.Second
+		pause, mark = time.Second, cmp.Or(resp.StoreMark, resp.Founding)
+		if !slices.Contains(c.cell.storedMarks, mark) {
+			c.cell.storedMarks, pause = append(c.cell.storedMarks, mark), announceSooner
+		}
 		if resp.Life != c.latest.GetLife() {
 			c.clockMs = 0
 		}

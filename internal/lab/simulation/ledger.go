@@ -32,7 +32,9 @@ type cell struct {
 	machines  []*machine
 	collector *machine
 	store     map[string][]byte
-	storedIDs []string // the cell IDs in the store
+	// The cell IDs and the marks of lives that the store has.
+	storedIDs   []string
+	storedMarks []uint64
 
 	// log has each entry from when the first replica applies it, and latest has applied them all. Only faults
 	// and promises may look at these.

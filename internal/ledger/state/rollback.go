@@ -8,6 +8,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/timing"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // A ledger whose disks have all been restored from a backup cannot tell that by itself. So it gives its workers and collectors receipts,
@@ -25,6 +26,8 @@ const (
 	skippedRanks = 1 << 16
 	// receiptsComeWithin is how long a worker that is running takes to reach a ledger that is back.
 	receiptsComeWithin = 2 * timing.PublishEvery
+	// earlierWorkersComeWithin keeps an ordinary restart from asking for consent. A worker that comes later still ends the wait.
+	earlierWorkersComeWithin = timing.LostWithin
 )
 
 func (s *State) countEntry(boot uint64) {
@@ -109,19 +112,6 @@ func (s *State) nextLifeRank() uint64 {
 	return s.head.LifeRank + 1
 }
 
-// NewFoundings returns those of the foundings that have served from the store which this log has not been told of.
-func (s *State) NewFoundings(stored []uint64) []uint64 {
-	return slices.DeleteFunc(slices.Clone(stored), func(f uint64) bool { return slices.Contains(s.head.StoredFoundings, f) })
-}
-
-// noteFoundings finds disks from before a rebuild, to which the rebuilt ledger's receipts mean nothing. The first list has
-// this founding and those before it, so any other came later.
-func (s *State) noteFoundings(stored []uint64) {
-	later := s.NewFoundings(stored)
-	s.head.RolledBack = len(later) > 0 && len(s.head.StoredFoundings) > 0
-	s.head.StoredFoundings = append(s.head.StoredFoundings, later...)
-}
-
 // RolledBack reports whether the cell has stopped, until an operator accepts that its log has lost entries.
 func (s *State) RolledBack() bool { return s.head.RolledBack }
 
@@ -144,16 +134,36 @@ func (s *State) hearWorker(earlier bool, now time.Time) {
 	s.heardEarlierWorker = s.heardEarlierWorker || earlier && s.HasCaughtUp()
 }
 
-func (s *State) acceptRollback(a *ledgerv1.AcceptRollback) {
-	if s.RolledBack() && a.Life == s.Life() && a.NextLife != 0 {
-		s.beginLife(a.NextLife, s.Generation())
-		// The disks that were given up know this log's founding already, so only a new mark would stop them.
-		s.head.StoreMark = a.NextLife
-		if len(s.head.StoredFoundings) > 0 {
-			s.head.StoredFoundings = append(s.head.StoredFoundings, a.NextLife)
-		}
+// Vouches reports whether a worker that asks to join could show a rollback. While the log has live incarnations, only their workers
+// can: one that had left before a backup was made knows nothing of what came after.
+func (s *State) Vouches(req *nodev1.JoinRequest) bool {
+	if s.Joined(req) != nil { // it has yet to hear the answer, so nothing can have come after
+		return true
 	}
+	isLive := slices.ContainsFunc(s.live, func(inc *incarnation) bool { return inc.Worker.Name == req.Worker.GetName() })
+	return s.Signed(req.Receipt) && (isLive || len(s.live) == 0)
 }
 
-// StoreMark is zero while the log's founding stands for it in the store.
-func (s *State) StoreMark() uint64 { return s.head.StoreMark }
+// AwaitsEarlierWorker reports whether the log has live incarnations from before this replica started, and none has been heard since.
+// They may have started sandboxes of which neither this log nor the store knows.
+func (s *State) AwaitsEarlierWorker() bool {
+	return !s.HasCaughtUp() || !s.heardEarlierWorker && len(s.live) > 0 && s.PredatesReplica(s.live[0].number())
+}
+
+// EarlierWorkersAreGone reports whether it has waited so long for them that an operator should be asked.
+func (s *State) EarlierWorkersAreGone(now time.Time) bool {
+	return s.HasCaughtUp() && s.AwaitsEarlierWorker() && now.Sub(s.caughtUpAt) > earlierWorkersComeWithin
+}
+
+func (s *State) acceptRollback(c *ledgerv1.Command) {
+	a := c.AcceptRollback
+	if !s.RolledBack() && !a.Unproven || a.Life != s.Life() || a.NextLife == 0 {
+		return
+	}
+	s.head.RolledBack = true
+	s.beginLife(a.NextLife, s.Generation())
+	s.head.StoreMark = a.NextLife
+	if !c.AwaitsMark && len(s.head.StoredFoundings) > 0 {
+		s.head.StoredFoundings = append(s.head.StoredFoundings, a.NextLife)
+	}
+}

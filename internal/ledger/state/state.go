@@ -127,9 +127,9 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 			s.found(c.Founding)
 		case s.Life() == 0: // nothing counts until the cell is founded
 		case c.Found != 0:
-			s.beginLife(c.Found, c.Generation)
+			s.acceptLoss(c)
 		case c.AcceptRollback != nil:
-			s.acceptRollback(c.AcceptRollback)
+			s.acceptRollback(c)
 		case s.RolledBack():
 		case s.Lacks(receiptIn(c)):
 			s.head.RolledBack, s.head.ShownLifeRank = true, rankOf(receiptIn(c))

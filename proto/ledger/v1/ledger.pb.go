@@ -101,7 +101,7 @@ func (x *Batch) GetBoot() uint64 {
 // Applying one twice does no more than applying it once.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// With a join: the worker has a receipt that this log's secret signed, so it could have shown a rollback.
+	// With a join: the worker could have shown a rollback; see State.Vouches.
 	Vouches bool `protobuf:"varint,140,opt,name=vouches,proto3" json:"vouches,omitempty"`
 	// Gives the state its cell ID, and begins its first life. No other command counts before it.
 	Founding *Founding `protobuf:"bytes,50,opt,name=founding,proto3" json:"founding,omitempty"`
@@ -114,7 +114,9 @@ type Command struct {
 	// Begins a life under this random number, if the cell has had none in the log's generation.
 	Found uint64 `protobuf:"fixed64,1,opt,name=found,proto3" json:"found,omitempty"`
 	// Goes with found. A log's generation grows when it goes on after an accepted loss.
-	Generation uint64               `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Goes with found and accept_rollback: the new life takes no worker until its mark is in the store. 0.4.0 did not set it.
+	AwaitsMark bool                 `protobuf:"varint,440,opt,name=awaits_mark,json=awaitsMark,proto3" json:"awaits_mark,omitempty"`
 	Join       *v1.JoinRequest      `protobuf:"bytes,2,opt,name=join,proto3" json:"join,omitempty"`
 	Publish    *Publish             `protobuf:"bytes,3,opt,name=publish,proto3" json:"publish,omitempty"`
 	Verdict    *Verdict             `protobuf:"bytes,4,opt,name=verdict,proto3" json:"verdict,omitempty"`
@@ -227,6 +229,13 @@ func (x *Command) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *Command) GetAwaitsMark() bool {
+	if x != nil {
+		return x.AwaitsMark
+	}
+	return false
 }
 
 func (x *Command) GetJoin() *v1.JoinRequest {
@@ -443,9 +452,11 @@ func (x *Founding) GetSecret() []byte {
 
 // AcceptRollback follows a life that was rolled back with a new one.
 type AcceptRollback struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Life          uint64                 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
-	NextLife      uint64                 `protobuf:"fixed64,2,opt,name=next_life,json=nextLife,proto3" json:"next_life,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Life     uint64                 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
+	NextLife uint64                 `protobuf:"fixed64,2,opt,name=next_life,json=nextLife,proto3" json:"next_life,omitempty"`
+	// Nothing has shown a rollback, but no worker is left that could.
+	Unproven      bool `protobuf:"varint,440,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +503,13 @@ func (x *AcceptRollback) GetNextLife() uint64 {
 		return x.NextLife
 	}
 	return 0
+}
+
+func (x *AcceptRollback) GetUnproven() bool {
+	if x != nil {
+		return x.Unproven
+	}
+	return false
 }
 
 type Retentions struct {
@@ -984,7 +1002,7 @@ type Header struct {
 	// Grows with each life that follows another in this log. A receipt has shown that it once reached shown_life_rank.
 	LifeRank      uint64 `protobuf:"varint,140,opt,name=life_rank,json=lifeRank,proto3" json:"life_rank,omitempty"`
 	ShownLifeRank uint64 `protobuf:"varint,141,opt,name=shown_life_rank,json=shownLifeRank,proto3" json:"shown_life_rank,omitempty"`
-	// Stands for this log in the store, in place of its founding, once it has gone on after a rollback.
+	// Stands for this log in the store, in place of its founding, once it has gone on after a rollback or an accepted loss.
 	StoreMark uint64 `protobuf:"fixed64,143,opt,name=store_mark,json=storeMark,proto3" json:"store_mark,omitempty"`
 	// The stretches of the feed that have not expired, oldest first.
 	Eras []*Era `protobuf:"bytes,142,rep,name=eras,proto3" json:"eras,omitempty"`
@@ -2488,7 +2506,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\x12&\n" +
 	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\x12\x12\n" +
-	"\x04boot\x182 \x01(\x06R\x04boot\"\xec\t\n" +
+	"\x04boot\x182 \x01(\x06R\x04boot\"\x8e\n" +
+	"\n" +
 	"\aCommand\x12\x19\n" +
 	"\avouches\x18\x8c\x01 \x01(\bR\avouches\x128\n" +
 	"\bfounding\x182 \x01(\v2\x1c.swarmbox.ledger.v1.FoundingR\bfounding\x122\n" +
@@ -2499,7 +2518,9 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05found\x18\x01 \x01(\x06R\x05found\x12\x1e\n" +
 	"\n" +
 	"generation\x18( \x01(\x04R\n" +
-	"generation\x121\n" +
+	"generation\x12 \n" +
+	"\vawaits_mark\x18\xb8\x03 \x01(\bR\n" +
+	"awaitsMark\x121\n" +
 	"\x04join\x18\x02 \x01(\v2\x1d.swarmbox.node.v1.JoinRequestR\x04join\x125\n" +
 	"\apublish\x18\x03 \x01(\v2\x1b.swarmbox.ledger.v1.PublishR\apublish\x125\n" +
 	"\averdict\x18\x04 \x01(\v2\x1b.swarmbox.ledger.v1.VerdictR\averdict\x122\n" +
@@ -2529,10 +2550,11 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"generation\x12\x18\n" +
 	"\arebuilt\x18\x04 \x01(\bR\arebuilt\x122\n" +
 	"\x06retain\x18\x05 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12\x16\n" +
-	"\x06secret\x18\x06 \x01(\fR\x06secret\"A\n" +
+	"\x06secret\x18\x06 \x01(\fR\x06secret\"^\n" +
 	"\x0eAcceptRollback\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x1b\n" +
-	"\tnext_life\x18\x02 \x01(\x06R\bnextLife\"H\n" +
+	"\tnext_life\x18\x02 \x01(\x06R\bnextLife\x12\x1b\n" +
+	"\bunproven\x18\xb8\x03 \x01(\bR\bunproven\"H\n" +
 	"\n" +
 	"Retentions\x12\x1d\n" +
 	"\n" +
