@@ -97,6 +97,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [earlier-findings.md](earlier-findings.md) | The reproductions of bugs from before 0.3.0, run again: none is back |
 | [cost-of-the-mends.md](cost-of-the-mends.md) | Those mends, timed against 0.3.0 on one machine |
 | [who-vouches-for-a-ledger.md](who-vouches-for-a-ledger.md) | Only a live worker ends a restarted ledger's doubt, and every life is marked in the store |
+| [sandbox-sees-its-size.md](sandbox-sees-its-size.md) | `/sys` with the fewest mounts, and the variables for thread pools |
 | [baseline.md](baseline.md) | The commit that later versions are measured against |
 | [unreadable-results.md](unreadable-results.md) | An error of the store never makes a result lost: the cursor owes it |
 

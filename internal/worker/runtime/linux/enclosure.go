@@ -138,6 +138,9 @@ func (e *enclosure) setUp() error {
 	q.flag(e.rootless)
 	q.flag(e.lean)
 	q.number(int64(min(1+goruntime.NumCPU()/cpusPerSpawner, maxSpawners)))
+	if err := e.describeSys(q); err != nil {
+		return err
+	}
 	q.number(int64(len(e.roots)))
 	for _, name := range slices.Sorted(maps.Keys(e.roots)) {
 		q.recipe(e.roots[name].template)

@@ -100,7 +100,7 @@ func (e *enclosure) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec
 }
 
 func (e *enclosure) startProcess(ctx context.Context, id sandbox.ID, spec *sandbox.Spec, watch *startWatch) (*process, error) {
-	p := &process{enclosure: e, id: id, env: spec.Env, outputFiles: spec.OutputFiles, memoryBytes: int64(spec.MemoryMib) << 20, idle: spec.Idle, hasNetwork: len(spec.AllowNetwork) > 0}
+	p := &process{enclosure: e, id: id, env: withThreadPools(spec), outputFiles: spec.OutputFiles, memoryBytes: int64(spec.MemoryMib) << 20, idle: spec.Idle, hasNetwork: len(spec.AllowNetwork) > 0}
 	p.live, p.end = context.WithCancelCause(context.Background())
 	p.standing.refusedForks = e.forks.refused()
 	err := p.start(ctx, spec, watch)
@@ -197,9 +197,11 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	q.number(timing.ShortDeathWait.Milliseconds())
 	if spec.WritableRoot && p.container == nil {
 		q.number(writableRoot)
+		q.text(p.berth.cgroups.berthName())
 		q.recipe(root.writable)
 	} else {
 		q.number(int64(root.number))
+		q.text(p.berth.cgroups.berthName())
 	}
 	if err := q.container(p.container, e.containers.emptyLayers.Load(), spec.Root != ""); err != nil {
 		return err

@@ -52,7 +52,7 @@ const (
 var hostPaths = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc/alternatives", "/etc/ld.so.cache"}
 
 // ownDirectories are made for each sandbox, and hide any that a named root has.
-var ownDirectories = []string{"/dev", "/proc", "/tmp", runtime.WorkDir}
+var ownDirectories = []string{"/dev", "/proc", "/sys", "/tmp", runtime.WorkDir}
 
 func describeRoots(config Config, d *dock) (map[string]*root, error) {
 	stage := filepath.Join(config.Dir, stageName)

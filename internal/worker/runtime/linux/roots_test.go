@@ -44,7 +44,7 @@ func TestNamedRoot(t *testing.T) {
 	require.NoError(t, err)
 	defer fifo.Close()
 
-	require.Equal(t, "/bin /dev /etc /fifo /proc /tmp /top /work\ntop\n", h.Output(inRoot("tiny", false,
+	require.Equal(t, "/bin /dev /etc /fifo /proc /sys /tmp /top /work\ntop\n", h.Output(inRoot("tiny", false,
 		"echo /*; cat /top; echo hello > /fifo && ! touch /new && ! touch /top && ! touch /etc/new && touch /tmp/new new")))
 	heard := make([]byte, 5)
 	_, err = fifo.Read(heard)

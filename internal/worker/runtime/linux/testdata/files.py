@@ -1,5 +1,5 @@
 # Arguments: paths that exist on the host.
-for path in sys.argv[1:] + ["/etc/shadow", "/root", "/home", "/sys/fs", "/var", "/run", "/dev/kmsg", "/dev/tty"]:
+for path in sys.argv[1:] + ["/etc/shadow", "/root", "/home", "/sys/firmware", "/var", "/run", "/dev/kmsg", "/dev/tty"]:
     for prefix in "", "/..", "/usr/../..", "/proc/self/root/..", "/work/../../..":
         refused(os.stat, prefix + path)
 for directory in "/tmp", "/work", "/dev/shm":
@@ -16,4 +16,4 @@ refused(os.mknod, "/tmp/disk", 0o60666, os.makedev(254, 0))
 
 inherited = sorted(os.listdir("/proc/self/fd"))
 assert inherited == ["0", "1", "2", "3"], inherited  # the last is the listing's own
-assert sorted(os.environ) == ["HOME", "LANG", "PATH", "SWARMBOX_ID"], os.environ
+assert sorted(os.environ) == ["GOMAXPROCS", "HOME", "LANG", "OMP_NUM_THREADS", "PATH", "PYTEST_XDIST_AUTO_NUM_WORKERS", "SWARMBOX_ID"], os.environ

@@ -54,24 +54,14 @@ static int map_users(pid_t maker) {
     return must(open(path, O_RDONLY | O_CLOEXEC), path);
 }
 
-static void attach(int mount, const char *path) {
-    must(syscall(SYS_move_mount, mount, "", AT_FDCWD, path, MOVE_MOUNT_F_EMPTY_PATH), path);
-    close(mount);
-}
-
 // The image may have a link or a file there, which is replaced and never followed.
-static void show_at_mnt(int template) {
+static const char *mount_point(const char *path) {
     struct stat found;
-    must(lstat(ROOT "/mnt", &found), "/mnt");
-    if (!S_ISDIR(found.st_mode)) {
-        must(unlink(ROOT "/mnt"), "replace /mnt");
-        must(mkdir(ROOT "/mnt", 0755), "replace /mnt");
-    }
-    attach(template, ROOT "/mnt");
-}
-
-static int open_mount_namespace(void) {
-    return must(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC), "open the mount namespace");
+    bool exists = lstat(path, &found) == 0;
+    if (exists && S_ISDIR(found.st_mode)) return path;
+    if (exists) must(unlink(path), path);
+    must(mkdir(path, 0755), path);
+    return path;
 }
 
 // Leaves us in a new mount namespace that has the empty layers, and returns that.
@@ -84,13 +74,13 @@ static int make_empty_layers(void) {
         must(mkdir(path, 0755), "make an empty layer");
         must(mount_on(path, "empty", "tmpfs", MS_RDONLY, NULL), "mount an empty layer");
     }
-    return open_mount_namespace();
+    return open_own_mounts();
 }
 
 // Each filesystem costs every memory cgroup of the host a little. So a worker's containers share the empty layers:
 // the first makes them, in a namespace that the worker keeps for the others.
 static int clone_empty_layers(int namespace) {
-    int ours = open_mount_namespace();
+    int ours = open_own_mounts();
     if (namespace < 0) {
         namespace = make_empty_layers();
         send_parts(FRAME_EMPTY_LAYERS, 0, NULL, 0, namespace);
@@ -179,10 +169,11 @@ void enter_container(struct request *request) {
 
     // The converter has made /dev and /proc plain directories: see package convert.
     mount_overlay(image, scratch, scratch_directory);
-    if (sandbox.shows_template) show_at_mnt(template);
+    if (sandbox.shows_template) attach(template, mount_point(ROOT "/mnt"));
     make_devices();
     make_working_dir_in_memory();
     must(mount_on(ROOT "/proc", "/proc", NULL, MS_MOVE, NULL), "move /proc");
+    must(mount_on(mount_point(ROOT "/sys"), "/sys", NULL, MS_MOVE, NULL), "move /sys");
     // pivot_root would look at every thread of the host. What is covered here cannot be reached even by
     // leaving a chroot, and is only what any other sandbox sees.
     must(chdir(ROOT), ROOT);

@@ -182,6 +182,8 @@ void become_clerk(char *user, enum if_unknown);
 
 // ---- rootfs.c ----
 
+int open_own_mounts(void);
+int build_template(struct request *recipe); // returns its mount namespace, and leaves us in ours
 void build_templates(struct request *setup);
 void enter_template(int root);
 void close_templates(void);
@@ -192,6 +194,16 @@ void enter_user_namespace(int self);
 void write_text(int directory, const char *path, const char *text);
 int mount_on(const char *target, const char *source, const char *type, long flags, const char *data);
 void mount_scratch(const char *path, long more_flags);
+
+// ---- sysfs.c ----
+
+void attach(int mount, const char *path); // and closes it
+void build_sys(struct request *setup);
+// Clones a berth's cgroups, unless its name is empty. The caller must enter a template next. Or it takes the whole
+// of /sys too, and stays where it is.
+void clone_sys(const char *berth, bool whole);
+void close_sys(void);
+void attach_sys(void); // what has been cloned
 
 // ---- container.c ----
 

@@ -42,10 +42,12 @@ static void enter_root(struct request *request) {
     int self = rootless ? must(open("/proc/self", O_PATH | O_CLOEXEC), "/proc/self") : -1;
     int root = take_number(request);
     sandbox.shares_root = root != WRITABLE_ROOT;
+    clone_sys(take_string(request), root == WRITABLE_ROOT);
     if (root != WRITABLE_ROOT) enter_template(root);
     close_templates();
     must(unshare(CLONE_NEWNS | CLONE_NEWUTS | (lean ? 0 : CLONE_NEWIPC)), "make namespaces");
     if (root == WRITABLE_ROOT) build_root(request, true);
+    attach_sys();
     if (take_number(request)) {
         enter_container(request);
         sandbox.shares_root = false;

@@ -161,21 +161,33 @@ static int *templates, template_count; // a mount namespace for each root
 void enter_template(int root) { must(setns(templates[root], 0), "enter the root"); }
 
 void close_templates(void) {
+    close_sys();
     for (int i = 0; i < template_count; i++) close(templates[i]);
 }
 
+int open_own_mounts(void) {
+    return must(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC), "open the mount namespace");
+}
+
+int build_template(struct request *recipe) {
+    int host = open_own_mounts();
+    must(unshare(CLONE_NEWNS), "make a mount namespace");
+    int template = open_own_mounts();
+    build_root(recipe, false);
+    attach_sys();
+    must(setns(host, 0), "return to the host's mounts");
+    close(host);
+    return template;
+}
+
 void build_templates(struct request *setup) {
+    build_sys(setup);
     template_count = take_number(setup);
     templates = grow(NULL, template_count * sizeof *templates);
-    int host = must(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC), "open the mount namespace");
     for (int i = 0; i < template_count; i++) {
-        must(unshare(CLONE_NEWNS), "make a mount namespace");
-        templates[i] =
-            must(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC), "open the mount namespace");
-        build_root(setup, false);
-        must(setns(host, 0), "return to the host's mounts");
+        clone_sys("", true);
+        templates[i] = build_template(setup);
     }
-    close(host);
 }
 
 // /proc is read-only, since what a process may write there is not all its own: its autogroup is the
