@@ -65,7 +65,7 @@ func (r *storeRead) isDone() bool {
 
 // getInTime returns progress.ErrStalled once a read has stood still for too long. That read may yet write to into.
 func (c *collector) getInTime(ctx context.Context, key extentKey, into []byte) ([]byte, error) {
-	patience := readTimeout + time.Duration(key.length/bufferedBytesPerS) * time.Second
+	patience := readTimeout + time.Duration(key.length/bufferedBytesPerS)*time.Second
 	watched, stop := progress.Watch(context.WithoutCancel(ctx), env.Env{}, patience) // the read may outlast ctx too
 	defer stop()
 	reading, cancel := context.WithCancelCause(watched)
