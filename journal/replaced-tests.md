@@ -545,3 +545,9 @@ Each test keeps its fault, its waits, its sizes and its verdict. Each was seen t
 | `racedNewLife` | As proposed above: a worker's unfinished processes that no client killed date its fence, and only an exit from a second before it until its last death is excused. Two stories plant a result that is dropped 3 s before the fence, and one just after it. | |
 | `mayHaveAbandoned` | Counts only faults between the sandbox's own worker and its key's home cell, and is cut to what the old rule excused. Four stories that the old rule excused now break `P9.explained`. | |
 | `Cluster.pause` of the independent check | With seed 5108 two pauses hit one worker, and the shorter one's end woke it while the record said that it was stopped. A node now goes on only when its last pause ends, so the fault is what the judge takes it for. | |
+
+## The independent check put a damaged segment back
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| `Cluster.damage_store`, in *store-damage* | If two faults draw the same segment, both put back the bytes that it had before the first. The second used to put back the first's flipped bit, [and the judge then blamed the system](unreadable-results.md#seed-5108-of-store-damage-was-the-checks-own-bug). Draws, times and rules are the same. | |
