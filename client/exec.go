@@ -27,11 +27,14 @@ type Command struct {
 	Pid uint32
 	// Offset is where Follow goes on from. It counts the bytes of stdout and stderr together.
 	Offset uint64
+	// Attached, if set, is called once, when Follow has learnt Pid and before it copies any output. An error ends Follow.
+	Attached func() error
 
 	client  *Client
 	start   *apiv1.ExecRequest // nil once the worker is known to have it
 	starter string             // empty unless this client sent the start
 	minted  bool               // this client made the key up
+	fromEnd bool               // Offset is yet to be learnt
 }
 
 // Exec runs one more command in a live sandbox, and copies its output as it comes. The command runs
@@ -114,7 +117,7 @@ func (c *Command) attach(ctx context.Context) (a *attachment, err error) {
 
 // open sends start, or attaches if that is nil.
 func (c *Command) open(ctx context.Context, start *apiv1.ExecRequest) (*attachment, error) {
-	again := &apiv1.AttachExecRequest{Id: c.ID, Key: c.Key, Offset: c.Offset}
+	again := &apiv1.AttachExecRequest{Id: c.ID, Key: c.Key, Offset: c.Offset, FromEnd: c.fromEnd}
 	open := func(s *scheduler, attempt context.Context, _ struct{}, _ ...grpc.CallOption) (_ *attachment, err error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer context.AfterFunc(attempt, cancel)()
@@ -134,6 +137,9 @@ func (c *Command) open(ctx context.Context, start *apiv1.ExecRequest) (*attachme
 		return nil, err
 	}
 	c.start = nil
+	if c.fromEnd {
+		c.Offset, c.fromEnd = a.first.GetAttached().GetOffset(), false
+	}
 	if pid := a.first.GetAttached().GetPid(); pid != c.Pid { // once it is known, the caller may be reading it
 		c.Pid = pid
 	}
@@ -158,6 +164,12 @@ func (c *Command) followOnce(ctx context.Context, stdout, stderr io.Writer) (*ap
 	a, err := c.attach(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if attached := c.Attached; attached != nil {
+		c.Attached = nil
+		if err := attached(); err != nil {
+			return nil, err
+		}
 	}
 	for event := a.first; ; {
 		// Offset counts both streams, so nothing may be copied after a gap.

@@ -90,17 +90,27 @@ func (c *Client) result(ctx context.Context, id string, wait time.Duration) (*ap
 
 // ReadFile reads a file of a live sandbox.
 func (c *Client) ReadFile(ctx context.Context, id, path string) (*apiv1.File, error) {
+	return c.ReadFileAs(ctx, id, "", path)
+}
+
+// ReadFileAs is ReadFile for one of an image's users. The empty name is the sandbox's own.
+func (c *Client) ReadFileAs(ctx context.Context, id, user, path string) (*apiv1.File, error) {
 	if err := c.settle(ctx, id); err != nil {
 		return nil, err
 	}
-	return call(ctx, c, bulk(apiv1.SwarmboxClient.ReadFile), &apiv1.ReadFileRequest{Id: id, Path: path}, manner{})
+	return call(ctx, c, bulk(apiv1.SwarmboxClient.ReadFile), &apiv1.ReadFileRequest{Id: id, User: user, Path: path}, manner{})
 }
 
 // WriteFile writes a file in a live sandbox, making its parent directories. If it fails with ErrUnavailable the file
 // may have been written, but never after this client's next call on the sandbox.
 func (c *Client) WriteFile(ctx context.Context, id string, file *apiv1.File) error {
+	return c.WriteFileAs(ctx, id, "", file)
+}
+
+// WriteFileAs is WriteFile for one of an image's users. The empty name is the sandbox's own.
+func (c *Client) WriteFileAs(ctx context.Context, id, user string, file *apiv1.File) error {
 	return c.change(ctx, id, func(callID *apiv1.CallID) error {
-		req := &apiv1.WriteFileRequest{Id: id, File: file, Call: callID}
+		req := &apiv1.WriteFileRequest{Id: id, User: user, File: file, Call: callID}
 		_, err := call(ctx, c, bulk(apiv1.SwarmboxClient.WriteFile), req, manner{wait: timeToSend(file.SizeVT()), inTurn: true})
 		return err
 	})

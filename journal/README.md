@@ -100,6 +100,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [sandbox-sees-its-size.md](sandbox-sees-its-size.md) | `/sys` with the fewest mounts, and the variables for thread pools |
 | [baseline.md](baseline.md) | The commit that later versions are measured against |
 | [unreadable-results.md](unreadable-results.md) | An error of the store never makes a result lost: the cursor owes it |
+| [proxy.md](proxy.md) | E2B's API and `/run_code` move to the trainer's machine, which ends with the proxy |
 
 ## Bugs
 

@@ -551,3 +551,11 @@ Each test keeps its fault, its waits, its sizes and its verdict. Each was seen t
 | test | change | a non-author's verdict |
 |---|---|---|
 | `Cluster.damage_store`, in *store-damage* | If two faults draw the same segment, both put back the bytes that it had before the first. The second used to put back the first's flipped bit, [and the judge then blamed the system](unreadable-results.md#seed-5108-of-store-damage-was-the-checks-own-bug). Draws, times and rules are the same. | |
+## E2B and `/run_code` move into `swarmbox proxy`
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| `sdk_e2b_late_write_undoes_removal`, and the two conformance tests of a held write | One test holds a write, a command and input between the proxy and the scheduler, where the network now is. A relay in front of the proxy is no longer covered: a held call and a new one are the same bytes. | |
+| `test_a_scheduler_that_is_stopped_answers_e2b_and_run_code`, `test_a_refusal_and_a_loss_are_504` | They wanted an error that is not scored. Their successors want the right answer, with a scheduler and a worker killed. | |
+| `test_commands` | A timeout of 0.5 s may be tried five times, since a start that is 0.3 s late now reads as the platform's fault. | |
+| `TestOnlyACommandThatIsSeenToOverrunTimesOut` | Cuts up to 0.35 s before the deadline must be caught, where it was 1.1 s. It no longer wants a timeout over round trips of 0.4 to 1.9 s, where nothing can be known in time. | |

@@ -11,7 +11,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/process/metrics"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
-	"github.com/swarmbox/swarmbox/internal/rpc/port"
 )
 
 // accessFlags say who may reach a node, and where it can be watched.
@@ -23,13 +22,14 @@ type accessFlags struct {
 
 func (a *accessFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&a.credentialsDir, "credentials", "", "this node's directory from 'swarmbox credentials'; needed off loopback")
-	flags.BoolVar(&a.insecure, "insecure", false, "listen off loopback without credentials, so that anyone who can connect can do anything")
+	flags.BoolVar(&a.insecure, "insecure", false, "without credentials, listen off loopback and serve other users, so that anyone who can connect can do anything")
 	flags.StringVar(&a.metricsListen, "metrics-listen", "", "HOST:PORT for /metrics, /healthz, /readyz and /debug/pprof/ (default: off)")
 }
 
 // open returns the network of a node that will listen on this address, and serves its metrics
 // until the process exits. Call it before the node listens.
 func (a *accessFlags) open(role credentials.Role, name, listen string, logger *slog.Logger) (network rpc.Network, err error) {
+	network.Insecure = a.insecure
 	if a.credentialsDir == "" {
 		err = errors.Join(a.checkUnguarded(listen), a.checkUnguarded(a.metricsListen))
 	} else {
@@ -42,7 +42,7 @@ func (a *accessFlags) open(role credentials.Role, name, listen string, logger *s
 		network.Observe = metrics.ObserveCall
 	}
 	if a.metricsListen != "" {
-		listener, err := port.Listen(a.metricsListen)
+		listener, err := network.Listen(a.metricsListen)
 		if err != nil {
 			return network, fmt.Errorf("--metrics-listen: %w", err)
 		}

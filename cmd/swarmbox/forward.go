@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/swarmbox/swarmbox/client"
+	"github.com/swarmbox/swarmbox/internal/rpc/port"
 	"github.com/swarmbox/swarmbox/internal/rpc/tunnel"
 )
 
@@ -18,20 +19,20 @@ func forwardCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "forward [flags] ID PORT",
 		Short:   "Reach a port inside a live sandbox from this machine",
-		Long:    "Listen here, print the address, and pass each connection to a port inside a sandbox, until Ctrl-C.",
+		Long:    "Listen here, print the address, and pass each connection to a port inside a sandbox, until Ctrl-C.\nOn loopback, only this user and root can connect.",
 		Example: "  swarmbox forward --listen 127.0.0.1:8000 $id 8000",
 		Args:    cobra.ExactArgs(2),
 	}
 	listen := cmd.Flags().String("listen", "127.0.0.1:0", "HOST:PORT to listen on; port 0 is any that is free")
 	return withSession(cmd, func(ctx context.Context, s session, args []string) error {
-		port, err := strconv.ParseUint(args[1], 10, 16)
+		number, err := strconv.ParseUint(args[1], 10, 16)
 		if err != nil {
 			return fmt.Errorf("%q is not a port", args[1])
 		}
 		if _, err := s.Inspect(ctx, args[0]); err != nil {
 			return err
 		}
-		listener, err := net.Listen("tcp", *listen)
+		listener, err := port.ListenForOwner(*listen)
 		if err != nil {
 			return err
 		}
@@ -44,7 +45,7 @@ func forwardCommand() *cobra.Command {
 			} else if err != nil {
 				return err
 			}
-			go forward(ctx, s, conn.(*net.TCPConn), args[0], uint16(port))
+			go forward(ctx, s, conn.(*net.TCPConn), args[0], uint16(number))
 		}
 	})
 }

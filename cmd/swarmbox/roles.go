@@ -23,7 +23,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/process/logqueue"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
-	"github.com/swarmbox/swarmbox/internal/rpc/port"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler"
 	"github.com/swarmbox/swarmbox/internal/scheduler/gateway"
@@ -96,7 +95,7 @@ func (n *node) open(role string, log io.Writer) (err error) {
 		return err
 	}
 	n.network.Cluster = n.ledgers.Fingerprint()
-	n.listener, err = port.Listen(n.listen)
+	n.listener, err = n.network.Listen(n.listen)
 	return err
 }
 
@@ -122,7 +121,6 @@ func schedulerCommand() *cobra.Command {
 	var viewDelay time.Duration
 	var permitted sandbox.NetworkPolicy
 	var memoryMiB int64
-	var e2bBaseImage string
 	var drainTimeout time.Duration
 	cmd := n.command("scheduler", "Serve the API, and place sandboxes on workers", func(ctx context.Context) error {
 		if memoryMiB < gateway.MinMemoryBytes>>20 {
@@ -143,16 +141,15 @@ func schedulerCommand() *cobra.Command {
 		group.Go(func() error { return api.Run(serving) })
 		group.Go(func() error {
 			return gateway.Serve(serving, gateway.Config{
-				Listener: n.listener, API: api, DialPort: api.DialPort, MemoryBytes: memoryMiB << 20, E2BBaseImage: e2bBaseImage,
-				Draining: terminated.Done(), DelayStop: api.DelayStop, Network: n.network, Logger: n.logger,
+				Listener: n.listener, API: api, DialPort: api.DialPort, MemoryBytes: memoryMiB << 20,
+				Draining: terminated.Done(), Network: n.network, Logger: n.logger,
 			})
 		})
 		return group.Wait()
 	})
 	cmd.Flags().Int64Var(&memoryMiB, "memory-budget-mib", gateway.DefaultMemoryBytes>>20, "the memory to stay within, whatever clients do")
 	cmd.Flags().Var(&permitted, "permit-network", permitNetworkHelp+"; give every scheduler the same")
-	cmd.Flags().StringVar(&e2bBaseImage, "e2b-base-image", "", "the image for E2B's default template (default: the workers' default root)")
-	cmd.Flags().DurationVar(&drainTimeout, "drain-timeout", 10*time.Minute, "how long it waits after SIGTERM for /run_code, E2B's calls and commands that have no key, before it stops and they fail")
+	cmd.Flags().DurationVar(&drainTimeout, "drain-timeout", 10*time.Minute, "how long it waits after SIGTERM for commands that have no key, before it stops and they fail")
 	cmd.Flags().DurationVar(&viewDelay, "view-delay", 0, "hold capacity digests back, to test placement on a stale view")
 	return cmd
 }

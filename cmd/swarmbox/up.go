@@ -25,7 +25,8 @@ func upCommand() *cobra.Command {
 		Long: `Run a whole cluster on this machine, each node as its own process, until Ctrl-C or SIGTERM.
 
 Once every worker can be placed on, it writes DIR/cluster.json and prints "ready". Logs are in
-DIR/logs. A node that ends is reported, and not started again.
+DIR/logs. A node that ends is reported, and not started again. The address that it prints serves
+the API through any scheduler, and what 'swarmbox proxy' does.
 
 Started again on the same directory it carries on, with every key and result, and a flag that is
 left out keeps its last value. Workers can be added then, but not cells or ledger nodes.`,
@@ -51,6 +52,7 @@ left out keeps its last value. Workers can be added then, but not cells or ledge
 	flags.StringSliceVar(&config.PermitNetwork, "permit-network", nil, permitNetworkHelp)
 	flags.DurationVar(&config.Retention, "retention", 0, "how long a key and a status outlive their sandbox (default 15m)")
 	flags.BoolVar(&config.TLS, "tls", false, "make credentials in DIR/credentials, and require them on every port")
+	e2bBaseImage := flags.String("e2b-base-image", "", e2bBaseImageHelp)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		saved, found, err := cluster.SavedPlan(config.Dir)
@@ -63,7 +65,7 @@ left out keeps its last value. Workers can be added then, but not cells or ledge
 		if found && config.Retention != saved.Retention {
 			config.ReplacedRetention = cmp.Or(saved.Retention, ledger.DefaultRetention)
 		}
-		return up(cmd.Context(), config, cmd.OutOrStdout(), cmd.ErrOrStderr())
+		return up(cmd.Context(), config, *e2bBaseImage, cmd.OutOrStdout(), cmd.ErrOrStderr())
 	}
 	return cmd
 }
@@ -90,7 +92,7 @@ func keepSavedValues(flags *pflag.FlagSet, plan *cluster.Plan, saved cluster.Pla
 	}
 }
 
-func up(ctx context.Context, config cluster.Config, out, notes io.Writer) error {
+func up(ctx context.Context, config cluster.Config, e2bBaseImage string, out, notes io.Writer) error {
 	c, err := startLocal(ctx, config, notes)
 	if ctx.Err() != nil && err != nil {
 		return nil
@@ -99,8 +101,12 @@ func up(ctx context.Context, config cluster.Config, out, notes io.Writer) error 
 		return err
 	}
 	defer c.Close()
+	url, err := serveLocal(ctx, c, e2bBaseImage)
+	if err != nil {
+		return err
+	}
 	fmt.Fprintf(out, "ready: %d workers of %d slots, at %s, with logs in %s\n",
-		c.WorkerCount(), c.Workers[0].Slots, c.URLs()[0], filepath.Dir(c.Nodes[0].LogPath))
+		c.WorkerCount(), c.Workers[0].Slots, url, filepath.Dir(c.Nodes[0].LogPath))
 	for n := range c.Exits(ctx) {
 		fmt.Fprintf(notes, "%s ended (%s); see %s\n", n.Name, n.Outcome(), n.LogPath)
 	}

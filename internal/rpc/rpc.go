@@ -35,6 +35,8 @@ type Network struct {
 	Cluster uint64
 	// Node turns on mutual TLS, and the rules of access.go.
 	Node *credentials.Node
+	// Insecure lets any user of the machine use a port on loopback, though there are no credentials.
+	Insecure bool
 	// Client turns on TLS and a token, for a client of the public API.
 	Client *credentials.Client
 	// Observe, if set, is told of each unary call that has been served.

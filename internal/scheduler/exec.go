@@ -29,19 +29,14 @@ func (s *Scheduler) exec(ctx context.Context, req *apiv1.ExecRequest, emit func(
 	if err := sandbox.CheckExec(req); err != nil {
 		return err
 	}
-	if req.Key == "" {
-		defer s.DelayStop()()
+	if req.Key == "" { // it cannot be followed through another scheduler
+		s.awaitedCalls.Add(1)
+		defer s.awaitedCalls.Add(-1)
 	}
 	return relay(ctx, s, nodev1.WorkerClient.Exec, req, emit)
 }
 
-// DelayStop is for a call that cannot be made again through another scheduler, such as a command that has no key.
-func (s *Scheduler) DelayStop() (release func()) {
-	s.awaitedCalls.Add(1)
-	return func() { s.awaitedCalls.Add(-1) }
-}
-
-// AwaitCalls is for a scheduler that takes no more calls. It waits until ctx ends for those that delay its stop.
+// AwaitCalls is for a scheduler that takes no more calls. It waits until ctx ends for the commands that have no key.
 func (s *Scheduler) AwaitCalls(ctx context.Context) {
 	for {
 		hadNone := s.awaitedCalls.Load() == 0

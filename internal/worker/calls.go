@@ -1,9 +1,7 @@
 package worker
 
 import (
-	"cmp"
 	"context"
-	"time"
 
 	"google.golang.org/grpc"
 
@@ -62,50 +60,14 @@ func (w *worker) ReadFile(req *apiv1.ReadFileRequest, stream grpc.ServerStreamin
 }
 
 func (w *worker) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) (*apiv1.Empty, error) {
-	if err := cmp.Or(sandbox.CheckFile(req.File), checkArrival(req.ArriveByUs)); err != nil {
+	if err := sandbox.CheckFile(req.File); err != nil {
 		return nil, err
 	}
 	_, err := w.changeOnce(ctx, req.Id, req.Call, func(p runtime.Process) error {
 		// A write that has begun is finished. Stopping it would leave half a file, and a writer that may not have died yet.
-		write := func() error { return p.WriteFile(context.WithoutCancel(ctx), req) }
-		if req.SentUs == nil {
-			return write()
-		}
-		return w.writeDated(ctx, req, write)
+		return p.WriteFile(context.WithoutCancel(ctx), req)
 	})
 	return &apiv1.Empty{}, err
-}
-
-// clockBegan is the origin of Details.ClockUs, which the setting of the wall clock must not move.
-var clockBegan = time.Now()
-
-func clockUs() int64 { return clockBegan.UnixMicro() + time.Since(clockBegan).Microseconds() }
-
-func checkArrival(byUs *int64) error {
-	if byUs != nil && clockUs() > *byUs {
-		return sandbox.ErrLate
-	}
-	return nil
-}
-
-// writeDated refuses a write that a later one has overtaken. If a command has, only the runtime can see whether that
-// changed the file, so it is given SentUs.
-func (w *worker) writeDated(ctx context.Context, req *apiv1.WriteFileRequest, write func() error) error {
-	if *req.SentUs < 0 || *req.SentUs > clockUs() {
-		return sandbox.BadRequest("sent_us must be in the past, by the clock that Inspect gives")
-	}
-	table, err := w.table(ctx, req.Id)
-	if err != nil {
-		return err
-	}
-	sent := clockBegan.Add(time.Duration(*req.SentUs-clockBegan.UnixMicro()) * time.Microsecond)
-	return table.WriteDated(ctx, req.File.Path, sent, func() error {
-		req.SentUs = nil
-		if table.CommandStartedSince(sent) {
-			req.SentUs = new(time.Now().Add(-time.Since(sent)).UnixMicro())
-		}
-		return write()
-	})
 }
 
 // changeOnce changes a live sandbox, unless that call has been done or abandoned.
@@ -139,12 +101,9 @@ func (w *worker) Inspect(ctx context.Context, req *apiv1.SandboxRequest) (*apiv1
 }
 
 func (w *worker) details(b *box) *apiv1.Details {
-	details := &apiv1.Details{CpuMillis: b.cpuMillis, MemoryMib: b.memoryMiB, Tag: b.tag, ClockUs: clockUs()}
+	details := &apiv1.Details{CpuMillis: b.cpuMillis, MemoryMib: b.memoryMiB, Tag: b.tag}
 	details.Entrypoint = sandbox.Entrypoint(b.image.GetConfig())
 	details.StartedUs, details.DeadlineUs = b.process.Lifetime()
-	if ended := b.process.LastPause(); !ended.IsZero() {
-		details.SincePauseS = new(time.Since(ended).Seconds())
-	}
 	if table := w.liveTable(b); table != nil {
 		details.Commands = table.Running()
 	}

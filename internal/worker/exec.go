@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -15,10 +14,9 @@ import (
 type eventStream = grpc.ServerStreamingServer[apiv1.ExecEvent]
 
 func (w *worker) Exec(req *apiv1.ExecRequest, stream eventStream) error {
-	if err := cmp.Or(sandbox.CheckExec(req), checkArrival(req.ArriveByUs)); err != nil {
+	if err := sandbox.CheckExec(req); err != nil {
 		return err
 	}
-	req.ArriveByUs = nil // it is not part of what is asked for
 	ctx, emit := stream.Context(), w.unlessFenced(req.Id, stream)
 	if req.Key != "" {
 		table, err := w.table(ctx, req.Id)

@@ -262,7 +262,6 @@ func TestASandboxThatNeverRanIsPublishedWhileItsResultWaitsForTheDisk(t *testing
 type timeless struct{ runtime.Process }
 
 func (timeless) Lifetime() (startedUs, deadlineUs int64) { return 0, 0 }
-func (timeless) LastPause() time.Time                    { return time.Time{} }
 
 // E2B's list has no flag for a stale sandbox, and takes the worker's word that it is live.
 func TestASandboxWhoseResultWaitsForTheDiskIsNotLive(t *testing.T) {

@@ -37,9 +37,9 @@ $(VENV)/installed: sdk/python/pyproject.toml
 	@# With recorded replies it needs none of its clients for models, which are large.
 	$(@D)/bin/pip install -q --disable-pip-version-check --no-deps mini-swe-agent==2.4.6 || { rm $@; false; }
 
-$(TOOLS)/e2b-js/installed:
+$(TOOLS)/e2b-js/installed: sdk/python/rules.mk
 	@scripts/need node:nodejs npm:npm
-	npm install --silent --no-audit --no-fund --no-save --prefix $(@D) e2b@2.51.0 && touch $@
+	npm install --silent --no-audit --no-fund --no-save --prefix $(@D) e2b@2.68.0 && touch $@
 
 # Harbor needs Python 3.12. Without one, its tests are counted as unsupported.
 PYTHON_312 = $(shell for python in python3 python3.13 python3.12 $$(ls -dr "$$(pyenv root 2>/dev/null)"/versions/3.*/bin/python 2>/dev/null); do \

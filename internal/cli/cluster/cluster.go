@@ -25,6 +25,8 @@ type Cluster struct {
 	// Nodes are the ledgers, collectors, workers and schedulers, in that order.
 	Nodes   []*Node
 	Ledgers topology.Ledgers
+	// ProxyAddress is kept free for the program that runs the cluster to serve on.
+	ProxyAddress string
 
 	byRole map[Role][]*Node
 	lock   *os.File

@@ -11,6 +11,8 @@ import (
 	"github.com/swarmbox/swarmbox/internal/topology"
 )
 
+var localhost = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+
 // layOut names the nodes, and gives each an address and a command.
 func (c *Cluster) layOut(saved layout) error {
 	c.add(Ledger, c.Cells*c.replicas(), func(i int) int { return i / c.replicas() })
@@ -31,6 +33,11 @@ func (c *Cluster) layOut(saved layout) error {
 			c.Ledgers[n.Cell] = append(c.Ledgers[n.Cell], n.Address)
 		}
 	}
+	proxy, err := c.claimOrPick(saved.Addresses["proxy"], localhost, 1)
+	if err != nil {
+		return err
+	}
+	addresses["proxy"], c.ProxyAddress = proxy, proxy.String()
 	for _, n := range c.Nodes {
 		n.Command = append(n.command(c.Binary, n.Address, c.Ledgers), c.planFlags(n)...)
 		n.Command = append(n.Command, c.Flags[n.Role]...)
@@ -70,7 +77,7 @@ func newNode(dir, name string, role Role, cell, index int) *Node {
 
 // place keeps a node's last address if it can. Only a ledger must.
 func (c *Cluster) place(n *Node, last netip.AddrPort, ledgerHost netip.Addr) (netip.AddrPort, error) {
-	host, portCount := netip.AddrFrom4([4]byte{127, 0, 0, 1}), 1
+	host, portCount := localhost, 1
 	if n.Role == Ledger {
 		host, portCount = ledgerHost, 2
 		if last.IsValid() {
@@ -87,6 +94,10 @@ func (c *Cluster) place(n *Node, last netip.AddrPort, ledgerHost netip.Addr) (ne
 			return last, fmt.Errorf("the host of %s must be an IPv4 address", n.Name)
 		}
 	}
+	return c.claimOrPick(last, host, portCount)
+}
+
+func (c *Cluster) claimOrPick(last netip.AddrPort, host netip.Addr, portCount int) (netip.AddrPort, error) {
 	if last.Addr() == host && c.ports.claim(last, portCount) {
 		return last, nil
 	}

@@ -16,13 +16,14 @@ type command struct {
 	startErr error
 	timeoutS float64
 	pid      uint32
+	started  time.Time
 	gone     <-chan struct{} // its sandbox
 	signals  chan int
 }
 
 func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (runtime.Command, error) {
 	const firstPid = 3
-	c := &command{ctx: ctx, timeoutS: req.TimeoutS, signals: make(chan int, 1)}
+	c := &command{ctx: ctx, timeoutS: req.TimeoutS, started: time.Now(), signals: make(chan int, 1)}
 	err := p.whileAlive(func() error {
 		if p.over == nil {
 			p.over = make(chan struct{})
@@ -42,6 +43,8 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (runtime.Com
 }
 
 func (c *command) Pid() uint32 { return c.pid }
+
+func (c *command) Elapsed() time.Duration { return time.Since(c.started) }
 
 func (c *command) Follow(emit func(*apiv1.ExecEvent) error) error {
 	out, reason, err := c.run()

@@ -133,8 +133,6 @@ func (p *process) Lifetime() (startedUs, deadlineUs int64) {
 	return p.started.UnixMicro(), p.started.Add(p.timeout).UnixMicro()
 }
 
-func (p *process) LastPause() time.Time { return time.Time{} }
-
 func (p *process) SetTimeout(timeout time.Duration) error {
 	return p.whileAlive(func() error {
 		if p.reason == apiv1.Reason_killed || !time.Now().Before(p.ends) {

@@ -17,7 +17,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/ledger/raftlog/core"
 	"github.com/swarmbox/swarmbox/internal/rpc"
-	"github.com/swarmbox/swarmbox/internal/rpc/port"
 	"github.com/swarmbox/swarmbox/internal/wal"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 )
@@ -83,7 +82,7 @@ func (l *Log) Run(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
-	listener, err := port.Listen(l.cfg.Listen)
+	listener, err := l.cfg.Network.Listen(l.cfg.Listen)
 	if err != nil {
 		return fmt.Errorf("ledger peer port: %w", err)
 	}

@@ -151,9 +151,6 @@ func (c *Conn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-// StrangerSince returns when the connection was accepted, and whether it has yet to be admitted.
-func (c *Conn) StrangerSince() (time.Time, bool) { return c.came, !c.known.Load() }
-
 // Admit says that the caller is known. It fails if there are too many, and all of them busy.
 func (c *Conn) Admit() error { return c.AdmitPeer("") }
 

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"net/http"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
 	"github.com/swarmbox/swarmbox/internal/rpc/port"
-	"github.com/swarmbox/swarmbox/internal/scheduler/gateway/e2b"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -47,11 +45,11 @@ func (d door) listener(guarded net.Listener) net.Listener {
 
 func (d door) hasToken(r *http.Request) bool {
 	authorization := r.Header.Get("Authorization")
-	// A caller of /run_code may have nothing to set but a URL, which can hold a password.
+	// A caller may have nothing to set but a URL, which can hold a password.
 	if _, token, ok := r.BasicAuth(); ok {
 		authorization = "Bearer " + token
 	}
-	return d.node == nil || d.node.Admits(authorization) || d.node.Admits("Bearer "+e2b.Token(r))
+	return d.node == nil || d.node.Admits(authorization)
 }
 
 func (d door) requireToken(next http.Handler) http.Handler {
@@ -71,21 +69,13 @@ func (d door) admit(next http.Handler) http.Handler {
 		if err != nil {
 			err = apiv1.Errorf(apiv1.Error_forbidden, "%v", err)
 		} else if d.hasToken(r) {
-			conn := port.OfRequest(r)
-			if opened, isNew := conn.StrangerSince(); isNew {
-				r = e2b.WithOpening(r, opened)
-			}
-			err = conn.Admit()
+			err = port.OfRequest(r).Admit()
 			known = err == nil
 		}
 		if !known {
 			// An unauthenticated connection is soon closed anyway. Close it now, and not in the middle of its next
 			// request.
 			w.Header().Set("Connection", "close")
-		}
-		if errors.Is(err, budget.ErrShort) {
-			refuse(w, r, err)
-			return
 		}
 		if err != nil {
 			writeError(w, err)

@@ -34,7 +34,6 @@ func TestTokens(t *testing.T) {
 	require.Equal(t, 200, status("GET", "/healthz", ""))
 	for _, wrong := range []string{"", "wrong"} {
 		require.Equal(t, 401, status("POST", "/v1/sandboxes", wrong))
-		require.Equal(t, 401, status("POST", "/run_code", wrong))
 		require.Equal(t, 401, status("GET", "/metrics", wrong))
 		require.Equal(t, 401, status("GET", "/dashboard/data/stats", wrong))
 	}

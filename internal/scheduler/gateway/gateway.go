@@ -21,8 +21,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
 	"github.com/swarmbox/swarmbox/internal/rpc/port"
 	"github.com/swarmbox/swarmbox/internal/scheduler/gateway/dashboard"
-	"github.com/swarmbox/swarmbox/internal/scheduler/gateway/e2b"
-	"github.com/swarmbox/swarmbox/internal/scheduler/gateway/runcode"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -34,14 +32,10 @@ type Config struct {
 	DialPort PortDialer
 	// MemoryBytes is what the process is to stay within, whatever clients do. Zero means the default.
 	MemoryBytes int64
-	// E2BBaseImage, if set, is the image for E2B's default template.
-	E2BBaseImage string
 	// Draining, if set, is closed when no more calls are to be taken. Those that are open go on until Serve's context ends.
 	Draining <-chan struct{}
-	// DelayStop, if set, is called for each call whose caller cannot make it again elsewhere.
-	DelayStop func() (release func())
-	Network   rpc.Network
-	Logger    *slog.Logger
+	Network  rpc.Network
+	Logger   *slog.Logger
 }
 
 // lastAnswersTake is how long the calls that a stop ends have to say so.
@@ -98,12 +92,8 @@ func newHandler(config Config, door door) (http.Handler, error) {
 	small.Handle("GET /metrics", metrics.Handler(credentials.Scheduler, fleetCollector{config.API}))
 	routes := http.NewServeMux()
 	routes.Handle("/", door.bounded(limit{}, small))
-	routes.Handle("POST "+runCodePath, door.bounded(runCodeLimit, door.answeredAtStop(config, runcode.Handler(config.API))))
 	if config.DialPort != nil {
 		door.servePorts(routes, config.DialPort)
-	}
-	for _, route := range e2b.Routes(config.API, config.E2BBaseImage) {
-		routes.Handle(route.Pattern, e2b.OnePerConnection(door.bounded(e2bLimits[route.Body], door.answeredAtStop(config, unlessHungUp(route.Handler)))))
 	}
 	for _, l := range limits {
 		if l.route != "" {
@@ -117,8 +107,15 @@ func newHandler(config Config, door door) (http.Handler, error) {
 	open.HandleFunc("GET /healthz", metrics.ServeAlive)
 	open.HandleFunc("GET /readyz", metrics.ServeReady)
 	open.HandleFunc("GET /openapi.json", serveOpenAPI)
+	for _, path := range []string{"/run_code", "/sandboxes", "/sandboxes/", "/v2/sandboxes", "/v2/sandboxes/"} {
+		open.HandleFunc(path, pointToProxy)
+	}
 	dashboard.Register(open, small, config.API)
 	return door.admit(open), nil
+}
+
+func pointToProxy(w http.ResponseWriter, _ *http.Request) {
+	writeError(w, apiv1.Errorf(apiv1.Error_bad_request, "a scheduler serves neither E2B's API nor /run_code: start the trainer with `swarmbox proxy -- COMMAND`"))
 }
 
 func serveOpenAPI(w http.ResponseWriter, _ *http.Request) {

@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -145,7 +144,7 @@ func TestOversizedBodyIsRefusedUnread(t *testing.T) {
 func TestExecStreamsLines(t *testing.T) {
 	url := "http://" + serve(t, Config{}) + "/v1/sandboxes/id/exec"
 	for command, last := range map[string]string{
-		`["hi"]`:         `{"stdout": "", "stderr": "", "exit": {"exit_code": 0, "reason": "completed"}}`,
+		`["hi"]`:         `{"stdout": "", "stderr": "", "exit": {"exit_code": 0, "memory_kills": 0, "reason": "completed"}}`,
 		`["hi", "fail"]`: `{"error": {"code": "conflict", "message": "gone", "retryable": false}}`,
 	} {
 		_, body := curl(t, "POST", url, `{"command": `+command+`}`)
@@ -179,47 +178,4 @@ func FuzzJSON(f *testing.F) {
 			requireError(t, response.Code, response.Body.String())
 		}
 	})
-}
-
-// countedWrites counts the writes that reach the API, whether or not their contexts have ended.
-type countedWrites struct {
-	fakeAPI
-	count *atomic.Int64
-}
-
-func (countedWrites) Inspect(context.Context, *apiv1.SandboxRequest) (*apiv1.Details, error) {
-	return &apiv1.Details{}, nil
-}
-
-func (c countedWrites) WriteFile(context.Context, *apiv1.WriteFileRequest) (*apiv1.Empty, error) {
-	c.count.Add(1)
-	return &apiv1.Empty{}, nil
-}
-
-// Both calls wait in the kernel's queue, as they would while a scheduler is paused.
-func TestACallOfE2BsIsDroppedIfItsCallerHasHungUp(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	var callers []net.Conn
-	for range 2 {
-		conn, err := net.Dial("tcp", listener.Addr().String())
-		require.NoError(t, err)
-		defer conn.Close()
-		_, err = io.WriteString(conn, "POST /files?path=/a HTTP/1.1\r\nHost: localhost\r\nE2b-Sandbox-Id: id\r\nContent-Length: 1\r\n\r\nx")
-		require.NoError(t, err)
-		callers = append(callers, conn)
-	}
-	require.NoError(t, callers[0].(*net.TCPConn).CloseWrite())
-
-	api, done := countedWrites{count: new(atomic.Int64)}, make(chan error)
-	go func() {
-		done <- Serve(t.Context(), Config{Listener: listener, API: api, Logger: slog.New(slog.DiscardHandler)})
-	}()
-	t.Cleanup(func() { require.NoError(t, <-done) })
-	for i, status := range []string{"503", "200"} {
-		answer, err := io.ReadAll(callers[i])
-		require.NoError(t, err)
-		require.Contains(t, string(answer), "HTTP/1.1 "+status)
-	}
-	require.EqualValues(t, 1, api.count.Load())
 }

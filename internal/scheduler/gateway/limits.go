@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"encoding/binary"
-	"errors"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -13,7 +11,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/rpc/port"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
-	"github.com/swarmbox/swarmbox/internal/scheduler/gateway/e2b"
 )
 
 // The default has room for two of the largest files at once, and the least for the largest spec.
@@ -81,15 +78,8 @@ type limit struct {
 	listed int64
 	// A long call may wait for a sandbox, so these must leave room for the others.
 	long bool
-	// A call that streams its answer keeps what it has drawn while it writes.
-	streams bool
 	// execs is how many commands it runs, or perListed.
 	execs int64
-	// A patient call's caller retries little, and takes a broken connection for the program's failure. So the call waits
-	// up to patientWait for room, and its body is read to the end even if it is refused.
-	patient bool
-	// count is for a body over HTTP that is not plain JSON.
-	count func(body []byte) (decodecost.Count, error)
 }
 
 // limits has the calls that are not small and brief, by their names in api.proto.
@@ -109,23 +99,6 @@ var limits = map[string]limit{
 	"PrepareImage":   {route: "POST /v1/images:prepare", long: true},
 	"ReadFeed":       {route: "GET /v1/runs/{run}/results", long: true},
 	"ReadFeedStream": {long: true},
-}
-
-var runCodeLimit = limit{bytes: specBodyBytes, long: true, streams: true, patient: true}
-
-// Any of E2B's calls may run a command, or wait for an image.
-var e2bLimits = map[e2b.Body]limit{
-	e2b.JSON:       {bytes: specBodyBytes, long: true, execs: 1},
-	e2b.FramedJSON: {bytes: specBodyBytes, long: true, execs: 1, count: countOneFrame},
-	e2b.File:       {bytes: maxBodyBytes, long: true, count: func([]byte) (decodecost.Count, error) { return decodecost.Count{}, nil }},
-}
-
-// countOneFrame refuses a second message, and a frame with flags, since Connect would decode either before it refused it.
-func countOneFrame(body []byte) (decodecost.Count, error) {
-	if len(body) < e2b.FrameHeadBytes || body[0] != 0 || int(binary.BigEndian.Uint32(body[1:])) != len(body)-e2b.FrameHeadBytes {
-		return decodecost.Count{}, errors.New("it must be exactly one plain message")
-	}
-	return decodecost.JSON(body[e2b.FrameHeadBytes:])
 }
 
 func (l limit) maxBytes() int64 { return cmp.Or(l.bytes, smallBodyBytes) }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -224,18 +223,6 @@ func TestASandboxCannotTakeOverItsClientsConnection(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, status, response.StatusCode, upgrade)
-	}
-}
-
-func TestASecondMessageOfE2BIsNotDecoded(t *testing.T) {
-	frame := func(text string) string {
-		return string(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(text)))) + text
-	}
-	_, err := countOneFrame([]byte(frame("{}")))
-	require.NoError(t, err)
-	for _, body := range []string{"", frame("{}")[:6], "\x80" + frame("a: b")[1:], frame("{}") + frame(strings.Repeat(" ", ','))} {
-		_, err = countOneFrame([]byte(body))
-		require.Error(t, err)
 	}
 }
 

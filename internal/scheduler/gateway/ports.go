@@ -20,7 +20,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/rpc/port"
 	"github.com/swarmbox/swarmbox/internal/rpc/tunnel"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
-	"github.com/swarmbox/swarmbox/internal/scheduler/gateway/e2b"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -160,7 +159,7 @@ func proxyHTTP(w http.ResponseWriter, r *http.Request, inside tunnel.End) {
 	proxy := httputil.ReverseProxy{
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL, p.Out.Host = target, target.Host
-			for _, name := range []string{"Authorization", e2b.KeyHeader, e2b.AccessTokenHeader} {
+			for _, name := range []string{"Authorization", "X-Api-Key", "X-Access-Token"} {
 				p.Out.Header.Del(name)
 			}
 			// After an upgrade to HTTP/2, the client would send the sandbox its later calls to the scheduler.

@@ -33,7 +33,9 @@ type fake struct {
 }
 
 func (f *fake) Pid() uint32 { return 7 }
-func (f *fake) Signal(int)  {}
+
+func (f *fake) Elapsed() time.Duration { return 0 }
+func (f *fake) Signal(int)             {}
 
 func (f *fake) Follow(emit func(*apiv1.ExecEvent) error) error {
 	for event := range f.prints {

@@ -13,7 +13,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -42,7 +41,6 @@ type Table struct {
 	mu       sync.Mutex
 	byKey    map[digest]*exec
 	sessions map[digest]*session
-	writes   writeDates
 	log      outputLog
 }
 
@@ -127,7 +125,6 @@ func (t *Table) claim(key, request digest, req *apiv1.ExecRequest) (e *exec, fre
 		started: make(chan struct{}), listed: listed(req),
 		stdinTurn: make(chan struct{}, 1), stdinOpen: req.OpenStdin || req.Terminal != nil,
 	}}
-	t.writes.commanded = time.Now()
 	return e, true, t.add(key, e)
 }
 
@@ -345,7 +342,7 @@ func (t *Table) Running() (list []*apiv1.Details_Command) {
 	for _, e := range t.log.active {
 		if e.running != nil {
 			c := e.running.listed.CloneVT()
-			c.Pid = e.pid
+			c.Pid, c.ElapsedS = e.pid, e.running.command.Elapsed().Seconds()
 			list = append(list, c)
 		}
 	}

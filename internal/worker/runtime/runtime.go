@@ -97,15 +97,13 @@ type Process interface {
 	Kill()
 	// Lifetime returns when it started and when its time is up, in microseconds since 1970.
 	Lifetime() (startedUs, deadlineUs int64)
-	// LastPause returns when the worker's last long pause ended, or zero.
-	LastPause() time.Time
 	// SetTimeout moves the deadline to so long from now.
 	SetTimeout(timeout time.Duration) error
 	// Exec starts a command inside the sandbox, which is killed if ctx ends. An error means that nothing
 	// was started. Otherwise the caller must call Follow. The request's key and offset are not looked at.
 	Exec(ctx context.Context, req *apiv1.ExecRequest) (Command, error)
 	// ReadFile and WriteFile see what the sandbox sees, with its permissions and limits. Neither holds
-	// a copy of the file. A write that has SentUs, here by the wall clock, gives conflict if the file has been changed since.
+	// a copy of the file.
 	ReadFile(ctx context.Context, req *apiv1.ReadFileRequest, emit func(*nodev1.FilePiece) error) error
 	WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) error
 	// Dial connects to a port on the sandbox's loopback. The connection outlives ctx. It outlives the sandbox's own end
@@ -117,6 +115,8 @@ type Process interface {
 type Command interface {
 	// Pid is its process ID inside the sandbox, or 0.
 	Pid() uint32
+	// Elapsed is how much of a timeout it has used so far, which leaves out the platform's delays. It does not wait.
+	Elapsed() time.Duration
 	// Follow passes its output to emit, one call at a time, with the exit last. An event has one stream's
 	// output or the exit. While emit waits, so does a command that prints. If emit fails, it is killed.
 	// A refusal means that the command never ran.

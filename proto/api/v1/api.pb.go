@@ -1845,7 +1845,7 @@ type ExecRequest struct {
 	// Default: until the sandbox ends.
 	TimeoutS float64 `protobuf:"fixed64,6,opt,name=timeout_s,json=timeoutS,proto3" json:"timeout_s,omitempty"`
 	// Names the command within its sandbox, for as long as that lives. The same key gives the same
-	// execution. With a request that differs in anything but offset, call and arrive_by_us, it gives conflict.
+	// execution. With a request that differs in anything but offset and call, it gives conflict.
 	Key string `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
 	// How much of the output to skip: see ExecEvent. It needs a key.
 	Offset uint64 `protobuf:"varint,8,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -1857,8 +1857,6 @@ type ExecRequest struct {
 	DropUnread bool `protobuf:"varint,12,opt,name=drop_unread,json=dropUnread,proto3" json:"drop_unread,omitempty"`
 	// For a caller that may give up on starting a key, and yet not want to kill it. It needs a key, and a retry may carry another.
 	Call *CallID `protobuf:"bytes,13,opt,name=call,proto3" json:"call,omitempty"`
-	// If the call reaches the worker after this time, by Details.clock_us, it does nothing and gives unavailable. A retry may carry another.
-	ArriveByUs *int64 `protobuf:"varint,14,opt,name=arrive_by_us,json=arriveByUs,proto3,oneof" json:"arrive_by_us,omitempty"`
 	// In a sandbox with an image, whom to act as: see CreateRequest. Default: the sandbox's user.
 	User          string `protobuf:"bytes,30,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1977,13 +1975,6 @@ func (x *ExecRequest) GetCall() *CallID {
 		return x.Call
 	}
 	return nil
-}
-
-func (x *ExecRequest) GetArriveByUs() int64 {
-	if x != nil && x.ArriveByUs != nil {
-		return *x.ArriveByUs
-	}
-	return 0
 }
 
 func (x *ExecRequest) GetUser() string {
@@ -2673,11 +2664,7 @@ type Details struct {
 	// Its image's. A create that has a command, or is idle, does not run it.
 	Entrypoint []string `protobuf:"bytes,6,rep,name=entrypoint,proto3" json:"entrypoint,omitempty"`
 	// Of the request that made the sandbox.
-	Tag []byte `protobuf:"bytes,120,opt,name=tag,proto3" json:"tag,omitempty"`
-	// A reading of the worker's steady clock, by which several clients can order their calls.
-	ClockUs int64 `protobuf:"varint,121,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
-	// How long ago the worker's last pause ended, if it has had one. A pause holds up commands' input, output and network.
-	SincePauseS   *float64 `protobuf:"fixed64,122,opt,name=since_pause_s,json=sincePauseS,proto3,oneof" json:"since_pause_s,omitempty"`
+	Tag           []byte `protobuf:"bytes,120,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2759,20 +2746,6 @@ func (x *Details) GetTag() []byte {
 		return x.Tag
 	}
 	return nil
-}
-
-func (x *Details) GetClockUs() int64 {
-	if x != nil {
-		return x.ClockUs
-	}
-	return 0
-}
-
-func (x *Details) GetSincePauseS() float64 {
-	if x != nil && x.SincePauseS != nil {
-		return *x.SincePauseS
-	}
-	return 0
 }
 
 type ExecBatchRequest struct {
@@ -2929,12 +2902,6 @@ type WriteFileRequest struct {
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	File  *File                  `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	Call  *CallID                `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
-	// For a relay whose own callers cannot number their calls: when this write was sent to it, by Details.clock_us. It gives conflict
-	// if such a write to the same path, which was sent later, has been done. So it does if, since it was sent, a command with a
-	// key has been started and the file has been changed.
-	SentUs *int64 `protobuf:"varint,121,opt,name=sent_us,json=sentUs,proto3,oneof" json:"sent_us,omitempty"`
-	// As in ExecRequest.
-	ArriveByUs *int64 `protobuf:"varint,122,opt,name=arrive_by_us,json=arriveByUs,proto3,oneof" json:"arrive_by_us,omitempty"`
 	// As in ExecRequest.
 	User          string `protobuf:"bytes,30,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2990,20 +2957,6 @@ func (x *WriteFileRequest) GetCall() *CallID {
 		return x.Call
 	}
 	return nil
-}
-
-func (x *WriteFileRequest) GetSentUs() int64 {
-	if x != nil && x.SentUs != nil {
-		return *x.SentUs
-	}
-	return 0
-}
-
-func (x *WriteFileRequest) GetArriveByUs() int64 {
-	if x != nil && x.ArriveByUs != nil {
-		return *x.ArriveByUs
-	}
-	return 0
 }
 
 func (x *WriteFileRequest) GetUser() string {
@@ -4054,9 +4007,11 @@ type Details_Command struct {
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Pid   uint32                 `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
 	// Arguments beyond the first 4 KiB are left out.
-	Command       []string `protobuf:"bytes,3,rep,name=command,proto3" json:"command,omitempty"`
-	Cwd           string   `protobuf:"bytes,4,opt,name=cwd,proto3" json:"cwd,omitempty"`
-	Terminal      bool     `protobuf:"varint,5,opt,name=terminal,proto3" json:"terminal,omitempty"`
+	Command  []string `protobuf:"bytes,3,rep,name=command,proto3" json:"command,omitempty"`
+	Cwd      string   `protobuf:"bytes,4,opt,name=cwd,proto3" json:"cwd,omitempty"`
+	Terminal bool     `protobuf:"varint,5,opt,name=terminal,proto3" json:"terminal,omitempty"`
+	// How much of a timeout it has used so far. That leaves out the platform's delays.
+	ElapsedS      float64 `protobuf:"fixed64,6,opt,name=elapsed_s,json=elapsedS,proto3" json:"elapsed_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4124,6 +4079,13 @@ func (x *Details_Command) GetTerminal() bool {
 		return x.Terminal
 	}
 	return false
+}
+
+func (x *Details_Command) GetElapsedS() float64 {
+	if x != nil {
+		return x.ElapsedS
+	}
+	return 0
 }
 
 // An Item is for the request at its index. That request's last has an exit or an error.
@@ -4639,7 +4601,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"UnreadFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"\xfb\x03\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"\xc9\x03\n" +
 	"\vExecRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x123\n" +
@@ -4655,14 +4617,11 @@ const file_api_v1_api_proto_rawDesc = "" +
 	" \x01(\v2\x15.swarmbox.v1.TerminalR\bterminal\x12\x1f\n" +
 	"\vdrop_unread\x18\f \x01(\bR\n" +
 	"dropUnread\x12'\n" +
-	"\x04call\x18\r \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\x12%\n" +
-	"\farrive_by_us\x18\x0e \x01(\x03H\x00R\n" +
-	"arriveByUs\x88\x01\x01\x12\x12\n" +
+	"\x04call\x18\r \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\x12\x12\n" +
 	"\x04user\x18\x1e \x01(\tR\x04user\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0f\n" +
-	"\r_arrive_by_us\"8\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\x0e\x10\x0f\"8\n" +
 	"\bTerminal\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\rR\x04rows\x12\x18\n" +
 	"\acolumns\x18\x02 \x01(\rR\acolumns\"\xff\x02\n" +
@@ -4715,7 +4674,7 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x11SetTimeoutRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
 	"\ttimeout_s\x18\x02 \x01(\x01R\btimeoutS\x12'\n" +
-	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\xc0\x03\n" +
+	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\"\x94\x03\n" +
 	"\aDetails\x12\x1d\n" +
 	"\n" +
 	"started_us\x18\x01 \x01(\x03R\tstartedUs\x12\x1f\n" +
@@ -4729,16 +4688,14 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"entrypoint\x18\x06 \x03(\tR\n" +
 	"entrypoint\x12\x10\n" +
-	"\x03tag\x18x \x01(\fR\x03tag\x12\x19\n" +
-	"\bclock_us\x18y \x01(\x03R\aclockUs\x12'\n" +
-	"\rsince_pause_s\x18z \x01(\x01H\x00R\vsincePauseS\x88\x01\x01\x1au\n" +
+	"\x03tag\x18x \x01(\fR\x03tag\x1a\x92\x01\n" +
 	"\aCommand\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\rR\x03pid\x12\x18\n" +
 	"\acommand\x18\x03 \x03(\tR\acommand\x12\x10\n" +
 	"\x03cwd\x18\x04 \x01(\tR\x03cwd\x12\x1a\n" +
-	"\bterminal\x18\x05 \x01(\bR\bterminalB\x10\n" +
-	"\x0e_since_pause_s\"N\n" +
+	"\bterminal\x18\x05 \x01(\bR\bterminal\x12\x1b\n" +
+	"\telapsed_s\x18\x06 \x01(\x01R\belapsedSJ\x04\by\x10zJ\x04\bz\x10{\"N\n" +
 	"\x10ExecBatchRequest\x124\n" +
 	"\brequests\x18\x02 \x03(\v2\x18.swarmbox.v1.ExecRequestR\brequestsJ\x04\b\x01\x10\x02\"\xc2\x01\n" +
 	"\x0fExecBatchEvents\x129\n" +
@@ -4750,18 +4707,12 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x0fReadFileRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
-	"\x04user\x18\x1e \x01(\tR\x04user\"\xe8\x01\n" +
+	"\x04user\x18\x1e \x01(\tR\x04user\"\x92\x01\n" +
 	"\x10WriteFileRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x04file\x18\x02 \x01(\v2\x11.swarmbox.v1.FileR\x04file\x12'\n" +
-	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\x12\x1c\n" +
-	"\asent_us\x18y \x01(\x03H\x00R\x06sentUs\x88\x01\x01\x12%\n" +
-	"\farrive_by_us\x18z \x01(\x03H\x01R\n" +
-	"arriveByUs\x88\x01\x01\x12\x12\n" +
-	"\x04user\x18\x1e \x01(\tR\x04userB\n" +
-	"\n" +
-	"\b_sent_usB\x0f\n" +
-	"\r_arrive_by_us\"f\n" +
+	"\x04call\x18\x03 \x01(\v2\x13.swarmbox.v1.CallIDR\x04call\x12\x12\n" +
+	"\x04user\x18\x1e \x01(\tR\x04userJ\x04\by\x10zJ\x04\bz\x10{\"f\n" +
 	"\x06Counts\x12\x18\n" +
 	"\arunning\x18\x01 \x01(\x04R\arunning\x12\x16\n" +
 	"\x06exited\x18\x02 \x01(\x04R\x06exited\x12\x12\n" +
@@ -5122,10 +5073,7 @@ func file_api_v1_api_proto_init() {
 	file_api_v1_api_proto_msgTypes[5].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[8].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[11].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[19].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[30].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[34].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[38].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}

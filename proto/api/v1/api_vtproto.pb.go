@@ -597,10 +597,6 @@ func (m *ExecRequest) CloneVT() *ExecRequest {
 		copy(tmpBytes, rhs)
 		r.Stdin = tmpBytes
 	}
-	if rhs := m.ArriveByUs; rhs != nil {
-		tmpVal := *rhs
-		r.ArriveByUs = &tmpVal
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -868,6 +864,7 @@ func (m *Details_Command) CloneVT() *Details_Command {
 	r.Pid = m.Pid
 	r.Cwd = m.Cwd
 	r.Terminal = m.Terminal
+	r.ElapsedS = m.ElapsedS
 	if rhs := m.Command; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -893,7 +890,6 @@ func (m *Details) CloneVT() *Details {
 	r.DeadlineUs = m.DeadlineUs
 	r.CpuMillis = m.CpuMillis
 	r.MemoryMib = m.MemoryMib
-	r.ClockUs = m.ClockUs
 	if rhs := m.Commands; rhs != nil {
 		tmpContainer := make([]*Details_Command, len(rhs))
 		for k, v := range rhs {
@@ -910,10 +906,6 @@ func (m *Details) CloneVT() *Details {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Tag = tmpBytes
-	}
-	if rhs := m.SincePauseS; rhs != nil {
-		tmpVal := *rhs
-		r.SincePauseS = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1019,14 +1011,6 @@ func (m *WriteFileRequest) CloneVT() *WriteFileRequest {
 	r.File = m.File.CloneVT()
 	r.Call = m.Call.CloneVT()
 	r.User = m.User
-	if rhs := m.SentUs; rhs != nil {
-		tmpVal := *rhs
-		r.SentUs = &tmpVal
-	}
-	if rhs := m.ArriveByUs; rhs != nil {
-		tmpVal := *rhs
-		r.ArriveByUs = &tmpVal
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3003,11 +2987,6 @@ func (m *ExecRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
-	if m.ArriveByUs != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ArriveByUs))
-		i--
-		dAtA[i] = 0x70
-	}
 	if m.Call != nil {
 		size, err := m.Call.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3830,6 +3809,12 @@ func (m *Details_Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ElapsedS != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ElapsedS))))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.Terminal {
 		i--
 		if m.Terminal {
@@ -3900,21 +3885,6 @@ func (m *Details) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.SincePauseS != nil {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(*m.SincePauseS))))
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xd1
-	}
-	if m.ClockUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockUs))
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xc8
 	}
 	if len(m.Tag) > 0 {
 		i -= len(m.Tag)
@@ -4202,20 +4172,6 @@ func (m *WriteFileRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ArriveByUs != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ArriveByUs))
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xd0
-	}
-	if m.SentUs != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SentUs))
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xc8
 	}
 	if len(m.User) > 0 {
 		i -= len(m.User)
@@ -6011,9 +5967,6 @@ func (m *ExecRequest) SizeVT() (n int) {
 		l = m.Call.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ArriveByUs != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ArriveByUs))
-	}
 	l = len(m.User)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6312,6 +6265,9 @@ func (m *Details_Command) SizeVT() (n int) {
 	if m.Terminal {
 		n += 2
 	}
+	if m.ElapsedS != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6349,12 +6305,6 @@ func (m *Details) SizeVT() (n int) {
 	l = len(m.Tag)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.ClockUs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockUs))
-	}
-	if m.SincePauseS != nil {
-		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6456,12 +6406,6 @@ func (m *WriteFileRequest) SizeVT() (n int) {
 	l = len(m.User)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.SentUs != nil {
-		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SentUs))
-	}
-	if m.ArriveByUs != nil {
-		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ArriveByUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11616,26 +11560,6 @@ func (m *ExecRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ArriveByUs", wireType)
-			}
-			var v int64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ArriveByUs = &v
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field User", wireType)
@@ -13575,6 +13499,17 @@ func (m *Details_Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Terminal = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedS", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ElapsedS = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13802,37 +13737,6 @@ func (m *Details) UnmarshalVT(dAtA []byte) error {
 				m.Tag = []byte{}
 			}
 			iNdEx = postIndex
-		case 121:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockUs", wireType)
-			}
-			m.ClockUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ClockUs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 122:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SincePauseS", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			v2 := float64(math.Float64frombits(v))
-			m.SincePauseS = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14479,46 +14383,6 @@ func (m *WriteFileRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.User = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 121:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SentUs", wireType)
-			}
-			var v int64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.SentUs = &v
-		case 122:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ArriveByUs", wireType)
-			}
-			var v int64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ArriveByUs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22104,26 +21968,6 @@ func (m *ExecRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ArriveByUs", wireType)
-			}
-			var v int64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ArriveByUs = &v
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field User", wireType)
@@ -24118,6 +23962,17 @@ func (m *Details_Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Terminal = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedS", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ElapsedS = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24346,37 +24201,6 @@ func (m *Details) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Tag = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 121:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockUs", wireType)
-			}
-			m.ClockUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ClockUs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 122:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SincePauseS", wireType)
-			}
-			var v uint64
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-			v2 := float64(math.Float64frombits(v))
-			m.SincePauseS = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25043,46 +24867,6 @@ func (m *WriteFileRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.User = stringValue
 			iNdEx = postIndex
-		case 121:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SentUs", wireType)
-			}
-			var v int64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.SentUs = &v
-		case 122:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ArriveByUs", wireType)
-			}
-			var v int64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ArriveByUs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

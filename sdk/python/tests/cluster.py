@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -16,8 +17,10 @@ REPOSITORY = Path(__file__).resolve().parents[3]
 
 
 class Cluster:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, url: str) -> None:
         self.directory = directory
+        self.url = url
+        """What `up` prints. It serves E2B's API and /run_code too."""
         self.file = directory / "cluster.json"
         self._nodes = json.loads(self.file.read_text())["nodes"]
         self.urls: list[str] = [node["url"] for node in self.nodes("scheduler")]
@@ -40,11 +43,22 @@ def up(*flags: str, credentials: Path | None = None) -> Iterator[Cluster]:
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
             try:
                 assert process.stdout
-                assert any(line.startswith("ready") for line in process.stdout), "up failed"
-                yield Cluster(Path(directory))
+                ready = re.match(r"ready.* at (\S+),", process.stdout.readline())
+                assert ready, "up failed"
+                yield Cluster(Path(directory), ready[1])
             finally:
                 process.terminate()
                 process.communicate()
+
+
+@contextlib.contextmanager
+def proxied(*flags: str) -> Iterator[dict[str, str]]:
+    """Run `swarmbox proxy`, and give the variables that it sets for a trainer."""
+    trainer = "env | grep -E '^(E2B|SANDBOX_FUSION)_' | xargs; cat"
+    command = [str(REPOSITORY / "bin/swarmbox"), "proxy", *flags, "--", "sh", "-c", trainer]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as run:
+        assert run.stdout
+        yield dict(pair.split("=") for pair in run.stdout.readline().split())
 
 
 def eventually(holds: Callable[[], bool], within_s: float = 60) -> None:

@@ -6,7 +6,7 @@ import pytest
 
 import swarmbox
 
-from .cluster import Cluster, up
+from .cluster import Cluster, proxied, up
 from .registry import serve
 
 _CONFORMANCE = {
@@ -25,6 +25,13 @@ def cluster() -> Iterator[Cluster]:
     """For tests that break nothing and leave nothing running. The others start their own."""
     with up("--workers=3", "--slots=16", "--schedulers=2") as started:
         yield started
+
+
+@pytest.fixture(scope="session")
+def trainers_variables(cluster: Cluster) -> Iterator[dict[str, str]]:
+    """Those of a `swarmbox proxy` in front of the shared cluster."""
+    with proxied("--dir", str(cluster.directory)) as variables:
+        yield variables
 
 
 @pytest.fixture(scope="session")

@@ -16,6 +16,8 @@ class Proxy:
     def __init__(self, target: str, seed: int, fault_share: float) -> None:
         self.url = ""
         self.marker = b""
+        self.repeats = False
+        """Every request that has the marker is held, and not only the first."""
         self.holding = asyncio.Event()
         self.passing_answers = asyncio.Event()
         self.passing_answers.set()
@@ -55,7 +57,7 @@ class Proxy:
         while piece := await requests.read(1 << 20):
             marked = self.marker and self.marker in piece
             if marked or await self._breaks():
-                self.marker = b"" if marked else self.marker
+                self.marker = b"" if marked and not self.repeats else self.marker
                 if marked:
                     piece += await _rest_of(requests)
                 self._held.append((server, piece))

@@ -11,8 +11,6 @@ from inspect_ai.util import SandboxEnvironmentSpec, sandbox
 
 import swarmbox
 from swarmbox import Exit, Output, Reason
-from swarmbox._proto import api_pb2 as pb
-from swarmbox._transport import QUICK
 from swarmbox.inspect_provider import SwarmboxConfig
 
 from .cluster import Cluster, eventually, up
@@ -127,20 +125,3 @@ def test_credentials() -> None:
             stranger.start()
         with pytest.raises(ValueError, match="only over TLS"):
             swarmbox.Client(cluster.urls, token=token)
-
-
-@pytest.mark.anyio
-async def test_a_call_that_reaches_its_worker_late_does_nothing(cluster: Cluster) -> None:
-    """E2B's gateway counts on this."""
-    async with swarmbox.AsyncClient(cluster.urls) as client, await client.start() as box:
-        past_us, scheduler = (await box._inspect()).clock_us, client._transport.pool.pick()
-        write = pb.WriteFileRequest(id=box.id, file=pb.File(path="a"), arrive_by_us=past_us)
-        with pytest.raises(swarmbox.Unavailable, match="held up"):
-            await scheduler.call("WriteFile", write.SerializeToString(), pb.Empty, QUICK)
-        run = pb.ExecRequest(id=box.id, command=["touch", "a"], arrive_by_us=past_us)
-        with (
-            pytest.raises(swarmbox.Unavailable, match="held up"),
-            scheduler.stream("Exec", run.SerializeToString(), pb.ExecEvent, QUICK) as events,
-        ):
-            await events.read()
-        assert not (await box.exec(["test", "-e", "a"])).ok

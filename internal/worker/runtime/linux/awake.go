@@ -19,8 +19,7 @@ type awakeClock struct {
 	mu       sync.Mutex
 	lookedAt time.Time
 	awake    time.Duration
-	pauses   int64     // long ones
-	wokeAt   time.Time // from the last of those
+	pauses   int64 // long ones
 }
 
 func (c *awakeClock) run(ctx context.Context) {
@@ -35,7 +34,6 @@ func (c *awakeClock) now() time.Duration {
 	now := time.Now()
 	if now.Sub(c.lookedAt) > longPause {
 		c.pauses++
-		c.wokeAt = now
 	}
 	c.awake += min(now.Sub(c.lookedAt), lateTick)
 	c.lookedAt = now
@@ -48,14 +46,6 @@ func (c *awakeClock) longPauses() int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.pauses
-}
-
-func (p *process) LastPause() time.Time {
-	c := &p.enclosure.awake
-	c.now()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.wokeAt
 }
 
 // sleep reports whether the worker has been awake for so long before ctx ended.

@@ -25,6 +25,7 @@ type command struct {
 	killsBefore  int64
 	delaysBefore delays
 	stopTimer    func()
+	startedAwake time.Duration
 	stdin        channel       // to the visitor, if the command has any input
 	fed          chan struct{} // closed once the request's own stdin has been written
 }
@@ -65,6 +66,7 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 		return nil, refuseCommand(failed)
 	}
 	c.pid, c.startErr = uint32(started.number()), err
+	c.startedAwake = p.enclosure.awake.now()
 	if req.TimeoutS > 0 {
 		c.keepTime(sandbox.Seconds(req.TimeoutS))
 	}
@@ -107,6 +109,8 @@ func (c *command) feed(stdin []byte, staysOpen bool) {
 }
 
 func (c *command) Pid() uint32 { return c.pid }
+
+func (c *command) Elapsed() time.Duration { return c.process.enclosure.awake.now() - c.startedAwake }
 
 func (c *command) Follow(emit func(*apiv1.ExecEvent) error) error {
 	defer c.stdin.Close()

@@ -42,7 +42,6 @@ func (p *process) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) er
 	if err := p.container.checkUser(req.User); err != nil {
 		return err
 	}
-	unchangedSinceUs := req.GetSentUs()
 	q := newRequest()
 	defer q.close()
 	q.number(visitWriteFile)
@@ -56,7 +55,6 @@ func (p *process) WriteFile(ctx context.Context, req *apiv1.WriteFileRequest) er
 	}
 	q.text(p.container.userFor(req.User))
 	q.text(p.container.locate(req.File.GetPath()))
-	q.number(unchangedSinceUs)
 	q.flag(req.File.GetExecutable())
 	q.number(int64(len(req.File.GetContent())))
 	go func() {
@@ -114,8 +112,6 @@ func (p *process) fileError(err error, killsBefore int64) error {
 	switch failed.errno {
 	case unix.ENOENT:
 		return sandbox.NotFound("%v", failed)
-	case unix.ECANCELED: // from check_unchanged
-		return sandbox.Conflict("%s has been changed since this write was sent", failed.what)
 	case unix.EACCES, unix.EPERM, unix.EROFS:
 		return apiv1.Errorf(apiv1.Error_forbidden, "%v", failed)
 	default:

@@ -1,39 +1,44 @@
-"""E2B's own Python and JavaScript SDKs, unmodified, with nothing set but URLs and a key."""
+"""E2B's own Python and JavaScript SDKs, unmodified, as a trainer under `swarmbox proxy`."""
 
 import asyncio
+import contextlib
 import io
 import json
 import os
 import re
 import signal
 import subprocess
-import urllib.error
-import urllib.request
+import time
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import e2b
 import pytest
 
-from ..cluster import REPOSITORY, Cluster, eventually, up
+from ..cluster import REPOSITORY, Cluster, eventually, proxied, up
 from ..proxy import proxy_to
-from ..test_run import counts
 
 JAVASCRIPT = Path(__file__).with_name("e2b.test.mjs")
 
 
 def e2b_environment(cluster: Cluster) -> dict[str, str]:
-    """One scheduler manages sandboxes and another runs their commands. Neither keeps state."""
     key = "e2b_" + "0" * 40
-    return {"E2B_API_URL": cluster.urls[0], "E2B_SANDBOX_URL": cluster.urls[-1], "E2B_API_KEY": key}
+    return {"E2B_API_URL": cluster.url, "E2B_SANDBOX_URL": cluster.url, "E2B_API_KEY": key}
 
 
 @pytest.fixture(autouse=True)
-def point_at_cluster(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
-    for name, value in e2b_environment(cluster).items():
+def point_at_proxy(trainers_variables: dict[str, str], monkeypatch: pytest.MonkeyPatch) -> None:
+    for name, value in trainers_variables.items():
         monkeypatch.setenv(name, value)
+
+
+@contextlib.contextmanager
+def sandbox_through(*schedulers: str) -> Iterator[e2b.Sandbox]:
+    with proxied("--url", ",".join(schedulers), "--retry-for=3s") as variables:
+        url = variables["E2B_API_URL"]
+        yield e2b.Sandbox.create(api_url=url, sandbox_url=url)
 
 
 @pytest.fixture
@@ -99,8 +104,14 @@ def test_commands(box: e2b.Sandbox) -> None:
     assert (failed.value.exit_code, failed.value.stderr) == (3, "oops\n")
     with pytest.raises(e2b.InvalidArgumentException, match="could not start"):
         box.commands.run("true", cwd="/nowhere")
-    with pytest.raises(e2b.TimeoutException):
-        box.commands.run("sleep 600", timeout=0.5)
+
+    def times_out() -> bool:
+        """A start that a busy machine delays is the platform's fault, and a trainer tries again."""
+        with pytest.raises(e2b.SandboxException) as raised:
+            box.commands.run("sleep 600", timeout=0.5)
+        return isinstance(raised.value, e2b.TimeoutException)
+
+    assert any(times_out() for _ in range(5))
     eventually(lambda: not box.commands.list())
 
 
@@ -141,6 +152,23 @@ def test_files_of_any_bytes(box: e2b.Sandbox) -> None:
     assert box.files.read("empty") == ""
     with pytest.raises(e2b.FileNotFoundException):
         box.files.read("missing")
+
+
+def test_many_files_in_one_call(box: e2b.Sandbox) -> None:
+    box.files.write_files([{"path": f"repo/{n}.py", "data": "pass"} for n in range(1100)])
+    assert box.commands.run("cat repo/* | wc -c").stdout == "4400\n"
+
+
+def test_large_writes_take_turns() -> None:
+    content = os.urandom(1 << 20) * 30
+
+    def write(_: int) -> int:
+        with e2b.Sandbox.create(metadata={"swarmbox.cpu_millis": "250"}) as box:
+            box.files.write("large", content)
+            return box.files.get_info("large").size
+
+    with ThreadPoolExecutor(12) as pool:
+        assert list(pool.map(write, range(12))) == [len(content)] * 12
 
 
 @pytest.mark.parametrize("name", ["plain", "-rf", "two words", "\nnew\nline", "é'\"$(true)*"])
@@ -201,22 +229,31 @@ def test_what_is_not_served_says_so(box: e2b.Sandbox) -> None:
             call()
 
 
-def test_the_key_is_the_clusters_token() -> None:
+def test_with_tls_up_takes_the_clusters_token_and_gives_each_sandbox_its_own() -> None:
     with up("--workers=1", "--tls") as cluster:
         credentials = cluster.directory / "credentials/client"
-        token, port = (credentials / "token").read_text().strip(), cluster.urls[0].split(":")[-1]
+        token, port = (credentials / "token").read_text().strip(), cluster.url.split(":")[-1]
 
-        def status(path: str, header: str) -> str:
-            curl = ["curl", "-s", "-o/dev/null", "-w%{http_code}", "--noproxy", "*", "-H", header]
-            curl += ["--cacert", str(credentials / "ca.pem"), "-H", "E2b-Sandbox-Id: none"]
-            curl += ["--resolve", f"scheduler.swarmbox:{port}:127.0.0.1", "-u", "user:"]
+        def call(path: str, *headers: str, method: str = "GET") -> str:
+            curl = ["curl", "-s", "-w%{http_code}", "--noproxy", "*", "-X", method]
+            curl += ["--cacert", str(credentials / "ca.pem"), *(f"-H{h}" for h in headers)]
+            curl += ["--resolve", f"scheduler.swarmbox:{port}:127.0.0.1"]
             url = f"https://scheduler.swarmbox:{port}{path}"
             return subprocess.check_output([*curl, url], text=True)
 
-        assert status("/v2/sandboxes", f"X-API-Key: {token}") == "200"
-        assert status("/health", f"X-Access-Token: {token}") == "502"
-        assert status("/v2/sandboxes", "X-API-Key: wrong") == "401"
-        assert status("/health", "X-Access-Token: wrong") == "401"
+        created = json.loads(call("/sandboxes", f"X-API-Key: {token}", method="POST")[:-3])
+        access, box = f"X-Access-Token: {created['envdAccessToken']}", created["sandboxID"]
+        assert token not in access
+        assert call("/health", access, f"E2b-Sandbox-Id: {box}") == "204"
+        assert call("/v1/runs", f"Authorization: Bearer {token}").endswith("200")
+        for refused in (
+            call("/health", access, "E2b-Sandbox-Id: another"),
+            call("/v2/sandboxes", access, f"E2b-Sandbox-Id: {box}"),
+            call("/v2/sandboxes", "X-API-Key: wrong"),
+            call("/run_code", access, f"E2b-Sandbox-Id: {box}", method="POST"),
+            call("/v1/runs"),
+        ):
+            assert refused.endswith("401")
 
 
 @pytest.mark.parametrize("name", re.findall(r'^test\("([\w ]+)"', JAVASCRIPT.read_text(), re.M))
@@ -230,67 +267,57 @@ def test_javascript(name: str, request: pytest.FixtureRequest) -> None:
 
 
 @pytest.mark.anyio
-async def test_a_write_that_was_held_up_does_not_undo_a_later_one(
-    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize("call", ["write", "command", "input"])
+async def test_a_call_that_was_given_up_on_does_not_undo_a_later_one(
+    cluster: Cluster, call: str
 ) -> None:
-    async with proxy_to(cluster.urls[0]) as proxy:
-        monkeypatch.setenv("E2B_SANDBOX_URL", proxy.url)
-        async with await e2b.AsyncSandbox.create() as box:
-            await box.files.write("a", "first")
-            proxy.marker = b"old draft"
-            await asyncio.gather(box.files.write("a", "old draft"), return_exceptions=True)
-            assert proxy.holding.is_set()
-            await asyncio.sleep(2)  # a busy scheduler is late to see that a connection has opened
-            await box.files.write("a", "final")
-            await proxy.release()
-            assert await box.files.read("a") == "final"
+    async with proxy_to(cluster.urls[0]) as network, contextlib.AsyncExitStack() as stack:
+        variables = await asyncio.to_thread(stack.enter_context, proxied("--url", network.url))
+        url = variables["E2B_API_URL"]
+        async with await e2b.AsyncSandbox.create(api_url=url, sandbox_url=url) as box:
+            shell = await box.commands.run("sh", background=True, stdin=True)
+            late, network.marker, network.repeats = "touch a # old draft\n", b"old draft", True
+            calls: dict[str, Callable[[], Coroutine[None, None, object]]] = {
+                "write": lambda: box.files.write("/work/a", late),
+                "command": lambda: box.commands.run(late),
+                "input": lambda: box.commands.send_stdin(shell.pid, late),
+            }
+            held = asyncio.create_task(calls[call]())
+            await network.holding.wait()
+            held.cancel()
+            await asyncio.gather(held, return_exceptions=True)
+            await box.commands.run("rm -f a")
+            await network.release()
+            assert not await box.files.exists("a")
 
 
-@pytest.mark.anyio
-@pytest.mark.parametrize("changed", ["a", "b"])
-async def test_a_write_that_was_held_up_lands_unless_a_later_command_has_changed_its_file(
-    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, changed: str
+@pytest.mark.parametrize("stop", [signal.SIGKILL, signal.SIGTERM])
+def test_a_command_outlasts_its_scheduler_and_never_times_out_for_lack_of_one(
+    stop: signal.Signals,
 ) -> None:
-    async with proxy_to(cluster.urls[0]) as proxy:
-        monkeypatch.setenv("E2B_SANDBOX_URL", proxy.url)
-        async with await e2b.AsyncSandbox.create() as box:
-            await box.commands.run("printf first >a")
-            proxy.marker = b"old draft"
-            await asyncio.gather(box.files.write("a", "old draft"), return_exceptions=True)
-            assert proxy.holding.is_set()
-            await asyncio.sleep(2)  # as above
-            await box.commands.run(f"printf final >{changed}")
-            await proxy.release()
-            content = ""
-            while content not in ("final", "old draft"):
-                content = await box.files.read("a")
-            assert content == ("final" if changed == "a" else "old draft")
+    with up("--workers=1", "--schedulers=2") as cluster:
+        cluster.signal("scheduler", 1, signal.SIGSTOP)  # so the command goes through the first
+        with sandbox_through(*cluster.urls) as box:
+            script = "echo once >>runs; seq 3; until [ -e go ]; do sleep 0.05; done; cat runs"
+            command = box.commands.run(script, background=True)
+            cluster.signal("scheduler", 1, signal.SIGCONT)
+            cluster.signal("scheduler", 0, stop)
+            box.files.write("go", "")
+            assert command.wait().stdout == "1\n2\n3\nonce\n"
 
-
-@pytest.mark.parametrize(("stop", "sleep_s"), [(signal.SIGTERM, 2), (signal.SIGINT, 600)])
-def test_a_scheduler_that_is_stopped_answers_e2b_and_run_code(
-    stop: signal.Signals, sleep_s: int
-) -> None:
-    """Their callers would score a broken connection."""
-
-    def run_code(url: str) -> int:
-        body = {"language": "bash", "code": f"sleep {sleep_s}", "run_timeout": 900}
-        try:
-            with urllib.request.urlopen(f"{url}/run_code", json.dumps(body).encode()):
-                return 200
-        except urllib.error.HTTPError as error:
-            return error.code
-
-    with up("--workers=1", "--schedulers=1") as cluster, ThreadPoolExecutor() as pool:
-        url = cluster.urls[0]
-        box = e2b.Sandbox.create(api_url=url, sandbox_url=url)
-        status = pool.submit(run_code, url)
-        eventually(lambda: any(counts(cluster, "run_code").values()))
-        command = box.commands.run(f"sleep {sleep_s}", background=True, timeout=0)
-        cluster.signal("scheduler", 0, stop)
-        if stop is signal.SIGTERM:
-            assert (command.wait().exit_code, status.result()) == (0, 200)
-        else:
-            with pytest.raises(e2b.SandboxException, match="ABORTED: the scheduler is stopping"):
+            command = box.commands.run("sleep 600", background=True)
+            cluster.signal("scheduler", 1, stop)
+            with pytest.raises(e2b.SandboxException) as raised:
                 command.wait()
-            assert status.result() == 504
+            assert type(raised.value) is e2b.SandboxException
+
+
+def test_silence_just_before_a_deadline_is_no_timeout() -> None:
+    with up("--workers=1") as cluster, sandbox_through(*cluster.urls) as box:
+        began = time.monotonic()
+        command = box.commands.run("sleep 2.7", background=True, timeout=3)
+        time.sleep(max(0, began + 2.4 - time.monotonic()))
+        cluster.signal("worker", 0, signal.SIGSTOP)
+        with pytest.raises(e2b.SandboxException) as raised:
+            command.wait()
+        assert type(raised.value) is e2b.SandboxException

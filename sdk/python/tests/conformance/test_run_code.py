@@ -10,12 +10,15 @@ from typing import Any
 
 import pytest
 
-import swarmbox
-
-from ..cluster import Cluster, eventually, up
+from ..cluster import Cluster, eventually, proxied, up
 
 
-def post(cluster: Cluster, code: str, **fields: object) -> tuple[int, Any]:
+@pytest.fixture
+def url(trainers_variables: dict[str, str]) -> str:
+    return trainers_variables["SANDBOX_FUSION_URL"]
+
+
+def post(url: str, code: str, **fields: object) -> tuple[int, Any]:
     body: dict[str, Any] = {
         "code": code,
         "language": "python",
@@ -27,7 +30,7 @@ def post(cluster: Cluster, code: str, **fields: object) -> tuple[int, Any]:
         "fetch_files": [],
         **fields,
     }
-    request = urllib.request.Request(f"{cluster.urls[0]}/run_code", json.dumps(body).encode())
+    request = urllib.request.Request(url, json.dumps(body).encode())
     verl_waits_s = body["compile_timeout"] + body["run_timeout"] + 10
     try:
         with urllib.request.urlopen(request, timeout=verl_waits_s) as response:
@@ -39,8 +42,8 @@ def post(cluster: Cluster, code: str, **fields: object) -> tuple[int, Any]:
 @pytest.mark.parametrize(
     ("language", "code"), [("python", "print(int(input()) * 2)"), ("bash", "read n; echo $((n*2))")]
 )
-def test_success(cluster: Cluster, language: str, code: str) -> None:
-    status, answer = post(cluster, code, language=language, stdin="21\n")
+def test_success(url: str, language: str, code: str) -> None:
+    status, answer = post(url, code, language=language, stdin="21\n")
     assert (status, answer["status"], answer["compile_result"]) == (200, "Success", None)
     assert answer["run_result"].pop("execution_time") > 0
     expected = {"status": "Finished", "return_code": 0, "stdout": "42\n", "stderr": ""}
@@ -55,33 +58,33 @@ def test_success(cluster: Cluster, language: str, code: str) -> None:
         ("bash", "echo oops >&2; exit 3", 3, "oops"),
     ],
 )
-def test_failure(cluster: Cluster, language: str, code: str, return_code: int, stderr: str) -> None:
-    status, answer = post(cluster, code, language=language)
+def test_failure(url: str, language: str, code: str, return_code: int, stderr: str) -> None:
+    status, answer = post(url, code, language=language)
     run = answer["run_result"]
     assert (status, answer["status"], run["status"]) == (200, "Failed", "Finished")
     assert run["return_code"] == return_code
     assert stderr in run["stderr"]
 
 
-def test_timeout_keeps_what_was_printed(cluster: Cluster) -> None:
-    status, answer = post(cluster, "echo so far; sleep 60", language="bash", run_timeout=2)
+def test_timeout_keeps_what_was_printed(url: str) -> None:
+    status, answer = post(url, "echo so far; sleep 60", language="bash", run_timeout=2)
     run = answer["run_result"]
     assert (status, answer["status"], run["status"]) == (200, "Failed", "TimeLimitExceeded")
     assert (run["return_code"], run["stdout"]) == (None, "so far\n")
 
 
-def test_memory_limit(cluster: Cluster) -> None:
+def test_memory_limit(url: str) -> None:
     code = "hog = b'x' * (100 << 20)"
-    assert post(cluster, code, memory_limit_MB=-1)[1]["status"] == "Success"
-    status, answer = post(cluster, code, memory_limit_MB=32)
+    assert post(url, code, memory_limit_MB=-1)[1]["status"] == "Success"
+    status, answer = post(url, code, memory_limit_MB=32)
     assert (status, answer["status"]) == (200, "Failed")
     assert answer["run_result"]["return_code"] != 0
 
 
-def test_files(cluster: Cluster) -> None:
+def test_files(url: str) -> None:
     content = base64.b64encode(bytes(range(256))).decode()
     _, answer = post(
-        cluster,
+        url,
         "cp data/in out",
         language="bash",
         files={"data/in": content, "ignored": None},
@@ -90,32 +93,40 @@ def test_files(cluster: Cluster) -> None:
     assert (answer["status"], answer["files"]) == ("Success", {"out": content})
 
 
-def test_output_that_is_not_text(cluster: Cluster) -> None:
-    _, answer = post(cluster, r"printf 'é\377'", language="bash")
+def test_output_that_is_not_text(url: str) -> None:
+    _, answer = post(url, r"printf 'é\377'", language="bash")
     assert answer["run_result"]["stdout"] == "é\ufffd"
 
 
-def test_another_language_is_not_worth_a_retry(cluster: Cluster) -> None:
-    status, answer = post(cluster, "int main() {}", language="cpp")
+def test_another_language_is_not_worth_a_retry(url: str) -> None:
+    status, answer = post(url, "int main() {}", language="cpp")
     assert (status, answer["status"]) == (422, "SandboxError")
 
 
-def test_a_refusal_and_a_loss_are_504() -> None:
-    with up("--workers=1", "--slots=2") as cluster, swarmbox.Client(cluster.urls) as client:
-        with client.start() as occupant:
-            assert post(cluster, "pass")[0] == 504
-        occupant.result()
+def test_up_serves_it_and_a_scheduler_says_where_it_is(cluster: Cluster) -> None:
+    assert post(f"{cluster.url}/run_code", "pass")[1]["status"] == "Success"
+    status, answer = post(f"{cluster.urls[0]}/run_code", "pass")
+    assert status == 400 and "swarmbox proxy" in answer["message"]
 
-        def running() -> bool:
-            with urllib.request.urlopen(f"{cluster.urls[0]}/v1/runs/run_code/sandboxes") as listed:
-                return bool(json.load(listed)["sandboxes"])
 
-        with ThreadPoolExecutor() as pool:
-            waiting = pool.submit(
-                post, cluster, "sleep 60", language="bash", memory_limit_MB=64, run_timeout=60
-            )
-            eventually(running)
-            cluster.signal("worker", 0, signal.SIGKILL)
-            status, answer = waiting.result()
-        assert (status, answer["status"]) == (504, "SandboxError")
-        assert "lost" in answer["message"]
+def test_a_call_outlasts_a_dead_scheduler_a_dead_worker_and_verls_own_timeout() -> None:
+    """The loss and the second run take longer than the 16 s for which verl waits in silence."""
+    with (
+        up("--workers=4", "--slots=2", "--schedulers=2") as cluster,
+        proxied("--dir", str(cluster.directory)) as variables,
+        ThreadPoolExecutor() as pool,
+    ):
+
+        def running() -> Any:
+            with urllib.request.urlopen(f"{cluster.url}/v1/runs/run_code/sandboxes") as listed:
+                return json.load(listed)["sandboxes"]
+
+        url, code = variables["SANDBOX_FUSION_URL"], "sleep 4; echo done"
+        waiting = pool.submit(post, url, code, language="bash", compile_timeout=0, run_timeout=6)
+        eventually(running)
+        victim = running()[0]["worker"]
+        cluster.signal("worker", int(victim.removeprefix("worker-")), signal.SIGKILL)
+        cluster.signal("scheduler", 0, signal.SIGKILL)
+        status, answer = waiting.result()
+        assert (status, answer["status"]) == (200, "Success")
+        assert answer["run_result"]["stdout"] == "done\n" and answer["executor_pod_name"] != victim

@@ -380,7 +380,7 @@ class UnreadFile(_message.Message):
     def __init__(self, path: _Optional[str] = ..., error: _Optional[str] = ...) -> None: ...
 
 class ExecRequest(_message.Message):
-    __slots__ = ("id", "command", "env", "stdin", "cwd", "timeout_s", "key", "offset", "open_stdin", "terminal", "drop_unread", "call", "arrive_by_us", "user")
+    __slots__ = ("id", "command", "env", "stdin", "cwd", "timeout_s", "key", "offset", "open_stdin", "terminal", "drop_unread", "call", "user")
     class EnvEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -400,7 +400,6 @@ class ExecRequest(_message.Message):
     TERMINAL_FIELD_NUMBER: _ClassVar[int]
     DROP_UNREAD_FIELD_NUMBER: _ClassVar[int]
     CALL_FIELD_NUMBER: _ClassVar[int]
-    ARRIVE_BY_US_FIELD_NUMBER: _ClassVar[int]
     USER_FIELD_NUMBER: _ClassVar[int]
     id: str
     command: _containers.RepeatedScalarFieldContainer[str]
@@ -414,9 +413,8 @@ class ExecRequest(_message.Message):
     terminal: Terminal
     drop_unread: bool
     call: CallID
-    arrive_by_us: int
     user: str
-    def __init__(self, id: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., cwd: _Optional[str] = ..., timeout_s: _Optional[float] = ..., key: _Optional[str] = ..., offset: _Optional[int] = ..., open_stdin: bool = ..., terminal: _Optional[_Union[Terminal, _Mapping]] = ..., drop_unread: bool = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., arrive_by_us: _Optional[int] = ..., user: _Optional[str] = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., cwd: _Optional[str] = ..., timeout_s: _Optional[float] = ..., key: _Optional[str] = ..., offset: _Optional[int] = ..., open_stdin: bool = ..., terminal: _Optional[_Union[Terminal, _Mapping]] = ..., drop_unread: bool = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., user: _Optional[str] = ...) -> None: ...
 
 class Terminal(_message.Message):
     __slots__ = ("rows", "columns")
@@ -545,20 +543,22 @@ class SetTimeoutRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ..., timeout_s: _Optional[float] = ..., call: _Optional[_Union[CallID, _Mapping]] = ...) -> None: ...
 
 class Details(_message.Message):
-    __slots__ = ("started_us", "deadline_us", "cpu_millis", "memory_mib", "commands", "entrypoint", "tag", "clock_us", "since_pause_s")
+    __slots__ = ("started_us", "deadline_us", "cpu_millis", "memory_mib", "commands", "entrypoint", "tag")
     class Command(_message.Message):
-        __slots__ = ("key", "pid", "command", "cwd", "terminal")
+        __slots__ = ("key", "pid", "command", "cwd", "terminal", "elapsed_s")
         KEY_FIELD_NUMBER: _ClassVar[int]
         PID_FIELD_NUMBER: _ClassVar[int]
         COMMAND_FIELD_NUMBER: _ClassVar[int]
         CWD_FIELD_NUMBER: _ClassVar[int]
         TERMINAL_FIELD_NUMBER: _ClassVar[int]
+        ELAPSED_S_FIELD_NUMBER: _ClassVar[int]
         key: str
         pid: int
         command: _containers.RepeatedScalarFieldContainer[str]
         cwd: str
         terminal: bool
-        def __init__(self, key: _Optional[str] = ..., pid: _Optional[int] = ..., command: _Optional[_Iterable[str]] = ..., cwd: _Optional[str] = ..., terminal: bool = ...) -> None: ...
+        elapsed_s: float
+        def __init__(self, key: _Optional[str] = ..., pid: _Optional[int] = ..., command: _Optional[_Iterable[str]] = ..., cwd: _Optional[str] = ..., terminal: bool = ..., elapsed_s: _Optional[float] = ...) -> None: ...
     STARTED_US_FIELD_NUMBER: _ClassVar[int]
     DEADLINE_US_FIELD_NUMBER: _ClassVar[int]
     CPU_MILLIS_FIELD_NUMBER: _ClassVar[int]
@@ -566,8 +566,6 @@ class Details(_message.Message):
     COMMANDS_FIELD_NUMBER: _ClassVar[int]
     ENTRYPOINT_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
-    CLOCK_US_FIELD_NUMBER: _ClassVar[int]
-    SINCE_PAUSE_S_FIELD_NUMBER: _ClassVar[int]
     started_us: int
     deadline_us: int
     cpu_millis: int
@@ -575,9 +573,7 @@ class Details(_message.Message):
     commands: _containers.RepeatedCompositeFieldContainer[Details.Command]
     entrypoint: _containers.RepeatedScalarFieldContainer[str]
     tag: bytes
-    clock_us: int
-    since_pause_s: float
-    def __init__(self, started_us: _Optional[int] = ..., deadline_us: _Optional[int] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., commands: _Optional[_Iterable[_Union[Details.Command, _Mapping]]] = ..., entrypoint: _Optional[_Iterable[str]] = ..., tag: _Optional[bytes] = ..., clock_us: _Optional[int] = ..., since_pause_s: _Optional[float] = ...) -> None: ...
+    def __init__(self, started_us: _Optional[int] = ..., deadline_us: _Optional[int] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., commands: _Optional[_Iterable[_Union[Details.Command, _Mapping]]] = ..., entrypoint: _Optional[_Iterable[str]] = ..., tag: _Optional[bytes] = ...) -> None: ...
 
 class ExecBatchRequest(_message.Message):
     __slots__ = ("requests",)
@@ -611,20 +607,16 @@ class ReadFileRequest(_message.Message):
     def __init__(self, id: _Optional[str] = ..., path: _Optional[str] = ..., user: _Optional[str] = ...) -> None: ...
 
 class WriteFileRequest(_message.Message):
-    __slots__ = ("id", "file", "call", "sent_us", "arrive_by_us", "user")
+    __slots__ = ("id", "file", "call", "user")
     ID_FIELD_NUMBER: _ClassVar[int]
     FILE_FIELD_NUMBER: _ClassVar[int]
     CALL_FIELD_NUMBER: _ClassVar[int]
-    SENT_US_FIELD_NUMBER: _ClassVar[int]
-    ARRIVE_BY_US_FIELD_NUMBER: _ClassVar[int]
     USER_FIELD_NUMBER: _ClassVar[int]
     id: str
     file: File
     call: CallID
-    sent_us: int
-    arrive_by_us: int
     user: str
-    def __init__(self, id: _Optional[str] = ..., file: _Optional[_Union[File, _Mapping]] = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., sent_us: _Optional[int] = ..., arrive_by_us: _Optional[int] = ..., user: _Optional[str] = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., file: _Optional[_Union[File, _Mapping]] = ..., call: _Optional[_Union[CallID, _Mapping]] = ..., user: _Optional[str] = ...) -> None: ...
 
 class Counts(_message.Message):
     __slots__ = ("running", "exited", "lost", "stored")

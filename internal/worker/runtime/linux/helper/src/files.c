@@ -96,24 +96,10 @@ void write_file(struct request *request) {
     close(fd);
 }
 
-// Fails with ECANCELED if the file has been changed after since_us, unless that is 0. A time that
-// is yet to come is from another clock, as an image's can be.
-static void check_unchanged(const char *path, int64_t since_us) {
-    if (since_us == 0) return;
-    struct stat status;
-    int fd = open_regular_file(path, O_RDONLY, 0, &status);
-    if (fd < 0) return;
-    close(fd);
-    int64_t changed_us = status.st_ctim.tv_sec * 1000000 + status.st_ctim.tv_nsec / 1000;
-    errno = ECANCELED;
-    if (since_us < changed_us && changed_us <= now_us(CLOCK_REALTIME)) fail(path);
-}
-
 // What has been written is kept mapped, so that it counts as this process's. If the sandbox has no
 // memory for the file, the kernel then kills the writer sooner than a smaller program.
 void copy_to_file(struct request *request, int source) {
     char *path = take_string(request), chunk[PIPE_BYTES];
-    check_unchanged(path, take_number(request));
     int fd = create_file(path, O_RDWR, take_number(request));
     size_t size = take_number(request);
     char *mapped = mmap(NULL, size, PROT_READ, MAP_SHARED, fd, 0);

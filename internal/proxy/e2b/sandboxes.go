@@ -3,7 +3,6 @@ package e2b
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"io"
@@ -29,10 +28,7 @@ const (
 	// daemonVersion tells the SDKs which features to use. The next has metadata on files.
 	daemonVersion   = "0.6.1"
 	defaultTimeoutS = 300
-	killWaitS       = 2
-	timeoutSession  = "e2b.timeout"
-	// imageWait is less than the minute for which the SDKs wait for an answer.
-	imageWait, minImagePause = 45 * time.Second, 100 * time.Millisecond
+	killWait        = 2 * time.Second
 	// A new sandbox's status is read after this long, then twice as long, and so on up to the last.
 	firstStatusPause, lastStatusPause = 10 * time.Millisecond, time.Second
 )
@@ -99,6 +95,9 @@ type info struct {
 	MemoryMB    uint32            `json:"memoryMB"`
 	DiskSizeMB  uint32            `json:"diskSizeMB"`
 	Metadata    map[string]string `json:"metadata,omitempty"`
+	// These are about pausing. The SDKs need them, and null means never.
+	PausedRetentionS *int       `json:"pausedRetentionSeconds"`
+	ExpiresAt        *time.Time `json:"expiresAt"`
 }
 
 func newInfo(box *apiv1.Sandbox, details *apiv1.Details) info {
@@ -116,11 +115,11 @@ func (s server) create(w http.ResponseWriter, r *http.Request) error {
 	if err := readJSON(r, &request); err != nil {
 		return err
 	}
-	spec, err := request.spec(cmp.Or(r.Header.Get("Idempotency-Key"), rand.Text()), s.baseImage)
+	spec, err := request.spec(r.Header.Get("Idempotency-Key"), s.baseImage)
 	if err != nil {
 		return err
 	}
-	box, err := s.createWithImage(r.Context(), spec)
+	box, err := s.client.Create(r.Context(), spec)
 	if err != nil {
 		return err
 	}
@@ -129,7 +128,7 @@ func (s server) create(w http.ResponseWriter, r *http.Request) error {
 		return box.State == apiv1.State_accepted || box.State == apiv1.State_running && box.Stale && box.Run == ""
 	}
 	for pause := firstStatusPause; unpublished() && pause <= lastStatusPause && ctxtime.Sleep(r.Context(), pause); pause *= 2 {
-		later, _ := s.api.Get(r.Context(), &apiv1.SandboxRequest{Id: box.Id})
+		later, _ := s.client.Get(r.Context(), box.Id)
 		box = cmp.Or(later, box)
 	}
 	if box.Reason == apiv1.Reason_failed_to_start {
@@ -139,19 +138,8 @@ func (s server) create(w http.ResponseWriter, r *http.Request) error {
 	return s.describe(w, r, http.StatusCreated, box)
 }
 
-// createWithImage waits while the image is on its way, which E2B's SDKs would not.
-func (s server) createWithImage(ctx context.Context, spec *apiv1.CreateRequest) (*apiv1.Sandbox, error) {
-	for began := time.Now(); ; {
-		box, err := s.api.Create(ctx, spec.CloneVT()) // which fills in the spec
-		e := apiv1.ErrorOf(err)
-		if e.GetImage() == nil || time.Since(began) > imageWait || !ctxtime.Sleep(ctx, max(sandbox.Seconds(e.RetryAfterS), minImagePause)) {
-			return box, err
-		}
-	}
-}
-
 func (s server) get(w http.ResponseWriter, r *http.Request) error {
-	box, err := s.api.Get(r.Context(), &apiv1.SandboxRequest{Id: r.PathValue("id")})
+	box, err := s.client.Get(r.Context(), r.PathValue("id"))
 	if err != nil {
 		return s.blame(r.Context(), r.PathValue("id"), err)
 	}
@@ -164,7 +152,7 @@ func (s server) describe(w http.ResponseWriter, r *http.Request, status int, box
 		return err
 	}
 	described := newInfo(box, details)
-	described.AccessToken = Token(r)
+	described.AccessToken = s.tokens.of(box.Id)
 	writeJSON(w, status, described)
 	return nil
 }
@@ -200,32 +188,29 @@ func (s server) setTimeout(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// moveDeadline numbers its call by its date, in a session that all schedulers share, so that it cannot undo a later one.
-// It is never abandoned, since that would also bar the earlier calls of callers who are still waiting.
 func (s server) moveDeadline(ctx context.Context, id string, timeoutS float64) error {
-	sentUs, err := s.sentUs(ctx, id)
-	if err != nil {
+	if err := sandbox.CheckTimeout(timeoutS); err != nil {
 		return err
 	}
-	call := &apiv1.CallID{Session: timeoutSession, Number: uint64(sentUs)}
-	_, err = retry(ctx, s.api.SetTimeout, &apiv1.SetTimeoutRequest{Id: id, TimeoutS: timeoutS, Call: call})
-	err = s.blame(ctx, id, err)
-	if apiv1.ErrorOf(err).GetCode() == apiv1.Error_conflict {
-		return nil // a later call has replaced it
-	}
-	return err
+	_, err := s.client.SetTimeout(ctx, id, sandbox.Seconds(timeoutS))
+	return s.blame(ctx, id, err)
 }
 
+// kill goes on if its caller hangs up.
 func (s server) kill(w http.ResponseWriter, r *http.Request) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), restTimeout)
+	defer cancel()
 	id := r.PathValue("id")
-	if _, err := s.inspect(r.Context(), id); isDead(id, err) {
+	if _, err := s.inspect(ctx, id); isDead(id, err) {
 		return goneError{id}
 	}
-	if _, err := s.api.Kill(r.Context(), &apiv1.SandboxRequest{Id: id}); err != nil {
+	if _, err := s.client.Kill(ctx, id); err != nil {
 		return err
 	}
 	// E2B's users expect it to have ended. If this fails, it is still being killed.
-	_, _ = s.api.Wait(r.Context(), &apiv1.WaitRequest{Id: id, WaitS: killWaitS})
+	ctx, cancel = context.WithTimeout(ctx, killWait)
+	defer cancel()
+	_, _ = s.client.Wait(ctx, id)
 	w.WriteHeader(http.StatusNoContent)
 	return nil
 }

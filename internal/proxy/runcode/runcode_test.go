@@ -3,31 +3,37 @@ package runcode
 import (
 	"context"
 	"encoding/json"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/client"
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// These tests cover what is hard to make a cluster do. sdk/python/conformance has the rest.
+// These tests cover what is hard to make a cluster do. sdk/python/tests/conformance has the rest.
 
 const hello = `{"code": "print(1)", "language": "python", "compile_timeout": 1, "run_timeout": 2}`
 
+// A scripted cluster gives its errors and results in turn, each after a delay, and then result for good.
 type scripted struct {
-	apiv1.UnimplementedSwarmboxServer
 	createErrors []error
-	state        apiv1.State
+	first        []any
 	result       *apiv1.Result
+	delay        time.Duration
 
 	keys   []string
-	killed bool
+	killed atomic.Bool
 }
 
 func (s *scripted) Create(_ context.Context, spec *sandbox.Spec) (*apiv1.Sandbox, error) {
@@ -38,70 +44,93 @@ func (s *scripted) Create(_ context.Context, spec *sandbox.Spec) (*apiv1.Sandbox
 	return &apiv1.Sandbox{Id: "box", Worker: "worker-0"}, nil
 }
 
-func (s *scripted) GetResult(ctx context.Context, req *apiv1.WaitRequest) (*apiv1.Result, error) {
-	if s.result != nil {
+func (s *scripted) WaitResult(ctx context.Context, _ string) (*apiv1.Result, error) {
+	if !ctxtime.Sleep(ctx, s.delay) {
+		return nil, &client.Error{Kind: client.ErrUnavailable}
+	}
+	if len(s.first) == 0 {
 		return s.result, nil
 	}
-	select {
-	case <-ctx.Done():
-	case <-time.After(sandbox.Seconds(req.WaitS)):
-	}
-	return nil, sandbox.NotFound("not stored")
+	next := s.first[0]
+	s.first = s.first[1:]
+	result, _ := next.(*apiv1.Result)
+	err, _ := next.(error)
+	return result, err
 }
 
-func (s *scripted) Get(context.Context, *apiv1.SandboxRequest) (*apiv1.Sandbox, error) {
-	return &apiv1.Sandbox{State: s.state}, nil
-}
-
-func (s *scripted) Kill(context.Context, *apiv1.SandboxRequest) (*apiv1.Sandbox, error) {
-	s.killed = true
+func (s *scripted) Kill(context.Context, string) (*apiv1.Sandbox, error) {
+	s.killed.Store(true)
 	return &apiv1.Sandbox{}, nil
 }
 
-func post(api apiv1.SwarmboxServer, body string) *httptest.ResponseRecorder {
-	w := httptest.NewRecorder()
-	Handler(api).ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/run_code", strings.NewReader(body)))
+// A verl notes the longest time for which it was sent nothing.
+type verl struct {
+	*httptest.ResponseRecorder
+	heardAt time.Time
+	silence time.Duration
+}
+
+func (v *verl) Write(p []byte) (int, error) {
+	v.heardAt, v.silence = time.Now(), max(v.silence, time.Since(v.heardAt))
+	return v.ResponseRecorder.Write(p)
+}
+
+func post(api Cluster, body string) *verl { return postUntil(context.Background(), api, body) }
+
+func postUntil(ctx context.Context, api Cluster, body string) *verl {
+	w := &verl{ResponseRecorder: httptest.NewRecorder(), heardAt: time.Now()}
+	Handler(api, slog.New(slog.DiscardHandler)).ServeHTTP(w, httptest.NewRequestWithContext(ctx, http.MethodPost, "/run_code", strings.NewReader(body)))
 	return w
 }
 
-func TestPlatformFaultsAre504BeforeVerlGivesUp(t *testing.T) {
+func TestNoFaultOfThePlatformIsScored(t *testing.T) {
 	const verlWaits = (1 + 2 + 10) * time.Second
+	failure := func(kind error) error { return &client.Error{Kind: kind} }
+	frozen := func(code int32) *apiv1.Result {
+		return &apiv1.Result{Reason: apiv1.Reason_completed, ExitCode: code, Usage: &apiv1.Usage{FrozenS: 0.9}}
+	}
 	for name, c := range map[string]struct {
-		api        *scripted
-		within     time.Duration
-		wantKilled bool
+		api  *scripted
+		runs int
 	}{
-		"refused":         {&scripted{createErrors: []error{sandbox.Refused("full")}}, time.Millisecond, false},
-		"lost":            {&scripted{state: apiv1.State_lost}, 2 * time.Second, true},
-		"silent worker":   {&scripted{state: apiv1.State_running}, verlWaits, true},
-		"store down":      {&scripted{state: apiv1.State_exited}, verlWaits, true},
-		"killed":          {&scripted{result: &apiv1.Result{Reason: apiv1.Reason_killed}}, time.Millisecond, false},
-		"failed to start": {&scripted{result: &apiv1.Result{Reason: apiv1.Reason_failed_to_start}}, time.Millisecond, false},
+		"full for an hour": {&scripted{createErrors: slices.Repeat([]error{failure(client.ErrRefused)}, 15000)}, 1},
+		"unknown create":   {&scripted{createErrors: []error{failure(client.ErrUnavailable)}}, 1},
+		"no scheduler":     {&scripted{first: slices.Repeat([]any{failure(client.ErrUnavailable)}, 100), delay: time.Minute}, 1},
+		"store down":       {&scripted{delay: time.Hour}, 1},
+		"lost":             {&scripted{first: []any{failure(client.ErrLost)}, delay: 15 * time.Second}, 2},
+		"frozen":           {&scripted{first: []any{frozen(0), frozen(1)}}, 3},
+		"killed":           {&scripted{first: []any{&apiv1.Result{Reason: apiv1.Reason_killed}}}, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				start := time.Now()
-				require.Equal(t, http.StatusGatewayTimeout, post(c.api, hello).Code)
-				require.Less(t, time.Since(start), c.within)
-				synctest.Wait()
-				require.Equal(t, c.wantKilled, c.api.killed)
+				c.api.result = &apiv1.Result{Reason: apiv1.Reason_completed, Stdout: []byte("1\n"), StartedUs: 1e6, EndedUs: 15e5}
+				w := post(c.api, hello)
+				require.Equal(t, http.StatusOK, w.Code)
+				require.JSONEq(t, `{"status": "Success", "message": "", "compile_result": null, "files": {}, "executor_pod_name": "worker-0",
+					"run_result": {"status": "Finished", "execution_time": 0.5, "return_code": 0, "stdout": "1\n", "stderr": ""}}`, w.Body.String())
+				require.Less(t, w.silence, verlWaits)
+				require.Len(t, slices.Compact(c.api.keys), c.runs)
 			})
 		})
 	}
 }
 
-func TestAnUnknownCreateIsSentAgainWithItsKey(t *testing.T) {
-	api := &scripted{
-		createErrors: []error{sandbox.Unavailable("timed out")},
-		result:       &apiv1.Result{Reason: apiv1.Reason_completed, Stdout: []byte("1\n"), StartedUs: 1e6, EndedUs: 15e5},
-	}
-	w := post(api, hello)
-	require.Equal(t, http.StatusOK, w.Code)
-	require.JSONEq(t, `{"status": "Success", "message": "", "compile_result": null, "files": {}, "executor_pod_name": "worker-0",
-		"run_result": {"status": "Finished", "execution_time": 0.5, "return_code": 0, "stdout": "1\n", "stderr": ""}}`, w.Body.String())
-	require.Len(t, api.keys, 2)
-	require.NotEmpty(t, api.keys[0])
-	require.Equal(t, api.keys[0], api.keys[1])
+func TestCodeThatNeverHasAnOutcomeIsGivenUpOn(t *testing.T) {
+	api := &scripted{result: &apiv1.Result{Reason: apiv1.Reason_failed_to_start}}
+	require.Equal(t, http.StatusGatewayTimeout, post(api, hello).Code)
+	require.Len(t, api.keys, maxRuns)
+}
+
+func TestACallerThatHangsUpFreesItsSandbox(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		api := &scripted{delay: time.Hour}
+		postUntil(ctx, api, hello)
+		synctest.Wait()
+		require.True(t, api.killed.Load())
+		require.Len(t, api.keys, 1)
+	})
 }
 
 func TestOutputIsEncodedAPieceAtATime(t *testing.T) {
@@ -156,7 +185,7 @@ func (s *talker) Create(ctx context.Context, spec *sandbox.Spec) (*apiv1.Sandbox
 }
 
 func TestOnlyAWholeAnswerIsASuccess(t *testing.T) {
-	statusOf := func(api apiv1.SwarmboxServer) string {
+	statusOf := func(api Cluster) string {
 		var answer struct{ Status string }
 		require.NoError(t, json.Unmarshal(post(api, hello).Body.Bytes(), &answer))
 		return answer.Status

@@ -75,6 +75,7 @@ func (req request) spec() (*sandbox.Spec, error) {
 	spec := &sandbox.Spec{
 		Run:            runName,
 		Command:        command,
+		FirstAttempt:   true,
 		Stdin:          []byte(req.Stdin),
 		Files:          []*apiv1.File{{Path: command[len(command)-1], Content: []byte(*req.Code)}},
 		OutputFiles:    req.FetchFiles,
@@ -90,7 +91,11 @@ func (req request) spec() (*sandbox.Spec, error) {
 	return spec, sandbox.Normalize(spec)
 }
 
+// respond fails if the result says nothing about the code.
 func respond(result *apiv1.Result, worker string) (response, error) {
+	if !sandbox.Scorable(result.Usage) {
+		return response{}, fmt.Errorf("the platform froze sandbox %s for %.1f s", result.Id, result.Usage.FrozenS)
+	}
 	run := &commandResult{
 		Status:        "Finished",
 		ExecutionTime: float64(result.EndedUs-result.StartedUs) / 1e6,
@@ -121,7 +126,7 @@ func respond(result *apiv1.Result, worker string) (response, error) {
 	case apiv1.Reason_out_of_memory:
 		answer.Message = "the program ran out of memory"
 	default: // killed by an operator, or the interpreter never started: not the code's doing
-		return response{}, sandbox.Unavailable("sandbox %s ended as %s: %.1000s", result.Id, result.Reason, result.Stderr)
+		return response{}, fmt.Errorf("sandbox %s ended as %s: %.1000s", result.Id, result.Reason, result.Stderr)
 	}
 	return answer, nil
 }

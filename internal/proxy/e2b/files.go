@@ -12,13 +12,13 @@ import (
 	"path"
 	"strconv"
 
-	"github.com/swarmbox/swarmbox/internal/memory/budget"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// An upload is read in pieces, each paid for first, since it may be compressed. A buffer that grows holds two copies.
-const uploadPieceBytes, uploadCopies = 256 << 10, 2
+// A file that is larger than smallFileBytes waits its turn for all the room that it may need, out of maxUploadingBytes. That is
+// no more than one scheduler has room for.
+const smallFileBytes, maxUploadingBytes = 1 << 20, 256 << 20
 
 func fileTarget(r *http.Request) (target, error) {
 	to, err := targetOf(r.Header)
@@ -35,7 +35,7 @@ func (s server) download(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	file, err := retry(r.Context(), s.api.ReadFile, &apiv1.ReadFileRequest{Id: to.id, User: to.user, Path: name})
+	file, err := s.client.ReadFileAs(r.Context(), to.id, to.user, name)
 	if err != nil {
 		return s.blame(r.Context(), to.id, err)
 	}
@@ -57,20 +57,21 @@ func (s server) upload(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	sentUs, err := s.sentUs(r.Context(), to.id)
-	if err != nil {
-		return err
+	mostBytes := int64(sandbox.MaxFileBytes)
+	if r.ContentLength >= 0 && r.Header.Get("Content-Encoding") == "" {
+		mostBytes = min(mostBytes, r.ContentLength)
 	}
-	written := []writtenFile{}
+	written, absolute := []writtenFile{}, s.resolver(r.Context(), to)
 	err = eachUpload(r, func(name string, body io.Reader) error {
-		name, err := s.absolute(r.Context(), to, name)
+		name, err := absolute(name)
 		if err != nil {
 			return err
 		}
 		written = append(written, writtenFile{path.Base(name), "file", name})
-		return s.write(r.Context(), to, name, body, sentUs)
+		return s.write(r.Context(), to, name, body, mostBytes)
 	})
 	if err != nil {
+		_, _ = io.Copy(io.Discard, r.Body) // a caller that is still sending would see a broken connection, and not the error
 		return err
 	}
 	writeJSON(w, http.StatusOK, written)
@@ -90,16 +91,13 @@ func eachUpload(r *http.Request, write func(name string, body io.Reader) error) 
 	if err != nil {
 		return write(name, r.Body)
 	}
-	for count := 1; ; count++ {
+	for {
 		part, err := form.NextPart()
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
 		if err != nil {
 			return unreadable(err)
-		}
-		if count > sandbox.MaxFiles {
-			return sandbox.BadRequest("one upload may have %d files, and those have been written", sandbox.MaxFiles)
 		}
 		// part.FileName would drop the directories.
 		_, disposition, _ := mime.ParseMediaType(part.Header.Get("Content-Disposition"))
@@ -109,40 +107,24 @@ func eachUpload(r *http.Request, write func(name string, body io.Reader) error) 
 	}
 }
 
-func (s server) write(ctx context.Context, to target, name string, body io.Reader, sentUs int64) error {
+func (s server) write(ctx context.Context, to target, name string, body io.Reader, mostBytes int64) error {
 	var content bytes.Buffer
-	for content.Len() <= sandbox.MaxFileBytes { // WriteFile refuses more
-		give, err := budget.Take(ctx, uploadCopies*uploadPieceBytes)
-		if err != nil {
+	_, err := io.CopyN(&content, body, smallFileBytes)
+	if err == nil {
+		if err := s.uploadBytes.Acquire(ctx, mostBytes); err != nil {
 			return err
 		}
-		defer give()
-		_, err = io.CopyN(&content, body, uploadPieceBytes)
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		if err != nil {
-			return unreadable(err)
-		}
+		defer s.uploadBytes.Release(mostBytes)
+		_, err = io.CopyN(&content, body, sandbox.MaxFileBytes+1-smallFileBytes)
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		return unreadable(err)
 	}
 	file := &apiv1.File{Path: name, Content: content.Bytes()}
-	bytesPerSecond := firstBytesPerSecond
-	writePromptly := func(ctx context.Context, req *apiv1.WriteFileRequest) (_ *apiv1.Empty, err error) {
-		transfer := sandbox.Seconds(float64(len(file.Content)) / float64(bytesPerSecond))
-		req.ArriveByUs, err = s.arriveByUs(ctx, to.id, transfer)
-		if err != nil {
-			return nil, err
-		}
-		written, err := s.api.WriteFile(ctx, req)
-		if isLate(err) {
-			bytesPerSecond = max(bytesPerSecond/slowerBy, leastBytesPerSecond)
-		}
-		return written, err
-	}
-	return s.change(ctx, to.id, func(call *apiv1.CallID) error {
-		_, err := retry(ctx, writePromptly, &apiv1.WriteFileRequest{Id: to.id, User: to.user, File: file, Call: call, SentUs: &sentUs})
+	if err := sandbox.CheckFile(file); err != nil {
 		return err
-	})
+	}
+	return s.blame(ctx, to.id, s.client.WriteFileAs(ctx, to.id, to.user, file))
 }
 
 func unreadable(err error) error { return sandbox.BadRequest("the upload cannot be read: %v", err) }

@@ -3,15 +3,14 @@ package e2b
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
 
-	"google.golang.org/grpc"
-
+	"github.com/swarmbox/swarmbox/client"
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -19,9 +18,6 @@ import (
 
 // keepaliveEvery is less than the minute after which the SDKs give up on a silent stream.
 const keepaliveEvery = 30 * time.Second
-
-// A command with so short a timeout is sent at once, since it has no time to spare for a reading of its worker's clock.
-const briefTimeoutS = 1
 
 type processConfig struct {
 	Cmd  string            `json:"cmd"`
@@ -83,12 +79,8 @@ type endEvent struct {
 
 // start runs a command that outlives the call, but not the call's deadline.
 func (s server) start(ctx context.Context, to target, request *startRequest, send func(*processResponse) error) error {
-	cwd, err := s.expandHome(ctx, to, request.Process.Cwd)
-	if err != nil {
-		return err
-	}
 	exec := &apiv1.ExecRequest{
-		Id: to.id, User: to.user, Key: rand.Text(), Cwd: cwd, Env: request.Process.Envs,
+		Id: to.id, User: to.user, Env: request.Process.Envs,
 		DropUnread: true, // E2B can only follow a command from now on, so nobody could read what it printed before
 		Command:    append([]string{request.Process.Cmd}, request.Process.Args...),
 		Terminal:   request.Pty.terminal(), OpenStdin: request.Pty == nil && (request.Stdin == nil || *request.Stdin),
@@ -96,29 +88,45 @@ func (s server) start(ctx context.Context, to target, request *startRequest, sen
 	if deadline, has := ctx.Deadline(); has {
 		exec.TimeoutS = max(time.Until(deadline), time.Millisecond).Seconds()
 	}
-	return s.relay(ctx, to, exec.Key, request.Pty != nil, send, func(events execStream) (err error) {
-		if exec.TimeoutS == 0 || exec.TimeoutS > briefTimeoutS {
-			exec.ArriveByUs, err = s.arriveByUs(events.ctx, to.id, 0)
-			if err != nil {
-				return err
-			}
-		}
-		return s.api.Exec(exec, events)
-	})
+	preparing, cancel := beforeDeadline(ctx)
+	defer cancel()
+	cwd, err := s.expandHome(preparing, to, request.Process.Cwd)
+	if err != nil {
+		return explain(preparing, err)
+	}
+	exec.Cwd = cwd
+	command := s.client.NewCommand(exec)
+	err = s.relay(ctx, command, command.Follow, &apiv1.Details_Command{Key: command.Key, Terminal: request.Pty != nil}, send)
+	// A command outlives a failure only if its caller has its ID to come back with, and it has time left.
+	outOfTime := err == errTimedOut || err == errOutOfTime && ctx.Err() != context.Canceled
+	if outOfTime || err != nil && command.Pid == 0 && isPlatforms(err) {
+		command.Abandon()
+	}
+	return err
 }
 
 // attach follows what a command prints from now on.
 func (s server) attach(ctx context.Context, to target, request *processRequest, send func(*processResponse) error) error {
-	command, err := s.find(ctx, to, request)
+	preparing, cancel := beforeDeadline(ctx)
+	defer cancel()
+	found, err := s.find(preparing, to, request)
 	if err != nil {
-		return err
+		return explain(preparing, err)
 	}
-	attach := &apiv1.AttachExecRequest{Id: to.id, Key: command.Key, FromEnd: true}
-	return s.relay(ctx, to, command.Key, command.Terminal, send, func(events execStream) error { return s.api.AttachExec(attach, events) })
+	command := s.client.Command(to.id, found.Key)
+	return s.relay(ctx, command, command.FollowFromNow, found, send)
 }
 
-// relay sends the events of a call as E2B's, with keepalives between them.
-func (s server) relay(ctx context.Context, to target, key string, terminal bool, send func(*processResponse) error, call func(execStream) error) error {
+type follower func(ctx context.Context, stdout, stderr io.Writer) (*apiv1.ExecEvent_Exit, error)
+
+// An output sends each piece that is written to it.
+type output func([]byte) error
+
+func (send output) Write(p []byte) (int, error) { return len(p), send(p) }
+
+// relay sends a command's output and exit as E2B's events, with keepalives between them. before is the command as it was
+// when the call began.
+func (s server) relay(ctx context.Context, command *client.Command, follow follower, before *apiv1.Details_Command, send func(*processResponse) error) error {
 	var mu sync.Mutex
 	sendEvent := func(event processEvent) error {
 		mu.Lock()
@@ -128,57 +136,41 @@ func (s server) relay(ctx context.Context, to target, key string, terminal bool,
 	var background sync.WaitGroup
 	defer background.Wait()
 	attached := make(chan struct{})
-	ctx, stop := s.watchDeadline(ctx, to.id, key, attached)
+	ctx, stop := unlessOverrun(ctx, attached, s.stopwatchOf(command.ID, before))
 	defer stop()
-	background.Go(func() {
-		for ctxtime.Sleep(ctx, keepaliveEvery) {
-			_ = sendEvent(processEvent{Keepalive: &empty{}}) // the next event fails too
-		}
-	})
-
-	var exit *apiv1.ExecEvent_Exit
-	var lastStderr string
-	err := s.follow(ctx, to.id, key, call, func(event *apiv1.ExecEvent) error {
-		exit = event.Exit
-		if event.Attached != nil {
-			close(attached)
-		}
-		if len(event.Stderr) > 0 {
-			lastStderr = fmt.Sprintf("%.500q", bytes.TrimSpace(event.Stderr))
-		}
-		for _, translated := range translate(event, terminal) {
-			if err := sendEvent(translated); err != nil {
-				return err
+	command.Attached = func() error {
+		close(attached)
+		background.Go(func() { // the SDKs want the start first
+			for ctxtime.Sleep(ctx, keepaliveEvery) {
+				_ = sendEvent(processEvent{Keepalive: &empty{}}) // the next event fails too
 			}
+		})
+		return sendEvent(processEvent{Start: &startEvent{command.Pid}})
+	}
+
+	var lastStderr string
+	exit, err := follow(ctx, output(func(p []byte) error {
+		if before.Terminal {
+			return sendEvent(processEvent{Data: &dataEvent{Pty: p}})
 		}
-		return nil
-	})
+		return sendEvent(processEvent{Data: &dataEvent{Stdout: p}})
+	}), output(func(p []byte) error {
+		lastStderr = fmt.Sprintf("%.500q", bytes.TrimSpace(p))
+		return sendEvent(processEvent{Data: &dataEvent{Stderr: p}})
+	}))
 	switch {
-	case err != nil && context.Cause(ctx) == errUnconfirmed:
-		return errUnconfirmed
+	case err != nil && context.Cause(ctx) == errTimedOut:
+		return errTimedOut
 	case err != nil:
-		return s.blame(ctx, to.id, err)
-	case exit.GetReason() == apiv1.Reason_failed_to_start:
+		return s.blame(ctx, command.ID, explain(ctx, err))
+	case !sandbox.Scorable(exit.Usage):
+		return sandbox.Unavailable("the platform froze the command for %.1f s, so its outcome says nothing about it", exit.Usage.FrozenS)
+	case exit.Reason == apiv1.Reason_failed_to_start:
 		return sandbox.BadRequest("the command could not start: %s", lastStderr)
-	case exit.GetReason() == apiv1.Reason_timeout:
-		return context.DeadlineExceeded
+	case exit.Reason == apiv1.Reason_timeout:
+		return errTimedOut
 	}
 	return sendEvent(processEvent{End: newEndEvent(exit)})
-}
-
-func translate(event *apiv1.ExecEvent, terminal bool) (events []processEvent) {
-	if event.Attached != nil {
-		events = append(events, processEvent{Start: &startEvent{event.Attached.Pid}})
-	}
-	if len(event.Stdout) > 0 && terminal {
-		events = append(events, processEvent{Data: &dataEvent{Pty: event.Stdout}})
-	} else if len(event.Stdout) > 0 {
-		events = append(events, processEvent{Data: &dataEvent{Stdout: event.Stdout}})
-	}
-	if len(event.Stderr) > 0 {
-		events = append(events, processEvent{Data: &dataEvent{Stderr: event.Stderr}})
-	}
-	return events
 }
 
 func newEndEvent(exit *apiv1.ExecEvent_Exit) *endEvent {
@@ -191,16 +183,6 @@ func newEndEvent(exit *apiv1.ExecEvent_Exit) *endEvent {
 	}
 	return end
 }
-
-// execStream has only the two methods that Exec and AttachExec use.
-type execStream struct {
-	grpc.ServerStream
-	ctx  context.Context
-	send func(*apiv1.ExecEvent) error
-}
-
-func (s execStream) Context() context.Context          { return s.ctx }
-func (s execStream) Send(event *apiv1.ExecEvent) error { return s.send(event) }
 
 type processInfo struct {
 	Config processConfig `json:"config"`
@@ -215,6 +197,9 @@ func (s server) listProcesses(ctx context.Context, to target, _ *empty) (*proces
 	details, err := s.inspect(ctx, to.id)
 	list := &processList{}
 	for _, c := range details.GetCommands() {
+		if slices.Contains(c.Command, script) {
+			continue
+		}
 		config := processConfig{Cwd: c.Cwd}
 		if len(c.Command) > 0 {
 			config.Cmd, config.Args = c.Command[0], c.Command[1:]
@@ -238,44 +223,22 @@ func (s server) find(ctx context.Context, to target, request *processRequest) (*
 }
 
 // onCommand changes the command that a request is about.
-func (s server) onCommand(ctx context.Context, to target, request *processRequest, send func(key string, call *apiv1.CallID) error) (*empty, error) {
-	command, err := s.find(ctx, to, request)
+func (s server) onCommand(ctx context.Context, to target, request *processRequest, change func(*client.Command) error) (*empty, error) {
+	found, err := s.find(ctx, to, request)
 	if err != nil {
 		return nil, err
 	}
-	return &empty{}, s.change(ctx, to.id, func(call *apiv1.CallID) error { return send(command.Key, call) })
+	return &empty{}, s.blame(ctx, to.id, change(s.client.Command(to.id, found.Key)))
 }
 
 func (s server) sendInput(ctx context.Context, to target, request *processRequest) (*empty, error) {
-	command, err := s.find(ctx, to, request)
-	if err != nil {
-		return nil, err
-	}
-	for piece := range slices.Chunk(append(request.Input.Stdin, request.Input.Pty...), sandbox.MaxStdinWriteBytes) {
-		err := s.change(ctx, to.id, func(call *apiv1.CallID) error {
-			return s.writeStdin(ctx, &apiv1.WriteStdinRequest{Id: to.id, Key: command.Key, Data: piece, Call: call})
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return &empty{}, nil
-}
-
-// writeStdin waits for a command that is not reading.
-func (s server) writeStdin(ctx context.Context, req *apiv1.WriteStdinRequest) error {
-	for {
-		resp, err := retry(ctx, s.api.WriteStdin, req)
-		if err != nil || resp.Unwritten == 0 {
-			return err
-		}
-	}
+	return s.onCommand(ctx, to, request, func(c *client.Command) error {
+		return c.WriteStdin(ctx, append(request.Input.Stdin, request.Input.Pty...))
+	})
 }
 
 func (s server) closeStdin(ctx context.Context, to target, request *processRequest) (*empty, error) {
-	return s.onCommand(ctx, to, request, func(key string, call *apiv1.CallID) error {
-		return s.writeStdin(ctx, &apiv1.WriteStdinRequest{Id: to.id, Key: key, Close: true, Call: call})
-	})
+	return s.onCommand(ctx, to, request, func(c *client.Command) error { return c.CloseStdin(ctx) })
 }
 
 func (s server) sendSignal(ctx context.Context, to target, request *processRequest) (*empty, error) {
@@ -283,15 +246,12 @@ func (s server) sendSignal(ctx context.Context, to target, request *processReque
 	if !known {
 		return nil, sandbox.BadRequest("the signal must be SIGNAL_SIGTERM or SIGNAL_SIGKILL")
 	}
-	return s.onCommand(ctx, to, request, func(key string, call *apiv1.CallID) error {
-		_, err := retry(ctx, s.api.SignalExec, &apiv1.SignalExecRequest{Id: to.id, Key: key, Signal: int32(signal), Call: call})
-		return err
-	})
+	return s.onCommand(ctx, to, request, func(c *client.Command) error { return c.Signal(ctx, signal) })
 }
 
 func (s server) resize(ctx context.Context, to target, request *processRequest) (*empty, error) {
-	return s.onCommand(ctx, to, request, func(key string, call *apiv1.CallID) error {
-		_, err := retry(ctx, s.api.ResizeTerminal, &apiv1.ResizeTerminalRequest{Id: to.id, Key: key, Terminal: request.Pty.terminal(), Call: call})
-		return err
-	})
+	if request.Pty == nil {
+		return nil, sandbox.BadRequest("the terminal's size is missing")
+	}
+	return s.onCommand(ctx, to, request, func(c *client.Command) error { return c.Resize(ctx, request.Pty.Size.Rows, request.Pty.Size.Cols) })
 }

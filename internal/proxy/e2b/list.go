@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
-	"github.com/swarmbox/swarmbox/internal/memory/budget"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -22,9 +21,8 @@ const (
 	defaultListLimit = 100
 	// E2B lists by time of start, which only each sandbox's worker knows. So a page asks about every match.
 	maxMatches, inspectsAtOnce = 2000, 32
-	matchBytes                 = 4 << 10
-	// awaitFresh outlasts a worker's brief stall, which any large fleet often has. E2B's SDKs retry nothing.
-	awaitFresh = 2 * time.Second
+	// awaitFresh outlasts a worker's brief stall, which any large fleet often has.
+	awaitFresh, stalePause = 2 * time.Second, 250 * time.Millisecond
 )
 
 type listQuery struct {
@@ -125,33 +123,32 @@ func (s server) running(ctx context.Context, labels map[string]string) ([]info, 
 	return slices.DeleteFunc(infos, func(i info) bool { return i.SandboxID == "" }), err
 }
 
-func (s server) matches(ctx context.Context, labels map[string]string) (matches []*apiv1.Sandbox, _ error) {
-	request := &apiv1.ListRequest{Run: run, State: apiv1.State_running}
-	giveUpAt := time.Now().Add(awaitFresh)
-	for {
-		page, err := s.api.List(ctx, request)
+var errStaleList = sandbox.Unavailable("a worker's news is late, so the list could lack its sandboxes; ask again in a few seconds")
+
+// matches fails if the list is stale for long, since E2B's has no field for that.
+func (s server) matches(ctx context.Context, labels map[string]string) ([]*apiv1.Sandbox, error) {
+	for giveUpAt := time.Now().Add(awaitFresh); ; {
+		matches, err := s.freshMatches(ctx, labels)
+		if err != errStaleList || time.Now().After(giveUpAt) || !ctxtime.Sleep(ctx, stalePause) {
+			return matches, err
+		}
+	}
+}
+
+func (s server) freshMatches(ctx context.Context, labels map[string]string) (matches []*apiv1.Sandbox, _ error) {
+	for page, err := range s.client.ListPages(ctx, &apiv1.ListRequest{Run: run, State: apiv1.State_running}) {
 		if err != nil {
 			return nil, err
 		}
-		if page.Stale && time.Now().Before(giveUpAt) && ctxtime.Sleep(ctx, retryPause) {
-			continue
+		if page.Stale {
+			return nil, errStaleList
 		}
-		if page.Stale { // E2B's list has no field for that
-			return nil, sandbox.Unavailable("a worker's news is late, so the list could lack its sandboxes; ask again in a few seconds")
-		}
-		found := slices.DeleteFunc(page.Sandboxes, func(box *apiv1.Sandbox) bool { return !hasAll(box.Labels, labels) })
-		if _, err := budget.Take(ctx, len(found)*matchBytes); err != nil {
-			return nil, err
-		}
-		matches = append(matches, found...)
+		matches = append(matches, slices.DeleteFunc(page.Sandboxes, func(box *apiv1.Sandbox) bool { return !hasAll(box.Labels, labels) })...)
 		if len(matches) > maxMatches {
-			return nil, sandbox.BadRequest("over %d sandboxes match: filter by metadata, or list them at /v1/runs/%s/sandboxes", maxMatches, run)
+			return nil, sandbox.BadRequest("over %d sandboxes match: filter by metadata, or use `swarmbox ls --run %s`", maxMatches, run)
 		}
-		if page.Cursor == "" {
-			return matches, nil
-		}
-		request.Cursor = page.Cursor
 	}
+	return matches, nil
 }
 
 func hasAll(labels, wanted map[string]string) bool {

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
-	"github.com/swarmbox/swarmbox/internal/memory/budget"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -24,8 +24,7 @@ const (
 	recordEnd                    = "//\n"
 	exitNotFound, exitFileExists = 44, 49
 	scriptTimeoutS               = 60
-	// What the script prints is held, parsed and sent as JSON, which may escape every byte.
-	maxScriptOutputBytes, scriptOutputCopies = 4 << 20, 20
+	maxScriptOutputBytes         = 4 << 20
 	// A time in JSON must be in the years 1 to 9999.
 	earliestS, latestS = -62135596800, 253402300799
 )
@@ -112,19 +111,27 @@ func (s server) onPaths(ctx context.Context, to target, operation string, paths 
 
 // absolute resolves a path against the sandbox's working directory, or with a leading ~ its user's home.
 func (s server) absolute(ctx context.Context, to target, name string) (string, error) {
-	if path.IsAbs(name) {
-		return path.Clean(name), nil
+	return s.resolver(ctx, to)(name)
+}
+
+// resolver returns absolute for many paths. It asks the sandbox at most once.
+func (s server) resolver(ctx context.Context, to target) func(name string) (string, error) {
+	ask := sync.OnceValues(func() ([]string, error) { return s.runScript(ctx, to, "places") })
+	return func(name string) (string, error) {
+		if path.IsAbs(name) {
+			return path.Clean(name), nil
+		}
+		places, err := ask()
+		switch {
+		case err != nil:
+			return "", err
+		case len(places) != 2:
+			return "", errMalformed
+		case inHome(name):
+			return path.Join("/", places[1], name[1:]), nil
+		}
+		return path.Join("/", places[0], name), nil
 	}
-	places, err := s.runScript(ctx, to, "places")
-	switch {
-	case err != nil:
-		return "", err
-	case len(places) != 2:
-		return "", errMalformed
-	case inHome(name):
-		return path.Join("/", places[1], name[1:]), nil
-	}
-	return path.Join("/", places[0], name), nil
 }
 
 // expandHome is for a path that the public API will resolve.
@@ -140,20 +147,18 @@ func inHome(name string) bool { return name == "~" || strings.HasPrefix(name, "~
 // runScript runs filesystem.sh in the sandbox, and returns its records.
 func (s server) runScript(ctx context.Context, to target, args ...string) ([]string, error) {
 	var stdout, stderr bytes.Buffer
-	var exit *apiv1.ExecEvent_Exit
-	request := &apiv1.ExecRequest{Id: to.id, User: to.user, TimeoutS: scriptTimeoutS, Command: append([]string{"sh", "-c", script, "sh"}, args...)}
-	err := s.execPromptly(request, execStream{ctx: ctx, send: func(event *apiv1.ExecEvent) error {
-		exit = event.Exit
-		stdout.Write(event.Stdout)
-		stderr.Write(event.Stderr)
-		if stdout.Len()+stderr.Len() > maxScriptOutputBytes {
-			return sandbox.BadRequest("the listing is over %d bytes", maxScriptOutputBytes)
+	keepIn := func(buffer *bytes.Buffer) output {
+		return func(p []byte) error {
+			if buffer.Write(p); buffer.Len() > maxScriptOutputBytes {
+				return sandbox.BadRequest("the listing is over %d bytes", maxScriptOutputBytes)
+			}
+			return nil
 		}
-		_, err := budget.Take(ctx, 2*(len(event.Stdout)+len(event.Stderr))) // a buffer grows by doubling
-		return err
-	}})
-	if err == nil { // the rest only now, since the sandbox decides when its script ends
-		_, err = budget.Take(ctx, scriptOutputCopies*stdout.Len())
+	}
+	command := s.client.NewCommand(&apiv1.ExecRequest{Id: to.id, User: to.user, TimeoutS: scriptTimeoutS, Command: append([]string{"sh", "-c", script, "sh"}, args...)})
+	exit, err := command.Follow(ctx, keepIn(&stdout), keepIn(&stderr))
+	if err != nil {
+		command.Abandon()
 	}
 	complaint := strings.ToValidUTF8(strings.TrimSpace(stderr.String()), "?")
 	switch code := exit.GetExitCode(); {
@@ -168,22 +173,6 @@ func (s server) runScript(ctx context.Context, to target, args ...string) ([]str
 	}
 	records := strings.Split(stdout.String(), recordEnd)
 	return records[:len(records)-1], nil
-}
-
-// execPromptly runs a command that has no key. It tries again only where that is known not to have started.
-func (s server) execPromptly(req *apiv1.ExecRequest, events execStream) (err error) {
-	for p := (patience{}); ; {
-		req.ArriveByUs, err = s.arriveByUs(events.ctx, req.Id, 0)
-		if err == nil {
-			err = s.api.Exec(req, events)
-			if !isLate(err) {
-				return err
-			}
-		}
-		if !p.again(events.ctx, err) {
-			return err
-		}
-	}
 }
 
 // The script runs the sandbox's own programs, so it may print anything.

@@ -1,0 +1,126 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/swarmbox/swarmbox/client"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/proxy"
+	"github.com/swarmbox/swarmbox/internal/proxy/keeper"
+	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
+	"github.com/swarmbox/swarmbox/internal/rpc/port"
+)
+
+func init() { root.AddCommand(proxyCommand(), keeperCommand()) }
+
+const e2bBaseImageHelp = "the image for E2B's default template (default: the workers' default root)"
+
+func proxyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "proxy [flags] -- COMMAND [ARG...]",
+		Short: "Run a trainer, with E2B's API and /run_code on loopback",
+		Long: `Run a command, and serve it E2B's API and SandboxFusion's /run_code on loopback, through any scheduler that answers.
+
+The command gets E2B_API_URL, E2B_SANDBOX_URL, E2B_API_KEY, SANDBOX_FUSION_ENDPOINT and, for verl,
+SANDBOX_FUSION_URL. Signals are passed on, and the exit code is the command's.
+
+The command would score the proxy's death as its programs' failure. So when the proxy ends, for any
+reason, the command and all its descendants are killed first.`,
+		Example: `  swarmbox proxy -- python train.py
+  swarmbox proxy --listen 127.0.0.1:8080 -- ray start --block --address head:6379`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	cmd.Flags().SetInterspersed(false)
+	listen := cmd.Flags().String("listen", "127.0.0.1:0", "a loopback HOST:PORT to serve on; port 0 is any that is free")
+	baseImage := cmd.Flags().String("e2b-base-image", "", e2bBaseImageHelp)
+	withSession(cmd, func(ctx context.Context, s session, command []string) error {
+		if !rpc.IsLoopback(*listen) {
+			return fmt.Errorf("--listen must be a loopback HOST:PORT, and %s is not: run a proxy on each machine that calls one", *listen)
+		}
+		if _, err := s.Cells(ctx); err != nil { // a wrong address or token must not wait for the trainer's first call
+			return err
+		}
+		listener, err := port.ListenForOwner(*listen)
+		if err != nil {
+			return err
+		}
+		link, err := keeper.Start(command, proxy.Environment(listener.Addr()))
+		if err != nil {
+			return err
+		}
+		failed := make(chan error, 1)
+		go func() {
+			// A signal is the command's to act on, and it may make calls while it does.
+			failed <- proxy.Serve(context.WithoutCancel(ctx), proxy.Config{Listener: link.Hold(listener), Client: s.Client, E2BBaseImage: *baseImage, Logger: slog.Default()})
+			link.Kill()
+		}()
+		code, err := link.Wait()
+		select {
+		case err = <-failed:
+		default:
+		}
+		return exitError{code, err}
+	})
+	retryFor := cmd.Flags().Lookup("retry-for")
+	retryFor.DefValue, retryFor.Usage = client.DefaultRetryFor.String(), "how long a call of E2B's is retried when the cluster is full or does not answer"
+	_ = retryFor.Value.Set(retryFor.DefValue)
+	return cmd
+}
+
+func keeperCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: keeper.Subcommand, Hidden: true, DisableFlagParsing: true, Args: cobra.MinimumNArgs(3),
+		RunE: func(_ *cobra.Command, args []string) error {
+			link, linkErr := strconv.Atoi(args[0])
+			group, groupErr := strconv.Atoi(args[1])
+			if err := cmp.Or(linkErr, groupErr); err != nil {
+				return err
+			}
+			code, err := keeper.Keep(link, group, args[2:])
+			return exitError{code, err}
+		},
+	}
+}
+
+// serveLocal serves a local cluster's own address until ctx ends. That has the proxy's protocols, and the public API too.
+func serveLocal(ctx context.Context, c *cluster.Cluster, baseImage string) (url string, err error) {
+	config, settings := proxy.Config{E2BBaseImage: baseImage, Logger: slog.Default()}, client.Config{URLs: c.URLs()}
+	var schedulers []string
+	for _, n := range c.Role(cluster.Scheduler) {
+		schedulers = append(schedulers, n.Address)
+	}
+	url, config.Others = "http://"+c.ProxyAddress, proxy.Relay(schedulers, nil)
+	if c.TLS {
+		set := cluster.CredentialsIn(c.Dir)
+		secrets, secretsErr := set.Client()
+		settings.CAFile, settings.Token, err = set.ClientSettings()
+		if err := errors.Join(secretsErr, err); err != nil {
+			return "", err
+		}
+		url, config.Others = "https://"+c.ProxyAddress, proxy.Relay(schedulers, secrets.TLS)
+		if config.Credentials, err = credentials.LoadNode(set.RoleDir(credentials.Scheduler), credentials.Scheduler); err != nil {
+			return "", err
+		}
+	}
+	if config.Listener, err = (rpc.Network{Node: config.Credentials}).Listen(c.ProxyAddress); err != nil {
+		return "", err
+	}
+	if config.Client, err = client.New(settings); err != nil {
+		return "", errors.Join(err, config.Listener.Close())
+	}
+	go func() {
+		defer config.Client.Close()
+		if err := proxy.Serve(ctx, config); err != nil {
+			slog.Error("the cluster's address has stopped serving", "error", err)
+		}
+	}()
+	return url, nil
+}

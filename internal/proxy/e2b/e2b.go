@@ -1,0 +1,119 @@
+// Package e2b serves the API that E2B's SDKs call, so that a program written for E2B runs unchanged. docs/e2b.md says
+// what is served.
+//
+// E2B has two APIs: one that manages sandboxes (sandboxes.go), and one that a daemon serves inside each
+// sandbox (process.go, files.go and filesystem.go). Here both are served over the Go client. A call for the daemon
+// names its sandbox in a header.
+package e2b
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/swarmbox/swarmbox/client"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+)
+
+const (
+	// maxJSONBytes has room for the largest spec, or a large piece of input, in base64.
+	maxJSONBytes = 2 * sandbox.MaxSpecBytes
+	// restTimeout is less than the minute after which the SDKs give up, on a call that does not say its deadline.
+	restTimeout = 50 * time.Second
+)
+
+// Config is what the routes need.
+type Config struct {
+	Client *client.Client
+	// BaseImage is E2B's default template. If it is empty, that is the workers' default root.
+	BaseImage string
+	Tokens    AccessTokens
+	// HungUp reports whether a request's caller has closed its connection by now.
+	HungUp func(*http.Request) bool
+}
+
+type server struct {
+	client      *client.Client
+	baseImage   string
+	tokens      AccessTokens
+	uploadBytes *semaphore.Weighted
+}
+
+// Routes has a handler for each of E2B's paths, by its pattern for http.ServeMux. Those that are not served answer with an
+// error that says so.
+func Routes(config Config) map[string]http.Handler {
+	s := server{config.Client, config.BaseImage, config.Tokens, semaphore.NewWeighted(maxUploadingBytes)}
+	routes := map[string]http.Handler{
+		"POST /sandboxes":                 rest(s.create),
+		"POST /v2/sandboxes":              rest(s.create),
+		"GET /v2/sandboxes":               rest(s.list),
+		"GET /sandboxes/{id}":             rest(s.get),
+		"DELETE /sandboxes/{id}":          rest(s.kill),
+		"POST /sandboxes/{id}/timeout":    rest(s.setTimeout),
+		"POST /sandboxes/{id}/connect":    rest(s.connect),
+		"POST /v2/sandboxes/{id}/connect": rest(s.connect),
+
+		"GET /health": daemon(s.health),
+		"GET /files":  daemon(s.download),
+		"POST /files": daemon(s.upload),
+
+		"POST /process.Process/Start":      streaming(s.start),
+		"POST /process.Process/Connect":    streaming(s.attach),
+		"POST /process.Process/List":       unary(s.listProcesses),
+		"POST /process.Process/SendInput":  unary(s.sendInput),
+		"POST /process.Process/CloseStdin": unary(s.closeStdin),
+		"POST /process.Process/SendSignal": unary(s.sendSignal),
+		"POST /process.Process/Update":     unary(s.resize),
+
+		"POST /filesystem.Filesystem/Stat":    unary(s.stat),
+		"POST /filesystem.Filesystem/ListDir": unary(s.listDir),
+		"POST /filesystem.Filesystem/MakeDir": unary(s.makeDir),
+		"POST /filesystem.Filesystem/Move":    unary(s.move),
+		"POST /filesystem.Filesystem/Remove":  unary(s.remove),
+	}
+	calls := &openCalls{hungUp: config.HungUp, bySandbox: map[string][]*openCall{}}
+	for pattern, handler := range routes {
+		routes[pattern] = calls.inOrder(handler)
+	}
+	for _, pattern := range []string{
+		"/sandboxes/", "/v2/", "/v3/", "/templates", "/templates/", "/snapshots", "/volumes", "/volumes/", "/secrets", "/secrets/",
+		"/process.Process/", "/filesystem.Filesystem/",
+	} {
+		routes[pattern] = http.HandlerFunc(notServed)
+	}
+	return routes
+}
+
+func notServed(w http.ResponseWriter, r *http.Request) {
+	err := fmt.Errorf("this part of E2B's API (%s %.200s) is not served by Swarmbox: see its docs/e2b.md", r.Method, r.URL.Path)
+	if r.Header.Get("Connect-Protocol-Version") != "" {
+		_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnimplemented, err))
+		return
+	}
+	writeJSON(w, http.StatusNotImplemented, failure{http.StatusNotImplemented, err.Error()})
+}
+
+// rest makes a handler of the API that manages sandboxes.
+func rest(handle func(http.ResponseWriter, *http.Request) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithTimeout(r.Context(), restTimeout)
+		defer cancel()
+		r.Body = http.MaxBytesReader(w, r.Body, maxJSONBytes)
+		if err := handle(w, r.WithContext(ctx)); err != nil {
+			writeError(w, http.StatusNotFound, err)
+		}
+	})
+}
+
+// daemon makes a plain HTTP handler of the daemon's API.
+func daemon(handle func(http.ResponseWriter, *http.Request) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := handle(w, r); err != nil {
+			writeError(w, http.StatusBadGateway, err)
+		}
+	})
+}

@@ -1,0 +1,139 @@
+// Package keeper runs a command that must not outlive the server in this process, since it would take the server's death
+// for its own programs' failure.
+//
+// The command is the child of a second process, the keeper, which adopts every orphan below it. If either process dies,
+// even by SIGKILL, the other kills the command and all its descendants. The keeper also holds a copy of each of the
+// server's sockets, so that none breaks before the last descendant is dead.
+//
+// keeper.go is the second process, and link.go is the server's side.
+package keeper
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"runtime"
+	"syscall"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// A message goes from the server to the keeper.
+type message struct {
+	Kind kind
+	// Number is a signal, or names a socket.
+	Number uint64
+}
+
+type kind uint8
+
+const (
+	holdSocket kind = iota // which comes with the message
+	dropSocket
+	passSignal
+)
+
+// The shell's exit codes, for a command that cannot be run or found, and for one that a signal ended.
+const exitCannotRun, exitNotFound, exitSignalled = 126, 127, 128
+
+// Keep is the keeper's process. link is its socket to the server, and group is the server's process group.
+func Keep(link, group int, command []string) (exitCode int, _ error) {
+	syscall.CloseOnExec(link)
+	if err := adoptOrphans(); err != nil {
+		return exitCannotRun, err
+	}
+	runtime.LockOSThread() // the kernel kills the command when the thread that started it ends
+	cmd := exec.Command(command[0], command[1:]...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: group, Pdeathsig: syscall.SIGKILL}
+	if err := cmd.Start(); errors.Is(err, exec.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
+		return exitNotFound, err
+	} else if err != nil {
+		return exitCannotRun, err
+	}
+	go func() {
+		obey(link, cmd.Process)
+		_ = cmd.Process.Kill() // it fails only if the command has ended
+	}()
+	exitCode = reapUntil(cmd.Process.Pid)
+	return exitCode, killDescendants()
+}
+
+// obey returns when the server has gone. The sockets stay open until this process exits.
+func obey(link int, command *os.Process) {
+	held := map[uint64]int{}
+	data, rights := make([]byte, binary.Size(message{})), make([]byte, unix.CmsgSpace(4))
+	for {
+		n, rightsBytes, _, _, err := unix.Recvmsg(link, data, rights, unix.MSG_CMSG_CLOEXEC)
+		if err == unix.EINTR {
+			continue
+		}
+		var m message
+		if err != nil || n != len(data) {
+			return
+		}
+		_, _ = binary.Decode(data, binary.NativeEndian, &m) // its size has been checked
+		switch m.Kind {
+		case holdSocket:
+			controls, _ := unix.ParseSocketControlMessage(rights[:rightsBytes]) // the kernel wrote them
+			for _, control := range controls {
+				sockets, _ := unix.ParseUnixRights(&control)
+				for _, socket := range sockets {
+					held[m.Number] = socket
+				}
+			}
+		case dropSocket:
+			if socket, ok := held[m.Number]; ok {
+				_ = unix.Close(socket)
+				delete(held, m.Number)
+			}
+		case passSignal:
+			_ = command.Signal(syscall.Signal(m.Number)) // it fails only if the command has ended
+		}
+	}
+}
+
+func adoptOrphans() error {
+	return os.NewSyscallError("prctl", unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
+}
+
+// reapUntil reaps children and orphans until one of them has ended, and returns its exit code.
+func reapUntil(pid int) int {
+	for {
+		var status syscall.WaitStatus
+		if ended, _ := syscall.Wait4(-1, &status, 0, nil); ended != pid {
+			continue
+		}
+		if status.Signaled() {
+			return exitSignalled + int(status.Signal())
+		}
+		return status.ExitStatus()
+	}
+}
+
+// killDescendants kills one generation at a time, and adopts the next. Only a child's ID is safe from reuse.
+func killDescendants() error {
+	for {
+		if _, err := unix.Wait4(-1, nil, unix.WNOHANG, nil); err == unix.ECHILD {
+			return nil
+		}
+		processes, err := procfs.AllProcs()
+		if err != nil {
+			return fmt.Errorf("looking for the command's descendants: %w", err)
+		}
+		var children []int
+		for _, process := range processes {
+			if stat, err := process.Stat(); err == nil && stat.PPID == os.Getpid() {
+				_ = unix.Kill(process.PID, unix.SIGKILL) // one that has become another user is waited for
+				children = append(children, process.PID)
+			}
+		}
+		for _, pid := range children {
+			_, _ = unix.Wait4(pid, nil, 0, nil) // if this is interrupted, the next round finds it
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package keeper
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"os/signal"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// Subcommand is the first argument with which this program is run again as the keeper. The others are those of Keep.
+const Subcommand = "keeper"
+
+var passedSignals = []os.Signal{unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGUSR1, unix.SIGUSR2}
+
+// A Link is the server's side of a keeper.
+type Link struct {
+	socket  int
+	keeper  int
+	sockets atomic.Uint64
+	signals chan os.Signal
+}
+
+// Start starts a command under a keeper. This process must have no other children.
+func Start(command, env []string) (*Link, error) {
+	if err := adoptOrphans(); err != nil {
+		return nil, err
+	}
+	// The keeper inherits its end under the same number, which leaves alone any descriptors that the command is to inherit.
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("socketpair", err)
+	}
+	defer unix.Close(ends[1])
+	unix.CloseOnExec(ends[0])
+	l := &Link{socket: ends[0], signals: make(chan os.Signal, len(passedSignals))}
+	for _, s := range passedSignals {
+		if !signal.Ignored(s) { // as under nohup, and then the command ignores it too
+			signal.Notify(l.signals, s)
+		}
+	}
+	// With a name and a process group of its own, the keeper survives what is aimed at the server's.
+	cmd := &exec.Cmd{
+		Path: "/proc/self/exe", Args: append([]string{Subcommand, Subcommand, strconv.Itoa(ends[1]), strconv.Itoa(unix.Getpgrp())}, command...),
+		Env: env, Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr, SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
+	}
+	if err := cmd.Start(); err != nil {
+		_ = unix.Close(ends[0])
+		return nil, fmt.Errorf("starting the command's keeper: %w", err)
+	}
+	l.keeper = cmd.Process.Pid
+	return l, nil
+}
+
+// Wait passes signals on to the command, and returns its exit code once it and all its descendants are dead.
+func (l *Link) Wait() (exitCode int, _ error) {
+	go func() {
+		for s := range l.signals {
+			if fromKeyboard := (s == unix.SIGINT || s == unix.SIGQUIT) && inForeground(); !fromKeyboard {
+				l.send(message{passSignal, uint64(s.(syscall.Signal))}, nil)
+			}
+		}
+	}()
+	exitCode = reapUntil(l.keeper)
+	return exitCode, killDescendants()
+}
+
+// Kill makes the keeper do what it would if this process had died.
+func (l *Link) Kill() { _ = unix.Shutdown(l.socket, unix.SHUT_WR) }
+
+// inForeground reports whether the terminal's keys signal this process group, and so the command too.
+func inForeground() bool {
+	terminal, err := os.Open("/dev/tty")
+	if err != nil {
+		return false
+	}
+	defer terminal.Close()
+	group, err := unix.IoctlGetUint32(int(terminal.Fd()), unix.TIOCGPGRP)
+	return err == nil && int(group) == unix.Getpgrp()
+}
+
+// send fails only if the keeper has gone, and Wait then ends everything.
+func (l *Link) send(m message, rights []byte) {
+	data, _ := binary.Append(nil, binary.NativeEndian, m) // its size is fixed
+	for unix.Sendmsg(l.socket, data, rights, nil, unix.MSG_NOSIGNAL) == unix.EINTR {
+	}
+}
+
+// hold gives the keeper a copy of a socket, until drop is called.
+func (l *Link) hold(socket syscall.Conn) (drop func()) {
+	number := l.sockets.Add(1)
+	if raw, err := socket.SyscallConn(); err == nil { // or else it is closed
+		_ = raw.Control(func(fd uintptr) { l.send(message{holdSocket, number}, unix.UnixRights(int(fd))) })
+	}
+	return sync.OnceFunc(func() { l.send(message{dropSocket, number}, nil) })
+}
+
+// Hold keeps a TCP listener, and each connection that it accepts, from breaking when this process dies.
+func (l *Link) Hold(listener net.Listener) net.Listener {
+	l.hold(listener.(syscall.Conn))
+	return heldListener{listener, l}
+}
+
+type heldListener struct {
+	net.Listener
+	link *Link
+}
+
+func (l heldListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	socket := conn.(*net.TCPConn)
+	return heldConn{socket, l.link.hold(socket)}, nil
+}
+
+type heldConn struct {
+	*net.TCPConn
+	drop func()
+}
+
+func (c heldConn) Close() error {
+	defer c.drop()
+	return c.TCPConn.Close()
+}

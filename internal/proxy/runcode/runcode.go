@@ -1,0 +1,141 @@
+// Package runcode serves POST /run_code as SandboxFusion does, for Python and bash, so that a
+// trainer built for it can switch by changing a URL.
+//
+// verl scores any failed call, or its own timeout, as a failed test. So a call waits out every fault of the platform, for as
+// long as its caller stays, and code whose sandbox is lost or frozen is run again.
+package runcode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/swarmbox/swarmbox/client"
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/timing"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+const (
+	// maxRuns keeps code that somehow loses its own sandbox from holding up its trainer for good.
+	maxRuns = 10
+	// maxBodyBytes has room for the largest spec in base64.
+	maxBodyBytes = 2 * sandbox.MaxSpecBytes
+	retryPause   = 250 * time.Millisecond
+	warnEvery    = 10 * time.Second
+)
+
+// A Cluster is the part of *client.Client that is used here.
+type Cluster interface {
+	Create(context.Context, *apiv1.CreateRequest) (*apiv1.Sandbox, error)
+	WaitResult(ctx context.Context, id string) (*apiv1.Result, error)
+	Kill(ctx context.Context, id string) (*apiv1.Sandbox, error)
+}
+
+// Handler runs each request in a sandbox of its own, in the run "run_code".
+func Handler(cluster Cluster, logger *slog.Logger) http.Handler {
+	return &handler{cluster: cluster, logger: logger, warn: rate.Sometimes{Interval: warnEvery}}
+}
+
+type handler struct {
+	cluster Cluster
+	logger  *slog.Logger
+	warn    rate.Sometimes
+}
+
+func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "application/json")
+	status, answer := http.StatusOK, response{}
+	req, err := readRequest(http.MaxBytesReader(w, r.Body, maxBodyBytes))
+	begun := false
+	if err == nil {
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			answer, err = h.score(r.Context(), req)
+		}()
+		begun = keepWaiting(w, sandbox.Seconds(req.CompileTimeout+req.RunTimeout)+timing.RunCodeGrace, done)
+	}
+	if err != nil {
+		status, answer = http.StatusGatewayTimeout, response{Status: "SandboxError", Message: err.Error()}
+		if isBadRequest(err) {
+			status = http.StatusUnprocessableEntity
+		} else if r.Context().Err() == nil {
+			h.logger.Error("/run_code has given up, which its caller may score as a failed test", "error", err)
+		}
+	}
+	if !begun {
+		w.WriteHeader(status)
+	}
+	_ = answer.writeJSON(w) // it fails only if the caller has gone
+}
+
+// keepWaiting returns when done is closed. verl's timeout is for each read, and not for the whole call. So just before that
+// would fire, the answer begins with white space, which JSON allows.
+func keepWaiting(w http.ResponseWriter, first time.Duration, done <-chan struct{}) (begun bool) {
+	for wait := first; ; wait, begun = timing.RunCodeGrace/2, true {
+		select {
+		case <-done:
+			return begun
+		case <-time.After(wait):
+			_, _ = w.Write([]byte{' '}) // if the caller has gone, the request's context ends
+			_ = http.NewResponseController(w).Flush()
+		}
+	}
+}
+
+func isBadRequest(err error) bool {
+	return errors.Is(err, client.ErrBadRequest) || apiv1.ErrorOf(err).GetCode() == apiv1.Error_bad_request
+}
+
+// score runs the code until it has an outcome of its own.
+func (h *handler) score(ctx context.Context, req request) (answer response, err error) {
+	for range maxRuns {
+		answer, err = h.run(ctx, req)
+		if err == nil || isBadRequest(err) || ctx.Err() != nil {
+			return answer, err
+		}
+		h.warn.Do(func() { h.logger.Warn("/run_code is running code again", "error", err) })
+	}
+	return answer, fmt.Errorf("none of %d runs had an outcome; the last: %w", maxRuns, err)
+}
+
+func (h *handler) run(ctx context.Context, req request) (response, error) {
+	spec, err := req.spec()
+	if err != nil {
+		return response{}, err
+	}
+	box, err := outlast(ctx, h, func() (*apiv1.Sandbox, error) {
+		box, err := h.cluster.Create(ctx, spec)
+		spec.FirstAttempt = spec.FirstAttempt && errors.Is(err, client.ErrRefused)
+		return box, err
+	})
+	if err != nil {
+		return response{}, err
+	}
+	result, err := outlast(ctx, h, func() (*apiv1.Result, error) { return h.cluster.WaitResult(ctx, box.Id) })
+	if err != nil {
+		// This frees the slot early. If it fails, the sandbox's own timeout still ends it.
+		go func() { _, _ = h.cluster.Kill(context.WithoutCancel(ctx), box.Id) }()
+		return response{}, err
+	}
+	return respond(result, box.Worker)
+}
+
+// outlast repeats a call for as long as the cluster is full, does not answer, or does not know the proxy's token.
+func outlast[T any](ctx context.Context, h *handler, call func() (T, error)) (T, error) {
+	for {
+		value, err := call()
+		mayPass := errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnauthenticated)
+		if !mayPass || !ctxtime.Sleep(ctx, retryPause) {
+			return value, err
+		}
+		h.warn.Do(func() { h.logger.Warn("/run_code is waiting for the cluster", "error", err) })
+	}
+}

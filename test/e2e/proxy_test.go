@@ -1,0 +1,104 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/swarmbox/swarmbox/internal/cli/cluster"
+	"github.com/swarmbox/swarmbox/internal/cli/cluster/clustertest"
+)
+
+// A trainer that leaves two descendants behind, in sessions of their own. The second holds a connection to the proxy,
+// and would score its end by writing a file.
+const detachedTrainer = `
+(setsid sleep "$1" 0 &)
+(setsid bash -c 'exec 3<>/dev/tcp/127.0.0.1/${E2B_API_URL##*:}; printf "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n" >&3; read <&3
+	echo "keeper $1."; while read <&3; do :; done; : >"$0"' "$2" $PPID &)
+sleep "$1" 1`
+
+func TestProxy(t *testing.T) {
+	c, _ := start(t, cluster.Plan{Workers: workers(1, 4), Schedulers: 1})
+	proxy := func(t *testing.T, args ...string) *command {
+		return swarmbox(t, append([]string{"proxy", "--dir", c.Dir}, args...)...)
+	}
+
+	t.Run("it passes on the exit code", func(t *testing.T) {
+		proxy(t, "--", "sh", "-c", "exit 7").exits(7)
+		proxy(t, "sh", "-c", "kill -USR1 $$").exits(128 + int(syscall.SIGUSR1))
+		proxy(t, "--", "no-such-trainer").failsWith(127, "no-such-trainer")
+		proxy(t, "--listen", "0.0.0.0:0", "--", "true").failsWith(1, "loopback")
+	})
+
+	t.Run("it passes on signals, and serves meanwhile", func(t *testing.T) {
+		const script = `trap 'curl -s "$SANDBOX_FUSION_URL" -d "{\"language\": \"bash\", \"code\": \"echo saved\"}"; exit 3' TERM; echo ready; sleep 3600 & wait`
+		trainer := proxy(t, "--", "sh", "-c", script).begin()
+		trainer.waitToPrint("ready")
+		require.Contains(t, trainer.signal(syscall.SIGTERM).exits(3).stdout.String(), `"stdout":"saved\n"`)
+	})
+
+	for _, victim := range []string{"proxy", "keeper", "group", "trainer"} {
+		t.Run("no descendant outlives or sees the death of the "+victim, func(t *testing.T) {
+			left, scored := newSleepers(), filepath.Join(t.TempDir(), "scored")
+			trainer := proxy(t, "--", "bash", "-c", detachedTrainer, "bash", left.mark, scored)
+			trainer.SysProcAttr.Setpgid = true
+			trainer.begin().waitToPrint(".")
+			left.waitFor(t, 2)
+			pids := map[string]int{"proxy": trainer.Process.Pid, "group": -trainer.Process.Pid}
+			pids["keeper"], _ = strconv.Atoi(regexp.MustCompile(`\d+`).FindString(trainer.stdout.String()))
+			for pid, key := range left.scan() {
+				if key == 1 {
+					pids["trainer"] = pid
+				}
+			}
+			require.NoError(t, syscall.Kill(pids[victim], syscall.SIGKILL))
+			within(t, patience, "every holder of its output to end", func() bool { return !trainer.running() })
+			left.waitFor(t, 0)
+			require.NoFileExists(t, scored)
+		})
+	}
+}
+
+func TestUpsAddressServesTheAPIWithoutItsFirstScheduler(t *testing.T) {
+	t.Parallel()
+	dir := clustertest.Dir(t)
+	u := beginUp(t, dir, "--workers", "1").ready(dir)
+	url := regexp.MustCompile(`http://[\d.:]+`).FindString(u.stdout.String())
+	signalAll(t, u.role("scheduler")[:1], syscall.SIGKILL)
+	require.Equal(t, "hi\n", swarmbox(t, "run", "--url", url, "--", "echo", "hi").succeeds())
+	response, err := http.Get(url + "/v1/runs")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusOK, response.StatusCode)
+}
+
+func TestWithNoCredentialsEveryPortRefusesOtherUsers(t *testing.T) {
+	require.Zero(t, os.Geteuid(), "it needs root, to be another user")
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Plan: cluster.Plan{Workers: workers(1, 1), Schedulers: 1}, Metrics: true})
+	proxy := swarmbox(t, "proxy", "--dir", c.Dir, "--", "sh", "-c", "echo ${E2B_API_URL#http://}; sleep 3600").begin()
+	proxy.waitToPrint("\n")
+	addresses := []string{strings.TrimSpace(proxy.stdout.String())}
+	for _, n := range c.Nodes {
+		addresses = append(addresses, n.Address, n.MetricsAddress)
+		if host, port, _ := strings.Cut(n.Address, ":"); n.Role == cluster.Ledger {
+			number, _ := strconv.Atoi(port)
+			addresses = append(addresses, fmt.Sprint(host, ":", number+1))
+		}
+	}
+	for _, address := range addresses {
+		curl := exec.Command("curl", "-s", "--noproxy", "*", "--retry", "3", "--retry-all-errors", address+"/v1/runs")
+		curl.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 65534, Gid: 65534}}
+		answer, _ := curl.Output()
+		require.Contains(t, string(answer), "the caller is uid 65534", address)
+	}
+}
