@@ -165,7 +165,7 @@ def test_large_writes_take_turns() -> None:
     def write(_: int) -> int:
         with e2b.Sandbox.create(metadata={"swarmbox.cpu_millis": "250"}) as box:
             box.files.write("large", content)
-            return box.files.get_info("large").size
+            return int(box.files.get_info("large").size)
 
     with ThreadPoolExecutor(12) as pool:
         assert list(pool.map(write, range(12))) == [len(content)] * 12
