@@ -59,6 +59,8 @@ var callers = map[string][]credentials.Role{
 	nodev1.Ledger_Audit_FullMethodName:         {worker, ledger},
 	nodev1.Ledger_Adopt_FullMethodName:         {worker, ledger},
 	nodev1.Ledger_AcceptKeyLoss_FullMethodName: {scheduler},
+	nodev1.Ledger_Describe_FullMethodName:      {ledger, collector, scheduler},
+	nodev1.Ledger_Found_FullMethodName:         {ledger, collector, scheduler},
 	nodev1.Ledger_Announce_FullMethodName:      {collector},
 	nodev1.Ledger_Commit_FullMethodName:        {collector},
 	nodev1.Ledger_Feed_FullMethodName:          {scheduler},

@@ -105,7 +105,9 @@ type Command struct {
 	Vouches bool `protobuf:"varint,140,opt,name=vouches,proto3" json:"vouches,omitempty"`
 	// Gives the state its cell ID, and begins its first life. No other command counts before it.
 	Founding *Founding `protobuf:"bytes,50,opt,name=founding,proto3" json:"founding,omitempty"`
-	Retain   *Retain   `protobuf:"bytes,51,opt,name=retain,proto3" json:"retain,omitempty"`
+	// Counts if it lists this cell, and is a later version of the cell's map.
+	Map    *v1.ClusterMap `protobuf:"bytes,441,opt,name=map,proto3" json:"map,omitempty"`
+	Retain *Retain        `protobuf:"bytes,51,opt,name=retain,proto3" json:"retain,omitempty"`
 	// A collector's receipt. Like one in a join or a publish, it stops the cell if this log lacks what it vouches for.
 	Receipt        []byte          `protobuf:"bytes,52,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	AcceptRollback *AcceptRollback `protobuf:"bytes,53,opt,name=accept_rollback,json=acceptRollback,proto3" json:"accept_rollback,omitempty"`
@@ -185,6 +187,13 @@ func (x *Command) GetVouches() bool {
 func (x *Command) GetFounding() *Founding {
 	if x != nil {
 		return x.Founding
+	}
+	return nil
+}
+
+func (x *Command) GetMap() *v1.ClusterMap {
+	if x != nil {
+		return x.Map
 	}
 	return nil
 }
@@ -373,7 +382,9 @@ type Founding struct {
 	Rebuilt bool    `protobuf:"varint,4,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`
 	Retain  *Retain `protobuf:"bytes,5,opt,name=retain,proto3" json:"retain,omitempty"`
 	// Signs receipts.
-	Secret        []byte `protobuf:"bytes,6,opt,name=secret,proto3" json:"secret,omitempty"`
+	Secret []byte `protobuf:"bytes,6,opt,name=secret,proto3" json:"secret,omitempty"`
+	// The cell is new, and serves nothing until it has the cluster's map.
+	AwaitsMap     bool `protobuf:"varint,440,opt,name=awaits_map,json=awaitsMap,proto3" json:"awaits_map,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +459,13 @@ func (x *Founding) GetSecret() []byte {
 		return x.Secret
 	}
 	return nil
+}
+
+func (x *Founding) GetAwaitsMap() bool {
+	if x != nil {
+		return x.AwaitsMap
+	}
+	return false
 }
 
 // AcceptRollback follows a life that was rolled back with a new one.
@@ -988,9 +1006,12 @@ func (x *Checkpoint) GetTail() []byte {
 }
 
 type Header struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	CellId     string                 `protobuf:"bytes,50,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
-	Retentions *Retentions            `protobuf:"bytes,51,opt,name=retentions,proto3" json:"retentions,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Map   *v1.ClusterMap         `protobuf:"bytes,440,opt,name=map,proto3" json:"map,omitempty"`
+	// As in its founding, until it has a map.
+	AwaitsMap  bool        `protobuf:"varint,441,opt,name=awaits_map,json=awaitsMap,proto3" json:"awaits_map,omitempty"`
+	CellId     string      `protobuf:"bytes,50,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	Retentions *Retentions `protobuf:"bytes,51,opt,name=retentions,proto3" json:"retentions,omitempty"`
 	// A bit for each replica whose flags no longer count towards the retentions.
 	FlagsHeard uint64 `protobuf:"varint,52,opt,name=flags_heard,json=flagsHeard,proto3" json:"flags_heard,omitempty"`
 	Secret     []byte `protobuf:"bytes,53,opt,name=secret,proto3" json:"secret,omitempty"`
@@ -1089,6 +1110,20 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
 	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Header) GetMap() *v1.ClusterMap {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
+func (x *Header) GetAwaitsMap() bool {
+	if x != nil {
+		return x.AwaitsMap
+	}
+	return false
 }
 
 func (x *Header) GetCellId() string {
@@ -2501,16 +2536,17 @@ var File_ledger_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x16ledger/v1/ledger.proto\x12\x12swarmbox.ledger.v1\x1a\x10api/v1/api.proto\x1a\x12node/v1/node.proto\"\x97\x01\n" +
+	"\x16ledger/v1/ledger.proto\x12\x12swarmbox.ledger.v1\x1a\x10api/v1/api.proto\x1a\x11node/v1/map.proto\x1a\x12node/v1/node.proto\"\x97\x01\n" +
 	"\x05Batch\x12\x19\n" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\x12&\n" +
 	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\x12\x12\n" +
-	"\x04boot\x182 \x01(\x06R\x04boot\"\x8e\n" +
+	"\x04boot\x182 \x01(\x06R\x04boot\"\xbf\n" +
 	"\n" +
 	"\aCommand\x12\x19\n" +
 	"\avouches\x18\x8c\x01 \x01(\bR\avouches\x128\n" +
-	"\bfounding\x182 \x01(\v2\x1c.swarmbox.ledger.v1.FoundingR\bfounding\x122\n" +
+	"\bfounding\x182 \x01(\v2\x1c.swarmbox.ledger.v1.FoundingR\bfounding\x12/\n" +
+	"\x03map\x18\xb9\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x122\n" +
 	"\x06retain\x183 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12\x18\n" +
 	"\areceipt\x184 \x01(\fR\areceipt\x12K\n" +
 	"\x0faccept_rollback\x185 \x01(\v2\".swarmbox.ledger.v1.AcceptRollbackR\x0eacceptRollback\x12)\n" +
@@ -2541,7 +2577,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"expireMore\x12 \n" +
 	"\vcertificate\x18G \x01(\tR\vcertificate\x12\x1c\n" +
 	"\treindexed\x18< \x01(\x06R\treindexed\x12K\n" +
-	"\x10partly_reindexed\x18d \x01(\v2 .swarmbox.node.v1.ReindexRequestR\x0fpartlyReindexed\"\xbd\x01\n" +
+	"\x10partly_reindexed\x18d \x01(\v2 .swarmbox.node.v1.ReindexRequestR\x0fpartlyReindexed\"\xdd\x01\n" +
 	"\bFounding\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\tR\x06cellId\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x1e\n" +
@@ -2550,7 +2586,9 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"generation\x12\x18\n" +
 	"\arebuilt\x18\x04 \x01(\bR\arebuilt\x122\n" +
 	"\x06retain\x18\x05 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12\x16\n" +
-	"\x06secret\x18\x06 \x01(\fR\x06secret\"^\n" +
+	"\x06secret\x18\x06 \x01(\fR\x06secret\x12\x1e\n" +
+	"\n" +
+	"awaits_map\x18\xb8\x03 \x01(\bR\tawaitsMap\"^\n" +
 	"\x0eAcceptRollback\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x1b\n" +
 	"\tnext_life\x18\x02 \x01(\x06R\bnextLife\x12\x1b\n" +
@@ -2588,8 +2626,11 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
 	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xbf\x0e\n" +
-	"\x06Header\x12\x17\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\x90\x0f\n" +
+	"\x06Header\x12/\n" +
+	"\x03map\x18\xb8\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12\x1e\n" +
+	"\n" +
+	"awaits_map\x18\xb9\x03 \x01(\bR\tawaitsMap\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12>\n" +
 	"\n" +
 	"retentions\x183 \x01(\v2\x1e.swarmbox.ledger.v1.RetentionsR\n" +
@@ -2790,89 +2831,92 @@ var file_ledger_v1_ledger_proto_goTypes = []any{
 	(*Run)(nil),                   // 25: swarmbox.ledger.v1.Run
 	nil,                           // 26: swarmbox.ledger.v1.Labels.LabelsEntry
 	nil,                           // 27: swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	(*v1.JoinRequest)(nil),        // 28: swarmbox.node.v1.JoinRequest
-	(*v1.DecideRequest)(nil),      // 29: swarmbox.node.v1.DecideRequest
-	(*v1.AdoptRequest)(nil),       // 30: swarmbox.node.v1.AdoptRequest
-	(*v1.CommitRequest)(nil),      // 31: swarmbox.node.v1.CommitRequest
-	(*v1.CancelRunRequest)(nil),   // 32: swarmbox.node.v1.CancelRunRequest
-	(*v1.Binding)(nil),            // 33: swarmbox.node.v1.Binding
-	(*v1.IndexFile)(nil),          // 34: swarmbox.node.v1.IndexFile
-	(*v1.Damage)(nil),             // 35: swarmbox.node.v1.Damage
-	(*v1.ReindexRequest)(nil),     // 36: swarmbox.node.v1.ReindexRequest
-	(*v1.PublishRequest)(nil),     // 37: swarmbox.node.v1.PublishRequest
-	(*v1.Seat)(nil),               // 38: swarmbox.node.v1.Seat
-	(*v11.Counts)(nil),            // 39: swarmbox.v1.Counts
-	(*v1.Panel)(nil),              // 40: swarmbox.node.v1.Panel
-	(*v1.Segment)(nil),            // 41: swarmbox.node.v1.Segment
-	(*v1.WorkerInfo)(nil),         // 42: swarmbox.node.v1.WorkerInfo
-	(*v1.SeqSet)(nil),             // 43: swarmbox.node.v1.SeqSet
+	(*v1.ClusterMap)(nil),         // 28: swarmbox.node.v1.ClusterMap
+	(*v1.JoinRequest)(nil),        // 29: swarmbox.node.v1.JoinRequest
+	(*v1.DecideRequest)(nil),      // 30: swarmbox.node.v1.DecideRequest
+	(*v1.AdoptRequest)(nil),       // 31: swarmbox.node.v1.AdoptRequest
+	(*v1.CommitRequest)(nil),      // 32: swarmbox.node.v1.CommitRequest
+	(*v1.CancelRunRequest)(nil),   // 33: swarmbox.node.v1.CancelRunRequest
+	(*v1.Binding)(nil),            // 34: swarmbox.node.v1.Binding
+	(*v1.IndexFile)(nil),          // 35: swarmbox.node.v1.IndexFile
+	(*v1.Damage)(nil),             // 36: swarmbox.node.v1.Damage
+	(*v1.ReindexRequest)(nil),     // 37: swarmbox.node.v1.ReindexRequest
+	(*v1.PublishRequest)(nil),     // 38: swarmbox.node.v1.PublishRequest
+	(*v1.Seat)(nil),               // 39: swarmbox.node.v1.Seat
+	(*v11.Counts)(nil),            // 40: swarmbox.v1.Counts
+	(*v1.Panel)(nil),              // 41: swarmbox.node.v1.Panel
+	(*v1.Segment)(nil),            // 42: swarmbox.node.v1.Segment
+	(*v1.WorkerInfo)(nil),         // 43: swarmbox.node.v1.WorkerInfo
+	(*v1.SeqSet)(nil),             // 44: swarmbox.node.v1.SeqSet
 }
 var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: swarmbox.ledger.v1.Batch.commands:type_name -> swarmbox.ledger.v1.Command
 	2,  // 1: swarmbox.ledger.v1.Command.founding:type_name -> swarmbox.ledger.v1.Founding
-	5,  // 2: swarmbox.ledger.v1.Command.retain:type_name -> swarmbox.ledger.v1.Retain
-	3,  // 3: swarmbox.ledger.v1.Command.accept_rollback:type_name -> swarmbox.ledger.v1.AcceptRollback
-	28, // 4: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
-	6,  // 5: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
-	7,  // 6: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
-	9,  // 7: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
-	29, // 8: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
-	30, // 9: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
-	31, // 10: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
-	32, // 11: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
-	33, // 12: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
-	10, // 13: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
-	34, // 14: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
-	35, // 15: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
-	8,  // 16: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
-	36, // 17: swarmbox.ledger.v1.Command.partly_reindexed:type_name -> swarmbox.node.v1.ReindexRequest
-	5,  // 18: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
-	4,  // 19: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
-	4,  // 20: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
-	37, // 21: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
-	38, // 22: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
-	12, // 23: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
-	23, // 24: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
-	25, // 25: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
-	33, // 26: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
-	4,  // 27: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
-	15, // 28: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
-	16, // 29: swarmbox.ledger.v1.Header.eras:type_name -> swarmbox.ledger.v1.Era
-	39, // 30: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
-	40, // 31: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
-	40, // 32: swarmbox.ledger.v1.Header.noted_panel:type_name -> swarmbox.node.v1.Panel
-	18, // 33: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
-	19, // 34: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
-	41, // 35: swarmbox.ledger.v1.Header.latest_dropped:type_name -> swarmbox.node.v1.Segment
-	34, // 36: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
-	17, // 37: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
-	14, // 38: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
-	13, // 39: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
-	41, // 40: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
-	40, // 41: swarmbox.ledger.v1.Recovery.noted_panels:type_name -> swarmbox.node.v1.Panel
-	32, // 42: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
-	41, // 43: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
-	42, // 44: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
-	37, // 45: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
-	21, // 46: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
-	43, // 47: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
-	43, // 48: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
-	43, // 49: swarmbox.ledger.v1.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
-	43, // 50: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
-	43, // 51: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
-	43, // 52: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
-	43, // 53: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
-	40, // 54: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
-	26, // 55: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	20, // 56: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	27, // 57: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	24, // 58: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
-	39, // 59: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	28, // 2: swarmbox.ledger.v1.Command.map:type_name -> swarmbox.node.v1.ClusterMap
+	5,  // 3: swarmbox.ledger.v1.Command.retain:type_name -> swarmbox.ledger.v1.Retain
+	3,  // 4: swarmbox.ledger.v1.Command.accept_rollback:type_name -> swarmbox.ledger.v1.AcceptRollback
+	29, // 5: swarmbox.ledger.v1.Command.join:type_name -> swarmbox.node.v1.JoinRequest
+	6,  // 6: swarmbox.ledger.v1.Command.publish:type_name -> swarmbox.ledger.v1.Publish
+	7,  // 7: swarmbox.ledger.v1.Command.verdict:type_name -> swarmbox.ledger.v1.Verdict
+	9,  // 8: swarmbox.ledger.v1.Command.reseat:type_name -> swarmbox.ledger.v1.Reseat
+	30, // 9: swarmbox.ledger.v1.Command.decide:type_name -> swarmbox.node.v1.DecideRequest
+	31, // 10: swarmbox.ledger.v1.Command.adopt:type_name -> swarmbox.node.v1.AdoptRequest
+	32, // 11: swarmbox.ledger.v1.Command.commit:type_name -> swarmbox.node.v1.CommitRequest
+	33, // 12: swarmbox.ledger.v1.Command.cancel_run:type_name -> swarmbox.node.v1.CancelRunRequest
+	34, // 13: swarmbox.ledger.v1.Command.forget:type_name -> swarmbox.node.v1.Binding
+	10, // 14: swarmbox.ledger.v1.Command.expire:type_name -> swarmbox.ledger.v1.Expire
+	35, // 15: swarmbox.ledger.v1.Command.file:type_name -> swarmbox.node.v1.IndexFile
+	36, // 16: swarmbox.ledger.v1.Command.damage:type_name -> swarmbox.node.v1.Damage
+	8,  // 17: swarmbox.ledger.v1.Command.silence:type_name -> swarmbox.ledger.v1.Silence
+	37, // 18: swarmbox.ledger.v1.Command.partly_reindexed:type_name -> swarmbox.node.v1.ReindexRequest
+	5,  // 19: swarmbox.ledger.v1.Founding.retain:type_name -> swarmbox.ledger.v1.Retain
+	4,  // 20: swarmbox.ledger.v1.Retain.wanted:type_name -> swarmbox.ledger.v1.Retentions
+	4,  // 21: swarmbox.ledger.v1.Retain.replaced:type_name -> swarmbox.ledger.v1.Retentions
+	38, // 22: swarmbox.ledger.v1.Publish.request:type_name -> swarmbox.node.v1.PublishRequest
+	39, // 23: swarmbox.ledger.v1.Reseat.seats:type_name -> swarmbox.node.v1.Seat
+	12, // 24: swarmbox.ledger.v1.Checkpoint.header:type_name -> swarmbox.ledger.v1.Header
+	23, // 25: swarmbox.ledger.v1.Checkpoint.incarnations:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint
+	25, // 26: swarmbox.ledger.v1.Checkpoint.runs:type_name -> swarmbox.ledger.v1.Run
+	34, // 27: swarmbox.ledger.v1.Checkpoint.logged:type_name -> swarmbox.node.v1.Binding
+	28, // 28: swarmbox.ledger.v1.Header.map:type_name -> swarmbox.node.v1.ClusterMap
+	4,  // 29: swarmbox.ledger.v1.Header.retentions:type_name -> swarmbox.ledger.v1.Retentions
+	15, // 30: swarmbox.ledger.v1.Header.first_entries:type_name -> swarmbox.ledger.v1.FirstEntry
+	16, // 31: swarmbox.ledger.v1.Header.eras:type_name -> swarmbox.ledger.v1.Era
+	40, // 32: swarmbox.ledger.v1.Header.counts:type_name -> swarmbox.v1.Counts
+	41, // 33: swarmbox.ledger.v1.Header.panel:type_name -> swarmbox.node.v1.Panel
+	41, // 34: swarmbox.ledger.v1.Header.noted_panel:type_name -> swarmbox.node.v1.Panel
+	18, // 35: swarmbox.ledger.v1.Header.cancels:type_name -> swarmbox.ledger.v1.Cancel
+	19, // 36: swarmbox.ledger.v1.Header.segments:type_name -> swarmbox.ledger.v1.StoredSegment
+	42, // 37: swarmbox.ledger.v1.Header.latest_dropped:type_name -> swarmbox.node.v1.Segment
+	35, // 38: swarmbox.ledger.v1.Header.index_files:type_name -> swarmbox.node.v1.IndexFile
+	17, // 39: swarmbox.ledger.v1.Header.marks:type_name -> swarmbox.ledger.v1.Mark
+	14, // 40: swarmbox.ledger.v1.Header.expiries:type_name -> swarmbox.ledger.v1.Expiry
+	13, // 41: swarmbox.ledger.v1.Header.recovery:type_name -> swarmbox.ledger.v1.Recovery
+	42, // 42: swarmbox.ledger.v1.Header.spent:type_name -> swarmbox.node.v1.Segment
+	41, // 43: swarmbox.ledger.v1.Recovery.noted_panels:type_name -> swarmbox.node.v1.Panel
+	33, // 44: swarmbox.ledger.v1.Cancel.request:type_name -> swarmbox.node.v1.CancelRunRequest
+	42, // 45: swarmbox.ledger.v1.StoredSegment.name:type_name -> swarmbox.node.v1.Segment
+	43, // 46: swarmbox.ledger.v1.Incarnation.worker:type_name -> swarmbox.node.v1.WorkerInfo
+	38, // 47: swarmbox.ledger.v1.Incarnation.last:type_name -> swarmbox.node.v1.PublishRequest
+	21, // 48: swarmbox.ledger.v1.Incarnation.arrivals:type_name -> swarmbox.ledger.v1.Arrival
+	44, // 49: swarmbox.ledger.v1.Incarnation.counted:type_name -> swarmbox.node.v1.SeqSet
+	44, // 50: swarmbox.ledger.v1.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
+	44, // 51: swarmbox.ledger.v1.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
+	44, // 52: swarmbox.ledger.v1.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
+	44, // 53: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
+	44, // 54: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
+	44, // 55: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
+	41, // 56: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
+	26, // 57: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	20, // 58: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	27, // 59: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	24, // 60: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	40, // 61: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }

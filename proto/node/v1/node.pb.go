@@ -1715,6 +1715,7 @@ func (x *JoinRequest) GetSecret() []byte {
 
 type JoinResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
+	Map    *ClusterMap            `protobuf:"bytes,440,opt,name=map,proto3" json:"map,omitempty"`
 	CellId string                 `protobuf:"bytes,50,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
 	// Says how far the ledger's log has got, and is signed. A ledger that is shown one that its log lacks has been rolled back.
 	Receipt     []byte `protobuf:"bytes,51,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -1757,6 +1758,13 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
 	return file_node_v1_node_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *JoinResponse) GetMap() *ClusterMap {
+	if x != nil {
+		return x.Map
+	}
+	return nil
 }
 
 func (x *JoinResponse) GetCellId() string {
@@ -2196,8 +2204,10 @@ func (x *PublishRequest) GetEarlierNews() bool {
 }
 
 type PublishResponse struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Receipt []byte                 `protobuf:"bytes,50,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in the map.
+	FeatureLevel uint32 `protobuf:"varint,440,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	Receipt      []byte `protobuf:"bytes,50,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// The incarnation has ended. The worker must kill what it has, and join again.
 	Ended bool `protobuf:"varint,1,opt,name=ended,proto3" json:"ended,omitempty"`
 	// The publish that this answers.
@@ -2255,6 +2265,13 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
 	return file_node_v1_node_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *PublishResponse) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
 }
 
 func (x *PublishResponse) GetReceipt() []byte {
@@ -2406,12 +2423,13 @@ type Digest struct {
 	Slots     *Digest_Column         `protobuf:"bytes,3,opt,name=slots,proto3" json:"slots,omitempty"`
 	CpuMillis *Digest_Column         `protobuf:"bytes,4,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
 	MemoryMib *Digest_Column         `protobuf:"bytes,5,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
-	// Only when it has changed.
-	Panel      *Panel     `protobuf:"bytes,6,opt,name=panel,proto3" json:"panel,omitempty"`
-	Collectors []string   `protobuf:"bytes,7,rep,name=collectors,proto3" json:"collectors,omitempty"`
-	Counts     *v1.Counts `protobuf:"bytes,8,opt,name=counts,proto3" json:"counts,omitempty"`
-	Backlog    uint64     `protobuf:"varint,9,opt,name=backlog,proto3" json:"backlog,omitempty"`
-	Leader     string     `protobuf:"bytes,10,opt,name=leader,proto3" json:"leader,omitempty"`
+	// Each of these two only when it has changed.
+	Panel      *Panel      `protobuf:"bytes,6,opt,name=panel,proto3" json:"panel,omitempty"`
+	Map        *ClusterMap `protobuf:"bytes,440,opt,name=map,proto3" json:"map,omitempty"`
+	Collectors []string    `protobuf:"bytes,7,rep,name=collectors,proto3" json:"collectors,omitempty"`
+	Counts     *v1.Counts  `protobuf:"bytes,8,opt,name=counts,proto3" json:"counts,omitempty"`
+	Backlog    uint64      `protobuf:"varint,9,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Leader     string      `protobuf:"bytes,10,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Largest first. Schedulers keep room for these.
 	Wanted []*Digest_Want `protobuf:"bytes,11,rep,name=wanted,proto3" json:"wanted,omitempty"`
 	// How long workers hold their news back; see PublishResponse.
@@ -2497,6 +2515,13 @@ func (x *Digest) GetMemoryMib() *Digest_Column {
 func (x *Digest) GetPanel() *Panel {
 	if x != nil {
 		return x.Panel
+	}
+	return nil
+}
+
+func (x *Digest) GetMap() *ClusterMap {
+	if x != nil {
+		return x.Map
 	}
 	return nil
 }
@@ -4238,9 +4263,13 @@ type AnnounceRequest struct {
 	// The store's receipt is among the receipts, or it has none.
 	StoreReceiptRead bool `protobuf:"varint,140,opt,name=store_receipt_read,json=storeReceiptRead,proto3" json:"store_receipt_read,omitempty"`
 	// The collector's store lacks the ledger's cell ID, and has this one, which another founding drew.
-	OtherCellId   string `protobuf:"bytes,141,opt,name=other_cell_id,json=otherCellId,proto3" json:"other_cell_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OtherCellId string `protobuf:"bytes,141,opt,name=other_cell_id,json=otherCellId,proto3" json:"other_cell_id,omitempty"`
+	// While the ledger has no cell ID: the store has been searched for one, it has some ledger's mark, and the ID that the ledger once gave.
+	StoreSearched  bool   `protobuf:"varint,440,opt,name=store_searched,json=storeSearched,proto3" json:"store_searched,omitempty"`
+	StoreHasServed bool   `protobuf:"varint,441,opt,name=store_has_served,json=storeHasServed,proto3" json:"store_has_served,omitempty"`
+	FormerCellId   string `protobuf:"bytes,442,opt,name=former_cell_id,json=formerCellId,proto3" json:"former_cell_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AnnounceRequest) Reset() {
@@ -4322,9 +4351,34 @@ func (x *AnnounceRequest) GetOtherCellId() string {
 	return ""
 }
 
+func (x *AnnounceRequest) GetStoreSearched() bool {
+	if x != nil {
+		return x.StoreSearched
+	}
+	return false
+}
+
+func (x *AnnounceRequest) GetStoreHasServed() bool {
+	if x != nil {
+		return x.StoreHasServed
+	}
+	return false
+}
+
+func (x *AnnounceRequest) GetFormerCellId() string {
+	if x != nil {
+		return x.FormerCellId
+	}
+	return ""
+}
+
 type AnnounceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Names the cell for ever, through every repair. While it is empty, only founding is set.
+	// The cell is being founded, so the collector is to draw a cell ID if its store has none.
+	DrawCellId bool `protobuf:"varint,440,opt,name=draw_cell_id,json=drawCellId,proto3" json:"draw_cell_id,omitempty"`
+	// As in the map.
+	FeatureLevel uint32 `protobuf:"varint,441,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// Names the cell for ever, through every repair. While it is empty, only founding and draw_cell_id are set.
 	CellId string `protobuf:"bytes,50,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
 	// Names the ledger's set of disks.
 	Founding uint64 `protobuf:"fixed64,51,opt,name=founding,proto3" json:"founding,omitempty"`
@@ -4378,6 +4432,20 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
 	return file_node_v1_node_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *AnnounceResponse) GetDrawCellId() bool {
+	if x != nil {
+		return x.DrawCellId
+	}
+	return false
+}
+
+func (x *AnnounceResponse) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
 }
 
 func (x *AnnounceResponse) GetCellId() string {
@@ -6030,7 +6098,7 @@ var File_node_v1_node_proto protoreflect.FileDescriptor
 
 const file_node_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x12node/v1/node.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\"L\n" +
+	"\x12node/v1/node.proto\x12\x10swarmbox.node.v1\x1a\x10api/v1/api.proto\x1a\x11node/v1/map.proto\"L\n" +
 	"\x02ID\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x10\n" +
@@ -6169,8 +6237,9 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"last_panel\x18< \x01(\v2\x17.swarmbox.node.v1.PanelR\tlastPanel\x12\x17\n" +
 	"\ahas_map\x18= \x01(\bR\x06hasMap\x12\x16\n" +
-	"\x06secret\x18d \x01(\fR\x06secretJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xc9\x01\n" +
-	"\fJoinResponse\x12\x17\n" +
+	"\x06secret\x18d \x01(\fR\x06secretJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xfa\x01\n" +
+	"\fJoinResponse\x12/\n" +
+	"\x03map\x18\xb8\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12\x18\n" +
 	"\areceipt\x183 \x01(\fR\areceipt\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x18\n" +
@@ -6223,8 +6292,9 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\acancels\x18\x0e \x01(\x04R\acancels\x12!\n" +
 	"\fkilling_runs\x18\x16 \x03(\aR\vkillingRuns\x12.\n" +
 	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wanted\x12!\n" +
-	"\fearlier_news\x18< \x01(\bR\vearlierNewsJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\xdc\x03\n" +
-	"\x0fPublishResponse\x12\x18\n" +
+	"\fearlier_news\x18< \x01(\bR\vearlierNewsJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\x82\x04\n" +
+	"\x0fPublishResponse\x12$\n" +
+	"\rfeature_level\x18\xb8\x03 \x01(\rR\ffeatureLevel\x12\x18\n" +
 	"\areceipt\x182 \x01(\fR\areceipt\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x16\n" +
 	"\x06number\x18\f \x01(\x04R\x06number\x12\x18\n" +
@@ -6243,7 +6313,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x10changes_deferred\x18\x10 \x01(\bR\x0fchangesDeferred\x12!\n" +
 	"\fmore_cancels\x18F \x01(\bR\vmoreCancels\x12\x1c\n" +
 	"\tsteady_ms\x18\xb4\x01 \x01(\x03R\bsteadyMs\"\x1a\n" +
-	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xb4\x06\n" +
+	"\fWatchRequestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xe5\x06\n" +
 	"\x06Digest\x124\n" +
 	"\x06joined\x18\x01 \x03(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06joined\x12\x12\n" +
 	"\x04left\x18\x02 \x03(\rR\x04left\x125\n" +
@@ -6252,7 +6322,8 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"cpu_millis\x18\x04 \x01(\v2\x1f.swarmbox.node.v1.Digest.ColumnR\tcpuMillis\x12>\n" +
 	"\n" +
 	"memory_mib\x18\x05 \x01(\v2\x1f.swarmbox.node.v1.Digest.ColumnR\tmemoryMib\x12-\n" +
-	"\x05panel\x18\x06 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12\x1e\n" +
+	"\x05panel\x18\x06 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12/\n" +
+	"\x03map\x18\xb8\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12\x1e\n" +
 	"\n" +
 	"collectors\x18\a \x03(\tR\n" +
 	"collectors\x12+\n" +
@@ -6407,7 +6478,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x03(\fR\x04data\"\\\n" +
 	"\x06Damage\x12&\n" +
 	"\x03ids\x18\x01 \x03(\v2\x14.swarmbox.node.v1.IDR\x03ids\x12*\n" +
-	"\x05sound\x18F \x03(\v2\x14.swarmbox.node.v1.IDR\x05sound\"\x9d\x02\n" +
+	"\x05sound\x18F \x03(\v2\x14.swarmbox.node.v1.IDR\x05sound\"\x97\x03\n" +
 	"\x0fAnnounceRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12&\n" +
 	"\x0fstored_cell_ids\x182 \x03(\tR\rstoredCellIds\x12\x1a\n" +
@@ -6415,8 +6486,14 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x10stored_foundings\x184 \x03(\x06R\x0fstoredFoundings\x12!\n" +
 	"\flisted_under\x185 \x01(\x06R\vlistedUnder\x12-\n" +
 	"\x12store_receipt_read\x18\x8c\x01 \x01(\bR\x10storeReceiptRead\x12#\n" +
-	"\rother_cell_id\x18\x8d\x01 \x01(\tR\votherCellIdJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xe5\x02\n" +
-	"\x10AnnounceResponse\x12\x17\n" +
+	"\rother_cell_id\x18\x8d\x01 \x01(\tR\votherCellId\x12&\n" +
+	"\x0estore_searched\x18\xb8\x03 \x01(\bR\rstoreSearched\x12)\n" +
+	"\x10store_has_served\x18\xb9\x03 \x01(\bR\x0estoreHasServed\x12%\n" +
+	"\x0eformer_cell_id\x18\xba\x03 \x01(\tR\fformerCellIdJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xae\x03\n" +
+	"\x10AnnounceResponse\x12!\n" +
+	"\fdraw_cell_id\x18\xb8\x03 \x01(\bR\n" +
+	"drawCellId\x12$\n" +
+	"\rfeature_level\x18\xb9\x03 \x01(\rR\ffeatureLevel\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12\x1a\n" +
 	"\bfounding\x183 \x01(\x06R\bfounding\x12\x1e\n" +
 	"\n" +
@@ -6555,7 +6632,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\aWitness\x12H\n" +
 	"\x05Relay\x12\x1e.swarmbox.node.v1.RelayRequest\x1a\x1f.swarmbox.node.v1.RelayResponse\x12H\n" +
 	"\x05Claim\x12\x1e.swarmbox.node.v1.ClaimRequest\x1a\x1f.swarmbox.node.v1.ClaimResponse\x12D\n" +
-	"\x04Copy\x12\x1d.swarmbox.node.v1.CopyRequest\x1a\x1b.swarmbox.node.v1.CopyChunk0\x012\xb5\f\n" +
+	"\x04Copy\x12\x1d.swarmbox.node.v1.CopyRequest\x1a\x1b.swarmbox.node.v1.CopyChunk0\x012\xb5\r\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
 	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x125\n" +
@@ -6570,7 +6647,9 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\bBindings\x12!.swarmbox.node.v1.BindingsRequest\x1a\x1b.swarmbox.node.v1.CopyChunk0\x01\x12H\n" +
 	"\x05Audit\x12\x1e.swarmbox.node.v1.AuditRequest\x1a\x1f.swarmbox.node.v1.AuditResponse\x12;\n" +
 	"\x05Adopt\x12\x1e.swarmbox.node.v1.AdoptRequest\x1a\x12.swarmbox.v1.Empty\x127\n" +
-	"\rAcceptKeyLoss\x12\x12.swarmbox.v1.Empty\x1a\x12.swarmbox.v1.Empty\x12Q\n" +
+	"\rAcceptKeyLoss\x12\x12.swarmbox.v1.Empty\x1a\x12.swarmbox.v1.Empty\x12A\n" +
+	"\bDescribe\x12\x12.swarmbox.v1.Empty\x1a!.swarmbox.node.v1.CellDescription\x12;\n" +
+	"\x05Found\x12\x1e.swarmbox.node.v1.FoundRequest\x1a\x12.swarmbox.v1.Empty\x12Q\n" +
 	"\bAnnounce\x12!.swarmbox.node.v1.AnnounceRequest\x1a\".swarmbox.node.v1.AnnounceResponse\x12K\n" +
 	"\x06Commit\x12\x1f.swarmbox.node.v1.CommitRequest\x1a .swarmbox.node.v1.CommitResponse\x12E\n" +
 	"\x04Feed\x12\x1d.swarmbox.node.v1.FeedRequest\x1a\x1e.swarmbox.node.v1.FeedResponse\x12E\n" +
@@ -6684,30 +6763,33 @@ var file_node_v1_node_proto_goTypes = []any{
 	(*v1.CreateRequest)(nil),         // 77: swarmbox.v1.CreateRequest
 	(*v1.Error)(nil),                 // 78: swarmbox.v1.Error
 	(*v1.Resources)(nil),             // 79: swarmbox.v1.Resources
-	(v1.State)(0),                    // 80: swarmbox.v1.State
-	(v1.Reason)(0),                   // 81: swarmbox.v1.Reason
-	(*v1.Counts)(nil),                // 82: swarmbox.v1.Counts
-	(*v1.Sandbox)(nil),               // 83: swarmbox.v1.Sandbox
-	(*v1.ImageConfig)(nil),           // 84: swarmbox.v1.ImageConfig
-	(*v1.RegistryAuth)(nil),          // 85: swarmbox.v1.RegistryAuth
-	(*v1.Image)(nil),                 // 86: swarmbox.v1.Image
-	(*v1.SandboxRequest)(nil),        // 87: swarmbox.v1.SandboxRequest
-	(*v1.ExecRequest)(nil),           // 88: swarmbox.v1.ExecRequest
-	(*v1.AttachExecRequest)(nil),     // 89: swarmbox.v1.AttachExecRequest
-	(*v1.WriteStdinRequest)(nil),     // 90: swarmbox.v1.WriteStdinRequest
-	(*v1.SignalExecRequest)(nil),     // 91: swarmbox.v1.SignalExecRequest
-	(*v1.ResizeTerminalRequest)(nil), // 92: swarmbox.v1.ResizeTerminalRequest
-	(*v1.AbandonCallRequest)(nil),    // 93: swarmbox.v1.AbandonCallRequest
-	(*v1.SetTimeoutRequest)(nil),     // 94: swarmbox.v1.SetTimeoutRequest
-	(*v1.ReadFileRequest)(nil),       // 95: swarmbox.v1.ReadFileRequest
-	(*v1.WriteFileRequest)(nil),      // 96: swarmbox.v1.WriteFileRequest
-	(*v1.DrainRequest)(nil),          // 97: swarmbox.v1.DrainRequest
-	(*v1.Empty)(nil),                 // 98: swarmbox.v1.Empty
-	(*v1.ListRunsRequest)(nil),       // 99: swarmbox.v1.ListRunsRequest
-	(*v1.ExecEvent)(nil),             // 100: swarmbox.v1.ExecEvent
-	(*v1.WriteStdinResponse)(nil),    // 101: swarmbox.v1.WriteStdinResponse
-	(*v1.Details)(nil),               // 102: swarmbox.v1.Details
-	(*v1.ListRunsResponse)(nil),      // 103: swarmbox.v1.ListRunsResponse
+	(*ClusterMap)(nil),               // 80: swarmbox.node.v1.ClusterMap
+	(v1.State)(0),                    // 81: swarmbox.v1.State
+	(v1.Reason)(0),                   // 82: swarmbox.v1.Reason
+	(*v1.Counts)(nil),                // 83: swarmbox.v1.Counts
+	(*v1.Sandbox)(nil),               // 84: swarmbox.v1.Sandbox
+	(*v1.ImageConfig)(nil),           // 85: swarmbox.v1.ImageConfig
+	(*v1.RegistryAuth)(nil),          // 86: swarmbox.v1.RegistryAuth
+	(*v1.Image)(nil),                 // 87: swarmbox.v1.Image
+	(*v1.SandboxRequest)(nil),        // 88: swarmbox.v1.SandboxRequest
+	(*v1.ExecRequest)(nil),           // 89: swarmbox.v1.ExecRequest
+	(*v1.AttachExecRequest)(nil),     // 90: swarmbox.v1.AttachExecRequest
+	(*v1.WriteStdinRequest)(nil),     // 91: swarmbox.v1.WriteStdinRequest
+	(*v1.SignalExecRequest)(nil),     // 92: swarmbox.v1.SignalExecRequest
+	(*v1.ResizeTerminalRequest)(nil), // 93: swarmbox.v1.ResizeTerminalRequest
+	(*v1.AbandonCallRequest)(nil),    // 94: swarmbox.v1.AbandonCallRequest
+	(*v1.SetTimeoutRequest)(nil),     // 95: swarmbox.v1.SetTimeoutRequest
+	(*v1.ReadFileRequest)(nil),       // 96: swarmbox.v1.ReadFileRequest
+	(*v1.WriteFileRequest)(nil),      // 97: swarmbox.v1.WriteFileRequest
+	(*v1.DrainRequest)(nil),          // 98: swarmbox.v1.DrainRequest
+	(*v1.Empty)(nil),                 // 99: swarmbox.v1.Empty
+	(*v1.ListRunsRequest)(nil),       // 100: swarmbox.v1.ListRunsRequest
+	(*FoundRequest)(nil),             // 101: swarmbox.node.v1.FoundRequest
+	(*v1.ExecEvent)(nil),             // 102: swarmbox.v1.ExecEvent
+	(*v1.WriteStdinResponse)(nil),    // 103: swarmbox.v1.WriteStdinResponse
+	(*v1.Details)(nil),               // 104: swarmbox.v1.Details
+	(*v1.ListRunsResponse)(nil),      // 105: swarmbox.v1.ListRunsResponse
+	(*CellDescription)(nil),          // 106: swarmbox.node.v1.CellDescription
 }
 var file_node_v1_node_proto_depIdxs = []int32{
 	77,  // 0: swarmbox.node.v1.PlaceRequest.specs:type_name -> swarmbox.v1.CreateRequest
@@ -6734,176 +6816,182 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	79,  // 21: swarmbox.node.v1.WorkerInfo.capacity:type_name -> swarmbox.v1.Resources
 	19,  // 22: swarmbox.node.v1.JoinRequest.worker:type_name -> swarmbox.node.v1.WorkerInfo
 	11,  // 23: swarmbox.node.v1.JoinRequest.last_panel:type_name -> swarmbox.node.v1.Panel
-	11,  // 24: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
-	80,  // 25: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
-	81,  // 26: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
-	71,  // 27: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
-	22,  // 28: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
-	45,  // 29: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
-	79,  // 30: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
-	79,  // 31: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
-	11,  // 32: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
-	19,  // 33: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
-	72,  // 34: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
-	72,  // 35: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
-	72,  // 36: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
-	11,  // 37: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
-	82,  // 38: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
-	73,  // 39: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
-	19,  // 40: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
-	3,   // 41: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
-	83,  // 42: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
-	78,  // 43: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
-	48,  // 44: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
-	28,  // 45: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
-	80,  // 46: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	3,   // 47: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
-	83,  // 48: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	32,  // 49: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
-	9,   // 50: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
-	9,   // 51: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
-	11,  // 52: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
-	3,   // 53: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
-	2,   // 54: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
-	9,   // 55: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
-	22,  // 56: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
-	40,  // 57: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
-	74,  // 58: swarmbox.node.v1.Notes.incarnations:type_name -> swarmbox.node.v1.Notes.Incarnation
-	11,  // 59: swarmbox.node.v1.Notes.panel:type_name -> swarmbox.node.v1.Panel
-	43,  // 60: swarmbox.node.v1.Notes.latest_dropped:type_name -> swarmbox.node.v1.Segment
-	43,  // 61: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
-	43,  // 62: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
-	43,  // 63: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
-	48,  // 64: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
-	3,   // 65: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
-	3,   // 66: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
-	43,  // 67: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
-	75,  // 68: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
-	44,  // 69: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
-	48,  // 70: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
-	3,   // 71: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
-	3,   // 72: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
-	59,  // 73: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
-	76,  // 74: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
-	43,  // 75: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
-	84,  // 76: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
-	63,  // 77: swarmbox.node.v1.Image.file:type_name -> swarmbox.node.v1.ImageFile
-	85,  // 78: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	62,  // 79: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
-	86,  // 80: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
-	62,  // 81: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
-	78,  // 82: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
-	68,  // 83: swarmbox.node.v1.FindImageRequest.holder:type_name -> swarmbox.node.v1.Peer
-	68,  // 84: swarmbox.node.v1.FindImageResponse.holders:type_name -> swarmbox.node.v1.Peer
-	63,  // 85: swarmbox.node.v1.ReadImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
-	62,  // 86: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
-	79,  // 87: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
-	22,  // 88: swarmbox.node.v1.Notes.Incarnation.losses:type_name -> swarmbox.node.v1.Change
-	45,  // 89: swarmbox.node.v1.Notes.Incarnation.guessed:type_name -> swarmbox.node.v1.SeqSet
-	45,  // 90: swarmbox.node.v1.Notes.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
-	45,  // 91: swarmbox.node.v1.Notes.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
-	45,  // 92: swarmbox.node.v1.Notes.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
-	22,  // 93: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
-	48,  // 94: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
-	4,   // 95: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
-	87,  // 96: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	88,  // 97: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	89,  // 98: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	90,  // 99: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	91,  // 100: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	92,  // 101: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	93,  // 102: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	87,  // 103: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	94,  // 104: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	95,  // 105: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	96,  // 106: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	7,   // 107: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
-	97,  // 108: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	69,  // 109: swarmbox.node.v1.Worker.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	12,  // 110: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
-	15,  // 111: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
-	17,  // 112: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
-	20,  // 113: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	23,  // 114: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	98,  // 115: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	25,  // 116: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	27,  // 117: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	30,  // 118: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	99,  // 119: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	98,  // 120: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	33,  // 121: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	34,  // 122: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	36,  // 123: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	37,  // 124: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	39,  // 125: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	98,  // 126: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	53,  // 127: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	55,  // 128: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	57,  // 129: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	58,  // 130: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	61,  // 131: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	52,  // 132: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	46,  // 133: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	47,  // 134: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	98,  // 135: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	41,  // 136: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	48,  // 137: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	50,  // 138: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
-	64,  // 139: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
-	66,  // 140: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
-	69,  // 141: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	6,   // 142: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	98,  // 143: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	100, // 144: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	100, // 145: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	101, // 146: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	98,  // 147: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
-	98,  // 148: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	98,  // 149: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
-	102, // 150: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
-	102, // 151: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
-	8,   // 152: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
-	98,  // 153: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	7,   // 154: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
-	98,  // 155: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	49,  // 156: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	14,  // 157: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
-	16,  // 158: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	18,  // 159: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	21,  // 160: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	24,  // 161: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	32,  // 162: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	26,  // 163: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	29,  // 164: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	31,  // 165: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	103, // 166: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	32,  // 167: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	98,  // 168: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	35,  // 169: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	18,  // 170: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	38,  // 171: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	98,  // 172: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	98,  // 173: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	54,  // 174: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	56,  // 175: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	60,  // 176: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	60,  // 177: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	98,  // 178: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	98,  // 179: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	46,  // 180: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	46,  // 181: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	44,  // 182: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	42,  // 183: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
-	49,  // 184: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	51,  // 185: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
-	65,  // 186: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
-	67,  // 187: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
-	49,  // 188: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	142, // [142:189] is the sub-list for method output_type
-	95,  // [95:142] is the sub-list for method input_type
-	95,  // [95:95] is the sub-list for extension type_name
-	95,  // [95:95] is the sub-list for extension extendee
-	0,   // [0:95] is the sub-list for field type_name
+	80,  // 24: swarmbox.node.v1.JoinResponse.map:type_name -> swarmbox.node.v1.ClusterMap
+	11,  // 25: swarmbox.node.v1.JoinResponse.panel:type_name -> swarmbox.node.v1.Panel
+	81,  // 26: swarmbox.node.v1.Change.state:type_name -> swarmbox.v1.State
+	82,  // 27: swarmbox.node.v1.Change.reason:type_name -> swarmbox.v1.Reason
+	71,  // 28: swarmbox.node.v1.Change.labels:type_name -> swarmbox.node.v1.Change.LabelsEntry
+	22,  // 29: swarmbox.node.v1.PublishRequest.changes:type_name -> swarmbox.node.v1.Change
+	45,  // 30: swarmbox.node.v1.PublishRequest.started:type_name -> swarmbox.node.v1.SeqSet
+	79,  // 31: swarmbox.node.v1.PublishRequest.free:type_name -> swarmbox.v1.Resources
+	79,  // 32: swarmbox.node.v1.PublishRequest.wanted:type_name -> swarmbox.v1.Resources
+	11,  // 33: swarmbox.node.v1.PublishResponse.panel:type_name -> swarmbox.node.v1.Panel
+	19,  // 34: swarmbox.node.v1.Digest.joined:type_name -> swarmbox.node.v1.WorkerInfo
+	72,  // 35: swarmbox.node.v1.Digest.slots:type_name -> swarmbox.node.v1.Digest.Column
+	72,  // 36: swarmbox.node.v1.Digest.cpu_millis:type_name -> swarmbox.node.v1.Digest.Column
+	72,  // 37: swarmbox.node.v1.Digest.memory_mib:type_name -> swarmbox.node.v1.Digest.Column
+	11,  // 38: swarmbox.node.v1.Digest.panel:type_name -> swarmbox.node.v1.Panel
+	80,  // 39: swarmbox.node.v1.Digest.map:type_name -> swarmbox.node.v1.ClusterMap
+	83,  // 40: swarmbox.node.v1.Digest.counts:type_name -> swarmbox.v1.Counts
+	73,  // 41: swarmbox.node.v1.Digest.wanted:type_name -> swarmbox.node.v1.Digest.Want
+	19,  // 42: swarmbox.node.v1.Digest.absent:type_name -> swarmbox.node.v1.WorkerInfo
+	3,   // 43: swarmbox.node.v1.StatusRequest.ids:type_name -> swarmbox.node.v1.ID
+	84,  // 44: swarmbox.node.v1.Status.sandbox:type_name -> swarmbox.v1.Sandbox
+	78,  // 45: swarmbox.node.v1.Status.error:type_name -> swarmbox.v1.Error
+	48,  // 46: swarmbox.node.v1.Status.result:type_name -> swarmbox.node.v1.Extent
+	28,  // 47: swarmbox.node.v1.StatusResponse.statuses:type_name -> swarmbox.node.v1.Status
+	81,  // 48: swarmbox.node.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	3,   // 49: swarmbox.node.v1.ListRequest.after:type_name -> swarmbox.node.v1.ID
+	84,  // 50: swarmbox.node.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	32,  // 51: swarmbox.node.v1.CancelRunRequest.began:type_name -> swarmbox.node.v1.Moment
+	9,   // 52: swarmbox.node.v1.DecideRequest.candidates:type_name -> swarmbox.node.v1.Binding
+	9,   // 53: swarmbox.node.v1.DecideResponse.winners:type_name -> swarmbox.node.v1.Binding
+	11,  // 54: swarmbox.node.v1.DecideResponse.panel:type_name -> swarmbox.node.v1.Panel
+	3,   // 55: swarmbox.node.v1.AuditRequest.ids:type_name -> swarmbox.node.v1.ID
+	2,   // 56: swarmbox.node.v1.AuditResponse.fates:type_name -> swarmbox.node.v1.AuditResponse.Fate
+	9,   // 57: swarmbox.node.v1.AdoptRequest.winners:type_name -> swarmbox.node.v1.Binding
+	22,  // 58: swarmbox.node.v1.Shipment.exit:type_name -> swarmbox.node.v1.Change
+	40,  // 59: swarmbox.node.v1.ShipRequest.shipments:type_name -> swarmbox.node.v1.Shipment
+	74,  // 60: swarmbox.node.v1.Notes.incarnations:type_name -> swarmbox.node.v1.Notes.Incarnation
+	11,  // 61: swarmbox.node.v1.Notes.panel:type_name -> swarmbox.node.v1.Panel
+	43,  // 62: swarmbox.node.v1.Notes.latest_dropped:type_name -> swarmbox.node.v1.Segment
+	43,  // 63: swarmbox.node.v1.Segments.segments:type_name -> swarmbox.node.v1.Segment
+	43,  // 64: swarmbox.node.v1.ReindexRequest.segments:type_name -> swarmbox.node.v1.Segment
+	43,  // 65: swarmbox.node.v1.Extent.segment:type_name -> swarmbox.node.v1.Segment
+	48,  // 66: swarmbox.node.v1.RecallRequest.extents:type_name -> swarmbox.node.v1.Extent
+	3,   // 67: swarmbox.node.v1.Damage.ids:type_name -> swarmbox.node.v1.ID
+	3,   // 68: swarmbox.node.v1.Damage.sound:type_name -> swarmbox.node.v1.ID
+	43,  // 69: swarmbox.node.v1.CommitRequest.segment:type_name -> swarmbox.node.v1.Segment
+	75,  // 70: swarmbox.node.v1.CommitRequest.entries:type_name -> swarmbox.node.v1.CommitRequest.Entry
+	44,  // 71: swarmbox.node.v1.CommitRequest.notes:type_name -> swarmbox.node.v1.Notes
+	48,  // 72: swarmbox.node.v1.FeedEntry.results:type_name -> swarmbox.node.v1.Extent
+	3,   // 73: swarmbox.node.v1.FeedEntry.lost:type_name -> swarmbox.node.v1.ID
+	3,   // 74: swarmbox.node.v1.FeedEntry.result_lost:type_name -> swarmbox.node.v1.ID
+	59,  // 75: swarmbox.node.v1.FeedResponse.entries:type_name -> swarmbox.node.v1.FeedEntry
+	76,  // 76: swarmbox.node.v1.FeedResponse.filed:type_name -> swarmbox.node.v1.FeedResponse.Chunk
+	43,  // 77: swarmbox.node.v1.IndexFile.copies:type_name -> swarmbox.node.v1.Segment
+	85,  // 78: swarmbox.node.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
+	63,  // 79: swarmbox.node.v1.Image.file:type_name -> swarmbox.node.v1.ImageFile
+	86,  // 80: swarmbox.node.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	62,  // 81: swarmbox.node.v1.PrepareImageRequest.known:type_name -> swarmbox.node.v1.Image
+	87,  // 82: swarmbox.node.v1.PrepareImageResponse.status:type_name -> swarmbox.v1.Image
+	62,  // 83: swarmbox.node.v1.PrepareImageResponse.image:type_name -> swarmbox.node.v1.Image
+	78,  // 84: swarmbox.node.v1.PrepareImageResponse.error:type_name -> swarmbox.v1.Error
+	68,  // 85: swarmbox.node.v1.FindImageRequest.holder:type_name -> swarmbox.node.v1.Peer
+	68,  // 86: swarmbox.node.v1.FindImageResponse.holders:type_name -> swarmbox.node.v1.Peer
+	63,  // 87: swarmbox.node.v1.ReadImageRequest.file:type_name -> swarmbox.node.v1.ImageFile
+	62,  // 88: swarmbox.node.v1.ImageRecord.image:type_name -> swarmbox.node.v1.Image
+	79,  // 89: swarmbox.node.v1.Digest.Want.shape:type_name -> swarmbox.v1.Resources
+	22,  // 90: swarmbox.node.v1.Notes.Incarnation.losses:type_name -> swarmbox.node.v1.Change
+	45,  // 91: swarmbox.node.v1.Notes.Incarnation.guessed:type_name -> swarmbox.node.v1.SeqSet
+	45,  // 92: swarmbox.node.v1.Notes.Incarnation.expired:type_name -> swarmbox.node.v1.SeqSet
+	45,  // 93: swarmbox.node.v1.Notes.Incarnation.unexpired:type_name -> swarmbox.node.v1.SeqSet
+	45,  // 94: swarmbox.node.v1.Notes.Incarnation.exited:type_name -> swarmbox.node.v1.SeqSet
+	22,  // 95: swarmbox.node.v1.CommitRequest.Entry.exit:type_name -> swarmbox.node.v1.Change
+	48,  // 96: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
+	4,   // 97: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
+	88,  // 98: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
+	89,  // 99: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	90,  // 100: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	91,  // 101: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	92,  // 102: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	93,  // 103: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	94,  // 104: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	88,  // 105: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	95,  // 106: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	96,  // 107: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	97,  // 108: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	7,   // 109: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
+	98,  // 110: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	69,  // 111: swarmbox.node.v1.Worker.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	12,  // 112: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
+	15,  // 113: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
+	17,  // 114: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
+	20,  // 115: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	23,  // 116: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	99,  // 117: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	25,  // 118: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	27,  // 119: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	30,  // 120: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	100, // 121: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	99,  // 122: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	33,  // 123: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	34,  // 124: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	36,  // 125: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	37,  // 126: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	39,  // 127: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	99,  // 128: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	99,  // 129: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
+	101, // 130: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
+	53,  // 131: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	55,  // 132: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	57,  // 133: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	58,  // 134: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	61,  // 135: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	52,  // 136: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	46,  // 137: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	47,  // 138: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	99,  // 139: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	41,  // 140: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	48,  // 141: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	50,  // 142: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
+	64,  // 143: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
+	66,  // 144: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
+	69,  // 145: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	6,   // 146: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	99,  // 147: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	102, // 148: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	102, // 149: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	103, // 150: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	99,  // 151: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
+	99,  // 152: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	99,  // 153: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
+	104, // 154: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
+	104, // 155: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
+	8,   // 156: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
+	99,  // 157: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	7,   // 158: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
+	99,  // 159: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	49,  // 160: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	14,  // 161: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
+	16,  // 162: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	18,  // 163: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	21,  // 164: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	24,  // 165: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	32,  // 166: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	26,  // 167: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	29,  // 168: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	31,  // 169: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	105, // 170: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	32,  // 171: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	99,  // 172: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	35,  // 173: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	18,  // 174: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	38,  // 175: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	99,  // 176: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	99,  // 177: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	106, // 178: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	99,  // 179: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
+	54,  // 180: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	56,  // 181: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	60,  // 182: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	60,  // 183: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	99,  // 184: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	99,  // 185: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	46,  // 186: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	46,  // 187: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	44,  // 188: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	42,  // 189: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	49,  // 190: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	51,  // 191: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	65,  // 192: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
+	67,  // 193: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
+	49,  // 194: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	146, // [146:195] is the sub-list for method output_type
+	97,  // [97:146] is the sub-list for method input_type
+	97,  // [97:97] is the sub-list for extension type_name
+	97,  // [97:97] is the sub-list for extension extendee
+	0,   // [0:97] is the sub-list for field type_name
 }
 
 func init() { file_node_v1_node_proto_init() }
@@ -6911,6 +6999,7 @@ func file_node_v1_node_proto_init() {
 	if File_node_v1_node_proto != nil {
 		return
 	}
+	file_node_v1_map_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -876,6 +876,8 @@ const (
 	Ledger_Audit_FullMethodName         = "/swarmbox.node.v1.Ledger/Audit"
 	Ledger_Adopt_FullMethodName         = "/swarmbox.node.v1.Ledger/Adopt"
 	Ledger_AcceptKeyLoss_FullMethodName = "/swarmbox.node.v1.Ledger/AcceptKeyLoss"
+	Ledger_Describe_FullMethodName      = "/swarmbox.node.v1.Ledger/Describe"
+	Ledger_Found_FullMethodName         = "/swarmbox.node.v1.Ledger/Found"
 	Ledger_Announce_FullMethodName      = "/swarmbox.node.v1.Ledger/Announce"
 	Ledger_Commit_FullMethodName        = "/swarmbox.node.v1.Ledger/Commit"
 	Ledger_Feed_FullMethodName          = "/swarmbox.node.v1.Ledger/Feed"
@@ -916,6 +918,10 @@ type LedgerClient interface {
 	// Adopt records as lost the winners that their incarnation never published.
 	Adopt(ctx context.Context, in *AdoptRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 	AcceptKeyLoss(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*v1.Empty, error)
+	// Describe is answered even by a cell that serves nothing else.
+	Describe(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*CellDescription, error)
+	// Found lets an empty ledger found its cell in the next few seconds. Only `swarmbox init` calls it.
+	Found(ctx context.Context, in *FoundRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 	// Announce is sent by each collector to each replica, every second.
 	Announce(ctx context.Context, in *AnnounceRequest, opts ...grpc.CallOption) (*AnnounceResponse, error)
 	// Commit makes a stored segment's results visible, except those already stored.
@@ -1102,6 +1108,26 @@ func (c *ledgerClient) AcceptKeyLoss(ctx context.Context, in *v1.Empty, opts ...
 	return out, nil
 }
 
+func (c *ledgerClient) Describe(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*CellDescription, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CellDescription)
+	err := c.cc.Invoke(ctx, Ledger_Describe_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) Found(ctx context.Context, in *FoundRequest, opts ...grpc.CallOption) (*v1.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Empty)
+	err := c.cc.Invoke(ctx, Ledger_Found_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) Announce(ctx context.Context, in *AnnounceRequest, opts ...grpc.CallOption) (*AnnounceResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AnnounceResponse)
@@ -1221,6 +1247,10 @@ type LedgerServer interface {
 	// Adopt records as lost the winners that their incarnation never published.
 	Adopt(context.Context, *AdoptRequest) (*v1.Empty, error)
 	AcceptKeyLoss(context.Context, *v1.Empty) (*v1.Empty, error)
+	// Describe is answered even by a cell that serves nothing else.
+	Describe(context.Context, *v1.Empty) (*CellDescription, error)
+	// Found lets an empty ledger found its cell in the next few seconds. Only `swarmbox init` calls it.
+	Found(context.Context, *FoundRequest) (*v1.Empty, error)
 	// Announce is sent by each collector to each replica, every second.
 	Announce(context.Context, *AnnounceRequest) (*AnnounceResponse, error)
 	// Commit makes a stored segment's results visible, except those already stored.
@@ -1290,6 +1320,12 @@ func (UnimplementedLedgerServer) Adopt(context.Context, *AdoptRequest) (*v1.Empt
 }
 func (UnimplementedLedgerServer) AcceptKeyLoss(context.Context, *v1.Empty) (*v1.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptKeyLoss not implemented")
+}
+func (UnimplementedLedgerServer) Describe(context.Context, *v1.Empty) (*CellDescription, error) {
+	return nil, status.Error(codes.Unimplemented, "method Describe not implemented")
+}
+func (UnimplementedLedgerServer) Found(context.Context, *FoundRequest) (*v1.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Found not implemented")
 }
 func (UnimplementedLedgerServer) Announce(context.Context, *AnnounceRequest) (*AnnounceResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Announce not implemented")
@@ -1577,6 +1613,42 @@ func _Ledger_AcceptKeyLoss_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_Describe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Describe(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Describe_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Describe(ctx, req.(*v1.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_Found_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FoundRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Found(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Found_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Found(ctx, req.(*FoundRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_Announce_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AnnounceRequest)
 	if err := dec(in); err != nil {
@@ -1793,6 +1865,14 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcceptKeyLoss",
 			Handler:    _Ledger_AcceptKeyLoss_Handler,
+		},
+		{
+			MethodName: "Describe",
+			Handler:    _Ledger_Describe_Handler,
+		},
+		{
+			MethodName: "Found",
+			Handler:    _Ledger_Found_Handler,
 		},
 		{
 			MethodName: "Announce",
