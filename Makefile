@@ -23,7 +23,16 @@ quick:
 	GOGC=400 go test ./internal/lab/simulation -run TestPromisesHold -seeds 8
 
 # test is everything that must pass, and installs what it needs. It runs as root on Linux.
-test: begin-debian-image lint go-test siege fault-test
+test:
+	@scripts/test
+
+# All that the tests install or build, so that none of it happens beside a running cluster.
+.PHONY: test-setup go-test-shared go-test-timed
+test-setup: begin-debian-image
+	@scripts/need bash:bash curl:curl ps:procps node:nodejs npm:npm spin:spin unshare:util-linux
+	@$(MAKE) -s -j test-deps debian-image build $(TOOLS)/staticcheck $(addprefix $(TOOLS)/,$(PROTO_TOOLS)) python-setup
+	go test -race -exec true ./... >/dev/null
+	@sync # or the tests' fsyncs wait for what the builds wrote
 
 # Each known issue has a test that shows it. This fails only if those tests and docs/known-issues.md disagree.
 .PHONY: known
@@ -38,10 +47,10 @@ TEST_PACKAGES ?= $(filter-out %/test/faults %/test/siege,$(shell go list ./...))
 TIMED_PACKAGES := %/internal/lab/bench %/test/e2e %/test/planted
 go_test = $(if $(2),go test -race -count=1 -timeout 60m -p $(1) $(2))
 
-go-test: test-deps
-	go build -race ./...
-	@sync # or the tests' fsyncs wait for what the builds wrote
+go-test: go-test-shared go-test-timed
+go-test-shared: test-deps
 	$(call go_test,$(TEST_PACKAGES_AT_ONCE),$(filter-out $(TIMED_PACKAGES),$(TEST_PACKAGES)))
+go-test-timed: test-deps
 	@sync
 	$(call go_test,1,$(filter $(TIMED_PACKAGES),$(TEST_PACKAGES)))
 
@@ -134,7 +143,6 @@ test-image: build debian-image
 
 # The Helm chart is linted and rendered, and its commands are run as processes. Helm has a module of its own.
 .PHONY: test-helm
-test: test-helm
 test-helm: build $(TOOLS)/helm
 	@scripts/need ip:iproute2 unshare:util-linux
 	cd test/helm && test -z "$$(gofmt -l .)" && go vet . && \
@@ -175,13 +183,11 @@ fuzz:
 	scripts/fuzz $(FUZZ_FOR) $(TEST_PACKAGES)
 
 SEEDS ?= 300
-test: simulate
 simulate:
 	GOGC=400 go test -count=1 -timeout 0 ./internal/lab/simulation -seeds $(SEEDS)
 	go test -count=1 ./internal/lab/simulation/traffic
 
 MODEL_SIZES ?= models/small.txt
-test: models
 models:
 	@scripts/need spin:spin gcc:gcc
 	models/check $(MODEL_SIZES)

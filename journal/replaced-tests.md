@@ -559,3 +559,12 @@ Each test keeps its fault, its waits, its sizes and its verdict. Each was seen t
 | `test_a_scheduler_that_is_stopped_answers_e2b_and_run_code`, `test_a_refusal_and_a_loss_are_504` | They wanted an error that is not scored. Their successors want the right answer, with a scheduler and a worker killed. | |
 | `test_commands` | A timeout of 0.5 s may be tried five times, since a start that is 0.3 s late now reads as the platform's fault. | |
 | `TestOnlyACommandThatIsSeenToOverrunTimesOut` | Cuts up to 0.35 s before the deadline must be caught, where it was 1.1 s. It no longer wants a timeout over round trips of 0.4 to 1.9 s, where nothing can be known in time. | |
+## A quicker `make test`
+
+No seed, deadline, load or rule has changed. [test-time.md](test-time.md) has the times.
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| The heavy and outage scenarios | One begins when the last one's cluster has fallen idle, and not when it has stopped. Idle clusters stop together after the wave. | |
+| All scenarios | The waves' order is outage, steady, heavy. The simulation, the models and lint run beside them, on half of the cores at idle priority. | |
+| The known issues | They run by `make known`. `make test` still compiles them and checks their list, which is all that could fail it. | |

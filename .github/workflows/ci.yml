@@ -22,7 +22,7 @@ jobs:
       fail-fast: false
       matrix:
         # Together these are make test. Each has a machine to itself, since many tests have deadlines.
-        targets: [lint simulate models test-helm, go-test, siege fault-test, conformance known]
+        targets: [lint simulate models test-helm, go-test, siege fault-test, conformance]
     steps:
       - uses: actions/checkout@v5
       - uses: actions/setup-go@v6

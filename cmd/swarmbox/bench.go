@@ -53,6 +53,7 @@ history. It fails on a broken promise, a missed expectation or a fault that it c
 	flags.StringVar(&config.Cluster.Binary, "binary", "", "run the nodes from this build of swarmbox (default: this one)")
 	flags.StringVar(&config.Dir, "dir", "", "an empty directory, in which the history and the logs are kept")
 	flags.BoolVar(&config.KeepDisks, "keep", false, "keep the nodes' disks and the store in --dir too")
+	linger := flags.Bool("linger", false, "say when the cluster is idle, and stop it only when standard input ends, so that another run can begin")
 	present := reportFlags(flags)
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
@@ -76,6 +77,9 @@ history. It fails on a broken promise, a missed expectation or a fault that it c
 			}
 		}
 		config.Progress = cmd.ErrOrStderr()
+		if *linger {
+			config.Linger = cmd.InOrStdin()
+		}
 		debug.SetGCPercent(benchGCPercent)
 		config.BeforeCheck = fitRuntimeTo(config.Workload) // the check gets every thread back
 		result, err := bench.Run(cmd.Context(), config)

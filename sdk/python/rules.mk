@@ -6,7 +6,6 @@ VENV := $(CURDIR)/.venv
 IN_SDK := cd sdk/python && PATH=$(VENV)/bin:$$PATH
 PYTHON_TESTS_AT_ONCE ?= $(shell echo $$(( $$(nproc) < 16 ? 2 : 6 )))
 
-test: conformance
 fault-deps: $(VENV)/installed
 lint: lint-python
 generate: generate-python
@@ -55,6 +54,9 @@ protoc_python = $(PROTOC_VENV)/bin/python -m grpc_tools.protoc -Iswarmbox/_proto
 
 $(PROTOC_VENV)/installed:
 	$(call make_venv,grpcio-tools==1.62.3 'setuptools<80')
+
+.PHONY: python-setup
+python-setup: $(VENV)/installed $(TOOLS)/e2b-js/installed $(TOOLS)/harbor/installed $(PROTOC_VENV)/installed
 
 generate-python: $(PROTOC_VENV)/installed
 	$(call protoc_python,sdk/python/src)

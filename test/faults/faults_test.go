@@ -26,7 +26,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/cli/cluster/clustertest"
@@ -104,9 +103,10 @@ func TestScenarios(t *testing.T) {
 			waves[waveOf(w)] = append(waves[waveOf(w)], scenario{path, w})
 		}
 	}
-	runWave(t, "heavy", waves["heavy"], 1)
-	runWave(t, "steady", waves["steady"], *atOnce)
-	runWave(t, "outage", waves["outage"], min(*atOnce, outagesAtOnce))
+	// make test runs the simulation beside the first of these.
+	runWave(t, "outage", waves["outage"], min(*atOnce, outagesAtOnce), lingering)
+	runWave(t, "steady", waves["steady"], *atOnce, !lingering)
+	runWave(t, "heavy", waves["heavy"], 1, lingering)
 }
 
 // waveOf says which scenarios may share the machine. Clusters on one kernel hold up each other's
@@ -126,23 +126,7 @@ func waveOf(w *workload.Workload) string {
 	return "steady"
 }
 
-// runWave starts the longest scenarios first, so that none is left to run alone at the end.
-func runWave(t *testing.T, name string, wave []scenario, sideBySide int) {
-	slices.SortStableFunc(wave, func(a, b scenario) int { return cmp.Compare(b.Length(), a.Length()) })
-	t.Run(name, func(t *testing.T) {
-		var running errgroup.Group
-		running.SetLimit(sideBySide)
-		for _, s := range wave {
-			running.Go(func() error {
-				t.Run(s.Name, func(t *testing.T) { run(t, s.path, s.Workload) })
-				return nil
-			})
-		}
-		_ = running.Wait() // failures go to t
-	})
-}
-
-func run(t *testing.T, path string, w *workload.Workload) {
+func run(t *testing.T, path string, w *workload.Workload, turn *turn) {
 	if strings.HasPrefix(w.Name, "trainers-") {
 		runTrainers(t, w)
 		return
@@ -158,7 +142,7 @@ func run(t *testing.T, path string, w *workload.Workload) {
 	if w.BurnFraction > 0 { // so that it saturates its CPUs on any machine
 		command = append([]string{"taskset", "--cpu-list", twoCPUs(t)}, command...)
 	}
-	text, err := exec.Command(command[0], command[1:]...).CombinedOutput()
+	text, err := turn.runBench(command)
 	require.NoError(t, err, "%s", text)
 
 	var r report.Report

@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/swarmbox/swarmbox/client"
@@ -47,6 +48,9 @@ const (
 // have machines of their own, and would not be slowed by the cluster that they flood.
 const busyCallsPerS = 5000
 
+// IdleNotice is explained at Config.Linger.
+const IdleNotice = "the cluster is idle"
+
 // Config describes a run on this machine.
 type Config struct {
 	Workload *workload.Workload
@@ -64,6 +68,9 @@ type Config struct {
 	Progress io.Writer
 	// BeforeCheck, if set, is called once the load is over.
 	BeforeCheck func()
+	// Linger, if set, keeps the cluster up until it has been read to its end, since a cluster that stops holds up the
+	// starts of others on its kernel. Progress gets IdleNotice when only the last checks are left.
+	Linger io.Reader
 }
 
 // A run is the state of Run.
@@ -75,12 +82,16 @@ type run struct {
 	history  *history.Writer
 	rig      *faults.Rig
 	notes    report.Notes
+	sayIdle  func()
 }
 
 // Run starts a cluster, offers it the workload with its faults, stops it, and checks the history.
 // A run that went badly is a report that has not Passed; an error means that there was no run.
 func Run(ctx context.Context, config Config) (result *report.Report, err error) {
 	r := &run{Config: config, progress: &progress{out: config.Progress}, clock: history.NewClock(0)}
+	if r.Linger != nil {
+		r.sayIdle = sync.OnceFunc(func() { r.progress.say(IdleNotice) })
+	}
 	r.dir, err = newWorkdir(config.Dir, config.KeepDisks)
 	if err != nil {
 		return nil, err
@@ -126,6 +137,10 @@ func (r *run) record(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() {
+		if r.Linger != nil && err == nil {
+			r.sayIdle()
+			_, _ = io.Copy(io.Discard, r.Linger) // an error ends it too
+		}
 		r.rig.Close()
 		err = errors.Join(err, os.Rename(filepath.Dir(r.rig.Nodes[0].LogPath), r.dir.logs()))
 	}()
@@ -244,7 +259,7 @@ func (r *run) rolesByDir() map[string]string {
 func (r *run) offer(ctx context.Context, registry *images.Registry) error {
 	config := load.Config{
 		Workload: r.Workload, History: r.history, Clock: r.clock,
-		Tag: strings.ToLower(rand.Text()[:6]), Shards: 1, Readers: r.Readers, Faulty: len(r.Workload.Faults) > 0,
+		Tag: strings.ToLower(rand.Text()[:6]), Shards: 1, Readers: r.Readers, Faulty: len(r.Workload.Faults) > 0, OnIdle: r.sayIdle,
 	}
 	for _, n := range r.rig.Role(cluster.Scheduler) {
 		config.Schedulers = append(config.Schedulers, load.Scheduler{Name: n.Name, Address: n.Address})

@@ -86,6 +86,9 @@ func (g *Generator) drain(ctx context.Context) error {
 			}
 			cancelledAt, busyAt = now, g.Clock.Now()
 		}
+		if g.OnIdle != nil && now.Sub(busyAt) > quietAlone {
+			g.OnIdle()
+		}
 		switch {
 		case !slices.ContainsFunc(g.readers, func(r *reader) bool { return history.Time(r.dryAt.Load()) <= busyAt }) && now.Sub(busyAt) > quiet:
 			return nil

@@ -46,6 +46,8 @@ type Config struct {
 	Faulty bool
 	// Readers is about how many partitions all the feeds have together. Zero chooses by the load.
 	Readers int
+	// OnIdle, if set, is called once the load is over and the cluster has had nothing to do for a moment. It may be called again.
+	OnIdle func()
 }
 
 // A Scheduler is where one can be reached, and its name in the history.
