@@ -568,3 +568,9 @@ No seed, deadline, load or rule has changed. [test-time.md](test-time.md) has th
 | The heavy and outage scenarios | One begins when the last one's cluster has fallen idle, and not when it has stopped. Idle clusters stop together after the wave. | |
 | All scenarios | The waves' order is outage, steady, heavy. The simulation, the models and lint run beside them, on half of the cores at idle priority. | |
 | The known issues | They run by `make known`. `make test` still compiles them and checks their list, which is all that could fail it. | |
+
+## A `pids` cgroup in place of `RLIMIT_NPROC`
+
+- `TestForkBomb` and *root has no power over the host* now ask for `max_processes` of 512, which was the fixed limit. The second tries to raise `RLIMIT_RTPRIO`, since `RLIMIT_NPROC` is no longer set.
+- `TestASandboxWhoseForkTheHostRefusesIsLost` sets its limit on the cgroup above all of the worker's sandboxes. They no longer stay in the cgroup to which the test moves the helpers.
+- Rigs that need more sandboxes than cores pass `--cpu-millis`, with at least the value that was the default. The rule of capacity in both judges counts `cpu_request_millis` where a create has one.

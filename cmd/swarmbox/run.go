@@ -122,6 +122,7 @@ and some of its output is missing. Ctrl-C kills the sandbox.`,
 	flags.Uint32Var(&r.request.CpuMillis, "cpu-millis", sandbox.DefaultCPUMillis, "the limit on CPU, in thousandths of a core")
 	flags.Uint32Var(&r.request.CpuRequestMillis, "cpu-request-millis", 0, "the CPU that is reserved for it (default: --cpu-millis)")
 	flags.Uint32Var(&r.request.MemoryMib, "memory-mib", sandbox.DefaultMemoryMiB, "memory")
+	flags.Uint32Var(&r.request.MaxProcesses, "max-processes", 0, "how many processes and threads it may have (default 4096)")
 	flags.Uint32Var(&r.request.MaxResultBytes, "max-result-bytes", sandbox.DefaultResultBytes, "how much output to keep")
 	flags.StringVar(&r.request.Image, "image", "", "an OCI image to run in; with no COMMAND, its own is run")
 	r.registry.add(flags)

@@ -141,7 +141,7 @@ func (w *worker) decide(inc *incarnation, b *box, winner *nodev1.Binding) *nodev
 }
 
 func killedBeforeStart() *apiv1.Result {
-	return &apiv1.Result{Reason: apiv1.Reason_killed, ExitCode: runtime.KilledExitCode, EndedUs: time.Now().UnixMicro()}
+	return &apiv1.Result{Reason: apiv1.Reason_killed, ExitCode: runtime.KilledExitCode, EndedUs: time.Now().UnixMicro(), Usage: &apiv1.Usage{}}
 }
 
 func (w *worker) start(inc *incarnation, b *box) {

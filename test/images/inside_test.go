@@ -154,7 +154,8 @@ with multiprocessing.Pool(2) as pool:
 	})
 
 	t.Run("root has no power over the host", func(t *testing.T) {
-		s := box(t)
+		t.Parallel()
+		s := l.open(t, &apiv1.CreateRequest{Image: image, MaxProcesses: 512})
 		script, err := os.ReadFile("testdata/root.py")
 		require.NoError(t, err)
 		require.NoError(t, s.WriteFile(t.Context(), s.id, &apiv1.File{Path: "root.py", Content: script}))

@@ -60,7 +60,7 @@ func (c *command) Follow(emit func(*apiv1.ExecEvent) error) error {
 	if err != nil {
 		return err
 	}
-	return emit(&apiv1.ExecEvent{Exit: &apiv1.ExecEvent_Exit{ExitCode: out.exitCode, Reason: reason}})
+	return emit(&apiv1.ExecEvent{Exit: &apiv1.ExecEvent_Exit{ExitCode: out.exitCode, Reason: reason, Usage: usage()}})
 }
 
 func (c *command) run() (output, apiv1.Reason, error) {

@@ -116,7 +116,7 @@ func (p *process) result() *apiv1.Result {
 	result := &apiv1.Result{
 		ExitCode: out.exitCode, Reason: p.reason,
 		Stdout: budget.Take(out.stdout), Stderr: budget.Take(out.stderr),
-		StartedUs: p.started.UnixMicro(), EndedUs: p.ends.UnixMicro(),
+		StartedUs: p.started.UnixMicro(), EndedUs: p.ends.UnixMicro(), Usage: usage(),
 	}
 	for _, name := range p.spec.OutputFiles {
 		if content, ok := p.content(name); ok {
@@ -126,6 +126,9 @@ func (p *process) result() *apiv1.Result {
 	result.Truncated = budget.Truncated
 	return result
 }
+
+// usage is about what a real program takes that only sleeps and prints.
+func usage() *apiv1.Usage { return &apiv1.Usage{CpuS: 0.001, PeakMemoryMib: 1} }
 
 func (p *process) Lifetime() (startedUs, deadlineUs int64) {
 	p.enclosure.mu.Lock()

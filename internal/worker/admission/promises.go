@@ -90,3 +90,18 @@ func (p *promise) sharedWith(own *promise) int64 {
 	}
 	return p.amount.Load()
 }
+
+// SharingProcesses counts the host's workers that draw processes from this one's source, itself included.
+func (h Host) SharingProcesses(now time.Time) int64 {
+	own, thisTick, workers := &h.Promises.rows[h.Row], h.tickAt(now), int64(1)
+	source := own.processes.source.Load()
+	if source == 0 {
+		return workers
+	}
+	for i := range h.Promises.rowsUsed.Load() {
+		if other := &h.Promises.rows[i]; other != own && other.untilTick.Load() >= thisTick && other.processes.source.Load() == source {
+			workers++
+		}
+	}
+	return workers
+}

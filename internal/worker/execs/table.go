@@ -319,7 +319,7 @@ func (t *Table) bar(key digest) error {
 	if t.holder(key) != nil {
 		return nil
 	}
-	return t.add(key, &exec{exit: &apiv1.ExecEvent_Exit{ExitCode: runtime.KilledExitCode, Reason: apiv1.Reason_killed}})
+	return t.add(key, &exec{exit: &apiv1.ExecEvent_Exit{ExitCode: runtime.KilledExitCode, Reason: apiv1.Reason_killed, Usage: &apiv1.Usage{}}})
 }
 
 // Resize changes the size of a command's terminal.

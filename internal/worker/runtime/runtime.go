@@ -138,5 +138,5 @@ const (
 
 // FailedToStart is the result of a program that never ran. It has the code that a shell would give.
 func FailedToStart(why error) *apiv1.Result {
-	return &apiv1.Result{Reason: apiv1.Reason_failed_to_start, ExitCode: 127, Stderr: []byte(why.Error() + "\n"), EndedUs: time.Now().UnixMicro()}
+	return &apiv1.Result{Reason: apiv1.Reason_failed_to_start, ExitCode: 127, Stderr: []byte(why.Error() + "\n"), EndedUs: time.Now().UnixMicro(), Usage: &apiv1.Usage{}}
 }

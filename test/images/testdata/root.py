@@ -58,7 +58,7 @@ attempts = {
     "be a user that it does not have": lambda: os.setuid(65536),
     "set the clock": lambda: time.clock_settime(time.CLOCK_REALTIME, time.time()),
     "raise its priority": lambda: os.nice(-1),
-    "raise a limit": lambda: resource.setrlimit(resource.RLIMIT_NPROC, (9999, 9999)),
+    "raise a limit": lambda: resource.setrlimit(resource.RLIMIT_RTPRIO, (99, 99)),
     "open a raw socket": lambda: socket.socket(socket.AF_INET, socket.SOCK_RAW, 1),
     "fork without end": fork_without_end,
     "leave a chroot": leave_a_chroot,

@@ -2,6 +2,7 @@ package linux
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,7 +20,9 @@ type berth struct {
 	used    bool
 	alarms  memoryAlarms
 	// Its last sandbox may have run out of memory, or left a debt. A fence has no time to look.
-	unchecked bool
+	unchecked     bool
+	refusedFork   atomic.Bool // its pids cgroup has counted one
+	leftoverBytes int64       // of memory, when its sandbox began
 
 	// Only the berth's holder changes the limits, under mu, which keeps debtCheck away meanwhile.
 	mu        sync.Mutex
@@ -41,7 +44,8 @@ func (b *berth) prepare(l limits) error {
 		b.limits = limits{}
 	}
 	if b.limits == (limits{}) {
-		b.throttles = 0
+		b.throttles, b.leftoverBytes = 0, 0
+		b.refusedFork.Store(false)
 		b.alarms.stop()
 		if err := b.cgroups.renew(); err != nil {
 			return err
@@ -63,12 +67,16 @@ func (b *berth) prepare(l limits) error {
 
 // fitFor reports whether the cgroups can be used again.
 func (b *berth) fitFor(l limits) bool {
+	if b.refusedFork.Load() {
+		return false
+	}
 	if b.unchecked {
-		if kills, err := b.cgroups.outOfMemoryKills(); kills > 0 || err != nil {
+		if kills, err := b.cgroups.outOfMemoryKills(); kills > 0 || err != nil || b.cgroups.refusedForks() > 0 {
 			return false
 		}
 	}
 	used, err := b.cgroups.memoryUsedBytes()
+	b.leftoverBytes = used
 	return err == nil && used <= l.memoryBytes/maxLeftoverFraction
 }
 

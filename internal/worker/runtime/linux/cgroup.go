@@ -27,24 +27,27 @@ const (
 	cpuPeriodUs = 100_000
 )
 
-// cgroups are one worker's: under v1 a directory for memory and one for CPU, and under v2 one for both.
+// cgroups are one worker's: under v1 a directory in each hierarchy, with memory's first and CPU's last, and under v2 one for all.
 type cgroups struct {
-	v2   bool
-	dirs []string
+	v2              bool
+	dirs            []string
+	usageAt, pidsAt int // in dirs, of the cpuacct and pids controllers
+	hasPids         bool
 }
 
 type limits struct {
 	cpuMillis, memoryBytes int64
 	quotaMillis            int64 // cpuMillis, or noQuota
+	processes              int64
 	weightMillis           int64 // its request, by which it shares a busy CPU
 }
 
 const noQuota = -1
 
-func limitsOf(spec *sandbox.Spec) limits {
+func limitsOf(spec *sandbox.Spec, processes int64) limits {
 	return limits{
 		cpuMillis: int64(spec.CpuMillis), quotaMillis: int64(spec.CpuMillis), weightMillis: int64(sandbox.CPURequestMillis(spec)),
-		memoryBytes: int64(spec.MemoryMib) << 20,
+		memoryBytes: int64(spec.MemoryMib) << 20, processes: processes,
 	}
 }
 
@@ -63,7 +66,24 @@ func findCgroups() (*cgroups, error) {
 	if err != nil {
 		return nil, err
 	}
-	return cgroupsAt(memory, cpu)
+	c, err := cgroupsAt(memory, cpu)
+	if err == nil && !c.v2 {
+		c.pidsAt, c.hasPids = c.addHierarchy(string(own), "pids")
+		c.usageAt, _ = c.addHierarchy(string(own), "cpuacct")
+	}
+	return c, err
+}
+
+// addHierarchy returns the place in dirs of a controller of v1, if this user may use it. Adding one moves the last.
+func (c *cgroups) addHierarchy(own, controller string) (at int, usable bool) {
+	dir, err := cgroupDir(own, controller)
+	if err != nil || unix.Access(dir+"/tasks", unix.W_OK) != nil {
+		return 0, false
+	}
+	if !slices.Contains(c.dirs, dir) {
+		c.dirs = slices.Insert(c.dirs, len(c.dirs)-1, dir)
+	}
+	return slices.Index(c.dirs, dir), true
 }
 
 func cgroupsAt(memory, cpu string) (*cgroups, error) {
@@ -81,7 +101,9 @@ func cgroupsAt(memory, cpu string) (*cgroups, error) {
 		if err != nil {
 			return nil, err
 		}
-		if names := strings.Fields(string(available)); !slices.Contains(names, "memory") || !slices.Contains(names, "cpu") {
+		names := strings.Fields(string(available))
+		c.hasPids = slices.Contains(names, "pids")
+		if !slices.Contains(names, "memory") || !slices.Contains(names, "cpu") {
 			return nil, fmt.Errorf("cgroup %s has not been given both the memory and cpu controllers", c.dirs[0])
 		}
 	}
@@ -133,6 +155,9 @@ func (c *cgroups) make() error {
 		return cmp.Or(c.weigh(), apply(c.memoryDir(), setting{file: "memory.swappiness", value: 0}))
 	}
 	enable := setting{file: "cgroup.subtree_control", value: "+memory +cpu"}
+	if c.hasPids {
+		enable.value = "+memory +cpu +pids"
+	}
 	all := filepath.Dir(c.cpuDir())
 	inherited := filepath.Dir(all)
 	err := retryWhile(unix.EBUSY, func() error {
@@ -167,7 +192,7 @@ func moveProcessesDown(dir string) error {
 
 // child returns one berth's cgroups.
 func (c *cgroups) child(berth int) *cgroups {
-	child := &cgroups{v2: c.v2}
+	child := &cgroups{v2: c.v2, usageAt: c.usageAt, pidsAt: c.pidsAt, hasPids: c.hasPids}
 	for _, dir := range c.dirs {
 		child.dirs = append(child.dirs, dir+"/"+strconv.Itoa(berth))
 	}
@@ -193,12 +218,14 @@ func (c *cgroups) renew() error {
 // reusable reports whether a berth's cgroups are there already, and as an ordinary sandbox leaves them.
 func (c *cgroups) reusable() bool {
 	kills, err := c.outOfMemoryKills()
-	return err == nil && kills == 0 && !slices.ContainsFunc(c.dirs, func(dir string) bool { return checkVacant(dir) != nil })
+	return err == nil && kills == 0 && c.refusedForks() == 0 && !slices.ContainsFunc(c.dirs, func(dir string) bool { return checkVacant(dir) != nil })
 }
 
 // members returns the processes of a berth.
-func (c *cgroups) members() (pids []int, err error) {
-	list, err := readAll(c.memoryDir() + "/cgroup.procs")
+func (c *cgroups) members() ([]int, error) { return readIDs(c.memoryDir() + "/cgroup.procs") }
+
+func readIDs(path string) (pids []int, err error) {
+	list, err := readAll(path)
 	for text := range strings.FieldsSeq(string(list)) {
 		if pid, _ := strconv.Atoi(text); pid > 0 {
 			pids = append(pids, pid)
@@ -263,6 +290,11 @@ func eachBerth(dir string, do func(berth string) error) error {
 }
 
 func (c *cgroups) limit(l limits) error {
+	if dir := c.pidsDir(); dir != "" {
+		if err := writeValue(dir+"/pids.max", l.processes); err != nil {
+			return err
+		}
+	}
 	err := c.setQuota(l.quotaMillis)
 	if c.v2 {
 		return cmp.Or(err, apply(c.dirs[0],

@@ -26,6 +26,7 @@ type command struct {
 	delaysBefore delays
 	stopTimer    func()
 	startedAwake time.Duration
+	timeout      *timeout
 	stdin        channel       // to the visitor, if the command has any input
 	fed          chan struct{} // closed once the request's own stdin has been written
 }
@@ -67,6 +68,7 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 	}
 	c.pid, c.startErr = uint32(started.number()), err
 	c.startedAwake = p.enclosure.awake.now()
+	c.timeout = p.stalls.watch(c.channel, cmp.Or(sandbox.Seconds(req.TimeoutS), sandbox.MaxTimeout))
 	if req.TimeoutS > 0 {
 		c.keepTime(sandbox.Seconds(req.TimeoutS))
 	}
@@ -110,12 +112,15 @@ func (c *command) feed(stdin []byte, staysOpen bool) {
 
 func (c *command) Pid() uint32 { return c.pid }
 
-func (c *command) Elapsed() time.Duration { return c.process.enclosure.awake.now() - c.startedAwake }
+func (c *command) Elapsed() time.Duration {
+	return c.process.enclosure.awake.now() - c.startedAwake - c.process.stalls.since(c.timeout)
+}
 
 func (c *command) Follow(emit func(*apiv1.ExecEvent) error) error {
 	defer c.stdin.Close()
 	defer c.end()
 	defer c.stopTimer()
+	defer c.process.stalls.forget(c.timeout)
 	exit, err := c.forwardOutput(emit)
 	if errors.Is(err, runtime.ErrEnded) && c.startErr == nil {
 		exit, err = &apiv1.ExecEvent_Exit{ExitCode: runtime.KilledExitCode, Reason: apiv1.Reason_killed}, nil
@@ -126,6 +131,8 @@ func (c *command) Follow(emit func(*apiv1.ExecEvent) error) error {
 	if err != nil {
 		return err
 	}
+	exit.Usage = cmp.Or(exit.Usage, &apiv1.Usage{})
+	exit.Usage.StalledS = c.process.stalls.since(c.timeout).Seconds()
 	exit.Reason = c.process.standing.blameGuard(exit.Reason)
 	return emit(&apiv1.ExecEvent{Exit: exit})
 }
@@ -177,7 +184,7 @@ func (c *command) forwardOutput(emit func(*apiv1.ExecEvent) error) (*apiv1.ExecE
 	if err != nil {
 		return nil, err
 	}
-	return c.parseExit(f.body)
+	return c.parseExit(f)
 }
 
 func outputEvent(data []byte, isStderr bool) *apiv1.ExecEvent {
@@ -208,11 +215,13 @@ func forwardLastOutput(last []frame, emit func(*apiv1.ExecEvent) error) error {
 	return nil
 }
 
-func (c *command) parseExit(body []byte) (*apiv1.ExecEvent_Exit, error) {
-	result, err := parseEnding(body)
+func (c *command) parseExit(ending frame) (*apiv1.ExecEvent_Exit, error) {
+	result, err := parseEnding(ending.body)
 	if err != nil {
 		return nil, err
 	}
+	result.EndedUs = ending.value
+	c.process.loseIfCutShort(c.timeout, result)
 	kills, err := c.process.vouchForCommand(result, c.delaysBefore)
 	if err != nil {
 		return nil, err
@@ -223,7 +232,7 @@ func (c *command) parseExit(body []byte) (*apiv1.ExecEvent_Exit, error) {
 		}
 		result.Reason = apiv1.Reason_out_of_memory
 	}
-	return &apiv1.ExecEvent_Exit{ExitCode: result.ExitCode, Reason: result.Reason, MemoryKills: uint32(kills)}, nil
+	return &apiv1.ExecEvent_Exit{ExitCode: result.ExitCode, Reason: result.Reason, Usage: result.Usage, MemoryKills: uint32(kills)}, nil
 }
 
 func (c *command) WriteStdin(ctx context.Context, data []byte, last bool) (written int, err error) {

@@ -21,7 +21,7 @@ type testHost struct {
 	cgroups *cgroups
 }
 
-var someLimits = limits{cpuMillis: 500, quotaMillis: 500, weightMillis: 500, memoryBytes: 64 << 20}
+var someLimits = limits{cpuMillis: 500, quotaMillis: 500, weightMillis: 500, memoryBytes: 64 << 20, processes: 512}
 
 func newTestHost(t *testing.T) *testHost {
 	if os.Geteuid() != 0 {

@@ -14,7 +14,7 @@ import (
 
 // forkRefusals counts the processes and threads that the host has refused to an enclosure: by the limit of a pids
 // cgroup, such as a pod's, or by the kernel's own. The kernel does not say whose they were. A sandbox's own limit
-// is an rlimit, and is not counted.
+// is not counted: see pids.go.
 type forkRefusals struct {
 	proc    string // where /proc is
 	spawner int    // its pid
@@ -109,10 +109,22 @@ func (f *forkRefusals) limit() (processes int64, cgroup string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	processes, cgroup = lowestLimit(f.dir, "pids.max")
-	if f.roomOnHostLocked() < 2*processesPerSandbox {
+	if f.roomOnHostLocked() < 2*f.marginLocked() {
 		return 0, cgroup
 	}
 	return processes, cgroup
+}
+
+// hostLimit is the kernel's, or 0 if that is unknown.
+func (f *forkRefusals) hostLimit() int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.kernelLimit
+}
+
+// marginLocked is the most that one sandbox of the default shape can take.
+func (f *forkRefusals) marginLocked() int64 {
+	return defaultProcesses(math.MaxInt64, 1, f.kernelLimit) + helperProcesses
 }
 
 func (f *forkRefusals) roomOnHostLocked() int64 {
@@ -131,7 +143,7 @@ func (f *forkRefusals) readLocked() {
 	}
 	// The kernel does not count refusals at its own limit, and the processes of a sandbox that met it may have
 	// ended since. So whenever the host is seen to be within one sandbox of it, that counts as a refusal.
-	if scanAfter(f.loadavg, "/", &f.hostThreads) && f.roomOnHostLocked() < processesPerSandbox {
+	if scanAfter(f.loadavg, "/", &f.hostThreads) && f.roomOnHostLocked() < f.marginLocked() {
 		f.total++
 	}
 }

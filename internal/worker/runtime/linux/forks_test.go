@@ -63,11 +63,12 @@ func TestAHostAtTheKernelsLimitOnThreadsIsNotTheProgramsFault(t *testing.T) {
 	h, f := newFakeHost(t)
 	require.Zero(t, f.refused())
 
-	h.haveThreads(10_000 - processesPerSandbox - 1)
+	const processes = 10_000 / kernelLimitFraction // what a sandbox gets there
+	h.haveThreads(10_000 - processes - helperProcesses - 1)
 	require.Zero(t, f.refused(), "a sandbox still has all its room")
 	require.Zero(t, limitOf(f), "but another could get both lost")
 
-	h.haveThreads(10_000 - MaxProcesses) // the program that met the limit has ended
+	h.haveThreads(10_000 - processes) // the program that met the limit has ended
 	require.Positive(t, f.refused())
 
 	h.haveThreads(100)

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -130,16 +131,18 @@ func TestAFileCallThatTheHostFailsCanBeRetried(t *testing.T) {
 }
 
 func TestASandboxWhoseForkTheHostRefusesIsLost(t *testing.T) {
-	_, h, s, pids := encloseWithPids(t)
-	pids.set(0)
-	_, err := h.Try(runtimetest.Command("true")) // after which the worker knows the cgroup
-	require.Error(t, err)
-	pids.set("max")
+	_, h, _, _ := encloseWithPids(t)
+	mark := marker()
+	s := h.Begin(&sandbox.Spec{Command: []string{"sleep", mark}, MaxProcesses: 512})
+	pids := pidsLimit{t, filepath.Dir(cgroupOf(awaitSleepers(t, mark, 1)[0], "pids"))} // above all of the worker's sandboxes
+	defer pids.set("max")
 	s.Output(`python3 -c '
 import os
 try:
     while True: os.posix_spawn("/bin/sleep", ["sleep", "1000"], {})
 except BlockingIOError: pass'`) // its own limit loses nothing
+	s.Kill()
+	require.NotNil(t, s.Wait())
 
 	s = h.Begin(&sandbox.Spec{Idle: true})
 	req := shell("echo ready; read go; (true); exit 0")

@@ -27,24 +27,27 @@ func withNeighbour(t *testing.T) *runtimetest.Harness {
 func TestForkBomb(t *testing.T) {
 	t.Parallel()
 	h, mark := enclose(t, linux.Config{}), marker()
-	full := h.Begin(runtimetest.Command("python3", "-c", `
+	const maxProcesses = 512
+	spec := runtimetest.Command("python3", "-c", `
 import os, time
 count = 1
 try:
     while os.posix_spawn("/bin/sleep", ["sleep", "1000"], {}): count += 1
 except BlockingIOError:
-    print(count, flush=True), open("full", "w"), os.execvp("sleep", ["sleep", "`+mark+`"])`))
+    print(count, flush=True), open("full", "w"), os.execvp("sleep", ["sleep", "`+mark+`"])`)
+	spec.MaxProcesses = maxProcesses
+	full := h.Begin(spec)
 	awaitSleepers(t, mark, 1)
 	_, err := full.ReadFile(t.Context(), "full")
 	require.NoError(t, err)
 	h.Output(runtimetest.Shell("true | true | true"))
 	full.Kill()
 	// Without root its init counts too.
-	require.InDelta(t, linux.MaxProcesses-1, number(t, string(full.Wait().Stdout)), 1)
+	require.InDelta(t, maxProcesses-1, number(t, string(full.Wait().Stdout)), 1)
 
 	needRoot(t) // an endless one is safe only with a limit on CPU
 	bomb := runtimetest.Command("bash", "-c", "f() { f | f & }; f 2>/dev/null; read -t 1000 <> <(:); while :; do :; done")
-	bomb.TimeoutS, bomb.CpuMillis = 3, 200
+	bomb.TimeoutS, bomb.CpuMillis, bomb.MaxProcesses = 3, 200, maxProcesses
 	runtimetest.RequireEnding(t, h.Run(bomb), apiv1.Reason_timeout, runtime.KilledExitCode)
 }
 

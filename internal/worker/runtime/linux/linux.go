@@ -57,9 +57,6 @@ type Config struct {
 	AllowNoLimits bool
 }
 
-// MaxProcesses is how many processes and threads one sandbox may have.
-const MaxProcesses = 512
-
 // reservedFiles are the descriptors that sandboxes must leave for the rest of a worker.
 const reservedFiles = 512
 
@@ -88,15 +85,16 @@ type linuxRuntime struct {
 	tracer     *tracing.Tracer
 	oomLog     *oomLog
 
-	spareFiles     spareFiles
-	lingeringFiles atomic.Int64 // of the connections of sandboxes that have ended
-	diskMiB        atomic.Int64
-	processLimit   atomic.Int64
-	cpuMillis      int64
-	memoryMiB      int64
-	diskSizeMiB    int64
-	cluster        string
-	sources        admission.Sources // but for processes
+	spareFiles       spareFiles
+	lingeringFiles   atomic.Int64 // of the connections of sandboxes that have ended
+	diskMiB          atomic.Int64
+	processLimit     atomic.Int64
+	defaultProcesses atomic.Int64
+	cpuMillis        int64
+	memoryMiB        int64
+	diskSizeMiB      int64
+	cluster          string
+	sources          admission.Sources // but for processes
 
 	returning                  bool // it has run before, and has yet to catch up on its chores
 	moving                     atomic.Bool

@@ -11,7 +11,7 @@ import (
 // right shape is nearly always free. See journal/cold-slots.md.
 func berthsFor(slots int) int { return min(slots+slots/8, uidsPerDock) }
 
-var defaultLimits = limitsOf(&sandbox.Spec{CpuMillis: sandbox.DefaultCPUMillis, MemoryMib: sandbox.DefaultMemoryMiB})
+var defaultLimits = limitsOf(&sandbox.Spec{CpuMillis: sandbox.DefaultCPUMillis, MemoryMib: sandbox.DefaultMemoryMiB}, DefaultProcesses)
 
 // A berthPool matches berths by their CPU quota, since changing that walks every cgroup of the host
 // under one lock. It goes round those of a quota in turn, which gives the kernel time to free what the

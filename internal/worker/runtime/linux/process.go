@@ -46,7 +46,11 @@ type process struct {
 	outputFiles      []string
 	idle, hasNetwork bool
 	memoryBytes      int64
-	earlierBuffers   int64 // bytes that the connections of its berth's earlier sandboxes held at its start
+	maxProcesses     int64
+	usageBefore      usageBefore
+	stalls           stallMeter
+	timeout          *timeout // its own, once it has started
+	earlierBuffers   int64    // bytes that the connections of its berth's earlier sandboxes held at its start
 	berth            *berth
 	container        *container // nil unless it has an image
 	init             channel
@@ -126,7 +130,8 @@ func (p *process) start(ctx context.Context, spec *sandbox.Spec, watch *startWat
 	}
 	p.standing.delays = p.delays()
 	pass := e.gate.enter()
-	p.berth, err = e.berths.take(limitsOf(spec))
+	p.maxProcesses = e.maxProcesses(spec)
+	p.berth, err = e.berths.take(limitsOf(spec, p.maxProcesses))
 	if err == nil {
 		err = ctx.Err()
 	}
@@ -179,6 +184,8 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	if err := p.standing.traces.begin(e, uid, p.memoryBytes, p.container); err != nil {
 		return err
 	}
+	p.usageBefore = p.berth.beginUsage()
+	p.stalls.begin(p.berth, spec.CpuMillis, p.usageBefore.cpu)
 	p.earlierBuffers = p.berth.cgroups.bufferBytes()
 	network, err := egress.NewPlan(spec.AllowNetwork)
 	if err != nil {
@@ -189,7 +196,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	q.flag(true)
 	q.sockets(network.Sockets)
 	q.number(uid)
-	q.number(MaxProcesses)
+	q.number(p.berth.processRlimit(p.maxProcesses))
 	q.number(int64(spec.MemoryMib) << 20 / scratchFraction)
 	q.number(int64(spec.CpuMillis))
 	q.number(int64(spec.MaxResultBytes))
@@ -235,6 +242,9 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 		e.users.Go(func() { p.serveNetwork(network, sockets) })
 	}
 	p.startedUs, p.deadlineUs = started.value, started.value+sandbox.Seconds(spec.TimeoutS).Microseconds()
+	if err == nil {
+		p.timeout = p.stalls.watch(p.init, sandbox.Seconds(spec.TimeoutS))
+	}
 	return err
 }
 
@@ -361,9 +371,12 @@ func (p *process) collect(report func(*apiv1.Result)) error {
 	defer context.AfterFunc(p.enclosure.broken, p.init.stopListening)()
 	result, err := p.readResult()
 	if err != nil {
+		p.stalls.end()
 		p.lose(errors.New("its init was killed, or has failed"))
 		return err
 	}
+	p.loseIfCutShort(p.timeout, result)
+	p.completeUsage(result.Usage)
 	report(p.settle(result))
 	gone, err := p.init.receive()
 	p.enclosure.giveNetwork(gone.file)
@@ -442,12 +455,15 @@ var errBadFrame = errors.New("a helper sent a frame that makes no sense")
 // parseEnding reads what send_ending writes, in helper/src/program.c.
 func parseEnding(body []byte) (*apiv1.Result, error) {
 	field := func(i int) int32 { return int32(binary.NativeEndian.Uint32(body[4*i:])) }
-	if len(body) < 16 || field(3) < 0 || int(field(3)) > len(body)-16 {
+	const headerBytes = 32
+	if len(body) < headerBytes || field(3) < 0 || int(field(3)) > len(body)-headerBytes {
 		return nil, errBadFrame
 	}
-	output, stdoutBytes := body[16:], field(3)
+	output, stdoutBytes := body[headerBytes:], field(3)
+	cpuUs, peakKiB := int64(binary.NativeEndian.Uint64(body[16:])), int64(binary.NativeEndian.Uint64(body[24:]))
 	return &apiv1.Result{
 		ExitCode: field(0), Reason: apiv1.Reason(field(1)), Truncated: field(2) != 0,
 		Stdout: output[:stdoutBytes:stdoutBytes], Stderr: output[stdoutBytes:],
+		Usage: &apiv1.Usage{CpuS: float64(cpuUs) / 1e6, PeakMemoryMib: mib(peakKiB << 10)},
 	}, nil
 }

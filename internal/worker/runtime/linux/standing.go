@@ -96,8 +96,11 @@ func (p *process) examineLocked() {
 	if err == nil {
 		err = p.container.checkDisk()
 	}
+	if err == nil {
+		err = p.berth.checkForks(p.maxProcesses)
+	}
 	if err == nil && p.enclosure.forks.anySince(s.refusedForks) {
-		err = errors.New("its host had no room for another process")
+		err = errHostRefusedFork
 	}
 	if err != nil {
 		p.logLoss(err)

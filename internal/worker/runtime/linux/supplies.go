@@ -23,8 +23,8 @@ const (
 	// measureEvery is how soon a worker notices a change in its host's free disk, or in its limits on processes.
 	measureEvery = time.Second
 
-	// processesPerSandbox allows for its init and a few visitors.
-	processesPerSandbox = MaxProcesses + 8
+	// processesPerSandbox is the least that a sandbox of the default shape needs.
+	processesPerSandbox = leastDefaultProcesses + helperProcesses
 	// ownProcesses are left for the worker's threads and its spawners.
 	ownProcesses = 128
 
@@ -47,7 +47,7 @@ func (f spareFiles) unusedDisks() int64 { return int64(f) / 12 / filesPerDisk }
 func (r *linuxRuntime) Needs(spec *sandbox.Spec) admission.Supplies {
 	needs := admission.Supplies{
 		CPUMillis: int64(sandbox.CPURequestMillis(spec)), MemoryMiB: int64(spec.MemoryMib),
-		Descriptors: egress.MostDescriptors(len(spec.AllowNetwork)), Processes: processesPerSandbox,
+		Descriptors: egress.MostDescriptors(len(spec.AllowNetwork)), Processes: r.maxProcesses(spec) + helperProcesses,
 	}
 	if spec.Image != "" {
 		needs.DiskMiB = int64(sandbox.DiskMiB(spec))
@@ -113,6 +113,8 @@ func (e *enclosure) measureProcesses() {
 	}
 	e.host.DrawFrom(sources)
 	e.processLimit.Store(limit)
+	slots := int64(e.berths.slots) * e.host.SharingProcesses(time.Now()) // taking the others to be of this worker's size
+	e.defaultProcesses.Store(defaultProcesses(limit-ownProcesses, slots, e.forks.hostLimit()))
 }
 
 func (e *enclosure) warnOfProcessLimit() {

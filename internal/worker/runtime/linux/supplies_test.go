@@ -41,10 +41,9 @@ func TestTheDiskThatCanBePromisedIsWhatIsFreeOrAlreadyASandboxes(t *testing.T) {
 
 func TestTheProcessesThatCanBePromisedAreWithinThePidsLimit(t *testing.T) {
 	r, _, _, pids := encloseWithPids(t)
-	needs := r.Needs(runtimetest.Command("true")).Processes
 	for _, sandboxes := range []int64{2, 0} {
-		pids.set(sandboxes*linux.MaxProcesses + 200)
-		require.Eventually(t, func() bool { return r.Supplies().Processes/needs == sandboxes }, runtimetest.Patience, pollInterval)
+		pids.set(sandboxes*512 + 200)
+		require.Eventually(t, func() bool { return r.Supplies().Processes/r.Needs(runtimetest.Command("true")).Processes == sandboxes }, runtimetest.Patience, pollInterval)
 	}
 }
 

@@ -23,7 +23,7 @@ const (
 	// maxLocks take 12 MiB.
 	maxLocks = 1 << 16
 	// maxSharedLocks is for one file that other sandboxes have too, since each of their closes walks its locks.
-	maxSharedLocks = 4 * MaxProcesses
+	maxSharedLocks = 2048
 	// Under cgroup v1 the buffers of TCP and UDP have a limit apart, as large as the sandbox's. But each connection may queue
 	// a packet beyond that. Those may come to as much again, and this much more.
 	spareBufferBytes = 32 << 20

@@ -88,6 +88,7 @@ func (v *visit) ask(q *request) {
 // next returns the visitor's next frame, its *failure, or why there is neither.
 func (v *visit) next() (frame, error) {
 	f, err := v.receive()
+	v.process.blameOwnLimit(err)
 	v.process.enclosure.forks.excuse(err)
 	if _, failed := errors.AsType[*failure](err); failed || err == nil {
 		return f, err
@@ -128,6 +129,7 @@ func (p *process) Lifetime() (startedUs, deadlineUs int64) {
 func (p *process) SetTimeout(timeout time.Duration) error {
 	p.timing.Lock()
 	defer p.timing.Unlock()
+	p.stalls.restart(p.timeout, timeout)
 	reply, err := p.branch(orderTimeout, timeout.Microseconds())
 	if err != nil {
 		return err

@@ -114,6 +114,7 @@ type orderKind int64
 
 const (
 	orderBranch orderKind = iota
+	orderExtend
 	orderTimeout
 	orderSignal
 	orderResize

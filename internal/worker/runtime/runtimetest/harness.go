@@ -158,7 +158,7 @@ func (s *Sandbox) Do(req *apiv1.ExecRequest) *apiv1.Result {
 	require.NoError(s.t, s.Exec(ctx, req, func(event *apiv1.ExecEvent) error {
 		require.Zero(s.t, result.Reason, "an event came after the exit")
 		result.Stdout, result.Stderr = append(result.Stdout, event.Stdout...), append(result.Stderr, event.Stderr...)
-		result.ExitCode, result.Reason = event.Exit.GetExitCode(), event.Exit.GetReason()
+		result.ExitCode, result.Reason, result.Usage = event.Exit.GetExitCode(), event.Exit.GetReason(), event.Exit.GetUsage()
 		return nil
 	}))
 	return result

@@ -1,6 +1,7 @@
 // Reaping a process frees its entries in /proc, of which it can have as many as its memory allows.
 // So whoever keeps a deadline only looks at its children, and a thread with no other duty reaps them.
 #include "helper.h"
+#include <sys/resource.h>
 #include <sys/signalfd.h>
 
 // A lean sandbox has no /proc, so processes are found by trying each pid. This many take a few milliseconds.
@@ -59,6 +60,20 @@ bool await_no_live_children(int64_t until_us) {
         await_child(left_ms);
     }
     return true;
+}
+
+static int64_t cpu_us(struct rusage *usage) {
+    struct timeval user = usage->ru_utime, system = usage->ru_stime;
+    return (user.tv_sec + system.tv_sec) * 1000000 + user.tv_usec + system.tv_usec;
+}
+
+struct usage children_usage(struct children *children) {
+    struct rusage reaped, first = {0};
+    getrusage(RUSAGE_CHILDREN, &reaped);
+    // If it is not there, it may have been reaped only just now.
+    if (syscall(SYS_waitid, P_PID, children->first, NULL, WEXITED | WNOHANG | WNOWAIT | __WALL, &first) < 0)
+        getrusage(RUSAGE_CHILDREN, &reaped);
+    return (struct usage){cpu_us(&reaped) + cpu_us(&first), MAX(reaped.ru_maxrss, first.ru_maxrss)};
 }
 
 // Counts the processes that were there at the last call too, so the first call returns 0.

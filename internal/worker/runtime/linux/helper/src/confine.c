@@ -11,7 +11,7 @@ enum { CLERK_UID = (1 << 30) - 1 };
 
 struct cgroups {
     bool v2;
-    int fds[2], count; // the tasks files of v1, or the directory of v2
+    int fds[4], count; // the tasks files of v1, or the directory of v2
 };
 
 static struct cgroups take_cgroups(struct request *request) {
@@ -124,8 +124,9 @@ static const char *become_containers_user(char *user) {
 const char *become_program(char *user) {
     must(unshare(CLONE_NEWCGROUP), "make a cgroup namespace");
     install_seal();
-    must(setrlimit(RLIMIT_NPROC, &(struct rlimit){sandbox.max_processes, sandbox.max_processes}),
-         "limit processes");
+    // Where a cgroup limits them, other processes with the same uid must not count. A worker that may not lift its own limit passes that on.
+    rlim_t processes = sandbox.max_processes ?: RLIM_INFINITY;
+    if (setrlimit(RLIMIT_NPROC, &(struct rlimit){processes, processes}) < 0 && errno != EPERM) fail("limit processes");
     if (in_container()) return become_containers_user(user);
     must(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "set no_new_privs");
     set_ids(sandbox.uid);

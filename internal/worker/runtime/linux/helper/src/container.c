@@ -30,7 +30,7 @@ static void make_user_namespaces(pid_t makers[NAMESPACES]) {
     static char stacks[NAMESPACES][MAKER_STACK_BYTES] __attribute__((aligned(16)));
     struct rlimit ours;
     must(getrlimit(RLIMIT_NPROC, &ours), "getrlimit");
-    must(setrlimit(RLIMIT_NPROC, &(struct rlimit){sandbox.max_processes, ours.rlim_max}), "limit processes");
+    must(setrlimit(RLIMIT_NPROC, &(struct rlimit){sandbox.max_processes ?: ours.rlim_max, ours.rlim_max}), "limit processes");
     must(prctl(PR_SET_SECUREBITS, SECBIT_NO_SETUID_FIXUP), "keep capabilities");
     must(syscall(SYS_setresuid, sandbox.uid, sandbox.uid, 0), "setresuid");
     for (int i = 0; i < NAMESPACES; i++)

@@ -37,7 +37,7 @@ enum { LEASE_FD = 3, SPAWN_FD, FIRST_LOCK_FD, LAST_LOCK_FD, EXECUTABLE_FD };
 // The socket of this process: each of the spawner, an init and a visitor has its own.
 extern int channel;
 
-enum { MAX_PASSED_FDS = 8 };
+enum { MAX_PASSED_FDS = 12 };
 
 // A request is a sequence of numbers and strings, and the descriptors that came with it.
 struct request {
@@ -55,6 +55,7 @@ int take_fd(struct request *);         // -1 if the worker sent none
 struct order {
     enum {
         ORDER_BRANCH,  // fork a helper, whose channel is fd
+        ORDER_EXTEND,  // add value microseconds to the deadline
         ORDER_TIMEOUT, // move the deadline to value microseconds from now, and answer on fd;
                        // to a visitor, that the worker has been awake for its command's timeout
         ORDER_SIGNAL,
@@ -288,6 +289,8 @@ bool has_live_children(void);
 bool await_child(int wait_ms); // false if none has ended within the time
 void reap_in_background(struct children *);
 bool await_no_live_children(int64_t until_us); // false if some are alive at that time
+// What the kernel has counted for the first child and those that have been reaped.
+struct usage { int64_t cpu_us, peak_kib; } children_usage(struct children *);
 int64_t cpu_since_last_look_us(pid_t last_pid);
 // The kernel gives out lower pids only once, so they are in order of birth.
 enum { ORDERED_PIDS = 300 };
@@ -303,6 +306,7 @@ struct program {
     bool idle; // it only writes the sandbox's files, and its success ends nothing
     int stop;  // the program is to be killed once this is readable; -1 for none
     int64_t timeout_us, deadline_us, ended_us; // the deadline is in program_time_us
+    struct usage usage;    // for its ending
     struct output *output; // NULL if it has none
     void (*obey)(struct program *, struct order);
 };

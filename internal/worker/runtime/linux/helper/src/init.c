@@ -180,6 +180,7 @@ void run_init(void) {
     enum reason reason = watch_program(&program);
     kill_sandbox(&program);
     finish_reading(&output);
+    program.usage = children_usage(&program.children);
     bool has_failed = reason == COMPLETED && program.children.exit_code != 0;
     if (has_failed && !lean && network_may_have_connections()) send_frame(FRAME_STILL_CONNECTED, 0, NULL, 0);
     // A container's clerk has to enter a user namespace, which a process with threads cannot.

@@ -138,7 +138,10 @@ static enum reason await_reason(struct program *program) {
         if (events[ORDERS].revents) {
             struct order order;
             if (starting || !receive_order(&order)) return KILLED;
-            program->obey(program, order);
+            if (order.kind == ORDER_EXTEND)
+                program->deadline_us += order.value;
+            else
+                program->obey(program, order);
         }
         if (events[STDOUT].revents || events[STDERR].revents)
             reader_at_us = now_us(CLOCK_MONOTONIC) + OUTPUT_REST_US;
@@ -162,6 +165,6 @@ void send_ending(struct program *program, enum reason reason, bool truncated,
                  const struct iovec output[2]) {
     int32_t exit_code = reason == COMPLETED ? program->children.exit_code : KILLED_CODE;
     int32_t ending[] = {exit_code, reason, truncated, output[0].iov_len};
-    struct iovec parts[] = {{ending, sizeof ending}, output[0], output[1]};
+    struct iovec parts[] = {{ending, sizeof ending}, {&program->usage, sizeof program->usage}, output[0], output[1]};
     send_parts(FRAME_ENDED, program->ended_us, parts, COUNT(parts), -1);
 }

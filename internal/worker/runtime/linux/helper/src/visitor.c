@@ -144,6 +144,9 @@ static void serve_exec(struct request *request) {
         leave_drain();
         return;
     }
+    // What was killed with it counts only once it has been reaped.
+    while (reason != COMPLETED && waitpid(-1, NULL, WNOHANG | __WALL) > 0) continue;
+    command.usage = children_usage(&command.children);
     send_ending(&command, whole ? reason : TIMEOUT, false, (struct iovec[2]){0});
     leave_drain();
     close(channel);

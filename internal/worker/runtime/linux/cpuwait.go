@@ -1,0 +1,137 @@
+package linux
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// The kernel counts how long each thread has waited for a CPU, but not who had it. So a sandbox's stall is worked out from
+// what it could have had: the time for which it was busy, less the time that the same work would have taken with its limit
+// and its own CPUs to itself. journal/stalls.md has the measures that were rejected.
+
+const (
+	// wakeTime is how long a thread may take to get a CPU that is idle.
+	wakeTime = 50 * time.Microsecond
+	// Threads that have ended are taken to have waited like the live ones, which can stand for up to so many times their own work.
+	maxUnseenRatio = 8
+)
+
+// threadTimes are a line of /proc/PID/schedstat, or the difference of two.
+type threadTimes struct {
+	ran, waited time.Duration
+	turns       int64
+}
+
+// A busyThread has run since the last look.
+type busyThread struct {
+	threadTimes
+	cpus unix.CPUSet // its affinity
+}
+
+// A cpuInterval is what a sandbox did between two looks.
+type cpuInterval struct {
+	length, used time.Duration
+	limitCores   float64
+	throttled    bool // by its own quota
+	threads      []busyThread
+	// earlierWait is the recent intervals' waitRatio. The threads that are alive at one look are a poor sample of those that were not.
+	earlierWait float64
+}
+
+func (t busyThread) wait() time.Duration { return max(t.waited-time.Duration(t.turns)*wakeTime, 0) }
+
+// waitRatio is how long its live threads have waited for each second that they ran.
+func (i cpuInterval) waitRatio() float64 {
+	var ran, waited time.Duration
+	for _, t := range i.threads {
+		ran, waited = ran+t.ran, waited+t.wait()
+	}
+	return float64(waited) / float64(max(ran, i.used/maxUnseenRatio, 1))
+}
+
+// stall is how much sooner the work would have been done, had no neighbour wanted a CPU.
+func (i cpuInterval) stall() time.Duration {
+	var ran, waited, longest float64
+	demand := map[unix.CPUSet]int{}
+	for _, t := range i.threads {
+		ran, waited, longest = ran+float64(t.ran), waited+float64(t.wait()), max(longest, float64(t.ran+t.wait()))
+		demand[t.cpus]++
+	}
+	used := float64(i.used)
+	waited += max(used-ran, 0) * max(i.waitRatio(), i.earlierWait)
+	if waited == 0 {
+		return 0
+	}
+	wanted := used + waited
+	cpus := float64(usableCPUs(demand))
+
+	// Threads may have taken turns, so their times add up. But not if they were waiting for each other or for their quota.
+	busy := wanted
+	if i.throttled || cpus < float64(len(i.threads)) && cpus <= i.limitCores {
+		busy = longest
+	} else if cpus >= float64(len(i.threads)) {
+		cpus = i.limitCores // those that have ended may have had more
+	}
+	busy = min(busy, float64(i.length))
+	if busy == 0 {
+		return 0
+	}
+	stall := time.Duration(busy - used/min(wanted/busy, i.limitCores, cpus))
+	if i.throttled {
+		stall -= cpuPeriod // it may be waiting for the next, having had all of this one's quota
+	}
+	return max(stall, 0)
+}
+
+// usableCPUs is how many CPUs some threads could use at once, given how many of them have each affinity.
+func usableCPUs(demand map[unix.CPUSet]int) (usable int) {
+	var union unix.CPUSet
+	for cpus, threads := range demand {
+		usable += min(threads, cpus.Count())
+		for word := range cpus {
+			union[word] |= cpus[word]
+		}
+	}
+	return max(min(usable, union.Count()), 1)
+}
+
+// threadsSince returns the times of a berth's threads, and what those that have run have done since the earlier ones were read.
+func (c *cgroups) threadsSince(earlier map[int]threadTimes) (all map[int]threadTimes, busy []busyThread) {
+	all = map[int]threadTimes{}
+	for _, tid := range c.threads() {
+		var now threadTimes
+		text, _ := readStart(fmt.Sprint("/proc/", tid, "/schedstat"))
+		if _, err := fmt.Sscan(text, &now.ran, &now.waited, &now.turns); err != nil {
+			continue // it has ended
+		}
+		all[tid] = now
+		last := earlier[tid]
+		t := busyThread{threadTimes: threadTimes{now.ran - last.ran, now.waited - last.waited, now.turns - last.turns}}
+		if t.ran > 0 && unix.SchedGetaffinity(tid, &t.cpus) == nil {
+			busy = append(busy, t)
+		}
+	}
+	return all, busy
+}
+
+// hasRunnableThread sees a wait that is not over, which the kernel has yet to count.
+func (c *cgroups) hasRunnableThread() bool {
+	for _, tid := range c.threads() {
+		if status, _ := readStart(fmt.Sprint("/proc/", tid, "/status")); strings.Contains(status, "\nState:\tR") {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *cgroups) threads() []int {
+	file := "/tasks"
+	if c.v2 {
+		file = "/cgroup.threads"
+	}
+	tids, _ := readIDs(c.cpuDir() + file) // without them there is no stall to see
+	return tids
+}

@@ -1,0 +1,254 @@
+package linux
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// Time that a sandbox spends waiting for a CPU that its neighbours have does not count against its timeout, or a command's.
+// Helpers keep the deadlines, so that those pass even while the worker is paused. The worker looks at the sandbox now and
+// then, and moves them: by the stall so far, and by what is likely to follow before it can look again.
+
+const (
+	// A timeout is extended by at most so many times itself, or by minStallAllowed if that is more.
+	maxStallRatio, minStallAllowed = 10, time.Minute
+
+	// Looks are usualLookGap apart at first, so a brief sandbox has none. Later they are a fraction of its age apart, so an
+	// hour takes about 70. They come closer again before a deadline.
+	usualLookGap, ageFraction, minLookGap = 500 * time.Millisecond, 8, 25 * time.Millisecond
+	// lookGapPerThread keeps a sandbox with thousands of threads from keeping its worker busy.
+	lookGapPerThread = 100 * time.Microsecond
+	// lateLook is how late a worker on a busy host is expected to be.
+	lateLook = 250 * time.Millisecond
+	// waitRatioDecay is how much of a sandbox's waitRatio is left at the next look.
+	waitRatioDecay = 0.8
+	// A timeout stands if stalls have taken no more of it than this, or than a tenth.
+	negligibleStall = 100 * time.Millisecond
+)
+
+var errStalledTooLong = errors.New("it ran out of time while it waited for a CPU that others had")
+
+// A stallMeter measures one sandbox's stalls, and extends its timeouts.
+type stallMeter struct {
+	mu         sync.Mutex
+	cgroups    *cgroups // nil if it has none, or has ended
+	limitCores float64
+	timer      *time.Timer
+	due        time.Time
+	timeouts   []*timeout
+
+	stalled time.Duration // until lookedAt
+	rate    float64       // the fraction of the last interval that was a stall
+
+	lookedAt, throttledAt time.Time
+	used                  time.Duration
+	throttles             int64
+	waitRatio             float64       // the highest of late
+	uncounted             time.Duration // of the last interval, which may have ended in a wait that the next will count
+	threads               map[int]threadTimes
+}
+
+// A timeout is the worker's copy of one that a helper keeps. Its meter guards it.
+type timeout struct {
+	helper        channel
+	length        time.Duration
+	began         time.Time
+	stalledBefore time.Duration
+	extended      time.Duration
+}
+
+// begin is called before the sandbox has a process.
+func (m *stallMeter) begin(b *berth, cpuMillis uint32, used time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	m.cgroups, m.limitCores = b.cgroups, float64(cpuMillis)/1000
+	m.lookedAt, m.used, m.throttles = time.Now(), used, b.throttles
+}
+
+// end is called before the berth can pass to another sandbox.
+func (m *stallMeter) end() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.rate > 0 && m.cgroups != nil { // it may have slept since the last look, and its threads are gone
+		used, _ := m.cgroups.cpuUsed()
+		m.stalled += m.projected(time.Now(), used)
+	}
+	m.cgroups, m.rate, m.threads = nil, 0, nil
+	if m.timer != nil {
+		m.timer.Stop()
+	}
+}
+
+// projected is the stall since the last look, if the sandbox has had to wait for its CPU time as it did before.
+func (m *stallMeter) projected(now time.Time, used time.Duration) time.Duration {
+	since := float64(now.Sub(m.lookedAt))
+	unhindered := float64(used-m.used) / m.limitCores
+	return time.Duration(max(0, min(m.rate*since, since-unhindered)))
+}
+
+// watch extends the timeout that a helper has just begun to keep, until forget is called.
+func (m *stallMeter) watch(helper channel, length time.Duration) *timeout {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	t := &timeout{helper: helper}
+	m.timeouts = append(m.timeouts, t)
+	m.restartLocked(t, length)
+	return t
+}
+
+// restart is for a timeout that its helper is to count from now.
+func (m *stallMeter) restart(t *timeout, length time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.restartLocked(t, length)
+}
+
+func (m *stallMeter) restartLocked(t *timeout, length time.Duration) {
+	now := time.Now()
+	t.length, t.began, t.stalledBefore, t.extended = length, now, m.total(now), 0
+	if m.cgroups == nil {
+		return
+	}
+	wait := m.nextGap(now)
+	if m.timer == nil {
+		m.timer, m.due = time.AfterFunc(wait, m.look), now.Add(wait)
+	} else if now.Add(wait).Before(m.due) {
+		m.timer.Reset(wait)
+		m.due = now.Add(wait)
+	}
+}
+
+func (m *stallMeter) forget(t *timeout) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.timeouts = slices.DeleteFunc(m.timeouts, func(other *timeout) bool { return other == t })
+}
+
+// total is the sandbox's stall so far.
+func (m *stallMeter) total(now time.Time) time.Duration {
+	return m.stalled + time.Duration(m.rate*float64(now.Sub(m.lookedAt)))
+}
+
+func (m *stallMeter) during(t *timeout, now time.Time) time.Duration {
+	return min(max(m.total(now)-t.stalledBefore, 0), now.Sub(t.began))
+}
+
+// since is the stall since a timeout began, or with nil since the sandbox did.
+func (m *stallMeter) since(t *timeout) time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if t == nil {
+		return m.total(time.Now())
+	}
+	return m.during(t, time.Now())
+}
+
+// cutShort is for a timeout that has passed. It reports whether stalls took part of it: because they went beyond what
+// is allowed, or because the worker was too late to extend it.
+func (m *stallMeter) cutShort(t *timeout, at time.Time) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if t == nil {
+		return false
+	}
+	had := at.Sub(t.began) - m.during(t, at)
+	return m.during(t, at) > t.extended && had < t.length-max(negligibleStall, t.length/10)
+}
+
+func (m *stallMeter) nextGap(now time.Time) time.Duration {
+	gap := sandbox.MaxTimeout
+	for _, t := range m.timeouts {
+		age := now.Sub(t.began)
+		left := t.length + t.extended - age
+		if left <= 0 { // its clock has stood still, as in a pause
+			left = 2 * usualLookGap
+		}
+		own := t.length + m.during(t, now) - age
+		if own > 0 {
+			left = min(left, 2*own)
+		}
+		gap = min(gap, max(usualLookGap, age/ageFraction), left/2)
+	}
+	return max(gap, minLookGap, time.Duration(len(m.threads))*lookGapPerThread)
+}
+
+func (m *stallMeter) look() {
+	type order struct {
+		helper channel
+		by     time.Duration
+	}
+	var orders []order
+	m.mu.Lock()
+	if m.cgroups != nil {
+		now := time.Now()
+		m.measure(now)
+		gap := m.nextGap(now)
+		for _, t := range m.timeouts {
+			if by := m.extension(t, now, gap) - t.extended; by.Abs() >= time.Millisecond {
+				t.extended += by
+				orders = append(orders, order{t.helper, by})
+			}
+		}
+		gap = min(gap, m.nextGap(now))
+		m.timer.Reset(gap)
+		m.due = now.Add(gap)
+	}
+	m.mu.Unlock()
+	for _, o := range orders {
+		_ = o.helper.order(orderExtend, o.by.Microseconds()) // its program may have ended
+	}
+}
+
+// extension is what a timeout should have been extended by in all, if the next look is to come after gap.
+func (m *stallMeter) extension(t *timeout, now time.Time, gap time.Duration) time.Duration {
+	stalled := m.during(t, now)
+	if now.Sub(t.began)-stalled < t.length {
+		stalled += time.Duration(m.rate * float64(gap+lateLook))
+	}
+	return min(stalled, max(maxStallRatio*t.length, minStallAllowed))
+}
+
+// measure costs a sandbox that is asleep one read.
+func (m *stallMeter) measure(now time.Time) {
+	used, err := m.cgroups.cpuUsed()
+	if err != nil {
+		return
+	}
+	if used == m.used && m.rate == 0 && m.nextGap(now) >= usualLookGap {
+		m.lookedAt = now
+		return
+	}
+	if times, err := m.cgroups.timesThrottled(); err == nil && times != m.throttles {
+		m.throttles, m.throttledAt = times, now
+	}
+	throttled := now.Sub(m.throttledAt) < 3*cpuPeriod // the kernel counts a period when it ends
+	if used == m.used && !throttled && m.cgroups.hasRunnableThread() {
+		m.rate = 1 // it has had no CPU at all, and the interval goes on until it does
+		return
+	}
+	length := now.Sub(m.lookedAt)
+	interval := cpuInterval{length: length + m.uncounted, used: used - m.used, limitCores: m.limitCores, throttled: throttled, earlierWait: m.waitRatio}
+	m.threads, interval.threads = m.cgroups.threadsSince(m.threads)
+	stall := interval.stall()
+	m.stalled, m.rate = m.stalled+stall, min(float64(stall)/float64(length), 1)
+	m.waitRatio, m.uncounted = max(interval.waitRatio(), m.waitRatio*waitRatioDecay), 0
+	if throttled { // which is no neighbour's doing
+		m.waitRatio = 0
+	} else if stall > 0 {
+		m.uncounted = min(max(interval.length-stall-time.Duration(float64(interval.used)/m.limitCores), 0), lateLook)
+	}
+	m.lookedAt, m.used = now, used
+}
+
+// loseIfCutShort is called with the ending of a sandbox or a command, and the timeout that it had.
+func (p *process) loseIfCutShort(t *timeout, ending *apiv1.Result) {
+	if ending.Reason == apiv1.Reason_timeout && p.stalls.cutShort(t, time.UnixMicro(ending.EndedUs)) {
+		p.logLoss(errStalledTooLong)
+		p.lose(errStalledTooLong)
+	}
+}

@@ -1,0 +1,56 @@
+package linux
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestOnlyNeighboursMakeAStall(t *testing.T) {
+	const ms = time.Millisecond
+	threads := func(count, cpus int, ran, waited time.Duration) []busyThread {
+		return slices.Repeat([]busyThread{{threadTimes{ran: ran, waited: waited}, unix.CPUSet{1<<cpus - 1}}}, count)
+	}
+	for name, test := range map[string]struct {
+		cpuInterval
+		stall time.Duration
+	}{
+		"a quarter of a core":             {cpuInterval{used: 250 * ms, limitCores: 1, threads: threads(1, 8, 250*ms, 750*ms)}, 750 * ms},
+		"the same, under a higher limit":  {cpuInterval{used: 250 * ms, limitCores: 4, threads: threads(1, 8, 250*ms, 750*ms)}, 750 * ms},
+		"half of its limit":               {cpuInterval{used: 250 * ms, limitCores: 0.5, threads: threads(1, 8, 250*ms, 750*ms)}, 500 * ms},
+		"half of four cores":              {cpuInterval{used: 2000 * ms, limitCores: 4, threads: threads(4, 8, 500*ms, 500*ms)}, 500 * ms},
+		"threads that take turns":         {cpuInterval{used: 200 * ms, limitCores: 1, threads: threads(10, 4, 20*ms, 80*ms)}, 800 * ms},
+		"processes that have ended":       {cpuInterval{used: 200 * ms, limitCores: 1, threads: threads(1, 8, 50*ms, 150*ms)}, 600 * ms},
+		"its own quota":                   {cpuInterval{used: 100 * ms, limitCores: 0.1, throttled: true, threads: threads(1, 8, 100*ms, 900*ms)}, 0},
+		"its own quota, and then a sleep": {cpuInterval{used: 400 * ms, limitCores: 1, throttled: true, threads: threads(8, 8, 50*ms, 350*ms)}, 0},
+		"its own threads":                 {cpuInterval{used: 4000 * ms, limitCores: 8, threads: threads(8, 4, 500*ms, 500*ms)}, 0},
+		"its own threads, pinned":         {cpuInterval{used: 400 * ms, limitCores: 4, threads: threads(8, 1, 50*ms, 350*ms)}, 0},
+		"a sleep":                         {cpuInterval{used: 10 * ms, limitCores: 1, threads: threads(1, 8, 10*ms, 0)}, 0},
+	} {
+		test.length = time.Second
+		require.InDelta(t, test.stall, test.cpuInterval.stall(), float64(ms), name)
+	}
+}
+
+func TestAnExtensionIsBoundedAndATimeoutBeyondItIsNotThePrograms(t *testing.T) {
+	began := time.Now()
+	m, limit := &stallMeter{lookedAt: began, rate: 0.999}, &timeout{length: time.Second, began: began}
+	at := began.Add(limit.length + minStallAllowed)
+	limit.extended = m.extension(limit, at, usualLookGap)
+	require.Equal(t, minStallAllowed, limit.extended)
+	require.True(t, m.cutShort(limit, at))
+
+	m.rate, at = 0.75, began.Add(4*time.Second)
+	limit.extended = m.extension(limit, at, usualLookGap)
+	require.Equal(t, 3*time.Second, limit.extended)
+	require.False(t, m.cutShort(limit, at))
+}
+
+func TestTheDefaultOfProcessesNeverCostsASlotThatTheLeastWouldHave(t *testing.T) {
+	require.EqualValues(t, DefaultProcesses, defaultProcesses(1<<40, 70, 1<<22))
+	require.EqualValues(t, 1000-helperProcesses, defaultProcesses(70_000, 70, 1<<22))
+	require.EqualValues(t, leastDefaultProcesses, defaultProcesses(4096, 70, 1<<22))
+}
