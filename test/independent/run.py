@@ -83,12 +83,13 @@ def inside(name, folder, seed):
 def own_cgroups(name, cores):
     """Workers make their cgroups below their own, so each plan has its own."""
     mine = {controller: line.split(":", 2)[2].strip() for line in open("/proc/self/cgroup") for controller in line.split(":")[1].split(",")}
-    dirs = [f"/sys/fs/cgroup/{k}{mine[k]}/{name}" for k in ("cpu", "memory")] if "memory" in mine else [f"/sys/fs/cgroup/{name}"]
+    dirs = [f"/sys/fs/cgroup/{k}{mine[k]}/{name}" for k in ("cpu", "memory", "cpuacct", "pids")] if "memory" in mine else [f"/sys/fs/cgroup/{name}"]
+    dirs = list(dict.fromkeys(map(os.path.realpath, dirs)))  # two controllers may share a hierarchy
     try:
         for d in dirs:
             os.mkdir(d)
-        with open(f"{dirs[0]}/{'cpu.shares' if len(dirs) == 2 else 'cpu.weight'}", "w") as f:  # that of one process on each core
-            f.write(str(cores * (1024 if len(dirs) == 2 else 100)))
+        with open(f"{dirs[0]}/{'cpu.shares' if len(dirs) > 1 else 'cpu.weight'}", "w") as f:  # that of one process on each core
+            f.write(str(cores * (1024 if len(dirs) > 1 else 100)))
         yield dirs
     finally:
         for _ in range(100):
