@@ -152,7 +152,7 @@ func TestAClientReachesAPortInside(t *testing.T) {
 		require.NoError(t, err)
 		body, err := io.ReadAll(resp.Body)
 		require.NoError(t, err)
-		require.Equal(t, "/a%2Fb/c?d=e None body", string(body))
+		require.Equal(t, "/a%2Fb/c?d=e Bearer secret body", string(body))
 		require.Equal(t, 201, resp.StatusCode)
 		require.Equal(t, want, resp.Header.Get("Location"))
 		require.Contains(t, resp.Header.Get("Content-Security-Policy"), "sandbox")

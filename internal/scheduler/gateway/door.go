@@ -49,7 +49,7 @@ func (d door) hasToken(r *http.Request) bool {
 	if _, token, ok := r.BasicAuth(); ok {
 		authorization = "Bearer " + token
 	}
-	return d.node == nil || d.node.Admits(authorization)
+	return d.node == nil || d.node.Admits(authorization) || d.node.Admits("Bearer "+r.Header.Get(tokenHeader))
 }
 
 func (d door) requireToken(next http.Handler) http.Handler {

@@ -39,7 +39,17 @@ type PortDialer func(ctx context.Context, id string, port uint16) (tunnel.End, e
 // servePorts adds two routes. The port's own path upgrades to raw TCP, and those below it are proxied as HTTP.
 func (d door) servePorts(routes *http.ServeMux, dial PortDialer) {
 	routes.Handle("GET "+portRoute, d.withTunnel(dial, serveTCP))
-	routes.Handle(portRoute+"/", d.withTunnel(dial, proxyHTTP))
+	routes.Handle(portRoute+"/", d.withoutTokens(d.withTunnel(dial, proxyHTTP)))
+}
+
+func (d door) withoutTokens(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !d.removeTokens(r) {
+			writeError(w, sandbox.BadRequest("the URL holds the cluster's token, which the sandbox must not see"))
+			return
+		}
+		next.ServeHTTP(w, r)
+	}
 }
 
 func (d door) withTunnel(dial PortDialer, serve func(http.ResponseWriter, *http.Request, tunnel.End)) http.HandlerFunc {
@@ -141,8 +151,8 @@ func (h hijacked) CloseWrite() error {
 	}
 }
 
-// proxyHTTP passes on one request. What answers is hostile code, so it never sees the caller's token,
-// and cannot use a browser or a redirect to act with it.
+// proxyHTTP passes on one request. What answers is hostile code, which portheaders.go keeps from seeing the cluster's
+// token, and from using a browser or a redirect to act with it.
 func proxyHTTP(w http.ResponseWriter, r *http.Request, inside tunnel.End) {
 	const prefixSegments = 6 // the empty one before the first slash too
 	segments := strings.SplitN(r.URL.EscapedPath(), "/", prefixSegments+1)
@@ -159,9 +169,6 @@ func proxyHTTP(w http.ResponseWriter, r *http.Request, inside tunnel.End) {
 	proxy := httputil.ReverseProxy{
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL, p.Out.Host = target, target.Host
-			for _, name := range []string{"Authorization", "X-Api-Key", "X-Access-Token"} {
-				p.Out.Header.Del(name)
-			}
 			// After an upgrade to HTTP/2, the client would send the sandbox its later calls to the scheduler.
 			if !strings.EqualFold(p.Out.Header.Get("Upgrade"), "websocket") {
 				p.Out.Header.Del("Upgrade")
@@ -177,8 +184,7 @@ func proxyHTTP(w http.ResponseWriter, r *http.Request, inside tunnel.End) {
 			if resp.StatusCode < http.StatusContinue { // which the server would panic at
 				return errors.New("its status is below 100")
 			}
-			resp.Header.Set("Content-Security-Policy", "sandbox allow-scripts allow-forms")
-			confineRedirect(resp, prefix)
+			confineHeaders(resp, prefix)
 			if upgraded, ok := resp.Body.(tunnel.End); ok {
 				resp.Body = resetOnBreak{upgraded, watched, socketOf(r)}
 			}
@@ -200,8 +206,10 @@ func proxyHTTP(w http.ResponseWriter, r *http.Request, inside tunnel.End) {
 		_ = http.NewResponseController(w).EnableFullDuplex()
 		w.Header().Set("Connection", "close") // since some of the body may never be read
 	}
+	confined := confinedWriter{w}
+	defer confined.confineTrailers()
 	if r.ProtoAtLeast(1, 1) {
-		proxy.ServeHTTP(w, r)
+		proxy.ServeHTTP(confined, r)
 		return
 	}
 	// An answer in HTTP/1.0 may end with its connection, so one that is cut short needs a reset. The proxy panics then.
@@ -212,7 +220,7 @@ func proxyHTTP(w http.ResponseWriter, r *http.Request, inside tunnel.End) {
 			socket.Close() // before TLS can say that the data has ended
 		}
 	}()
-	proxy.ServeHTTP(w, r)
+	proxy.ServeHTTP(confined, r)
 	whole = true
 	_ = socket.SetLinger(-1)
 }
@@ -231,15 +239,6 @@ func (c resetOnBreak) Read(p []byte) (int, error) {
 		c.client.Close()
 	}
 	return n, err
-}
-
-// confineRedirect keeps a redirect below the port's own path, and drops one that leads anywhere else.
-func confineRedirect(resp *http.Response, prefix string) {
-	to, err := resp.Location()
-	resp.Header.Del("Location")
-	if err == nil && to.Host == resp.Request.URL.Host && !strings.Contains(to.Path, "..") {
-		resp.Header.Set("Location", prefix+to.RequestURI())
-	}
 }
 
 // An insideConn has the methods of a net.Conn that an HTTP/1.1 client uses.

@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"encoding/base64"
+	"net/http"
+	"slices"
+	"strings"
+)
+
+const (
+	// tokenHeader takes the cluster's token, for a caller that needs Authorization for the server in a sandbox.
+	tokenHeader = "Swarmbox-Token"
+	// sourceHeader is on every answer that came from inside a sandbox, and on none of the scheduler's own.
+	sourceHeader, fromSandbox = "Swarmbox-Source", "sandbox"
+)
+
+// originHeaders would let one sandbox's answer change how a client treats the scheduler's whole address.
+var originHeaders = []string{"Set-Cookie2", "Clear-Site-Data", "Alt-Svc", "Strict-Transport-Security", "Service-Worker-Allowed", "Nel", "Report-To"}
+
+// secretsIn returns what a header's value may offer as a token: all of it, what follows a scheme, and a Basic name or password.
+func secretsIn(value string) []string {
+	_, rest, _ := strings.Cut(value, " ")
+	rest = strings.TrimSpace(rest)
+	decoded, _ := base64.StdEncoding.DecodeString(rest) // if it is not Basic, this is no token either
+	name, password, _ := strings.Cut(string(decoded), ":")
+	return []string{value, rest, name, password}
+}
+
+// removeTokens takes every header that holds one of the cluster's tokens out of a request, and leaves the application's own
+// credentials. It reports false if a token is in the URL too.
+func (d door) removeTokens(r *http.Request) bool {
+	defer r.Header.Del(tokenHeader)
+	if d.node == nil {
+		return true
+	}
+	var tokens []string
+	for _, values := range r.Header {
+		for _, value := range values {
+			tokens = append(tokens, slices.DeleteFunc(secretsIn(value), func(secret string) bool { return !d.node.Admits("Bearer " + secret) })...)
+		}
+	}
+	holdsToken := func(value string) bool {
+		return slices.ContainsFunc(tokens, func(token string) bool {
+			return strings.Contains(value, token) || slices.Contains(secretsIn(value), token)
+		})
+	}
+	for name, values := range r.Header {
+		r.Header[name] = slices.DeleteFunc(values, holdsToken)
+	}
+	return !holdsToken(r.RequestURI)
+}
+
+// confineHeaders keeps an answer from inside from passing for the scheduler's, or reaching beyond its port's own path.
+func confineHeaders(resp *http.Response, prefix string) {
+	resp.Header.Set(sourceHeader, fromSandbox)
+	resp.Header.Set("Content-Security-Policy", "sandbox allow-scripts allow-forms")
+	for _, name := range originHeaders {
+		resp.Header.Del(name)
+	}
+	confineCookies(resp, prefix)
+	confineRedirect(resp, prefix)
+}
+
+// confineCookies drops those that cannot be parsed, since clients would each read them in their own way.
+func confineCookies(resp *http.Response, prefix string) {
+	cookies := resp.Cookies()
+	resp.Header.Del("Set-Cookie")
+	for _, cookie := range cookies {
+		cookie.Domain = ""
+		if strings.HasPrefix(cookie.Path, "/") {
+			cookie.Path = prefix + cookie.Path
+		} else {
+			cookie.Path = "" // which means the request's own directory
+		}
+		resp.Header.Add("Set-Cookie", cookie.String())
+	}
+}
+
+// confineRedirect keeps a redirect below the port's own path, and drops one that leads anywhere else.
+func confineRedirect(resp *http.Response, prefix string) {
+	to, err := resp.Location()
+	resp.Header.Del("Location")
+	if err == nil && to.Host == resp.Request.URL.Host && !strings.Contains(to.Path, "..") {
+		resp.Header.Set("Location", prefix+to.RequestURI())
+	}
+}
+
+// A confinedWriter is for what a proxy passes on with no call of confineHeaders: interim answers, and trailers.
+type confinedWriter struct{ http.ResponseWriter }
+
+func (w confinedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// WriteHeader drops interim answers, which some clients take for the final one. The server sends its own 100 Continue.
+func (w confinedWriter) WriteHeader(status int) {
+	if status >= http.StatusOK {
+		w.ResponseWriter.WriteHeader(status)
+	}
+}
+
+// confineTrailers is called once the body has been written.
+func (w confinedWriter) confineTrailers() {
+	for _, name := range append([]string{sourceHeader, "Set-Cookie", "Location"}, originHeaders...) {
+		delete(w.Header(), name)
+		delete(w.Header(), http.TrailerPrefix+name)
+	}
+}
