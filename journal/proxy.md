@@ -36,6 +36,10 @@ close is queued behind an unread upload, so each call asks `sock_diag` for the s
 verl retries a 504 three times in three seconds, and a loss takes 12 s to show. Its timeout is `requests`' own, which is for each read. So white space before the JSON keeps it waiting for as long as need be.
 `100 Continue` would leave the status open, but not every client accepts one that it did not ask for. Reruns stop at ten, so that code which loses its own sandbox cannot hang a run.
 
+## The end of piped input on a terminal
+
+A pipe for stdin beside the terminal would be exact, but `tty` and `stty` would then fail under `exec -t`. So the command line repeats Ctrl-D, as a pipe repeats its end.
+
 ## Other users on loopback
 
 One exact `sock_diag` look-up for each connection gives the caller's uid. The trap: a socket that has been closed reads as root's, so one with no inode is refused.

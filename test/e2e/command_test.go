@@ -247,6 +247,11 @@ func testAgentCommands(t *testing.T, cli cli) {
 	unfinishedLine := cli(t, "exec", "-t", id, "--", "wc", "-c")
 	unfinishedLine.Stdin = strings.NewReader("one\ntwo")
 	require.Contains(t, unfinishedLine.succeeds(), "7\r\n")
+	for _, shell := range []string{"sh", "bash"} {
+		script := cli(t, "exec", "-t", id, "--", shell)
+		script.Stdin = strings.NewReader("sleep 0.3\necho $((6*7))")
+		require.Contains(t, script.succeeds(), "42\r\n", shell)
+	}
 	cli(t, "signal", id, key, "nonsense").failsWith(1, "no signal")
 	cli(t, "signal", id, key, "term").succeeds()
 	require.Equal(t, "rly\n", cli(t, "attach", "--offset", "2", id, key).exits(128+15).stdout.String())

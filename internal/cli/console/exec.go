@@ -16,6 +16,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/swarmbox/swarmbox/client"
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -66,16 +67,13 @@ func (c Console) Follow(ctx context.Context, command *client.Command, stdin, ter
 }
 
 func passStdin(ctx context.Context, command *client.Command, terminal bool) error {
-	const endOfInput = "\x04"
 	piece := make([]byte, stdinPieceBytes)
 	midLine := false
 	for {
 		size, err := os.Stdin.Read(piece)
 		switch {
-		case err == io.EOF && terminal && midLine: // there, the first Ctrl-D only hands the line over
-			return command.WriteStdin(ctx, []byte(endOfInput+endOfInput))
 		case err == io.EOF && terminal:
-			return command.WriteStdin(ctx, []byte(endOfInput))
+			return keepEnding(ctx, command, midLine)
 		case err == io.EOF:
 			return command.CloseStdin(ctx)
 		case err == nil:
@@ -83,6 +81,22 @@ func passStdin(ctx context.Context, command *client.Command, terminal bool) erro
 			err = command.WriteStdin(ctx, piece[:size])
 		}
 		if err != nil {
+			return err
+		}
+	}
+}
+
+// keepEnding stands in for the end of a pipe, which can be read any number of times. A terminal's input cannot be closed, and
+// each Ctrl-D ends only one read, or none if it is typed before a program turns to single keys.
+func keepEnding(ctx context.Context, command *client.Command, midLine bool) error {
+	const endOfInput, every = "\x04", 250 * time.Millisecond
+	keys := []string{endOfInput}
+	if midLine {
+		// The first Ctrl-D only hands the line over. A line editor takes neither, and needs Enter.
+		keys = []string{endOfInput + endOfInput, endOfInput, "\n"}
+	}
+	for ; ; keys = append(keys[1:], endOfInput) {
+		if err := command.WriteStdin(ctx, []byte(keys[0])); err != nil || !ctxtime.Sleep(ctx, every) {
 			return err
 		}
 	}
