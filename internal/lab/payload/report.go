@@ -13,8 +13,8 @@ import (
 const (
 	// ReportsFile is a FIFO to which payloads write Reports.
 	ReportsFile = "reports"
-	// AliveFile is empty. Each payload locks one byte of it, and its descendants inherit the lock,
-	// so the kernel frees that byte exactly when the last of them is dead.
+	// AliveFile is an empty FIFO, since the host sees a sandbox's locks on no other file. Each payload locks one byte
+	// of it, and its descendants inherit the lock, so the kernel frees that byte exactly when the last of them is dead.
 	AliveFile = "alive"
 )
 

@@ -22,7 +22,7 @@ type Stage struct {
 func OpenStage(root string) (*Stage, error) {
 	s := &Stage{lock: rand.Int64() >> 1}
 	var err error
-	s.alive, err = openFile(root, AliveFile, unix.O_RDONLY)
+	s.alive, err = openFile(root, AliveFile, unix.O_RDONLY|unix.O_NONBLOCK)
 	if err != nil {
 		return nil, err
 	}

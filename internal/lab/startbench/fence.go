@@ -67,7 +67,7 @@ func awaitDeaths(roots []string) (at time.Time, err error) {
 	}
 	defer func() { _ = unix.SchedSetAttr(0, &unix.SchedAttr{}, 0) }()
 	for _, root := range roots {
-		alive, err := os.Open(root + "/alive")
+		alive, err := os.OpenFile(root+"/alive", os.O_RDWR, 0)
 		if err != nil {
 			return at, err
 		}

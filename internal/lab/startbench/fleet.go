@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,7 +30,7 @@ func (b *bench) newRoot() (string, error) {
 		return "", err
 	}
 	return root, errors.Join(os.Chmod(root, 0o755),
-		os.Link(b.dir+payload.Path, root+payload.Path), os.WriteFile(root+"/alive", nil, 0o644),
+		os.Link(b.dir+payload.Path, root+payload.Path), syscall.Mkfifo(root+"/alive", 0o644),
 		os.Mkdir(root+"/proc", 0o755), os.Mkdir(root+"/dev", 0o755), os.Mkdir(root+"/tmp", 0o755))
 }
 

@@ -46,13 +46,13 @@ func (r *root) open(dir, program string) error {
 	}
 	alive, fifo := filepath.Join(dir, payload.AliveFile), filepath.Join(dir, payload.ReportsFile)
 	// One inode for all workers keeps one copy in memory.
-	for _, err := range []error{os.Link(program, filepath.Join(dir, payload.Path)), unix.Mkfifo(fifo, 0o600)} {
+	for _, err := range []error{os.Link(program, filepath.Join(dir, payload.Path)), unix.Mkfifo(fifo, 0o600), unix.Mkfifo(alive, 0o600)} {
 		if err != nil && !errors.Is(err, fs.ErrExist) {
 			return fmt.Errorf("preparing %s: %w", dir, err)
 		}
 	}
 	var err error
-	r.alive, err = os.OpenFile(alive, os.O_RDWR|os.O_CREATE, 0o644)
+	r.alive, err = os.OpenFile(alive, os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}

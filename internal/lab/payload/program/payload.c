@@ -127,7 +127,7 @@ void run(long *stack) {
 
 	// Without the lock the observer would take this process for dead, so do not go on.
 	struct flock lock = {.start = r.lock, .len = 1};
-	if (sys(FCNTL, sys(OPENAT, AT_FDCWD, (long)"/alive", 0), F_OFD_SETLK, (long)&lock)) quit(BROKEN);
+	if (sys(FCNTL, sys(OPENAT, AT_FDCWD, (long)"/alive", O_NONBLOCK), F_OFD_SETLK, (long)&lock)) quit(BROKEN);
 	// Being a reader too keeps this from dying of SIGPIPE if a fault takes the observer first.
 	long pipe = sys(OPENAT, AT_FDCWD, (long)"/reports", O_RDWR | O_NONBLOCK);
 	send(pipe, &r, STARTED);

@@ -37,11 +37,12 @@ type enclosure struct {
 
 	namespace uint32 // the inode of its pid namespace
 
-	forks forkRefusals
-	awake awakeClock
-	guard guard
-	drawn chan struct{}  // a start has taken from the pools
-	users sync.WaitGroup // starts in flight, and calls of done that are still owed
+	forks   forkRefusals
+	awake   awakeClock
+	guard   guard
+	changes rootChanges
+	drawn   chan struct{}  // a start has taken from the pools
+	users   sync.WaitGroup // starts in flight, and calls of done that are still owed
 
 	connections atomic.Int64 // into and out of its sandboxes
 
@@ -64,6 +65,7 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 	go keepMeasuring(e.broken, e.measureDisk)
 	e.users.Go(func() { e.awake.run(e.broken) })
 	e.users.Go(func() { e.guard.run(e.broken) })
+	e.users.Go(func() { e.changes.run(e.broken) })
 	e.users.Go(e.keepSpares)
 	e.users.Go(func() { r.berths.shared.watch(e.broken, r.berths.cgroups) })
 	return e, nil
@@ -142,10 +144,17 @@ func (e *enclosure) setUp() error {
 		return err
 	}
 	q.number(int64(len(e.roots)))
+	var roots []*root
 	for _, name := range slices.Sorted(maps.Keys(e.roots)) {
 		q.recipe(e.roots[name].template)
+		roots = append(roots, e.roots[name])
 	}
-	_, err := e.spawner.call(q)
+	q.views(roots, e.dock.firstUID)
+	ready, err := e.spawner.call(q)
+	e.changes.opens, e.changes.latest = ready.file, map[int32]int64{}
+	if err == nil && ready.file == nil && roots[0].view != nil {
+		err = errNoDescriptor
+	}
 	_ = e.lease.send(hurryRequest(e.berths.cgroups)) // if the holder has gone, the next call says so
 	// The holder's answer also shows that it was alive when the spawner tied its life to it.
 	pid, holderErr := e.setTimer(e.deadline)
@@ -277,4 +286,5 @@ func (e *enclosure) endHolder() {
 	<-e.reaped
 	e.lease.Close()
 	e.spawner.Close()
+	e.changes.opens.Close()
 }

@@ -59,6 +59,7 @@ type process struct {
 	dialled          atomic.Int32
 	wasDialled       atomic.Bool
 	standing         standing
+	root             rootWatch
 	stillConnected   bool // only the goroutine that reads its result uses this
 
 	timing     sync.Mutex // guards deadlineUs, and is held while the init is asked to move it
@@ -231,6 +232,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	if e.fenced() { // the wait at the gate may have been long
 		return runtime.ErrFenced
 	}
+	p.root.beganNs = time.Now().UnixNano()
 	p.init, err = e.spawner.branch(orderBranch, 0)
 	if err != nil {
 		return err
@@ -253,6 +255,8 @@ func (p *process) awaitStart(q *request, socketCount int) (started frame, socket
 	f, err := p.init.call(q)
 	for ; err == nil && f.kind != frameOK; f, err = p.init.receive() {
 		switch {
+		case f.kind == frameWatchedMounts:
+			p.root.takeMounts(f.body)
 		case f.file == nil:
 			return frame{}, sockets, errNoDescriptor
 		case f.kind == frameListener && len(sockets) < socketCount:

@@ -21,6 +21,7 @@ const stageName = "stage"
 type root struct {
 	number             int // among the spawner's templates
 	template, writable recipe
+	view               view // nil where sandboxes share the template itself
 }
 
 // A recipe is a list of steps for build_root in helper/src/rootfs.c.
@@ -45,6 +46,7 @@ const (
 	stepDevice  // the same, for a device
 	stepTmpfs   // the argument is its options
 	stepOverlay // the argument is a directory of the host, shown with a private upper layer
+	stepCopy    // the argument is a file of the host
 )
 
 // hostPaths is all that the default root shows of the host. Of /etc it has only what finds programs
@@ -57,11 +59,25 @@ var ownDirectories = []string{"/dev", "/proc", "/sys", "/tmp", runtime.WorkDir}
 func describeRoots(config Config, d *dock) (map[string]*root, error) {
 	stage := filepath.Join(config.Dir, stageName)
 	roots := map[string]*root{"": defaultRoot(stage, berthsFor(config.Slots), d)}
+	// Without root an overlay can show no device. Lean sandboxes save the memory that its superblock takes.
+	private := os.Geteuid() == 0 && !config.Lean
+	if private {
+		if err := roots[""].makeDefaultPrivate(config.Dir); err != nil {
+			return nil, err
+		}
+	}
 	for i, name := range slices.Sorted(maps.Keys(config.Roots)) {
 		if name == "" {
 			return nil, errors.New("a root must have a name")
 		}
-		named, err := namedRoot(stage, config.Roots[name])
+		dir, err := filepath.Abs(config.Roots[name])
+		if err != nil {
+			return nil, err
+		}
+		named, err := namedRoot(stage, dir)
+		if err == nil && private {
+			err = named.makeNamedPrivate(config.Dir, dir)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("root %s: %w", name, err)
 		}
@@ -93,13 +109,8 @@ func defaultRoot(stage string, berths int, d *dock) *root {
 	return &root{template: describe(stepBind), writable: describe(stepOverlay)}
 }
 
-// namedRoot binds each entry of dir in turn, so that dir needs no mount points. An overlay would
-// do that too, but would cut its FIFOs and sockets off from the host.
+// namedRoot binds each entry of dir in turn, so that dir needs no mount points.
 func namedRoot(stage, dir string) (*root, error) {
-	dir, err := filepath.Abs(dir)
-	if err != nil {
-		return nil, err
-	}
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, err

@@ -99,6 +99,9 @@ func (p *process) examineLocked() {
 	if err == nil {
 		err = p.berth.checkForks(p.maxProcesses)
 	}
+	if err == nil {
+		err = p.enclosure.changes.check(p.root)
+	}
 	if err == nil && p.enclosure.forks.anySince(s.refusedForks) {
 		err = errHostRefusedFork
 	}

@@ -108,6 +108,7 @@ const (
 	frameDrained        // a command has been killed with its sandbox, and all its output that can be read has been sent
 	frameStillConnected // a program has failed, and a connection on its loopback may have outlived it
 	frameEmptyLayers    // a mount namespace that later containers can use
+	frameWatchedMounts  // the body has their IDs
 )
 
 type orderKind int64

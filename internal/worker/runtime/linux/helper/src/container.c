@@ -147,14 +147,14 @@ static void make_working_dir_in_memory(void) {
     }
 }
 
-void enter_container(struct request *request) {
+void enter_container(struct request *request, int root) {
     int image = take_fd(request), scratch = take_fd(request), layers_namespace = take_fd(request);
     const char *scratch_directory = take_string(request);
     sandbox.shows_template = take_number(request);
     sandbox.working_dir = take_string(request);
     int template = -1;
     if (sandbox.shows_template)
-        template = must(syscall(SYS_open_tree, AT_FDCWD, "/", OPEN_TREE_CLONE | AT_RECURSIVE), "/");
+        template = must(open(mount_view(root), O_PATH | O_CLOEXEC), "open the named root");
 
     long proc_flags = MS_NOSUID | MS_NODEV | MS_NOEXEC;
     must(mount_on("/proc", "proc", "proc", proc_flags, NULL), "mount /proc");
@@ -174,11 +174,7 @@ void enter_container(struct request *request) {
     make_working_dir_in_memory();
     must(mount_on(ROOT "/proc", "/proc", NULL, MS_MOVE, NULL), "move /proc");
     must(mount_on(mount_point(ROOT "/sys"), "/sys", NULL, MS_MOVE, NULL), "move /sys");
-    // pivot_root would look at every thread of the host. What is covered here cannot be reached even by
-    // leaving a chroot, and is only what any other sandbox sees.
-    must(chdir(ROOT), ROOT);
-    must(mount_on("/", ".", NULL, MS_MOVE, NULL), "move the root");
-    must(chroot("."), "enter the root");
+    cover_root(ROOT);
     sandbox.proc = must(open("/proc", O_PATH | O_CLOEXEC), "/proc");
     // The worker asks the overlay whether any write to the scratch disk has failed.
     int overlay = must(open("/", O_RDONLY | O_CLOEXEC), "open the root");

@@ -82,7 +82,8 @@ enum frame_kind {
     FRAME_LAST_OUTPUT,
     FRAME_DRAINED,
     FRAME_STILL_CONNECTED,
-    FRAME_EMPTY_LAYERS
+    FRAME_EMPTY_LAYERS,
+    FRAME_WATCHED_MOUNTS
 };
 // Sends a frame whose body is the parts joined, with fd unless that is -1.
 void send_parts(enum frame_kind, int64_t value, const struct iovec *parts, int count, int fd);
@@ -206,9 +207,18 @@ void clone_sys(const char *berth, bool whole);
 void close_sys(void);
 void attach_sys(void); // what has been cloned
 
+// ---- private.c: a sandbox's own view of a read-only root ----
+
+int prepare_views(struct request *setup); // returns the fanotify group that watches them, or -1
+// Returns where it is, or NULL if sandboxes share the template itself.
+const char *mount_view(int root);
+void enter_view(const char *view);
+void close_views(void);
+void cover_root(const char *new_root);
+
 // ---- container.c ----
 
-void enter_container(struct request *);
+void enter_container(struct request *, int root);
 
 // ---- network.c ----
 

@@ -49,12 +49,15 @@ static void enter_root(struct request *request) {
     if (root == WRITABLE_ROOT) build_root(request, true);
     attach_sys();
     if (take_number(request)) {
-        enter_container(request);
+        enter_container(request, root);
         sandbox.shares_root = false;
     } else {
+        const char *view = root == WRITABLE_ROOT ? NULL : mount_view(root);
+        if (view) enter_view(view);
         sandbox.proc = mount_proc();
         mount_private_directories();
     }
+    close_views();
     // Later the sandbox could have moved /dev, or no helper could mount anything.
     if (!sandbox.shares_root || rootless) mount_terminals();
     if (rootless) enter_user_namespace(self);

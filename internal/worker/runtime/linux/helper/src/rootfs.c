@@ -1,8 +1,9 @@
 // What a sandbox sees of the filesystem. The worker writes the recipes: see ../../roots.go.
 #include "helper.h"
 #include <linux/mount.h>
+#include <sys/sendfile.h>
 
-enum step { END, DIRECTORY, SYMLINK, TEXT, BIND, DEVICE, TMPFS, OVERLAY };
+enum step { END, DIRECTORY, SYMLINK, TEXT, BIND, DEVICE, TMPFS, OVERLAY, COPY };
 enum { UMOUNT_DETACH = 2, BYTES_PER_INODE = 4096 };
 
 int mount_on(const char *target, const char *source, const char *type, long flags,
@@ -14,6 +15,14 @@ void write_text(int directory, const char *path, const char *text) {
     int fd = must(openat(directory, path, O_WRONLY | O_CREAT | O_CLOEXEC, 0644), path);
     must(write(fd, text, strlen(text)), path);
     close(fd);
+}
+
+static void copy_file(const char *source, const char *path) {
+    int from = must(open(source, O_RDONLY | O_CLOEXEC), source);
+    int to = must(open(path, O_WRONLY | O_CREAT | O_CLOEXEC, 0644), path);
+    while (must(sendfile(to, from, NULL, PIPE_BYTES), source) > 0) continue;
+    close(from);
+    close(to);
 }
 
 static void make_directory(const char *path, mode_t mode) {
@@ -128,6 +137,8 @@ static void follow(enum step step, const char *path, const char *argument) {
         return (void)must(mount_on(path, "tmpfs", "tmpfs", MS_NOSUID | MS_NODEV, argument), path);
     case OVERLAY:
         return overlay(argument, path);
+    case COPY:
+        return copy_file(argument, path);
     case END:
         return;
     }

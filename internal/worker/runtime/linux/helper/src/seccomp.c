@@ -52,7 +52,7 @@ enum { MAX_ATTRIBUTE_BYTES = 4064 }; // a little more than ext4 has room for
 #define BUILDING_CALLS(verdict) \
     verdict(unshare), verdict(setns), verdict(mount), verdict(umount2), verdict(pivot_root), \
     verdict(mount_setattr), verdict(open_tree), verdict(move_mount), \
-    verdict(fsopen), verdict(fsconfig), verdict(fsmount)
+    verdict(fsopen), verdict(fsconfig), verdict(fsmount), verdict(fanotify_mark)
 
 #define NEW_NAMESPACES (CLONE_NEWNS | CLONE_NEWCGROUP | CLONE_NEWUTS | CLONE_NEWIPC | \
                         CLONE_NEWUSER | CLONE_NEWPID | CLONE_NEWNET)

@@ -53,8 +53,6 @@ static void block_signals(void) {
 
 void run_spawner(void) {
     channel = SPAWN_FD;
-    // Had the holder died before this, the worker's first renewal would fail.
-    must(prctl(PR_SET_PDEATHSIG, SIGKILL), "tie the spawner to the holder");
     umask(0);
     mallopt(M_ARENA_MAX, 1); // a reader of output needs no heap of its own
     struct request setup = receive_request();
@@ -62,10 +60,13 @@ void run_spawner(void) {
     lean = take_number(&setup);
     int spawners = take_number(&setup);
     build_templates(&setup);
+    int opens = prepare_views(&setup);
     free(setup.buffer);
+    // A change of uid would undo this. Had the holder died before it, the worker's first renewal would fail.
+    must(prctl(PR_SET_PDEATHSIG, SIGKILL), "tie the spawner to the holder");
     set_what_sandboxes_inherit();
     block_signals();
-    send_frame(FRAME_OK, 0, NULL, 0);
+    send_parts(FRAME_OK, 0, NULL, 0, opens);
     // One process cannot fork fast enough for a large host, so copies of it share the channel.
     while (--spawners > 0 && fork() != 0) continue;
 

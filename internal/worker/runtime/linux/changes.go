@@ -1,0 +1,119 @@
+package linux
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+)
+
+// The host can change a root while sandboxes run in it, as an upgrade of its packages does. A sandbox is lost if it opens
+// or closes a file or directory that has changed since it began. Changes to anything else leave it alone.
+// The kernel reports each open and each last close in a view, and the file's time of change tells the rest.
+
+var errRootChanged = errors.New("a file of its root changed on the host while it ran")
+
+const (
+	// readOpensEvery bounds the kernel's queue, in which a process's events for one file are merged.
+	readOpensEvery = 200 * time.Millisecond
+	// opensPerRead bounds the descriptors that a read makes.
+	opensPerRead = 16
+	eventBytes   = int(unsafe.Sizeof(unix.FanotifyEventMetadata{}))
+)
+
+// rootChanges follows the views of one enclosure.
+type rootChanges struct {
+	mu    sync.Mutex
+	opens *os.File // a fanotify group; nil if there are no views
+	// latest has, for each mount's ID, the latest time of change of what was opened there. An ID is used again, but
+	// what it had before is older than its new sandbox.
+	latest map[int32]int64
+	// missedAt is when an event was last lost, and missed is why.
+	missedAt int64
+	missed   error
+}
+
+// A rootWatch is one sandbox's part of a rootChanges.
+type rootWatch struct {
+	beganNs int64
+	mounts  []int32
+}
+
+func (w *rootWatch) takeMounts(body []byte) {
+	for id := range slices.Chunk(body[:len(body)&^3], 4) {
+		w.mounts = append(w.mounts, int32(binary.NativeEndian.Uint32(id)))
+	}
+}
+
+func (c *rootChanges) run(ctx context.Context) {
+	for c.opens != nil && ctxtime.Sleep(ctx, readOpensEvery) {
+		c.mu.Lock()
+		c.readOpens()
+		c.mu.Unlock()
+	}
+}
+
+// check fails if a change can have reached a sandbox.
+func (c *rootChanges) check(w rootWatch) error {
+	if len(w.mounts) == 0 {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.readOpens()
+	if c.missedAt >= w.beganNs {
+		return fmt.Errorf("its worker cannot tell whether its root has changed: %w", c.missed)
+	}
+	if slices.ContainsFunc(w.mounts, func(id int32) bool { return c.latest[id] >= w.beganNs }) {
+		return errRootChanged
+	}
+	return nil
+}
+
+// readOpens reads only what is queued now, so that no sandbox can keep it going.
+func (c *rootChanges) readOpens() {
+	raw, _ := c.opens.SyscallConn() // fails only for nil
+	_ = raw.Control(func(group uintptr) {
+		var events [opensPerRead]unix.FanotifyEventMetadata
+		queued, _ := unix.IoctlGetInt(int(group), unix.TIOCINQ) // FIONREAD, which cannot fail here
+		for left := queued / eventBytes; left > 0; {
+			// An event whose file cannot be opened is dropped, and that is reported only if it is the first of a read.
+			want := min(left, opensPerRead)
+			size, err := unix.Read(int(group), unsafe.Slice((*byte)(unsafe.Pointer(&events)), want*eventBytes))
+			got := max(size, 0) / eventBytes
+			if got < want {
+				c.miss(errors.Join(err, errors.New("an event was dropped")))
+				left--
+			}
+			for _, event := range events[:got] {
+				c.note(int(event.Fd))
+			}
+			left -= got
+		}
+	})
+}
+
+func (c *rootChanges) note(fd int) {
+	defer unix.Close(fd)
+	var status unix.Statx_t
+	if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_CTIME|unix.STATX_MNT_ID, &status); err != nil {
+		c.miss(err)
+		return
+	}
+	changedNs, id := time.Unix(status.Ctime.Sec, int64(status.Ctime.Nsec)).UnixNano(), int32(status.Mnt_id)
+	// A time in the future is from a clock that was wrong.
+	if changedNs > c.latest[id] && changedNs <= time.Now().UnixNano() {
+		c.latest[id] = changedNs
+	}
+}
+
+func (c *rootChanges) miss(why error) { c.missedAt, c.missed = time.Now().UnixNano(), why }

@@ -1,0 +1,109 @@
+// A private view of a read-only root. Locks and watches belong to an inode, so each sandbox gets inodes of its own,
+// from overlays that have no upper layer. ../../private.go writes the steps, and ../../changes.go reads the events.
+#include "helper.h"
+#include <linux/mount.h>
+#include <linux/securebits.h>
+#include <sys/fanotify.h>
+
+struct view_step {
+    bool is_overlay, is_watched; // any other step is a bind
+    char *source, *target;
+};
+
+static struct view {
+    int step_count;
+    struct view_step *steps;
+} *views; // for each root
+
+static char *overlay_options;
+static int opens = -1; // a fanotify group
+
+// The kernel counts groups for each user, so this one is counted with the rest of what the worker's sandboxes use.
+static void watch_opens(uid_t owner) {
+    must(prctl(PR_SET_SECUREBITS, SECBIT_NO_SETUID_FIXUP), "keep capabilities");
+    must(syscall(SYS_setresuid, -1, owner, -1), "setresuid");
+    opens = must(fanotify_init(FAN_CLOEXEC | FAN_NONBLOCK | FAN_UNLIMITED_QUEUE | FAN_UNLIMITED_MARKS,
+                               O_RDONLY | O_CLOEXEC | O_NONBLOCK),
+                 "watch roots for changes, which needs fanotify");
+    must(syscall(SYS_setresuid, -1, 0, -1), "setresuid");
+    must(prctl(PR_SET_SECUREBITS, 0), "restore securebits");
+    must(prctl(PR_SET_DUMPABLE, 1), "prctl");
+}
+
+// Returns false if the source has left the host since the worker began.
+static bool follow(const struct view_step *step) {
+    int result;
+    if (step->is_overlay) { // the options name "." since a path may have a comma or a colon
+        long flags = MS_RDONLY | MS_NOSUID | (strcmp(step->source, "/") ? MS_NODEV : 0);
+        result = chdir(step->source);
+        if (result == 0) result = mount_on(step->target, "root", "overlay", flags, overlay_options);
+    } else {
+        result = mount_on(step->target, step->source, NULL, MS_BIND, NULL);
+    }
+    if (result < 0 && errno != ENOENT) fail(step->source);
+    return result == 0;
+}
+
+// Returns the mount's ID.
+static int32_t watch(const char *path) {
+    struct statx status;
+    uint64_t events = FAN_OPEN | FAN_CLOSE_NOWRITE | FAN_ONDIR;
+    must(fanotify_mark(opens, FAN_MARK_ADD | FAN_MARK_MOUNT, events, AT_FDCWD, path), "watch the root");
+    must(statx(AT_FDCWD, path, 0, STATX_MNT_ID, &status), path);
+    return status.stx_mnt_id;
+}
+
+int prepare_views(struct request *setup) {
+    int count = take_number(setup);
+    if (count == 0) return -1;
+    watch_opens(take_number(setup));
+    overlay_options = strdup(take_string(setup));
+    views = grow(NULL, count * sizeof *views);
+    int host = must(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC), "open the mount namespace");
+    for (int root = 0; root < count; root++) {
+        struct view *view = &views[root];
+        view->step_count = take_number(setup);
+        view->steps = grow(NULL, view->step_count * sizeof *view->steps);
+        // Each is tried now, so that a root which no overlay can show stops the worker and not its sandboxes.
+        enter_template(root);
+        must(unshare(CLONE_NEWNS), "make a mount namespace");
+        for (struct view_step *step = view->steps; step < view->steps + view->step_count; step++) {
+            step->is_overlay = take_number(setup);
+            step->is_watched = take_number(setup);
+            step->source = strdup(take_string(setup));
+            step->target = strdup(take_string(setup));
+            follow(step);
+        }
+    }
+    must(setns(host, 0), "return to the host's mounts");
+    close(host);
+    return opens;
+}
+
+const char *mount_view(int root) {
+    if (!views) return NULL;
+    const struct view *view = &views[root];
+    int32_t watched[view->step_count];
+    int count = 0;
+    for (const struct view_step *step = view->steps; step < view->steps + view->step_count; step++)
+        if (follow(step) && step->is_watched) watched[count++] = watch(step->target);
+    send_frame(FRAME_WATCHED_MOUNTS, 0, watched, count * sizeof *watched);
+    return view->steps[0].target;
+}
+
+void enter_view(const char *view) {
+    must(chdir(view), view);
+    must(mount_on("sys", "/sys", NULL, MS_MOVE, NULL), "move /sys");
+    cover_root(view);
+}
+
+void close_views(void) {
+    if (opens >= 0) close(opens);
+}
+
+// pivot_root would look at every thread of the host. What is covered here cannot be reached, even by leaving a chroot.
+void cover_root(const char *new_root) {
+    must(chdir(new_root), new_root);
+    must(mount_on("/", ".", NULL, MS_MOVE, NULL), "move the root");
+    must(chroot("."), "enter the root");
+}

@@ -1,0 +1,109 @@
+package linux_test
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+func TestALockOnTheRootHoldsOnlyInItsOwnSandbox(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	dir := tinyRoot(t)
+	flock, err := exec.Command("ldd", "/usr/bin/flock").Output()
+	require.NoError(t, err)
+	install := `echo "$2" | grep -o '/[^ ]*' | xargs cp --parents -t "$1" /usr/bin/flock`
+	require.NoError(t, exec.Command("sh", "-c", install, "sh", dir, string(flock)).Run())
+	h := enclose(t, linux.Config{Roots: map[string]string{"tiny": dir}})
+	for root, paths := range map[string][]string{
+		"":     {"/", "/etc/hosts", "/etc/ld.so.cache", "/etc/alternatives", "/dev/null", "/usr", "/usr/bin/env"},
+		"tiny": {"/", "/top", "/etc", "/etc/deep/file", "/dev/null"},
+	} {
+		holder := h.Begin(&sandbox.Spec{Root: root, Idle: true})
+		for _, path := range paths {
+			holder.Output(fmt.Sprintf("exec 9< %s; flock -n 9; sleep 1000 > /dev/zero 2>&1 &", path))
+			holder.Output("! flock -n " + path + " sh -c :")
+			h.Output(inRoot(root, false, "flock -n "+path+" sh -c :"))
+		}
+	}
+}
+
+func TestAPrivateRootHasTheHostsInodeNumbers(t *testing.T) {
+	t.Parallel()
+	const script = "stat -c %i /usr/bin /usr/bin/env /usr/lib"
+	onHost, err := exec.Command("sh", "-c", script).Output()
+	require.NoError(t, err)
+	require.Equal(t, string(onHost), enclose(t, linux.Config{}).Output(runtimetest.Shell(script)))
+}
+
+func TestANamedRootKeepsItsMountsAndItsWaysToTheHost(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	dir := tinyRoot(t)
+	for _, at := range []string{"/data", "/etc/a,b:c"} {
+		require.NoError(t, os.Mkdir(dir+at, 0o755))
+		require.NoError(t, unix.Mount("data", dir+at, "tmpfs", 0, "mode=755"))
+		defer unix.Unmount(dir+at, unix.MNT_DETACH)
+		require.NoError(t, os.WriteFile(dir+at+"/file", []byte("mounted\n"), 0o644))
+	}
+	require.NoError(t, unix.Mkfifo(dir+"/data/fifo", 0o666))
+	require.NoError(t, os.Chmod(dir+"/data/fifo", 0o666))
+	fifo, err := os.OpenFile(dir+"/data/fifo", os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer fifo.Close()
+	_, err = fifo.WriteString("from the host\n")
+	require.NoError(t, err)
+	socket, err := net.Listen("unix", dir+"/etc/s")
+	require.NoError(t, err)
+	defer socket.Close()
+
+	h := enclose(t, linux.Config{Roots: map[string]string{"tiny": dir}})
+	require.Equal(t, "mounted\nmounted\nfrom the host\n1\n", h.Output(inRoot("tiny", false,
+		"cat /data/file /etc/a,b:c/file; head -n1 /data/fifo; grep -c ' /etc/s ' /proc/self/mounts; ! touch /data/new")))
+}
+
+func TestOnlyAChangeThatASandboxMeetsLosesIt(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	replace := func(path string) error {
+		_ = os.WriteFile(path+".new", []byte("new\n"), 0o644)
+		return os.Rename(path+".new", path)
+	}
+	overwrite := func(path string) error { return os.WriteFile(path, []byte("new\n"), 0o644) }
+	for name, c := range map[string]struct {
+		before, after string
+		change        func(path string) error
+	}{
+		"replaced between two reads": {"cat /etc/deep/file", "cat /etc/deep/file", replace},
+		"replaced before its read":   {":", "cat /etc/deep/file", replace},
+		"removed":                    {"cat /etc/deep/file", "cat /etc/deep/file", os.Remove},
+		"written while it is open":   {"exec 9< /etc/deep/file", "cat <&9", overwrite},
+		"its directory is listed":    {":", "ls /etc/deep", os.Remove},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := tinyRoot(t)
+			h := enclose(t, linux.Config{Roots: map[string]string{"tiny": dir}})
+			const wait = "; touch ready; until [ -e go ]; do sleep 0.05; done; "
+			reader, bystander := h.Begin(inRoot("tiny", false, c.before+wait+c.after)), h.Begin(inRoot("tiny", false, ":"+wait+"cat /top"))
+			awaitFile(t, reader, "ready")
+			require.NoError(t, c.change(dir+"/etc/deep/file"))
+			for _, s := range []*runtimetest.Sandbox{reader, bystander} {
+				_ = s.WriteFile(t.Context(), &apiv1.File{Path: "go"}) // it may end before the answer
+			}
+			require.Nil(t, reader.Wait(), "it has a result")
+			runtimetest.RequireEnding(t, bystander.Wait(), apiv1.Reason_completed, 0)
+			h.Output(inRoot("tiny", false, "ls /etc/deep; cat /etc/deep/file; true"))
+		})
+	}
+}
