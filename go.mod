@@ -27,7 +27,10 @@ require (
 	google.golang.org/protobuf v1.36.12
 )
 
-require github.com/tidwall/btree v1.8.2
+require (
+	github.com/hanwen/go-fuse/v2 v2.12.1
+	github.com/tidwall/btree v1.8.2
+)
 
 require github.com/pmezard/go-difflib v1.0.1-0.20181226105442-5d4384ee4fb2 // indirect
 

@@ -574,3 +574,12 @@ No seed, deadline, load or rule has changed. [test-time.md](test-time.md) has th
 - `TestForkBomb` and *root has no power over the host* now ask for `max_processes` of 512, which was the fixed limit. The second tries to raise `RLIMIT_RTPRIO`, since `RLIMIT_NPROC` is no longer set.
 - `TestASandboxWhoseForkTheHostRefusesIsLost` sets its limit on the cgroup above all of the worker's sandboxes. They no longer stay in the cgroup to which the test moves the helpers.
 - Rigs that need more sandboxes than cores pass `--cpu-millis`, with at least the value that was the default. The rule of capacity in both judges counts `cpu_request_millis` where a create has one.
+
+## Private roots and checked reads
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| The bench's observer and its payload | `alive` is a FIFO and not a regular file, and is opened without blocking. The host no longer sees a sandbox's locks on a regular file of its root. The locks and the probes are the same. | |
+| `TestAChmodOfACachedImageLosesNothingAndHidesNothing` | It wanted `lost` after damage to a file that the sandbox had already read. It now wants the right bytes, which the kernel still has. `TestSilentDamageLosesItsReaderAndIsFetchedAgain` wants `lost` for the same damage to a file not yet read. | |
+| `worker/images/mounted_test.go` | Deleted with the scrub and the rule on times that it tested. `TestNoDamagedByteIsPassedOn` and `test/images/damage_test.go` take its place. | |
+| `TestAnyRefusalOfAPasswordWithdrawsItsImage` | Its realm is on the registry's own host, since another is now refused. | |

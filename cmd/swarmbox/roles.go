@@ -266,12 +266,16 @@ func collectorCommand() *cobra.Command {
 	cmd := n.command("collector", "Pack a cell's results into the store", func(ctx context.Context) error {
 		cfg.Listener, cfg.Ledgers, cfg.Cell, cfg.Network, cfg.Logger = n.listener, n.ledgers, n.cell, n.network, n.logger
 		cfg.Advertise, cfg.Images.MaxBytes = n.advertised(cfg.Advertise), int64(maxImageMiB)<<20
+		if err := cfg.Images.Check(); err != nil {
+			return fmt.Errorf("--registry-realm: %w", err)
+		}
 		return collector.Run(ctx, cfg)
 	})
 	cmd.Flags().StringVar(&cfg.Store, "store", "", "a directory, or s3://BUCKET/PREFIX?endpoint=URL; a cell's collectors must share it")
 	cmd.Flags().StringVar(&cfg.Advertise, "advertise", "", advertiseHelp)
 	cmd.Flags().Uint32Var(&maxImageMiB, "max-image-mib", images.DefaultMaxBytes>>20, "the largest image, unpacked; it is converted in $TMPDIR")
 	cmd.Flags().StringSliceVar(&cfg.Images.InsecureRegistries, "insecure-registry", nil, "HOST:PORT of a registry that may be plain HTTP or on loopback; without credentials, any on loopback may")
+	cmd.Flags().StringSliceVar(&cfg.Images.Realms, "registry-realm", nil, "REGISTRY=HOST lets a registry have its tokens on another host, as Docker Hub and GitLab may already")
 	_ = cmd.MarkFlagRequired("store")
 	return cmd
 }

@@ -371,6 +371,19 @@ func TestALinkAtMntStaysUnlessARootIsShownThere(t *testing.T) {
 }
 
 // JavaScript keeps them in doubles. The second sandbox uses the empty layers that the first has made.
+func TestAProgramHasItsFileCapabilitiesAndItsAttributes(t *testing.T) {
+	l := start(t, workers(1, 2))
+	program, err := os.ReadFile("/bin/busybox")
+	require.NoError(t, err)
+	grep := imagetest.File("capable/grep", 0o755, string(program))
+	grep.PAXRecords = map[string]string{"SCHILY.xattr.security.capability": "\x01\x00\x00\x02\x01" + strings.Repeat("\x00", 15)} // cap_chown=ep
+	s := l.open(t, &apiv1.CreateRequest{Image: l.push(t, "capable:v1", v1.Config{}, busybox(t), imagetest.Layer(grep))})
+	const show, capable = "/capable/grep CapEff /proc/self/status", "CapEff:\t0000000000000001\n"
+	require.Equal(t, capable, s.as("1000", show))
+	s.sh("touch /capable/grep") // which copies it up
+	require.Equal(t, capable, s.as("1000", show))
+}
+
 func TestInodeNumbersDifferEvenAsDoubles(t *testing.T) {
 	l := start(t, workers(1, 1))
 	req := shell(l.busybox(t, "any:v1", "a note"), `echo more >> /note; mkdir /made; find / -xdev ! -name dev ! -name proc | xargs stat -c %i`)

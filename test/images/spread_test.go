@@ -261,8 +261,7 @@ func TestAChmodOfACachedImageLosesNothingAndHidesNothing(t *testing.T) {
 	require.NoError(t, os.Chtimes(path, time.Time{}, before.ModTime()))
 	require.NoError(t, os.Remove(filepath.Join(l.cluster.Dir, "backup")))
 	require.NoError(t, os.Remove(path))
-	_, err = l.Exec(t.Context(), &apiv1.ExecRequest{Id: s.id, Command: []string{"cat", "/note"}}, io.Discard, io.Discard)
-	require.ErrorIs(t, err, client.ErrLost)
+	require.Equal(t, note, s.sh("cat /note"), "the kernel still has what was checked")
 	require.Equal(t, note, l.output(t, shell(image, "cat /note")))
 }
 

@@ -353,7 +353,7 @@ func TestAnyRefusalOfAPasswordWithdrawsItsImage(t *testing.T) {
 	req := &nodev1.PrepareImageRequest{Image: s.tag, Recheck: true, RegistryAuth: &apiv1.RegistryAuth{Username: imagetest.Username, Password: "old"}}
 	require.Equal(t, s.push("any"), s.settle(l, req).Image.GetDigest())
 	s.registry.Tamper(func(w http.ResponseWriter, r *http.Request) bool {
-		w.Header().Set("WWW-Authenticate", `Bearer realm="http://localhost`+strings.TrimPrefix(s.registry.Host, "127.0.0.1")+`/token"`)
+		w.Header().Set("WWW-Authenticate", `Bearer realm="http://`+s.registry.Host+`/token"`)
 		http.Error(w, `{"details": "incorrect username or password"}`, http.StatusUnauthorized)
 		return true
 	})

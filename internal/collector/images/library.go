@@ -41,6 +41,8 @@ const (
 	maxNames = 16 << 10
 	// passwordRounds makes it slow to guess a password from the name of a record in the store.
 	passwordRounds = 100_000
+	// packFormat is in the name of every record. So an image in an earlier format is converted again, and then swept away.
+	packFormat = "2-"
 )
 
 // Config is what a library needs.
@@ -51,7 +53,12 @@ type Config struct {
 	InsecureRegistries []string
 	// CloseLoopback keeps callers from naming a registry on loopback that is not one of those.
 	CloseLoopback bool
+	// Realms let registries have their tokens on other hosts, as REGISTRY=HOST.
+	Realms []string
 }
+
+// Check is for a Config that an operator has written.
+func (c Config) Check() error { return registry.CheckRealms(c.Realms) }
 
 // A Library is safe for concurrent use.
 type Library struct {
@@ -95,7 +102,7 @@ type name struct {
 // New returns a library that works until ctx ends. folder returns the cell's folder in the store.
 func New(ctx context.Context, config Config, objects store.Store, folder func() (string, error), logger *slog.Logger) *Library {
 	l := &Library{
-		ctx: ctx, maxBytes: cmp.Or(config.MaxBytes, DefaultMaxBytes), registry: registry.NewClient(config.InsecureRegistries, !config.CloseLoopback),
+		ctx: ctx, maxBytes: cmp.Or(config.MaxBytes, DefaultMaxBytes), registry: registry.NewClient(config.InsecureRegistries, !config.CloseLoopback, config.Realms...),
 		shelf: newShelf(objects, folder), logger: logger,
 		// Results come first, so conversions get half of the cores, and passwords a quarter.
 		places:  &places{count: min(max(runtime.NumCPU()/2, 2), maxPulls)},
@@ -213,11 +220,11 @@ func (l *Library) recordOfName(image string, auth *apiv1.RegistryAuth) string {
 		defer func() { <-l.hashing }()
 	}
 	sum, _ := pbkdf2.Key(sha256.New, auth.GetPassword(), []byte(image+"\x00"+auth.GetUsername()), rounds, sha256.Size) // the length is valid
-	return "name-" + hex.EncodeToString(sum)
+	return "name-" + packFormat + hex.EncodeToString(sum)
 }
 
 // recordOfDigest differs for each repository. A registry can claim any digest, and its word must not get it
 // what another repository holds, or decide what that repository's clients run.
 func recordOfDigest(source *registry.Source, digest string) string {
-	return fmt.Sprintf("digest-%x", sha256.Sum256([]byte(source.Repository()+"@"+digest)))
+	return fmt.Sprintf("digest-%s%x", packFormat, sha256.Sum256([]byte(source.Repository()+"@"+digest)))
 }

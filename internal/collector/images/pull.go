@@ -155,18 +155,18 @@ func (l *Library) convert(ctx context.Context, source *registry.Source, p *pull,
 		return nil, err
 	}
 	remote.Config.WorkingDir = tree.WorkingDir(remote.Config.WorkingDir)
-	filesystem, err := tree.Lay()
+	pack, err := tree.Pack()
 	if err != nil {
 		return nil, err
 	}
 
-	p.begin("storing", filesystem.Bytes())
+	p.begin("storing", pack.Bytes)
 	image := &nodev1.Image{Digest: p.digest, Config: remote.Config}
 	image.HighNames, err = tree.HighNames(remote.Config.User)
 	if err != nil {
 		return nil, err
 	}
-	return image, l.shelf.put(ctx, p.record, image, filesystem, p)
+	return image, l.shelf.put(ctx, p.record, image, pack.Sum, pack, p)
 }
 
 // A spool is a temporary file with no name. Its failures are not the image's fault.

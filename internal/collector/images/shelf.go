@@ -2,7 +2,6 @@ package images
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -15,21 +14,24 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/collector/images/registry"
+	"github.com/swarmbox/swarmbox/internal/images"
 	"github.com/swarmbox/swarmbox/internal/store"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// In its cell's folder, an image is some chunks, a record under its repository and digest, and a record
+// In its cell's folder, an image is its pack, cut into objects of chunkBytes, a record under its repository and digest, and a record
 // under each name that has stood for it. Every object is one zstd frame, which has a checksum.
 const (
 	chunkPrefix, recordPrefix = "image-chunk-", "image-record-"
-	probeName                 = "image-probe"
+	probePrefix               = "image-probe"
 	chunkBytes                = 4 << 20
 	maxRecordBytes            = 64 << 10
 	// frameBytes is more than zstd adds to a chunk that does not compress.
 	frameBytes = 4 << 10
 
 	storeTimeout = 30 * time.Second
+	// A chunk whose write fails is written again after a pause, which doubles from the first of these to the last.
+	firstWritePause, lastWritePause = 100 * time.Millisecond, 1600 * time.Millisecond
 	// An image is deleted once it has not been asked for in keepFor. Its records say when that last was, to within touchEvery.
 	keepFor, touchEvery = 7 * 24 * time.Hour, 24 * time.Hour
 	sweepEvery          = time.Hour
@@ -75,10 +77,33 @@ func (s *shelf) read(ctx context.Context, name string, maxBytes int) ([]byte, er
 	if err != errDamaged {
 		return data, err
 	}
-	if err := s.write(ctx, probeName, nil); err != nil {
+	if err := s.probe(ctx); err != nil {
 		return nil, fmt.Errorf("the store is down: %w", err)
 	}
 	return s.readOnce(ctx, name, maxBytes)
+}
+
+// probe uses a new name each time, since some stores take only one write a second to a name.
+func (s *shelf) probe(ctx context.Context) error {
+	name := fmt.Sprintf("%s-%016x", probePrefix, rand.Uint64())
+	if err := s.write(ctx, name, nil); err != nil {
+		return err
+	}
+	if folder, err := s.folder(); err == nil {
+		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+		defer cancel()
+		_ = s.store.Delete(ctx, folder, name) // or else a sweep does
+	}
+	return nil
+}
+
+// insist writes an object that took long to make. A store asks for some writes to be tried again.
+func (s *shelf) insist(ctx context.Context, name string, data []byte) error {
+	err := s.write(ctx, name, data)
+	for pause := firstWritePause; err != nil && pause <= lastWritePause && ctxtime.Sleep(ctx, pause/2+rand.N(pause)); pause *= 2 {
+		err = s.write(ctx, name, data)
+	}
+	return err
 }
 
 func (s *shelf) readOnce(ctx context.Context, name string, maxBytes int) ([]byte, error) {
@@ -102,17 +127,16 @@ func (s *shelf) readOnce(ctx context.Context, name string, maxBytes int) ([]byte
 }
 
 // put stores an image's chunks and then its record, and sets its file.
-func (s *shelf) put(ctx context.Context, record string, image *nodev1.Image, content io.WriterTo, progress io.Writer) error {
-	file := &nodev1.ImageFile{MadeS: time.Now().Unix(), Nonce: rand.Uint64()}
-	hash := sha256.New()
+func (s *shelf) put(ctx context.Context, record string, image *nodev1.Image, sum images.Sum, pack io.WriterTo, progress io.Writer) error {
+	file := &nodev1.ImageFile{Sha256: sum[:], MadeS: time.Now().Unix(), Nonce: rand.Uint64()}
 	chunks := &chunkWriter{ctx: ctx, shelf: s, file: file}
-	if _, err := content.WriteTo(io.MultiWriter(chunks, hash, progress)); err != nil {
+	if _, err := pack.WriteTo(io.MultiWriter(chunks, progress)); err != nil {
 		return err
 	}
 	if err := chunks.flush(); err != nil {
 		return err
 	}
-	file.Sha256, image.File = hash.Sum(nil), file
+	image.File = file
 	return registry.AsOutage(s.writeRecord(ctx, record, image))
 }
 
@@ -142,7 +166,7 @@ func (w *chunkWriter) flush() error {
 	if len(w.pending) == 0 {
 		return nil
 	}
-	err := w.shelf.write(w.ctx, fmt.Sprint(chunksOf(w.file), w.file.Bytes/chunkBytes), w.pending)
+	err := w.shelf.insist(w.ctx, fmt.Sprint(chunksOf(w.file), w.file.Bytes/chunkBytes), w.pending)
 	w.file.Bytes += uint64(len(w.pending))
 	w.pending = w.pending[:0]
 	return registry.AsOutage(err)
@@ -235,6 +259,8 @@ func (s *shelf) sweep(ctx context.Context) error {
 			var madeS int64
 			if record, ok := strings.CutPrefix(name, recordPrefix); ok {
 				records = append(records, record)
+			} else if strings.HasPrefix(name, probePrefix) {
+				garbage = append(garbage, name)
 			} else if _, err := fmt.Sscanf(name, chunkPrefix+"%d-", &madeS); err == nil && age(madeS) > 2*pullTimeout {
 				file := name[:strings.LastIndexByte(name, '-')+1]
 				chunks[file] = append(chunks[file], name)

@@ -10,6 +10,6 @@ import (
 
 func (simulator) CheckImages() error { return nil }
 
-func (simulator) MountImage(*nodev1.ImageFile, *os.File, func() bool) (unmount func(), err error) {
-	return func() {}, nil
+func (simulator) MountImage(*nodev1.ImageFile, *os.File) (unmount func(), failure func() error, err error) {
+	return func() {}, func() error { return nil }, nil
 }

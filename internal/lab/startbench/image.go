@@ -37,14 +37,14 @@ func (b *bench) mountImage(r runtime.Runtime) (_ *nodev1.Image, unmount func(), 
 	if err := tree.Finish("/"); err != nil {
 		return nil, nil, err
 	}
-	filesystem, err := tree.Lay()
+	pack, err := tree.Pack()
 	if err != nil {
 		return nil, nil, err
 	}
-	if _, err := filesystem.WriteTo(file); err != nil {
+	if _, err := pack.WriteTo(file); err != nil {
 		return nil, nil, err
 	}
-	image := &nodev1.Image{Config: &apiv1.ImageConfig{WorkingDir: "/"}, File: &nodev1.ImageFile{Sha256: []byte("any")}}
-	unmount, err = r.MountImage(image.File, file, func() bool { return false })
+	image := &nodev1.Image{Config: &apiv1.ImageConfig{WorkingDir: "/"}, File: &nodev1.ImageFile{Sha256: pack.Sum[:]}}
+	unmount, _, err = r.MountImage(image.File, file)
 	return image, unmount, err
 }

@@ -1,6 +1,6 @@
-// Package images is a worker's cache of images: a bounded set of EROFS files, each mounted once. An image that
+// Package images is a worker's cache of images: a bounded set of packs, each mounted once. An image that
 // is asked for and missing is fetched in the background, from another worker or from a collector (fetch.go).
-// Those in use are watched for writes (mounted.go), and for damage by the disk (scrub.go).
+// One of which a read has failed is fetched again.
 package images
 
 import (
@@ -45,7 +45,7 @@ type Config struct {
 	Dir      string
 	MaxBytes int64
 	// Mount makes a file ready for sandboxes.
-	Mount func(image *nodev1.ImageFile, file *os.File, changed func() bool) (unmount func(), err error)
+	Mount func(image *nodev1.ImageFile, pack *os.File) (unmount func(), failure func() error, err error)
 	// Self is where other workers reach this one.
 	Self      *nodev1.Peer
 	Collector func(*nodev1.Peer) nodev1.CollectorClient
@@ -73,8 +73,8 @@ const (
 	// absent has no file, because loading it failed. unchecked has a file from the worker's last run.
 	absent state = iota
 	unchecked
-	// changed is still mounted, but its file has been written to.
-	changed
+	// suspect is still mounted, but a read of it has failed or its file has been changed.
+	suspect
 	loading
 	ready
 )
@@ -83,11 +83,9 @@ type entry struct {
 	name    string
 	place   *list.Element
 	state   state
-	bytes   int64 // on the disk, or set aside there
-	users   int   // sandboxes
-	used    bool  // since it was last scrubbed
-	unmount func()
-	file    *mountedFile
+	bytes   int64    // on the disk, or set aside there
+	users   int      // sandboxes
+	mounted *mounted // nil unless it is
 
 	askedAt  time.Time
 	fetched  atomic.Uint64 // bytes
@@ -114,7 +112,6 @@ func Open(config Config) (*Cache, error) {
 		e.state, e.bytes = unchecked, info.Size()
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	go c.keepScrubbing()
 	return c, nil
 }
 
@@ -125,9 +122,7 @@ func (c *Cache) Close() {
 	c.mu.Unlock()
 	c.loads.Wait()
 	for _, e := range c.entries {
-		if e.state == ready || e.state == changed {
-			e.unmount()
-		}
+		e.mounted.close()
 	}
 }
 
@@ -158,12 +153,14 @@ func (c *Cache) Use(asked string, image *nodev1.Image) (release func(), err erro
 	status := &apiv1.Image{Name: asked, Digest: image.Digest, Step: "waiting for a worker that is fetching others"}
 	name := hex.EncodeToString(image.File.Sha256)
 	e := c.entries[name]
-	if e != nil && e.state == ready && (e.file.isDamaged() || e.users == 0 && e.file.needsCheck()) {
-		if e.users > 0 {
-			return nil, errors.New("its copy is damaged, and is fetched again once no sandbox uses it")
+	if e != nil && e.state == ready {
+		switch failure := e.mounted.failure(); {
+		case failure != nil && e.users > 0:
+			return nil, fmt.Errorf("a read of its copy has failed, and it is loaded again once no sandbox uses it: %w", failure)
+		case failure != nil || e.users == 0 && e.mounted.wasTouched():
+			c.Logger.Warn("a cached image is checked, and will be fetched again if it is damaged", "digest", image.Digest, "error", failure)
+			e.state = suspect
 		}
-		c.Logger.Error("a cached image has changed on the disk, and will be fetched again if it is damaged", "digest", image.Digest)
-		e.state = changed
 	}
 	switch {
 	case e != nil && e.state == ready:
@@ -195,23 +192,20 @@ func (c *Cache) release(e *entry) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e.users--
-	e.used = true
 	c.order.MoveToBack(e.place)
 }
 
 func (c *Cache) load(e *entry, image *nodev1.Image) {
 	defer func() { <-c.fetching }()
-	if e.unmount != nil {
-		e.unmount()
-	}
-	unmount, err := c.fetchAndMount(e, image)
+	e.mounted.close()
+	mounted, err := c.fetchAndMount(e, image)
 	if err != nil && c.ctx.Err() == nil {
 		c.Logger.Warn("cannot fetch an image", "digest", image.Digest, "error", err)
 		_ = os.Remove(c.path(e)) // there may be none
 	}
 	took := time.Since(e.askedAt)
 	c.mu.Lock()
-	e.state, e.unmount, e.failure = ready, unmount, err
+	e.state, e.mounted, e.failure = ready, mounted, err
 	c.order.MoveToBack(e.place)
 	if err != nil {
 		e.state, e.bytes, e.failedAt = absent, 0, time.Now()
@@ -223,7 +217,7 @@ func (c *Cache) load(e *entry, image *nodev1.Image) {
 	}
 }
 
-func (c *Cache) fetchAndMount(e *entry, image *nodev1.Image) (func(), error) {
+func (c *Cache) fetchAndMount(e *entry, image *nodev1.Image) (*mounted, error) {
 	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -235,31 +229,7 @@ func (c *Cache) fetchAndMount(e *entry, image *nodev1.Image) (func(), error) {
 			return nil, err
 		}
 	}
-	file, err := os.Open(c.path(e))
-	if err != nil {
-		return nil, err
-	}
-	unmount, err := c.mount(e, file, image)
-	if err != nil {
-		file.Close()
-		return nil, err
-	}
-	return func() {
-		unmount()
-		file.Close()
-	}, nil
-}
-
-func (c *Cache) mount(e *entry, file *os.File, image *nodev1.Image) (unmount func(), err error) {
-	// A write that has failed is found here, and not when the kernel drops the page.
-	if err := file.Sync(); err != nil {
-		return nil, err
-	}
-	e.file, err = newMountedFile(file, image.File)
-	if err != nil {
-		return nil, err
-	}
-	return c.Mount(image.File, file, e.file.hasChanged)
+	return c.mount(c.path(e), image.File)
 }
 
 // makeRoom sets room aside for an entry, by evicting images that no sandbox is using.
@@ -271,9 +241,7 @@ func (c *Cache) makeRoom(e *entry, bytes int64) error {
 	}
 	victims, err := c.chooseVictims(e, bytes, freeOnDisk-spareDiskBytes)
 	for _, victim := range victims {
-		if victim.unmount != nil {
-			victim.unmount()
-		}
+		victim.mounted.close()
 		_ = os.Remove(c.path(victim)) // likewise
 		c.mu.Lock()
 		c.remove(victim)

@@ -1,15 +1,12 @@
 package images
 
 import (
-	"bytes"
+	"bufio"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/hex"
 	"errors"
-	"hash"
 	"io"
-	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -20,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/images"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -37,8 +35,6 @@ const (
 	flushEveryBytes = 8 << 20
 )
 
-var errCorrupt = errors.New("what was sent does not have the image's checksum")
-
 // A source is the ReadImage call of a worker or a collector.
 type source func(context.Context, *nodev1.ReadImageRequest, ...grpc.CallOption) (grpc.ServerStreamingClient[nodev1.ReadResponse], error)
 
@@ -46,7 +42,8 @@ type source func(context.Context, *nodev1.ReadImageRequest, ...grpc.CallOption) 
 type download struct {
 	wanted   *nodev1.ImageFile
 	file     *os.File
-	hash     hash.Hash
+	checker  *io.PipeWriter // a write to it fails soon after a chunk that is damaged
+	checked  chan error
 	bytes    uint64
 	progress *atomic.Uint64 // the same, for others to read
 }
@@ -55,7 +52,7 @@ type download struct {
 // with collectors alone.
 func (c *Cache) fetch(image *nodev1.Image, e *entry) error {
 	err := c.download(image, e, true)
-	if errors.Is(err, errCorrupt) {
+	if errors.Is(err, images.ErrDamaged) {
 		c.Logger.Warn("an image arrived damaged", "digest", image.Digest)
 		return c.download(image, e, false)
 	}
@@ -68,13 +65,20 @@ func (c *Cache) download(image *nodev1.Image, e *entry, fromWorkers bool) error 
 		return err
 	}
 	defer file.Close()
-	d := &download{wanted: image.File, file: file, hash: sha256.New(), progress: &e.fetched}
+	arriving, checker := io.Pipe()
+	defer checker.Close()
+	d := &download{wanted: image.File, file: file, checker: checker, checked: make(chan error, 1), progress: &e.fetched}
+	go func() {
+		err := check(arriving, image.File)
+		arriving.CloseWithError(images.ErrDamaged)
+		d.checked <- err
+	}()
 	for pause, progressAt := firstPause, time.Now(); ; pause = min(pause*3/2, longestPause) {
 		busy, before := false, d.bytes
 		var failure error
 		for _, read := range c.sources(image, fromWorkers) {
 			err := d.take(c.ctx, read)
-			if _, local := errors.AsType[*os.PathError](err); local || err == nil || err == errCorrupt {
+			if _, local := errors.AsType[*os.PathError](err); local || err == nil || err == images.ErrDamaged {
 				return err
 			}
 			busy, failure = busy || apiv1.ErrorOf(err).Code == apiv1.Error_refused, err
@@ -136,7 +140,7 @@ func (d *download) take(ctx context.Context, read source) error {
 			return err
 		}
 		if len(part.Data) == 0 {
-			return errCorrupt
+			return images.ErrDamaged
 		}
 		silence.Stop()
 		if err := d.write(part.Data); err != nil {
@@ -144,8 +148,9 @@ func (d *download) take(ctx context.Context, read source) error {
 		}
 		silence.Reset(silenceLimit)
 	}
-	if !bytes.Equal(d.hash.Sum(nil), d.wanted.Sha256) {
-		return errCorrupt
+	d.checker.Close()
+	if <-d.checked != nil {
+		return images.ErrDamaged
 	}
 	return nil
 }
@@ -154,7 +159,9 @@ func (d *download) write(data []byte) error {
 	if _, err := d.file.Write(data); err != nil {
 		return err
 	}
-	d.hash.Write(data)
+	if _, err := d.checker.Write(data); err != nil {
+		return err
+	}
 	before := d.bytes
 	d.bytes += uint64(len(data))
 	d.progress.Store(d.bytes)
@@ -170,25 +177,18 @@ func isIntact(path string, wanted *nodev1.ImageFile) bool {
 		return false
 	}
 	defer file.Close()
-	return hasChecksum(file, wanted)
-}
-
-func hasChecksum(file *os.File, wanted *nodev1.ImageFile) bool {
-	hash := sha256.New()
-	return copyFromDisk(hash, file) == nil && bytes.Equal(hash.Sum(nil), wanted.Sha256)
-}
-
-// copyFromDisk gives what sandboxes would read. They bypass the file's page cache, which can be right while the disk is wrong.
-func copyFromDisk(to io.Writer, file *os.File) error {
-	raw, err := file.SyscallConn()
-	if err != nil {
-		return err
-	}
-	dropCache := func() { _ = raw.Control(func(fd uintptr) { _ = unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED) }) }
+	// The page cache can be right while the disk is wrong.
+	dropCache := func() { _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }
 	dropCache()
 	defer dropCache()
-	_, err = io.CopyBuffer(to, io.NewSectionReader(file, 0, math.MaxInt64), make([]byte, readBytes))
-	return err
+	return check(bufio.NewReaderSize(file, readBytes), wanted) == nil
+}
+
+func check(pack io.Reader, wanted *nodev1.ImageFile) error {
+	if len(wanted.Sha256) != len(images.Sum{}) {
+		return images.ErrDamaged
+	}
+	return images.Check(pack, images.Sum(wanted.Sha256))
 }
 
 // Send passes an image to another worker, unless too many are being sent.

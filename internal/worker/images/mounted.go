@@ -2,69 +2,47 @@ package images
 
 import (
 	"os"
-	"sync"
-	"sync/atomic"
-	"syscall"
 
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// A mountedFile notices writes to an image that is in use. A write moves the file's time of modification, but the writer can set that back.
-// Nobody can set back its time of change, but that also moves with a chmod, a chown or a new link. So then its checksum decides.
-type mountedFile struct {
-	file    *os.File
-	wanted  *nodev1.ImageFile
-	mounted os.FileInfo
-
-	checking  sync.Mutex
-	checkedAt atomic.Int64 // its time of change when its checksum was last right
-	damaged   atomic.Bool
+// A mounted is an image that sandboxes can use.
+type mounted struct {
+	unmount  func()
+	failure  func() error // of any read so far
+	path     string
+	original os.FileInfo
 }
 
-// newMountedFile takes a file whose checksum is right.
-func newMountedFile(file *os.File, wanted *nodev1.ImageFile) (*mountedFile, error) {
-	info, err := file.Stat()
+func (c *Cache) mount(path string, image *nodev1.ImageFile) (*mounted, error) {
+	pack, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	m := &mountedFile{file: file, wanted: wanted, mounted: info}
-	m.checkedAt.Store(changedAt(info))
+	defer pack.Close()
+	// A write that has failed is found here, and not by a sandbox's read.
+	if err := pack.Sync(); err != nil {
+		return nil, err
+	}
+	m := &mounted{path: path}
+	if m.original, err = pack.Stat(); err != nil {
+		return nil, err
+	}
+	if m.unmount, m.failure, err = c.Mount(image, pack); err != nil {
+		return nil, err
+	}
 	return m, nil
 }
 
-func changedAt(info os.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Ctim.Nano() }
-
-// look returns nil if the file is known to have been written to. It does not read the file.
-func (m *mountedFile) look() os.FileInfo {
-	now, err := m.file.Stat()
-	if err != nil || m.damaged.Load() || now.Size() != m.mounted.Size() || !now.ModTime().Equal(m.mounted.ModTime()) {
-		m.damaged.Store(true) // even if it is put right, since wrong bytes may have been read and cached
-		return nil
-	}
-	return now
+// wasTouched is a hint of damage, which spares the next sandbox from finding it. A file that has been deleted still serves.
+func (m *mounted) wasTouched() bool {
+	now, err := os.Stat(m.path)
+	return err == nil && os.SameFile(now, m.original) && !now.ModTime().Equal(m.original.ModTime())
 }
 
-func (m *mountedFile) isDamaged() bool { return m.look() == nil }
-
-// needsCheck reports whether it should be loaded anew. One that has been deleted could not be, and still serves.
-func (m *mountedFile) needsCheck() bool {
-	now := m.look()
-	return now == nil || changedAt(now) != m.checkedAt.Load() && now.Sys().(*syscall.Stat_t).Nlink > 0
-}
-
-// hasChanged reports whether a sandbox may have read wrong bytes. It reads the whole file, once, if it cannot tell otherwise.
-func (m *mountedFile) hasChanged() bool {
-	m.checking.Lock()
-	defer m.checking.Unlock()
-	now := m.look()
-	if now == nil {
-		return true
+// close does nothing for nil.
+func (m *mounted) close() {
+	if m != nil {
+		m.unmount()
 	}
-	if changedAt(now) != m.checkedAt.Load() {
-		if !hasChecksum(m.file, m.wanted) {
-			m.damaged.Store(true)
-		}
-		m.checkedAt.Store(changedAt(now))
-	}
-	return m.damaged.Load()
 }

@@ -41,8 +41,8 @@ type Runtime interface {
 	// CheckImages returns why it cannot run images, or nil.
 	CheckImages() error
 	// MountImage lets specs be started whose pinned image has that file, until unmount is called.
-	// The caller may close the file at once. If changed reports that the file has been written to, its sandboxes are lost.
-	MountImage(image *nodev1.ImageFile, file *os.File, changed func() bool) (unmount func(), err error)
+	// The caller may close the pack at once. Once failure reports that a read of it has failed, its sandboxes are lost.
+	MountImage(image *nodev1.ImageFile, pack *os.File) (unmount func(), failure func() error, err error)
 	// Host counts the starts of all the workers that share this kernel.
 	Host() admission.Host
 	// ExitWait is the longest wait in its ExitQueue, which every result goes through.

@@ -3,6 +3,7 @@ package convert
 import (
 	"archive/tar"
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"io/fs"
@@ -19,7 +20,9 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/internal/images"
 	. "github.com/swarmbox/swarmbox/internal/lab/imagetest"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 type memorySpool struct{ bytes.Buffer }
@@ -38,14 +41,32 @@ func convert(t testing.TB, maxBytes int64, layers ...[]byte) ([]byte, error) {
 	if err := tree.Finish("/"); err != nil {
 		return nil, err
 	}
-	filesystem, err := tree.Lay()
+	pack, err := tree.Pack()
 	if err != nil {
 		return nil, err
 	}
 	var out bytes.Buffer
-	_, err = filesystem.WriteTo(&out)
-	require.EqualValues(t, filesystem.Bytes(), out.Len())
+	_, err = pack.WriteTo(&out)
+	require.EqualValues(t, pack.Bytes, out.Len())
 	return out.Bytes(), err
+}
+
+// writeDisk leaves holes for zeros, since a disk is mostly gaps.
+func writeDisk(t *testing.T, pack []byte, path string) {
+	manifest := pack[8:][:le.Uint64(pack)]
+	disk, err := images.OpenDisk(bytes.NewReader(pack), sha256.Sum256(manifest), &images.Recent{})
+	require.NoError(t, err)
+	file, err := os.Create(path)
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, file.Truncate(disk.Bytes()))
+	var block [blockBytes]byte
+	for at := int64(0); at < disk.Bytes() && err == nil; at += blockBytes {
+		if _, err = disk.ReadAt(block[:], at); err == nil && block != zeros {
+			_, err = file.WriteAt(block[:], at)
+		}
+	}
+	require.NoError(t, err)
 }
 
 // mount has erofs-utils check the filesystem, and the kernel mount it.
@@ -53,7 +74,7 @@ func mount(t *testing.T, layers ...[]byte) string {
 	image, err := convert(t, 1<<30, layers...)
 	require.NoError(t, err)
 	file, dir := filepath.Join(t.TempDir(), "image"), t.TempDir()
-	require.NoError(t, os.WriteFile(file, image, 0o600))
+	writeDisk(t, image, file)
 	for _, command := range [][]string{{"fsck.erofs", "--extract", file}, {"mount", "-t", "erofs", "-o", "loop,ro,nosuid", file, dir}} {
 		out, err := exec.Command(command[0], command[1:]...).CombinedOutput()
 		require.NoError(t, err, "%s", out)
@@ -68,7 +89,7 @@ func list(t *testing.T, dir string, describe func(path string, info fs.FileInfo)
 	require.NoError(t, filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
 		name := strings.TrimPrefix(path, dir)
 		switch name {
-		case "/dev", "/proc":
+		case "/dev", "/proc", "/sys":
 			return filepath.SkipDir
 		case "", "/etc", "/mnt", "/tmp", "/etc/hosts", "/etc/hostname", "/etc/resolv.conf":
 		default:
@@ -151,11 +172,57 @@ func TestEveryCompressionGivesTheSameBytes(t *testing.T) {
 	want, err := convert(t, 1<<20, zipped)
 	require.NoError(t, err)
 	encoder, _ := zstd.NewWriter(nil)
-	for _, layer := range [][]byte{plain, encoder.EncodeAll(plain, nil)} {
+	for _, layer := range [][]byte{plain, encoder.EncodeAll(plain, nil), encoder.EncodeAll(plain, []byte("\x50\x2a\x4d\x18\x01\x00\x00\x00x"))} {
 		got, err := convert(t, 1<<20, nil, layer)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(want, got))
 	}
+}
+
+func withAttribute(entry Entry, name, value string) Entry {
+	entry.PAXRecords = map[string]string{paxAttribute + name: value}
+	return entry
+}
+
+func TestAttributesThatAProgramCanSeeAreKept(t *testing.T) {
+	const mayBind = "\x01\x00\x00\x02\x00\x04\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00"
+	want := map[string]string{"security.capability": mayBind}
+	many, high := File("many", 0o755, "x"), File("high", 0o644, "")
+	many.PAXRecords, high.Uid = map[string]string{paxAttribute + "trusted.overlay.opaque": "y"}, 70_000
+	for i := range 60 {
+		want[fmt.Sprint("user.a", i)] = strings.Repeat("v", 1+i)
+	}
+	for name, value := range want {
+		many.PAXRecords[paxAttribute+name] = value
+	}
+	dir := mount(t, Layer(many, high, withAttribute(Dir("d", 0o755), "user.old", "1")),
+		Layer(File("high", 0o644, "now root's"), withAttribute(Dir("d", 0o755), "user.new", "2")))
+	attributes := func(name string) map[string]string {
+		found, buffer := map[string]string{}, make([]byte, 4096)
+		n, err := syscall.Listxattr(dir+name, buffer)
+		require.NoError(t, err)
+		for key := range strings.FieldsFuncSeq(string(buffer[:n]), func(r rune) bool { return r == 0 }) {
+			n, err := syscall.Getxattr(dir+name, key, buffer)
+			require.NoError(t, err)
+			found[key] = string(buffer[:n])
+		}
+		return found
+	}
+	require.Equal(t, want, attributes("/many"))
+	require.Equal(t, map[string]string{"user.new": "2"}, attributes("/d"))
+	require.Empty(t, attributes("/high"))
+}
+
+func TestALayerIsOneBlobWhateverLiesBeneathOrAboveIt(t *testing.T) {
+	blobs := func(layers ...[]byte) []*nodev1.ImageBlob {
+		pack, err := convert(t, 1<<20, layers...)
+		require.NoError(t, err)
+		manifest := &nodev1.ImageManifest{}
+		require.NoError(t, manifest.UnmarshalVT(pack[8:][:le.Uint64(pack)]))
+		return manifest.Blobs[2:]
+	}
+	shared := Layer(File("a", 0o644, "first"), File("b", 0o644, "second"))
+	require.Equal(t, blobs(shared)[0].ChunkSums, blobs(Layer(File("c", 0o644, "base")), shared, Layer(File(".wh.a", 0, "")))[1].ChunkSums)
 }
 
 func TestLimits(t *testing.T) {
@@ -175,6 +242,9 @@ func TestLimits(t *testing.T) {
 		"empty or too long":    {Symlink("l", strings.Repeat("n/", 2048))},
 		"not a file":           {Dir("d", 0o755), HardLink("l", "d")},
 		"leads out":            {HardLink("l", "a/../../b")},
+		"take over 4000":       {withAttribute(File("f", 0o644, ""), "user.large", strings.Repeat("v", 4000))},
+		"names a user":         {withAttribute(File("f", 0o644, ""), accessList, "\x02\x00\x00\x00\x02\x00\x04\x00\x00\x00\x01\x00")},
+		`"/d/f": its owner`:    {{Header: tar.Header{Name: "d/f", Typeflag: tar.TypeReg, Uid: 1 << 32}}},
 		"are not supported":    {{Header: tar.Header{Name: "x", Typeflag: 'Z'}}},
 		"/etc: not a director": {File("etc", 0o644, "")},
 	} {

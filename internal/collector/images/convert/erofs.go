@@ -2,16 +2,21 @@ package convert
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/images"
 )
 
-// This writes the plainest EROFS that there is: a block for the superblock, then every inode, and then each
-// inode's data, uncompressed, in whole blocks. fs/erofs/erofs_fs.h in Linux defines the structures.
+// This writes the plainest EROFS that there is, uncompressed and in whole blocks. Its blobs are, in order: the superblock
+// with the extended attributes; directories and symbolic links; the files of each layer, as they were spooled; and the inodes.
+// fs/erofs/erofs_fs.h in Linux defines the structures.
 // The same layers always give the same bytes. journal/images.md says why no library does this.
 
 const (
@@ -22,10 +27,12 @@ const (
 	nidBytes         = 32 // an inode's address is its offset in these
 	direntBytes      = 12
 	extendedAndFlat  = 1 // the format of an inode
+	// An inode that has attributes is followed by a header, and by the address of each in units of attributeIDBytes.
+	inodeBytes, attributesHeaderBytes, attributeIDBytes = 64, 12, 4
 
-	// An inode needs only 64 bytes. But its address is its number, and JavaScript can tell two of those apart
-	// only if they differ by 32: see EMPTY_LAYERS in the worker's container.c.
-	inodeBytes = 32 * nidBytes
+	// An inode's address is its number. An overlay adds 2^63 to that, where JavaScript's doubles are 2,048 apart.
+	// So inodes are that far apart on the disk. The gaps are not stored.
+	inodeStrideBytes = 2048 * nidBytes
 )
 
 var le = binary.LittleEndian
@@ -33,23 +40,69 @@ var le = binary.LittleEndian
 // fileTypes has the number that a directory entry gives each kind of inode.
 var fileTypes = map[uint16]byte{unix.S_IFREG: 1, unix.S_IFDIR: 2, unix.S_IFIFO: 5, unix.S_IFLNK: 7}
 
-// A Filesystem is a tree that has been laid out.
-type Filesystem struct {
-	spool  io.ReaderAt
-	inodes []*inode // the root is first
-	blocks int64
+// A filesystem is a tree that has been laid out.
+type filesystem struct {
+	inodes       []*inode // the root is first
+	head         []byte   // the superblock's block, and then each attribute once
+	attributeIDs map[string]uint32
+	slotBytes    int64 // what the largest inode needs
+	blocks       int64
 }
 
-// Lay gives every inode its place. The tree cannot be changed afterwards.
-func (t *Tree) Lay() (*Filesystem, error) {
-	f := &Filesystem{spool: t.spool, inodes: []*inode{t.root}}
-	t.root.links = 2
+// Pack gives every inode its place. The tree cannot be changed afterwards.
+func (t *Tree) Pack() (*images.Pack, error) {
+	f := &filesystem{head: make([]byte, blockBytes), attributeIDs: map[string]uint32{}, slotBytes: inodeBytes}
+	if err := f.number(t.root); err != nil {
+		return nil, err
+	}
+	f.blocks = blocksFor(int64(len(f.head)))
+	for _, n := range f.inodes {
+		if !n.is(unix.S_IFREG) {
+			n.size, n.block = int64(len(n.ownData())), uint32(f.blocks)
+			f.blocks += blocksFor(n.size)
+		}
+	}
+	for _, n := range f.inodes {
+		if n.is(unix.S_IFREG) {
+			n.block = uint32(f.blocks + n.offset/blockBytes)
+		}
+	}
+	f.blocks += t.spooled / blockBytes
+	if f.blocks*blockBytes+f.slots()*f.slotBytes > t.bytesUpTo {
+		return nil, t.tooLarge()
+	}
+	f.writeSuperblock()
+
+	blobs := []images.Blob{{Write: func(w io.Writer) error { return writeBlocks(w, f.head) }}, {Write: buffered(f.writeOwnData)}}
+	var start int64
+	for _, end := range slices.Compact(append(t.layerEnds, t.spooled)) {
+		offset, size := start, end-start
+		start = end
+		if size > 0 {
+			blobs = append(blobs, images.Blob{Write: buffered(func(w io.Writer) error {
+				_, err := io.CopyN(w, io.NewSectionReader(t.spool, offset, size), size)
+				return err
+			})})
+		}
+	}
+	inodes := images.Blob{Write: buffered(f.writeInodes), SlotBytes: uint32(f.slotBytes), StrideBytes: inodeStrideBytes}
+	return images.NewPack(append(blobs, inodes)...)
+}
+
+// number finds every inode that still has a name.
+func (f *filesystem) number(root *inode) error {
+	root.links = 2
+	if err := f.add(root); err != nil {
+		return fmt.Errorf("/: %w", err)
+	}
 	for i := 0; i < len(f.inodes); i++ {
 		dir := f.inodes[i]
 		for _, name := range slices.Sorted(maps.Keys(dir.entries)) {
 			n := dir.entries[name].inode
 			if n.links == 0 {
-				n.number, f.inodes = uint32(len(f.inodes)), append(f.inodes, n)
+				if err := f.add(n); err != nil {
+					return fmt.Errorf("%.200q: %w", dir.path()+"/"+name, err)
+				}
 			}
 			n.links++
 			if n.is(unix.S_IFDIR) { // for its . and its ..
@@ -58,62 +111,85 @@ func (t *Tree) Lay() (*Filesystem, error) {
 			}
 		}
 	}
-	f.blocks = 1 + blocksFor(int64(len(f.inodes))*inodeBytes)
-	for _, n := range f.inodes {
-		if !n.is(unix.S_IFREG) {
-			n.size = int64(len(n.ownData()))
+	return nil
+}
+
+func (f *filesystem) add(n *inode) error {
+	if n.uid > maxID || n.gid > maxID {
+		return fmt.Errorf("its owner or group is above %d, which no sandbox has: chown it in a last layer", maxID)
+	}
+	n.number, f.inodes = uint32(len(f.inodes)), append(f.inodes, n)
+	for _, entry := range n.attributes {
+		if _, ok := f.attributeIDs[entry]; !ok {
+			f.attributeIDs[entry], f.head = uint32(len(f.head)/attributeIDBytes), append(f.head, entry...)
 		}
-		n.block = uint32(f.blocks)
-		f.blocks += blocksFor(n.size)
 	}
-	if f.Bytes() > t.bytesUpTo {
-		return nil, t.tooLarge()
+	if count := len(n.attributes); count > 0 {
+		f.slotBytes = max(f.slotBytes, int64(inodeBytes+attributesHeaderBytes+count*attributeIDBytes))
 	}
-	return f, nil
+	return nil
 }
 
 func blocksFor(bytes int64) int64 { return (bytes + blockBytes - 1) / blockBytes }
 
-// Bytes is how many WriteTo writes.
-func (f *Filesystem) Bytes() int64 { return f.blocks * blockBytes }
+// The first slot is empty, since programs take the number 0 for no file.
+func (f *filesystem) slots() int64 { return 1 + int64(len(f.inodes)) }
 
-func (n *inode) nid() uint64 { return (blockBytes + uint64(n.number)*inodeBytes) / nidBytes }
+func (n *inode) nid() uint64 { return (1 + uint64(n.number)) * inodeStrideBytes / nidBytes }
 
-// WriteTo writes the filesystem from its first byte to its last.
-func (f *Filesystem) WriteTo(to io.Writer) (int64, error) {
-	w := bufio.NewWriterSize(to, 1<<20) // it keeps its first error for Flush
-	var zeros [blockBytes]byte
-	pad := func(after int64) { _, _ = w.Write(zeros[:blocksFor(after)*blockBytes-after]) }
-
-	_, _ = w.Write(f.firstBlock())
-	for _, n := range f.inodes {
-		_, _ = w.Write(n.encode())
+func buffered(write func(io.Writer) error) func(io.Writer) error {
+	return func(to io.Writer) error {
+		w := bufio.NewWriterSize(to, 1<<20)
+		return cmp.Or(write(w), w.Flush())
 	}
-	pad(int64(len(f.inodes)) * inodeBytes)
-	for _, n := range f.inodes {
-		if !n.is(unix.S_IFREG) {
-			_, _ = w.Write(n.ownData())
-		} else if _, err := io.CopyN(w, io.NewSectionReader(f.spool, n.offset, n.size), n.size); err != nil {
-			return 0, err
-		}
-		pad(n.size)
-	}
-	return f.Bytes(), w.Flush()
 }
 
-func (f *Filesystem) firstBlock() []byte {
-	block := make([]byte, blockBytes)
-	super := block[superblockOffset:]
+var zeros [blockBytes]byte
+
+// padding fills the last block of so many bytes.
+func padding(bytes int64) []byte { return zeros[:blocksFor(bytes)*blockBytes-bytes] }
+
+func writeBlocks(w io.Writer, data []byte) error {
+	if _, err := w.Write(data); err != nil {
+		return err
+	}
+	_, err := w.Write(padding(int64(len(data))))
+	return err
+}
+
+func (f *filesystem) writeSuperblock() {
+	super := f.head[superblockOffset:]
 	le.PutUint32(super[0:], magic)
 	super[12] = blockBits
 	le.PutUint16(super[14:], uint16(f.inodes[0].nid()))
 	le.PutUint64(super[16:], uint64(len(f.inodes)))
-	le.PutUint32(super[36:], uint32(f.blocks))
-	return block
+	le.PutUint32(super[36:], uint32(f.blocks+f.slots()*inodeStrideBytes/blockBytes))
+	le.PutUint32(super[40:], uint32(f.blocks)) // where the inodes begin
 }
 
-func (n *inode) encode() []byte {
-	b := make([]byte, inodeBytes)
+func (f *filesystem) writeOwnData(w io.Writer) error {
+	for _, n := range f.inodes {
+		if !n.is(unix.S_IFREG) {
+			if err := writeBlocks(w, n.ownData()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (f *filesystem) writeInodes(w io.Writer) error {
+	slot := make([]byte, f.slotBytes)
+	_, err := w.Write(slot)
+	for i := 0; i < len(f.inodes) && err == nil; i++ {
+		f.encode(f.inodes[i], slot)
+		_, err = w.Write(slot)
+	}
+	return err
+}
+
+func (f *filesystem) encode(n *inode, b []byte) {
+	clear(b)
 	le.PutUint16(b[0:], extendedAndFlat)
 	le.PutUint16(b[4:], n.mode)
 	le.PutUint64(b[8:], uint64(n.size))
@@ -126,7 +202,14 @@ func (n *inode) encode() []byte {
 	le.PutUint64(b[32:], uint64(max(n.modified.Unix(), 0)))
 	le.PutUint32(b[40:], uint32(n.modified.Nanosecond()))
 	le.PutUint32(b[44:], n.links)
-	return b
+	if len(n.attributes) == 0 {
+		return
+	}
+	le.PutUint16(b[2:], uint16(1+len(n.attributes)))
+	b[inodeBytes+4] = byte(len(n.attributes))
+	for i, entry := range n.attributes {
+		le.PutUint32(b[inodeBytes+attributesHeaderBytes+i*attributeIDBytes:], f.attributeIDs[entry])
+	}
 }
 
 // ownData returns the data of anything but a regular file. Each block of a directory has some entries, in

@@ -12,7 +12,7 @@ import (
 )
 
 // mountPoints are made empty directories, whatever the image has there.
-var mountPoints = []string{"dev", "proc"}
+var mountPoints = []string{"dev", "proc", "sys"}
 
 // etcFiles are what a container engine would put in /etc. A sandbox that may use the network has a DNS
 // server on its loopback.
@@ -68,9 +68,8 @@ func (t *Tree) WorkingDir(named string) string {
 	if err != nil {
 		return named
 	}
-	resolved, needsRoot := "", false
+	resolved, needsRoot := dir.path(), false
 	for ; dir != t.root; dir = dir.parent {
-		resolved = "/" + dir.name() + resolved
 		needsRoot = needsRoot || dir.mode&searchableByAll != searchableByAll || dir == t.root.entries["dev"].inode
 	}
 	if !needsRoot || len(resolved) > maxPathBytes || !utf8.ValidString(resolved) {
@@ -79,11 +78,11 @@ func (t *Tree) WorkingDir(named string) string {
 	return resolved
 }
 
-// name is for a directory, which has only one.
-func (n *inode) name() string {
+// path is for a directory, which has only one. The root's is empty.
+func (n *inode) path() string {
 	for name, entry := range n.parent.entries {
 		if entry.inode == n {
-			return name
+			return n.parent.path() + "/" + name
 		}
 	}
 	return ""

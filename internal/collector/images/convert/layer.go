@@ -29,6 +29,7 @@ var gzipMagic, zstdMagic = []byte{0x1f, 0x8b}, []byte{0x28, 0xb5, 0x2f, 0xfd}
 // It is read to its end, so that a reader that checks a digest gets to do so.
 func (t *Tree) Apply(ctx context.Context, layer io.Reader) error {
 	t.layer++
+	defer func() { t.layerEnds = append(t.layerEnds, t.spooled) }()
 	plain, err := decompress(bufio.NewReaderSize(layer, 256<<10))
 	if err != nil {
 		return err
@@ -59,7 +60,7 @@ func decompress(layer *bufio.Reader) (io.ReadCloser, error) {
 		return nil, err
 	case bytes.HasPrefix(start, gzipMagic):
 		return gzip.NewReader(layer)
-	case bytes.HasPrefix(start, zstdMagic):
+	case bytes.HasPrefix(start, zstdMagic) || isSkippableFrame(start):
 		decoder, err := zstd.NewReader(layer, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxZstdWindowBytes))
 		if err != nil {
 			return nil, err
@@ -67,6 +68,11 @@ func decompress(layer *bufio.Reader) (io.ReadCloser, error) {
 		return decoder.IOReadCloser(), nil
 	}
 	return io.NopCloser(layer), nil
+}
+
+// isSkippableFrame knows a frame that zstd passes over, with which some tools begin a layer.
+func isSkippableFrame(start []byte) bool {
+	return len(start) == len(zstdMagic) && le.Uint32(start)&^0xf == 0x184d2a50
 }
 
 // A limitedReader counts against a tree's limit on bytes.
@@ -127,16 +133,14 @@ func (t *Tree) add(header *tar.Header, content io.Reader) error {
 	case name == "" && header.Typeflag != tar.TypeDir:
 		return errors.New("the root must be a directory")
 	case name == "":
-		describe(t.root, unix.S_IFDIR, header)
-		return nil
+		return t.describe(t.root, unix.S_IFDIR, header)
 	case header.Typeflag == tar.TypeChar || header.Typeflag == tar.TypeBlock: // a sandbox has its own /dev
 		delete(dir.entries, name)
 		return nil
 	case header.Typeflag == tar.TypeDir && dir.entries[name].is(unix.S_IFDIR):
 		old := dir.entries[name].inode
-		describe(old, unix.S_IFDIR, header)
 		dir.entries[strings.Clone(name)] = entry{old, t.layer}
-		return nil
+		return t.describe(old, unix.S_IFDIR, header)
 	}
 	n, err := t.inodeFor(header, content)
 	if err != nil {
@@ -149,27 +153,27 @@ func (t *Tree) inodeFor(header *tar.Header, content io.Reader) (*inode, error) {
 	n := &inode{}
 	switch header.Typeflag {
 	case tar.TypeDir:
-		describe(n, unix.S_IFDIR, header)
+		return n, t.describe(n, unix.S_IFDIR, header)
 	case tar.TypeFifo:
-		describe(n, unix.S_IFIFO, header)
+		return n, t.describe(n, unix.S_IFIFO, header)
 	case tar.TypeSymlink:
 		if header.Linkname == "" || len(header.Linkname) > maxPathBytes {
 			return nil, errors.New("the link's target is empty or too long")
 		}
-		describe(n, unix.S_IFLNK, header)
 		n.target = strings.Clone(header.Linkname)
+		return n, t.describe(n, unix.S_IFLNK, header)
 	case tar.TypeLink:
 		return t.hardLinkTarget(header.Linkname)
 	case tar.TypeReg, tar.TypeGNUSparse:
 		if header.Size > t.bytesUpTo-t.spooled { // the holes of a sparse file are not among the bytes read
 			return nil, t.tooLarge()
 		}
-		describe(n, unix.S_IFREG, header)
+		if err := t.describe(n, unix.S_IFREG, header); err != nil {
+			return nil, err
+		}
 		return n, t.fill(n, content)
-	default:
-		return nil, fmt.Errorf("tar entries of type %q are not supported", header.Typeflag)
 	}
-	return n, nil
+	return nil, fmt.Errorf("tar entries of type %q are not supported", header.Typeflag)
 }
 
 func (t *Tree) hardLinkTarget(target string) (*inode, error) {
@@ -184,14 +188,17 @@ func (t *Tree) hardLinkTarget(target string) (*inode, error) {
 	return dir.entries[name].inode, nil
 }
 
-// describe leaves out extended attributes. Some of them would be orders to the overlay filesystem.
-func describe(n *inode, kind uint16, header *tar.Header) {
+// describe lets an owner that is too high pass, since a later layer may replace the file.
+func (t *Tree) describe(n *inode, kind uint16, header *tar.Header) (err error) {
 	n.mode, n.modified = kind|uint16(header.Mode&0o7777), header.ModTime
-	n.uid, n.gid = uint32(header.Uid), uint32(header.Gid)
-	if header.Uid < 0 || header.Uid > maxID {
-		n.uid, n.mode = 0, n.mode&^unix.S_ISUID
+	n.uid, n.gid = uint32(min(uint64(header.Uid), maxID+1)), uint32(min(uint64(header.Gid), maxID+1))
+	n.attributes, err = attributesOf(header)
+	if err != nil {
+		return err
 	}
-	if header.Gid < 0 || header.Gid > maxID {
-		n.gid, n.mode = 0, n.mode&^unix.S_ISGID
+	bytes := 0
+	for _, entry := range n.attributes {
+		bytes += bytesPerEntry + 2*len(entry) // Pack copies it
 	}
+	return t.grow(bytes)
 }

@@ -29,7 +29,7 @@ const (
 	maxTreeBytes, bytesPerEntry, bytesPerDirectory = 512 << 20, 256, 512
 	// largeTreeBytes is where a tree calls its BeforeGrowingLarge.
 	largeTreeBytes = maxTreeBytes / 8
-	// maxID is the last user or group that a sandbox has. Files of higher ones go to root.
+	// maxID is the last user or group that a sandbox has.
 	maxID = sandbox.MaxID
 )
 
@@ -50,14 +50,16 @@ type Tree struct {
 
 	spool                Spool
 	spooled              int64
+	layerEnds            []int64 // in the spool
 	bytesLeft, bytesUpTo int64
 }
 
 // An inode is a directory, a regular file, a symbolic link or a FIFO.
 type inode struct {
-	mode     uint16 // with its type
-	uid, gid uint32
-	modified time.Time
+	mode       uint16 // with its type
+	uid, gid   uint32
+	modified   time.Time
+	attributes []string // see attributesOf
 
 	entries      map[string]entry // of a directory
 	parent       *inode           // likewise
@@ -65,7 +67,7 @@ type inode struct {
 	target       string           // of a symbolic link
 	offset, size int64            // of a regular file, in the spool
 
-	number, links, block uint32 // set by lay
+	number, links, block uint32 // set by Pack
 }
 
 // An entry is one name of an inode.
@@ -83,18 +85,25 @@ func New(spool Spool, maxBytes int64) *Tree {
 	return &Tree{root: root, spool: spool, bytesLeft: maxBytes, bytesUpTo: maxBytes}
 }
 
-// link gives an inode a name, in place of whatever had that name.
-func (t *Tree) link(dir *inode, name string, n *inode) error {
-	t.treeBytes += bytesPerEntry + len(name) + len(n.target)
+// grow counts memory that the tree is about to take.
+func (t *Tree) grow(bytes int) error {
+	t.treeBytes += bytes
+	if t.treeBytes > maxTreeBytes {
+		return errors.New("the image has too many files")
+	}
 	if wait := t.BeforeGrowingLarge; wait != nil && t.treeBytes > largeTreeBytes {
 		t.BeforeGrowingLarge = nil
-		if err := wait(); err != nil {
-			return err
-		}
+		return wait()
+	}
+	return nil
+}
+
+// link gives an inode a name, in place of whatever had that name.
+func (t *Tree) link(dir *inode, name string, n *inode) error {
+	if err := t.grow(bytesPerEntry + len(name) + len(n.target)); err != nil {
+		return err
 	}
 	switch {
-	case t.treeBytes > maxTreeBytes:
-		return errors.New("the image has too many files")
 	case len(name) > maxNameBytes:
 		return fmt.Errorf("a name is longer than %d bytes", maxNameBytes)
 	case dir.depth >= maxDepth:
@@ -160,10 +169,17 @@ func (t *Tree) removeLower(dir *inode, name string) {
 	}
 }
 
-// fill gives a regular file its bytes.
+// fill gives a regular file its bytes, in whole blocks.
 func (t *Tree) fill(file *inode, content io.Reader) (err error) {
 	file.offset = t.spooled
 	file.size, err = io.Copy(t.spool, content)
-	t.spooled += file.size
+	if err != nil {
+		return err
+	}
+	t.spooled += blocksFor(file.size) * blockBytes
+	if t.spooled > t.bytesUpTo {
+		return t.tooLarge()
+	}
+	_, err = t.spool.Write(padding(file.size))
 	return err
 }

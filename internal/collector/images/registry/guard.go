@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -36,6 +37,10 @@ type guard struct {
 	insecure       []string
 	// local is set for a registry on loopback, if those are allowed. No other may send us to the services there.
 	local bool
+	// registry is the HOST[:PORT] that the image names, and realms is a list of REGISTRY=HOST: see realms.go.
+	registry string
+	realms   []string
+	limit    *rateLimit
 }
 
 func newGuard(insecure []string) guard {
@@ -96,11 +101,15 @@ func (g guard) RoundTrip(req *http.Request) (*http.Response, error) {
 	if redirects > maxRedirects {
 		return nil, fmt.Errorf("the registry sent over %d redirects", maxRedirects)
 	}
+	if err := cmp.Or(g.checkHost(req, first), g.limit.check()); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancelCause(req.Context())
 	silence := time.AfterFunc(silenceLimit, func() { cancel(errSilent) })
 	resp, err := g.transportFor(req).RoundTrip(req.WithContext(ctx))
 	silence.Stop()
 	if err == nil {
+		g.limit.note(resp)
 		isBlob := path.Base(path.Dir(first.URL.Path)) == "blobs" // whose manifest bounds it
 		resp.Body = &guardedBody{body: resp.Body, silence: silence, cancel: cancel, isBlob: isBlob}
 		return resp, nil

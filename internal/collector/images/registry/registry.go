@@ -35,6 +35,8 @@ const (
 	maxLayers          = 256
 	maxIndexes         = 3
 	maxMessageBytes    = 600
+	// dockerZstdLayer is what BuildKit calls a zstd layer unless it is asked for OCI's types.
+	dockerZstdLayer = "application/vnd.docker.image.rootfs.diff.tar.zstd"
 )
 
 var platform = v1.Platform{OS: "linux", Architecture: runtime.GOARCH}
@@ -46,9 +48,11 @@ type Client struct {
 }
 
 // NewClient returns a client that uses plain HTTP and local addresses only for the listed registries, and for
-// any on loopback if openLoopback is set.
-func NewClient(insecure []string, openLoopback bool) *Client {
-	return &Client{newGuard(insecure), openLoopback}
+// any on loopback if openLoopback is set. realms lets registries have their tokens on other hosts, as REGISTRY=HOST.
+func NewClient(insecure []string, openLoopback bool, realms ...string) *Client {
+	transport := newGuard(insecure)
+	transport.realms = slices.Concat(wellKnownRealms, realms)
+	return &Client{transport, openLoopback}
 }
 
 // A Source is one image's name, and one client's credentials for it. It is not safe for concurrent use.
@@ -71,6 +75,7 @@ func (c *Client) Source(image string, auth *apiv1.RegistryAuth) (*Source, error)
 	}
 	transport := c.transport
 	transport.local = c.openLoopback && isLoopback(&url.URL{Host: ref.Context().RegistryStr()})
+	transport.registry, transport.limit = strings.TrimSuffix(ref.Context().RegistryStr(), ":443"), &rateLimit{}
 	return &Source{transport: transport, ref: ref, auth: auth}, nil
 }
 
@@ -192,7 +197,7 @@ func (s *Source) Open(ctx context.Context, digest string) (*Image, error) {
 	}
 	opened := &Image{}
 	for _, layer := range manifest.Layers {
-		if len(layer.URLs) > 0 || !layer.MediaType.IsLayer() || layer.Size < 0 || layer.Size > 1<<50 {
+		if len(layer.URLs) > 0 || !layer.MediaType.IsLayer() && layer.MediaType != dockerZstdLayer || layer.Size < 0 || layer.Size > 1<<50 {
 			return nil, fmt.Errorf("its layer %s is not a filesystem that the registry itself holds", layer.Digest)
 		}
 		opened.Bytes += layer.Size

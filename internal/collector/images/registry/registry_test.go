@@ -142,6 +142,49 @@ func TestNoSpellingOfALocalAddressIsDialled(t *testing.T) {
 	}
 }
 
+func TestATokenComesOnlyFromTheRegistrysOwnRealm(t *testing.T) {
+	const other = "other.example:5000"
+	for _, realm := range []string{other + "/token", remoteHost + "/v2/image/blobs/redirects"} {
+		for _, permitted := range []bool{false, true} {
+			var reached atomic.Bool
+			source := hostile(t, func(w http.ResponseWriter, r *http.Request) {
+				switch {
+				case r.Host == other:
+					reached.Store(true)
+					_, _ = io.WriteString(w, `{"token": "the other's"}`)
+				case path.Base(r.URL.Path) == "redirects":
+					http.Redirect(w, r, "http://"+other+"/token", http.StatusFound)
+				default:
+					w.Header().Set("WWW-Authenticate", `Bearer realm="http://`+realm+`"`)
+					w.WriteHeader(http.StatusUnauthorized)
+				}
+			})
+			source.transport.insecure = append(source.transport.insecure, other)
+			if permitted {
+				source.transport.realms = []string{remoteHost + "=" + other}
+			}
+			_, _, err := source.Digest(t.Context())
+			require.Equal(t, permitted, reached.Load(), realm)
+			require.Equal(t, !permitted, strings.Contains(err.Error(), "--registry-realm "+remoteHost+"="+other), err)
+		}
+	}
+}
+
+func TestARegistryThatAsksForTimeIsLeftAlone(t *testing.T) {
+	var asked atomic.Int32
+	source := withManifests(t, func(w http.ResponseWriter, r *http.Request) {
+		asked.Add(1)
+		w.Header().Set("Retry-After", "60")
+		w.WriteHeader(http.StatusTooManyRequests)
+	})
+	for range 3 {
+		_, withdrawn, err := source.Digest(t.Context())
+		require.ErrorContains(t, err, "cannot be fetched now")
+		require.False(t, withdrawn)
+	}
+	require.EqualValues(t, 1, asked.Load())
+}
+
 func TestAnErrorDoesNotQuoteWhatARegistryHadTheCollectorFetch(t *testing.T) {
 	source := hostile(t, func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/elsewhere" {

@@ -1,6 +1,7 @@
 package linux
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -19,15 +20,21 @@ import (
 // The host can change a root while sandboxes run in it, as an upgrade of its packages does. A sandbox is lost if it opens
 // or closes a file or directory that has changed since it began. Changes to anything else leave it alone.
 // The kernel reports each open and each last close in a view, and the file's time of change tells the rest.
+// That time moves in the kernel's ticks, so a change in a sandbox's first few milliseconds counts as one before it.
 
-var errRootChanged = errors.New("a file of its root changed on the host while it ran")
+var (
+	errRootChanged = errors.New("a file of its root changed on the host while it ran")
+	errCannotTell  = errors.New("its worker cannot tell whether its root has changed")
+)
 
 const (
 	// readOpensEvery bounds the kernel's queue, in which a process's events for one file are merged.
 	readOpensEvery = 200 * time.Millisecond
 	// opensPerRead bounds the descriptors that a read makes.
 	opensPerRead = 16
-	eventBytes   = int(unsafe.Sizeof(unix.FanotifyEventMetadata{}))
+	// descriptorPatience is how long a verdict waits for the worker to have one.
+	descriptorPatience = 5 * time.Second
+	eventBytes         = int(unsafe.Sizeof(unix.FanotifyEventMetadata{}))
 )
 
 // rootChanges follows the views of one enclosure.
@@ -69,9 +76,13 @@ func (c *rootChanges) check(w rootWatch) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.readOpens()
+	for began := time.Now(); !c.readOpens(); time.Sleep(readOpensEvery) {
+		if time.Since(began) > descriptorPatience {
+			return fmt.Errorf("%w: %w", errCannotTell, unix.EMFILE)
+		}
+	}
 	if c.missedAt >= w.beganNs {
-		return fmt.Errorf("its worker cannot tell whether its root has changed: %w", c.missed)
+		return fmt.Errorf("%w: %w", errCannotTell, c.missed)
 	}
 	if slices.ContainsFunc(w.mounts, func(id int32) bool { return c.latest[id] >= w.beganNs }) {
 		return errRootChanged
@@ -79,19 +90,21 @@ func (c *rootChanges) check(w rootWatch) error {
 	return nil
 }
 
-// readOpens reads only what is queued now, so that no sandbox can keep it going.
-func (c *rootChanges) readOpens() {
+// readOpens reads only what is queued now, so that no sandbox can keep it going. It fails if the worker has no descriptor to spare.
+func (c *rootChanges) readOpens() (done bool) {
 	raw, _ := c.opens.SyscallConn() // fails only for nil
 	_ = raw.Control(func(group uintptr) {
 		var events [opensPerRead]unix.FanotifyEventMetadata
 		queued, _ := unix.IoctlGetInt(int(group), unix.TIOCINQ) // FIONREAD, which cannot fail here
-		for left := queued / eventBytes; left > 0; {
+		left := queued / eventBytes
+		room := spareDescriptors(group, min(left, opensPerRead))
+		for left > 0 && room > 0 {
 			// An event whose file cannot be opened is dropped, and that is reported only if it is the first of a read.
-			want := min(left, opensPerRead)
+			want := min(left, room)
 			size, err := unix.Read(int(group), unsafe.Slice((*byte)(unsafe.Pointer(&events)), want*eventBytes))
 			got := max(size, 0) / eventBytes
 			if got < want {
-				c.miss(errors.Join(err, errors.New("an event was dropped")))
+				c.miss(cmp.Or(err, errors.New("an event was dropped")))
 				left--
 			}
 			for _, event := range events[:got] {
@@ -99,7 +112,21 @@ func (c *rootChanges) readOpens() {
 			}
 			left -= got
 		}
+		done = left == 0
 	})
+	return done
+}
+
+// spareDescriptors returns how many more the process can have, up to a limit.
+func spareDescriptors(open uintptr, limit int) (count int) {
+	for ; count < limit; count++ {
+		fd, err := unix.FcntlInt(open, unix.F_DUPFD_CLOEXEC, 0)
+		if err != nil {
+			break
+		}
+		defer unix.Close(fd)
+	}
+	return count
 }
 
 func (c *rootChanges) note(fd int) {

@@ -8,10 +8,11 @@ import (
 	"path"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/swarmbox/swarmbox/internal/images"
+	"github.com/swarmbox/swarmbox/internal/images/server"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
@@ -27,18 +28,11 @@ type containers struct {
 	unable  error    // why it cannot have any
 	images  sync.Map // of *mountedImage, by SHA-256
 	scratch scratchPool
-	// emptyLayers is the mount namespace that has them: see clone_empty_layers. It is nil until the first container has made it.
-	emptyLayers atomic.Pointer[os.File]
-}
-
-func (c *containers) keepEmptyLayers(namespace *os.File) {
-	if !c.emptyLayers.CompareAndSwap(nil, namespace) {
-		namespace.Close()
-	}
+	server  server.Server
 }
 
 func (c *containers) close() error {
-	c.emptyLayers.Load().Close()
+	c.server.Close()
 	return c.scratch.close()
 }
 
@@ -58,10 +52,12 @@ func (r *linuxRuntime) checkForContainers() error {
 		return errors.New("its sandboxes are lean")
 	case unix.Access(loopControl, unix.W_OK) != nil:
 		return errors.New("it has no " + loopControl)
+	case unix.Access(server.Device, unix.W_OK) != nil:
+		return errors.New("it has no " + server.Device)
 	case unix.Access(mkfsPath(), unix.X_OK) != nil:
 		return errors.New("it has no mkfs.ext4, which is in e2fsprogs")
 	}
-	for _, kind := range []string{"erofs", "ext4", "overlay"} {
+	for _, kind := range []string{"erofs", "ext4", "fuse", "overlay"} {
 		fd, err := unix.Fsopen(kind, unix.FSOPEN_CLOEXEC)
 		if err != nil {
 			return fmt.Errorf("its kernel has no %s: %w", kind, err)
@@ -75,27 +71,34 @@ func (r *linuxRuntime) CheckImages() error { return r.containers.unable }
 
 type mountedImage struct {
 	*volume
-	changed func() bool
+	disk *server.File
 }
 
-func (r *linuxRuntime) MountImage(image *nodev1.ImageFile, file *os.File, changed func() bool) (unmount func(), err error) {
+func (r *linuxRuntime) MountImage(image *nodev1.ImageFile, pack *os.File) (unmount func(), failure func() error, err error) {
 	c := &r.containers
 	// This shows that a container can be given all that it needs, before one is accepted.
 	disk, err := c.scratch.take(sandbox.DefaultDiskMiB)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	c.scratch.keep(disk)
-	volume, err := openVolume(file, "erofs", "ro")
+	file, err := c.server.Open(pack, images.Sum(image.Sha256))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	mounted := &mountedImage{volume, changed}
+	defer file.Close()
+	volume, err := openVolume(file.File, "erofs", "ro")
+	if err != nil {
+		file.Forget()
+		return nil, nil, err
+	}
+	mounted := &mountedImage{volume, file}
 	c.images.Store(string(image.Sha256), mounted)
 	return func() {
 		c.images.CompareAndDelete(string(image.Sha256), mounted)
 		mounted.root.Close()
-	}, nil
+		file.Forget()
+	}, file.Failure, nil
 }
 
 type container struct {
@@ -133,11 +136,14 @@ var errDiskRefused = errors.New("make the sandbox's root")
 // checkDisk fails if a write to the scratch disk has. The program was told that it had succeeded, since it
 // reached the page cache, and would read zeros later. On a volatile overlay, fsync only reports such errors.
 func (c *container) checkDisk() error {
-	if c == nil || c.overlay == nil {
+	if c == nil {
 		return nil
 	}
-	if c.image.changed() {
-		return errors.New("its worker's copy of its image has been written to or damaged")
+	if err := c.image.disk.Failure(); err != nil {
+		return fmt.Errorf("a read of its image has failed: %w", err)
+	}
+	if c.overlay == nil {
+		return nil
 	}
 	if err := cmp.Or(c.overlay.Sync(), c.disk.checkMetadata()); err != nil {
 		return fmt.Errorf("a write to its scratch disk failed, perhaps because the worker's disk was full: %w", err)
@@ -173,7 +179,7 @@ func (p *process) uidOf(b *berth) (uid int64, err error) {
 }
 
 // container writes what enter_container reads, after a flag that says whether to call it.
-func (q *request) container(c *container, emptyLayers *os.File, showsRoot bool) error {
+func (q *request) container(c *container, showsRoot bool) error {
 	q.flag(c != nil)
 	if c == nil {
 		return nil
@@ -184,9 +190,6 @@ func (q *request) container(c *container, emptyLayers *os.File, showsRoot bool) 
 			return err
 		}
 		q.file(mount)
-	}
-	if err := q.copyOfFile(emptyLayers); err != nil {
-		return err
 	}
 	q.text(c.disk.directory())
 	q.flag(showsRoot)

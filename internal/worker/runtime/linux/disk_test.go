@@ -61,13 +61,13 @@ func mountBusybox(t *testing.T, r runtime.Runtime) (pinned []byte) {
 	tree := convert.New(files[0], 1<<30)
 	require.NoError(t, tree.Apply(t.Context(), bytes.NewReader(layer)))
 	require.NoError(t, tree.Finish("/"))
-	filesystem, err := tree.Lay()
+	pack, err := tree.Pack()
 	require.NoError(t, err)
-	_, err = filesystem.WriteTo(files[1])
+	_, err = pack.WriteTo(files[1])
 	require.NoError(t, err)
 
-	image := &nodev1.Image{File: &nodev1.ImageFile{Sha256: []byte("busybox")}, Config: &apiv1.ImageConfig{WorkingDir: "/"}}
-	unmount, err := r.MountImage(image.File, files[1], func() bool { return false })
+	image := &nodev1.Image{File: &nodev1.ImageFile{Sha256: pack.Sum[:]}, Config: &apiv1.ImageConfig{WorkingDir: "/"}}
+	unmount, _, err := r.MountImage(image.File, files[1])
 	require.NoError(t, err)
 	t.Cleanup(unmount)
 	pinned, err = image.MarshalVT()

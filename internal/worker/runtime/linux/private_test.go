@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -97,6 +98,7 @@ func TestOnlyAChangeThatASandboxMeetsLosesIt(t *testing.T) {
 			const wait = "; touch ready; until [ -e go ]; do sleep 0.05; done; "
 			reader, bystander := h.Begin(inRoot("tiny", false, c.before+wait+c.after)), h.Begin(inRoot("tiny", false, ":"+wait+"cat /top"))
 			awaitFile(t, reader, "ready")
+			time.Sleep(30 * time.Millisecond) // files' times move in ticks of up to 10 ms
 			require.NoError(t, c.change(dir+"/etc/deep/file"))
 			for _, s := range []*runtimetest.Sandbox{reader, bystander} {
 				_ = s.WriteFile(t.Context(), &apiv1.File{Path: "go"}) // it may end before the answer

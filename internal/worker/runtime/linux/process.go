@@ -211,7 +211,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 		q.number(int64(root.number))
 		q.text(p.berth.cgroups.berthName())
 	}
-	if err := q.container(p.container, e.containers.emptyLayers.Load(), spec.Root != ""); err != nil {
+	if err := q.container(p.container, spec.Root != ""); err != nil {
 		return err
 	}
 	q.text(p.container.userFor(""))
@@ -263,8 +263,6 @@ func (p *process) awaitStart(q *request, socketCount int) (started frame, socket
 			sockets = append(sockets, f.file)
 		case f.kind == frameOverlay && p.container != nil:
 			p.container.overlay = f.file
-		case f.kind == frameEmptyLayers:
-			p.enclosure.containers.keepEmptyLayers(f.file)
 		default:
 			f.file.Close()
 			return frame{}, sockets, errBadFrame

@@ -60,19 +60,6 @@ func (q *request) file(file *os.File) {
 	}
 }
 
-// copyOfFile is file, for one that is to stay open after the request.
-func (q *request) copyOfFile(file *os.File) error {
-	if file != nil {
-		fd, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
-		if err != nil {
-			return os.NewSyscallError("dup", err)
-		}
-		file = os.NewFile(uintptr(fd), file.Name())
-	}
-	q.file(file)
-	return nil
-}
-
 // channel passes one end of a new channel, and returns the other.
 func (q *request) channel() (channel, error) {
 	ours, theirs, err := newChannel()
@@ -107,7 +94,6 @@ const (
 	frameLastOutput     // a file that gets the rest of a command's stdout if the value is 0, and of its stderr if 1
 	frameDrained        // a command has been killed with its sandbox, and all its output that can be read has been sent
 	frameStillConnected // a program has failed, and a connection on its loopback may have outlived it
-	frameEmptyLayers    // a mount namespace that later containers can use
 	frameWatchedMounts  // the body has their IDs
 )
 

@@ -12,14 +12,8 @@
 #define IMAGE "/tmp"
 #define SCRATCH WORK_DIR
 #define ROOT IMAGE
-#define LAYERS "/dev/shm"
 
 enum { NAMESPACES = 2, MAKER_STACK_BYTES = 4096 };
-
-// A directory of an overlay keeps its inode number only with xino, which puts the number of its filesystem in the top bits.
-// JavaScript keeps inode numbers in doubles, which are 2,048 apart at 2^63. So the image lies on empty filesystems, which widen
-// that field and move the image's bit down to 2^57. There doubles are 32 apart, and so are the inodes that package convert writes.
-enum { EMPTY_LAYERS = 63 };
 
 static int end_at_once(void *unused) { return unused != NULL; }
 
@@ -64,35 +58,6 @@ static const char *mount_point(const char *path) {
     return path;
 }
 
-// Leaves us in a new mount namespace that has the empty layers, and returns that.
-static int make_empty_layers(void) {
-    must(unshare(CLONE_NEWNS), "make a mount namespace");
-    must(mount_on(LAYERS, "layers", "tmpfs", 0, NULL), "mount the empty layers");
-    for (int i = 0; i < EMPTY_LAYERS; i++) {
-        char path[32];
-        snprintf(path, sizeof path, LAYERS "/%d", i);
-        must(mkdir(path, 0755), "make an empty layer");
-        must(mount_on(path, "empty", "tmpfs", MS_RDONLY, NULL), "mount an empty layer");
-    }
-    return open_own_mounts();
-}
-
-// Each filesystem costs every memory cgroup of the host a little. So a worker's containers share the empty layers:
-// the first makes them, in a namespace that the worker keeps for the others.
-static int clone_empty_layers(int namespace) {
-    int ours = open_own_mounts();
-    if (namespace < 0) {
-        namespace = make_empty_layers();
-        send_parts(FRAME_EMPTY_LAYERS, 0, NULL, 0, namespace);
-    }
-    must(setns(namespace, CLONE_NEWNS), "find the empty layers");
-    int layers = must(syscall(SYS_open_tree, AT_FDCWD, LAYERS, OPEN_TREE_CLONE | AT_RECURSIVE), "copy the empty layers");
-    must(setns(ours, CLONE_NEWNS), "leave the empty layers");
-    close(namespace);
-    close(ours);
-    return layers;
-}
-
 // The overlay is volatile: nothing in it outlives the sandbox, so fsync has nothing to do.
 static void mount_overlay(int image, int scratch, const char *directory) {
     struct mount_attr owners = {.attr_set = MOUNT_ATTR_IDMAP, .userns_fd = sandbox.program_users};
@@ -103,9 +68,8 @@ static void mount_overlay(int image, int scratch, const char *directory) {
     must(chdir(SCRATCH), SCRATCH);
     must(chdir(directory), directory);
     must(chown("upper", sandbox.uid, sandbox.uid), "give the root to the sandbox");
-    char options[2048] = "upperdir=upper,workdir=work,volatile,redirect_dir=on,xino=on,lowerdir=" IMAGE;
-    for (size_t i = 0, end = strlen(options); i < EMPTY_LAYERS; i++)
-        end += snprintf(options + end, sizeof options - end, ":" LAYERS "/%zu", i);
+    // A directory keeps its inode number only with xino. Package convert spaces the image's numbers to suit it.
+    const char *options = "upperdir=upper,workdir=work,volatile,redirect_dir=on,xino=on,lowerdir=" IMAGE;
     must(mount_on(ROOT, "overlay", "overlay", MS_NODEV, options), "mount an overlay");
 }
 
@@ -148,7 +112,7 @@ static void make_working_dir_in_memory(void) {
 }
 
 void enter_container(struct request *request, int root) {
-    int image = take_fd(request), scratch = take_fd(request), layers_namespace = take_fd(request);
+    int image = take_fd(request), scratch = take_fd(request);
     const char *scratch_directory = take_string(request);
     sandbox.shows_template = take_number(request);
     sandbox.working_dir = take_string(request);
@@ -158,7 +122,6 @@ void enter_container(struct request *request, int root) {
 
     long proc_flags = MS_NOSUID | MS_NODEV | MS_NOEXEC;
     must(mount_on("/proc", "proc", "proc", proc_flags, NULL), "mount /proc");
-    attach(clone_empty_layers(layers_namespace), LAYERS);
     pid_t makers[NAMESPACES];
     make_user_namespaces(makers);
     sandbox.program_users = map_users(makers[0]);

@@ -82,7 +82,6 @@ enum frame_kind {
     FRAME_LAST_OUTPUT,
     FRAME_DRAINED,
     FRAME_STILL_CONNECTED,
-    FRAME_EMPTY_LAYERS,
     FRAME_WATCHED_MOUNTS
 };
 // Sends a frame whose body is the parts joined, with fd unless that is -1.

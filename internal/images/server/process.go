@@ -1,0 +1,158 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"os/signal"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/images"
+	"github.com/swarmbox/swarmbox/internal/timing"
+)
+
+const (
+	processName = "swarmbox-images"
+	// A file's name is a serial number, the worker's descriptor of the pack, and the image's sum.
+	nameFormat = "%d-%d-%x"
+	// maxCPUs bounds what sandboxes' reads take outside their own limits. One checks over 1 GB a second.
+	maxCPUs = 4
+	// maxReads are in progress at once, each of at most maxReadBytes.
+	maxReads, maxReadBytes = 64, 256 << 10
+)
+
+// Any program that can start a server is one too, a test's as well.
+func init() {
+	if len(os.Args) == 1 && os.Args[0] == processName {
+		if err := serve(); err != nil {
+			log.Fatalf("%s: %v", processName, err)
+		}
+		os.Exit(0)
+	}
+}
+
+// serve returns when the worker has gone.
+func serve() error {
+	_ = os.WriteFile("/proc/self/comm", []byte(processName), 0) // it is only for people
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxCPUs))
+	// A service manager sends these to all of a worker's processes, and the worker then lets its sandboxes finish.
+	signal.Ignore(syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP)
+	if err := dieIfStopped(); err != nil {
+		return err
+	}
+	_, err := fs.Mount("/dev/fd/3", &directory{}, &fs.Options{MountOptions: fuse.MountOptions{
+		MaxBackground: maxReads, MaxWrite: maxReadBytes, ExtraCapabilities: fuse.CAP_ASYNC_DIO, DisableSplice: true,
+	}})
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, os.Stdin)
+	return err
+}
+
+// dieIfStopped has the kernel kill this process if it does not run for as long as a lease. A process that waits for some
+// reads cannot be killed, so a stopped server would otherwise keep fenced sandboxes from going.
+func dieIfStopped() error {
+	death := struct {
+		value         uintptr
+		signal, event int32 // an event of 0 is SIGEV_SIGNAL
+		_             [48]byte
+	}{signal: int32(unix.SIGKILL)}
+	var timer int32
+	if _, _, errno := unix.Syscall(unix.SYS_TIMER_CREATE, unix.CLOCK_MONOTONIC, uintptr(unsafe.Pointer(&death)), uintptr(unsafe.Pointer(&timer))); errno != 0 {
+		return os.NewSyscallError("timer_create", errno)
+	}
+	const every = 500 * time.Millisecond
+	go func() {
+		for after := (unix.ItimerSpec{Value: unix.NsecToTimespec(int64(timing.Lease + every))}); ; time.Sleep(every) {
+			_, _, _ = unix.Syscall6(unix.SYS_TIMER_SETTIME, uintptr(timer), 0, uintptr(unsafe.Pointer(&after)), 0, 0, 0) // its arguments are valid
+		}
+	}()
+	return nil
+}
+
+// A directory has a file for any name that describes a pack.
+type directory struct {
+	fs.Inode
+	recent images.Recent
+}
+
+func (d *directory) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
+	var serial, fd int
+	var sum []byte
+	if _, err := fmt.Sscanf(name, nameFormat, &serial, &fd, &sum); err != nil || len(sum) != len(images.Sum{}) {
+		return nil, unix.ENOENT
+	}
+	f := &file{name: name}
+	pack, err := os.Open(fmt.Sprintf("/proc/%d/fd/%d", os.Getppid(), fd))
+	if err == nil {
+		f.pack = pack
+		f.disk, err = images.OpenDisk(uncached{pack}, images.Sum(sum), &d.recent)
+	}
+	if err != nil {
+		pack.Close()
+		return nil, f.fail(err)
+	}
+	f.describe(&out.Attr)
+	return d.NewInode(ctx, f, fs.StableAttr{Mode: unix.S_IFREG}), 0
+}
+
+type file struct {
+	fs.Inode
+	name     string
+	pack     *os.File
+	disk     *images.Disk
+	reported sync.Once
+}
+
+func (f *file) describe(attributes *fuse.Attr) {
+	attributes.Mode, attributes.Size = unix.S_IFREG|0o400, uint64(f.disk.Bytes())
+}
+
+func (f *file) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+	f.describe(&out.Attr)
+	return 0
+}
+
+// Open leaves caching to the filesystem on the disk, and lets a close go by without a request.
+func (f *file) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
+	return nil, fuse.FOPEN_DIRECT_IO | fuse.FOPEN_NOFLUSH, 0
+}
+
+func (f *file) Read(_ context.Context, _ fs.FileHandle, into []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
+	n, err := f.disk.ReadAt(into, offset)
+	if err != nil && err != io.EOF {
+		return nil, f.fail(err)
+	}
+	return fuse.ReadResultData(into[:n]), 0
+}
+
+func (f *file) OnForget() { f.pack.Close() }
+
+// fail tells the worker first, so that it knows before any sandbox can act on the error.
+func (f *file) fail(why error) syscall.Errno {
+	f.reported.Do(func() { fmt.Printf("%s %.120s\n", f.name, why.Error()) })
+	return unix.EIO
+}
+
+// uncached keeps a pack out of the page cache, which has its files' contents already.
+type uncached struct{ pack *os.File }
+
+func (u uncached) ReadAt(into []byte, offset int64) (int, error) {
+	n, err := u.pack.ReadAt(into, offset)
+	// The kernel drops only the folios that lie wholly in the range, so this reaches back over the last few reads.
+	const largestFolio = 2 << 20
+	from := max(offset-largestFolio, 0)
+	_ = unix.Fadvise(int(u.pack.Fd()), from, offset+int64(n)-from, unix.FADV_DONTNEED) // it only saves memory
+	return n, err
+}

@@ -1,0 +1,209 @@
+// Package server shows the disks of images as files, by FUSE, for loop devices to mount. Every read is checked, and one that
+// fails gives EIO, as do all reads once the server is dead. So the kernel never gets a wrong byte.
+//
+// The server is a process of its own: this program, started again. A worker that is stopped then holds up no read. And a worker
+// that dies cannot deadlock, as it would by closing a loop device that waits for its own answer.
+// server.go is the worker's side, and process.go the server's.
+package server
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/images"
+)
+
+// Device is what a host needs.
+const Device = "/dev/fuse"
+
+// A Server starts its process when that is first needed, and again if it has died. It is ready as it is, and safe for concurrent use.
+type Server struct {
+	mu      sync.Mutex
+	current *process
+	opened  int
+}
+
+// A process has one FUSE filesystem, which is mounted nowhere that has a name. So the kernel frees it however the worker ends.
+type process struct {
+	cmd            *exec.Cmd
+	root, lifeline *os.File
+
+	mu       sync.Mutex
+	reports  int // the pipe on which it names each file whose read has failed, before it fails the read; -1 once it has ended
+	received string
+	failures map[string]error // by file name
+}
+
+var errEnded = errors.New("the process that serves its image has ended")
+
+// A File is an image's disk.
+type File struct {
+	*os.File
+	process *process
+}
+
+// Open returns the disk of a pack. The caller may close both files as soon as a loop device has the disk.
+func (s *Server) Open(pack *os.File, sum images.Sum) (*File, error) {
+	s.mu.Lock()
+	if s.current != nil && s.current.failure("") != nil {
+		s.current.stop()
+		s.current = nil
+	}
+	var err error
+	if s.current == nil {
+		s.current, err = start()
+	}
+	s.opened++
+	p, name := s.current, fmt.Sprintf(nameFormat, s.opened, pack.Fd(), sum[:])
+	s.mu.Unlock()
+	if err != nil {
+		return nil, fmt.Errorf("start the server of images: %w", err)
+	}
+	// Not by os.Open, whose poll of the file would be one more request to the server.
+	fd, openErr := -1, error(nil)
+	raw, _ := p.root.SyscallConn() // fails only for nil
+	err = raw.Control(func(root uintptr) { fd, openErr = unix.Openat(int(root), name, unix.O_RDONLY|unix.O_CLOEXEC, 0) })
+	if err := errors.Join(err, openErr); err != nil {
+		return nil, fmt.Errorf("open an image's disk: %w", errors.Join(err, p.failure(name)))
+	}
+	return &File{os.NewFile(uintptr(fd), name), p}, nil
+}
+
+// Failure returns why a read of the disk has failed, or nil. It knows before the reader does, and never waits for the server.
+func (f *File) Failure() error { return f.process.failure(f.Name()) }
+
+// Forget is called once the disk is no longer mounted.
+func (f *File) Forget() {
+	f.process.mu.Lock()
+	defer f.process.mu.Unlock()
+	delete(f.process.failures, f.Name())
+}
+
+// Close ends the process, after which every read fails.
+func (s *Server) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.current != nil {
+		s.current.stop()
+		s.current = nil
+	}
+}
+
+func start() (_ *process, err error) {
+	fd, err := unix.Open(Device, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, &os.PathError{Op: "open", Path: Device, Err: err}
+	}
+	// Only the server keeps this, so that its death ends the connection.
+	connection := os.NewFile(uintptr(fd), Device)
+	defer connection.Close()
+	var ends [2]int
+	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
+		return nil, os.NewSyscallError("pipe", err)
+	}
+	reports := os.NewFile(uintptr(ends[1]), "reports")
+	defer reports.Close()
+	_ = unix.SetNonblock(ends[0], true) // cannot fail on a new pipe
+	p := &process{reports: ends[0], failures: map[string]error{}}
+	defer func() {
+		if err != nil {
+			p.stop()
+		}
+	}()
+	if p.root, err = mount(fd); err != nil {
+		return nil, err
+	}
+	lifeline, ours, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer lifeline.Close()
+	p.lifeline = ours
+	cmd := &exec.Cmd{
+		Path: "/proc/self/exe", Args: []string{processName}, Env: []string{}, Dir: "/", SysProcAttr: &syscall.SysProcAttr{Setsid: true},
+		Stdin: lifeline, Stdout: reports, Stderr: os.Stderr, ExtraFiles: []*os.File{connection},
+	}
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	p.cmd = cmd
+	go cmd.Wait() // how it ended makes no difference
+	return p, nil
+}
+
+func mount(connection int) (*os.File, error) {
+	context, err := unix.Fsopen("fuse", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("fsopen fuse", err)
+	}
+	defer unix.Close(context)
+	for key, value := range map[string]string{"fd": strconv.Itoa(connection), "rootmode": "40000", "user_id": "0", "group_id": "0"} {
+		err = errors.Join(err, unix.FsconfigSetString(context, key, value))
+	}
+	if err := errors.Join(err, unix.FsconfigSetFlag(context, "allow_other"), unix.FsconfigCreate(context)); err != nil {
+		return nil, fmt.Errorf("mount FUSE: %w", err)
+	}
+	fd, err := unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_RDONLY|unix.MOUNT_ATTR_NODEV|unix.MOUNT_ATTR_NOSUID)
+	if err != nil {
+		return nil, os.NewSyscallError("fsmount", err)
+	}
+	return os.NewFile(uintptr(fd), "images"), nil
+}
+
+func (p *process) failure(name string) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.readReports()
+	if p.failures[name] == nil && p.reports < 0 {
+		return errEnded
+	}
+	return p.failures[name]
+}
+
+func (p *process) readReports() {
+	var buffer [256]byte
+	for p.reports >= 0 {
+		n, err := unix.Read(p.reports, buffer[:])
+		if err == unix.EAGAIN {
+			break
+		} else if n <= 0 {
+			p.closeReports()
+			break
+		}
+		p.received += string(buffer[:n])
+	}
+	for {
+		line, rest, whole := strings.Cut(p.received, "\n")
+		if !whole {
+			return
+		}
+		name, why, _ := strings.Cut(line, " ")
+		p.failures[name], p.received = errors.New(why), rest
+	}
+}
+
+func (p *process) closeReports() {
+	if p.reports >= 0 {
+		unix.Close(p.reports)
+		p.reports = -1
+	}
+}
+
+func (p *process) stop() {
+	if p.cmd != nil {
+		_ = p.cmd.Process.Kill() // it may be dead already
+	}
+	p.lifeline.Close()
+	p.root.Close()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.closeReports()
+}

@@ -1,0 +1,44 @@
+# A sandbox's own view of a read-only root
+
+**The problem.** Sandboxes shared the inodes of a read-only root, and so its locks: `flock /etc/hosts` in one timed another out.
+And when a host upgraded its packages, a program could read two versions of a file, and was blamed for what followed.
+
+## Locks
+
+A lock belongs to an inode, and an overlay has inodes of its own, devices among them. So each sandbox gets overlays with no upper layer: one for what the template has (`/`, `/etc`, `/dev`), and one for each directory of the host.
+
+Such an overlay needs two layers, and if they are on two filesystems its inode numbers are either too large for a double or do not last.
+
+| the second layer | |
+|---|---|
+| an empty directory on the root's filesystem | The host's numbers, but a worker may have no such directory. It is what a kernel before 6.5 gets, from the worker's directory. |
+| the same directory twice, or one inside it | The kernel refuses layers that overlap. |
+| one overlay for the whole root, under each sandbox's | Overlays stack only two deep, and in a container the host's root is one already. |
+| **a data-only layer** | It does not count as a filesystem, so the numbers are the host's wherever the root is. |
+
+An overlay cuts FIFOs and sockets off from the host, so those of a named root are bound on top. The bench's observer had relied on the bug: it watched payloads' locks on a file of their root. That file is now a FIFO.
+
+Lean sandboxes still share their root. Every superblock costs every memory cgroup of the host, which is what `--lean` is there to save. Without root, an overlay can show no device.
+
+## Changes
+
+| | |
+|---|---|
+| Watch the root's filesystem, and lose all that were live | Each write to that disk, the spool's too, would wake every worker. Any `apt install` would lose every sandbox. |
+| inotify on each directory | Tens of thousands of watches for each worker. |
+| Ask the overlay's cache whether a changed path was looked up | Not sound, since the cache is evicted. |
+| Copy the root | Gigabytes for each host, and it goes stale. |
+| **Look at what sandboxes open** | A mark on each of a view's mounts reports opens and last closes. If the file's time of change is after the sandbox began, it is lost. |
+
+The last keeps no paths and no state for each file, and costs nothing for a change that no sandbox meets. A file that was replaced has a new time too, since it lost its name.
+
+It does not see a name that a program only looks up: one that it finds missing, or only passes to `stat`. And times move in ticks, so a change in a sandbox's first few milliseconds counts as one before its start.
+A first version of the test changed a file 5 ms after the start, and found that.
+
+A read of an event makes a descriptor, and the kernel drops the event if it cannot. So a worker that was short of descriptors lost its sandboxes, until it counted its spare ones first.
+
+A writable root is not watched, since a file that the sandbox has copied up looks the same as one that the host has replaced.
+
+## Measurements
+
+Not yet taken.
