@@ -56,6 +56,8 @@ type Error struct {
 	RetryAfter time.Duration
 	// Image is set if a create was refused only because its image is on its way.
 	Image *apiv1.Image
+	// ObjectFailing is set if the store is failing the object that has a result, and all else may well work.
+	ObjectFailing bool
 	// Key is set for a create or an Exec. It is the request's, or the one that the client made up.
 	Key string
 	// Cursor is set if only a part of a feed is lost or has expired. Reading from it goes on without that part.
@@ -78,5 +80,5 @@ func (e *Error) Retryable() bool { return e.Kind == ErrRefused || e.Kind == ErrU
 func errorOf(err error) *Error {
 	e := apiv1.ErrorOf(err)
 	retryAfter := time.Duration(e.RetryAfterS * float64(time.Second))
-	return &Error{Kind: cmp.Or(kinds[e.Code], ErrUnavailable), Message: e.Message, Code: e.Code, RetryAfter: retryAfter, Image: e.Image, Cursor: e.GetCursor()}
+	return &Error{Kind: cmp.Or(kinds[e.Code], ErrUnavailable), Message: e.Message, Code: e.Code, RetryAfter: retryAfter, Image: e.Image, ObjectFailing: e.GetObjectFailing(), Cursor: e.GetCursor()}
 }

@@ -49,14 +49,13 @@ func ClockDrift(over time.Duration) time.Duration { return over / (LostWithin / 
 
 // A result waits for its sandbox's killed processes to die, and /run_code waits for the result.
 const (
-	// DeathWait is the longest wait for deaths that a busy host holds up. That is the platform's fault,
-	// so /run_code may answer 504 first.
+	// DeathWait is the longest wait for deaths that a busy host holds up.
 	DeathWait = 4 * ShortDeathWait
 	// ShortDeathWait is the longest wait that a program can cause by itself.
 	ShortDeathWait = 6400 * time.Millisecond
-	// RunCodeGrace is how long /run_code waits beyond a request's timeouts.
+	// RunCodeGrace is how long /run_code stays silent beyond a request's timeouts.
 	RunCodeGrace = 8 * time.Second
-	// VerlGrace is how long its caller, verl, waits beyond them. Verl retries a 504, but scores its own timeout as a failed test.
+	// VerlGrace is how long its caller, verl, waits beyond them. Verl scores its own timeout as a failed test.
 	VerlGrace = 10 * time.Second
 )
 

@@ -21,7 +21,6 @@ import (
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	"github.com/swarmbox/swarmbox/internal/cli/cluster/clustertest"
 	"github.com/swarmbox/swarmbox/internal/rpc/port"
-	"github.com/swarmbox/swarmbox/internal/topology"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -90,15 +89,7 @@ for _ in range(1000): socket.create_connection(sys.argv[1].split(":"), timeout=0
 func TestEveryPortOfEveryNodeDropsASandboxsPackets(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Plan: cluster.Plan{Workers: workers(1, 1), Runtime: "simulated"}, Metrics: true})
-	var addresses []string
-	for _, n := range c.Nodes {
-		addresses = append(addresses, n.Address, n.MetricsAddress)
-		if n.Role == cluster.Ledger {
-			peer, err := topology.PeerAddress(n.Address)
-			require.NoError(t, err)
-			addresses = append(addresses, peer)
-		}
-	}
+	addresses := everyPort(t, c)
 	asSandbox := net.Dialer{Timeout: time.Second, Control: func(network, _ string, socket syscall.RawConn) error {
 		return port.MarkAsSandboxes(network, socket)
 	}}

@@ -1,7 +1,7 @@
 package e2e
 
 import (
-	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -14,8 +14,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/swarmbox/swarmbox/client"
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	"github.com/swarmbox/swarmbox/internal/cli/cluster/clustertest"
+	"github.com/swarmbox/swarmbox/internal/topology"
 )
 
 // A trainer that leaves two descendants behind, in sessions of their own. The second holds a connection to the proxy,
@@ -73,7 +75,20 @@ func TestUpsAddressServesTheAPIWithoutItsFirstScheduler(t *testing.T) {
 	dir := clustertest.Dir(t)
 	u := beginUp(t, dir, "--workers", "1").ready(dir)
 	url := regexp.MustCompile(`http://[\d.:]+`).FindString(u.stdout.String())
+	id, path := u.api.idle()
+	u.api.launch(path, object{"key": "server", "command": []string{"python3", "-c", insideServer}})
+	within(t, patience, "the server", func() bool { return u.api.send("GET", path+"/ports/8001", nil).status == 400 })
+	box, err := client.New(client.Config{URLs: []string{url}})
+	require.NoError(t, err)
+	defer box.Close()
+	requireEcho(t, box, id)
+	tunnel, err := box.DialPort(t.Context(), id, 8001)
+	require.NoError(t, err)
+	defer tunnel.Close()
+
 	signalAll(t, u.role("scheduler")[:1], syscall.SIGKILL)
+	_, err = io.ReadAll(tunnel)
+	require.Error(t, err, "a broken connection must not look like the end of the data")
 	require.Equal(t, "hi\n", swarmbox(t, "run", "--url", url, "--", "echo", "hi").succeeds())
 	response, err := http.Get(url + "/v1/runs")
 	require.NoError(t, err)
@@ -81,21 +96,27 @@ func TestUpsAddressServesTheAPIWithoutItsFirstScheduler(t *testing.T) {
 	require.Equal(t, http.StatusOK, response.StatusCode)
 }
 
-func TestWithNoCredentialsEveryPortRefusesOtherUsers(t *testing.T) {
-	require.Zero(t, os.Geteuid(), "it needs root, to be another user")
-	t.Parallel()
-	c := clustertest.Start(t, cluster.Config{Plan: cluster.Plan{Workers: workers(1, 1), Schedulers: 1}, Metrics: true})
+// everyPort starts a proxy, and returns its address and all those of a cluster that has metrics.
+func everyPort(t *testing.T, c *cluster.Cluster) []string {
 	proxy := swarmbox(t, "proxy", "--dir", c.Dir, "--", "sh", "-c", "echo ${E2B_API_URL#http://}; sleep 3600").begin()
 	proxy.waitToPrint("\n")
 	addresses := []string{strings.TrimSpace(proxy.stdout.String())}
 	for _, n := range c.Nodes {
 		addresses = append(addresses, n.Address, n.MetricsAddress)
-		if host, port, _ := strings.Cut(n.Address, ":"); n.Role == cluster.Ledger {
-			number, _ := strconv.Atoi(port)
-			addresses = append(addresses, fmt.Sprint(host, ":", number+1))
+		if n.Role == cluster.Ledger {
+			peer, err := topology.PeerAddress(n.Address)
+			require.NoError(t, err)
+			addresses = append(addresses, peer)
 		}
 	}
-	for _, address := range addresses {
+	return addresses
+}
+
+func TestWithNoCredentialsEveryPortRefusesOtherUsers(t *testing.T) {
+	require.Zero(t, os.Geteuid(), "it needs root, to be another user")
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Plan: cluster.Plan{Workers: workers(1, 1), Schedulers: 1}, Metrics: true})
+	for _, address := range everyPort(t, c) {
 		curl := exec.Command("curl", "-s", "--noproxy", "*", "--retry", "3", "--retry-all-errors", address+"/v1/runs")
 		curl.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 65534, Gid: 65534}}
 		answer, _ := curl.Output()

@@ -206,6 +206,8 @@ func TestACallWaitsForThoseThatItsCallerHasGivenUpOn(t *testing.T) {
 		mu.Lock()
 		defer mu.Unlock()
 		require.Equal(t, []string{"/held", "/next", "/waited-for"}, order)
+		calls.mu.Lock()
+		defer calls.mu.Unlock()
 		require.Empty(t, calls.bySandbox)
 	})
 }

@@ -12,6 +12,8 @@ import (
 	"path"
 	"strconv"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -19,6 +21,9 @@ import (
 // A file that is larger than smallFileBytes waits its turn for all the room that it may need, out of maxUploadingBytes. That is
 // no more than one scheduler has room for.
 const smallFileBytes, maxUploadingBytes = 1 << 20, 256 << 20
+
+// writesAtOnce is for the files of one upload.
+const writesAtOnce = 8
 
 func fileTarget(r *http.Request) (target, error) {
 	to, err := targetOf(r.Header)
@@ -61,15 +66,32 @@ func (s server) upload(w http.ResponseWriter, r *http.Request) error {
 	if r.ContentLength >= 0 && r.Header.Get("Content-Encoding") == "" {
 		mostBytes = min(mostBytes, r.ContentLength)
 	}
-	written, absolute := []writtenFile{}, s.resolver(r.Context(), to)
+	writes, ctx := errgroup.WithContext(r.Context())
+	writes.SetLimit(writesAtOnce)
+	written, absolute, lastWrite := []writtenFile{}, s.resolver(ctx, to), map[string]chan struct{}{}
 	err = eachUpload(r, func(name string, body io.Reader) error {
 		name, err := absolute(name)
 		if err != nil {
 			return err
 		}
+		file, release, err := s.receive(ctx, name, body, mostBytes)
+		if err != nil {
+			return err
+		}
 		written = append(written, writtenFile{path.Base(name), "file", name})
-		return s.write(r.Context(), to, name, body, mostBytes)
+		if earlier := lastWrite[name]; earlier != nil {
+			<-earlier
+		}
+		done := make(chan struct{})
+		lastWrite[name] = done
+		writes.Go(func() error {
+			defer close(done)
+			defer release()
+			return s.client.WriteFileAs(ctx, to.id, to.user, file)
+		})
+		return ctx.Err()
 	})
+	err = cmp.Or(s.blame(r.Context(), to.id, writes.Wait()), err)
 	if err != nil {
 		_, _ = io.Copy(io.Discard, r.Body) // a caller that is still sending would see a broken connection, and not the error
 		return err
@@ -107,24 +129,30 @@ func eachUpload(r *http.Request, write func(name string, body io.Reader) error) 
 	}
 }
 
-func (s server) write(ctx context.Context, to target, name string, body io.Reader, mostBytes int64) error {
+// receive reads one file of an upload, which may have up to mostBytes. It has its room until release is called.
+func (s server) receive(ctx context.Context, name string, body io.Reader, mostBytes int64) (_ *apiv1.File, release func(), _ error) {
 	var content bytes.Buffer
+	var heldBytes int64
 	_, err := io.CopyN(&content, body, smallFileBytes)
 	if err == nil {
 		if err := s.uploadBytes.Acquire(ctx, mostBytes); err != nil {
-			return err
+			return nil, nil, err
 		}
-		defer s.uploadBytes.Release(mostBytes)
 		_, err = io.CopyN(&content, body, sandbox.MaxFileBytes+1-smallFileBytes)
+		heldBytes = min(mostBytes, int64(content.Len()))
+		s.uploadBytes.Release(mostBytes - heldBytes)
 	}
+	file, release := &apiv1.File{Path: name, Content: content.Bytes()}, func() { s.uploadBytes.Release(heldBytes) }
 	if err != nil && !errors.Is(err, io.EOF) {
-		return unreadable(err)
+		err = unreadable(err)
+	} else {
+		err = sandbox.CheckFile(file)
 	}
-	file := &apiv1.File{Path: name, Content: content.Bytes()}
-	if err := sandbox.CheckFile(file); err != nil {
-		return err
+	if err != nil {
+		release()
+		return nil, nil, err
 	}
-	return s.blame(ctx, to.id, s.client.WriteFileAs(ctx, to.id, to.user, file))
+	return file, release, nil
 }
 
 func unreadable(err error) error { return sandbox.BadRequest("the upload cannot be read: %v", err) }

@@ -128,12 +128,18 @@ func (h *handler) run(ctx context.Context, req request) (response, error) {
 	return respond(result, box.Worker)
 }
 
-// outlast repeats a call for as long as the cluster is full, does not answer, or does not know the proxy's token.
+// mayPass reports whether the cluster is full, does not answer, or does not know the proxy's token. A result that the store
+// cannot read is not waited for, since another run replaces it.
+func mayPass(err error) bool {
+	e, ok := errors.AsType[*client.Error](err)
+	return ok && !e.ObjectFailing && (e.Retryable() || e.Kind == client.ErrUnauthenticated)
+}
+
+// outlast repeats a call for as long as its failure may pass.
 func outlast[T any](ctx context.Context, h *handler, call func() (T, error)) (T, error) {
 	for {
 		value, err := call()
-		mayPass := errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnauthenticated)
-		if !mayPass || !ctxtime.Sleep(ctx, retryPause) {
+		if !mayPass(err) || !ctxtime.Sleep(ctx, retryPause) {
 			return value, err
 		}
 		h.warn.Do(func() { h.logger.Warn("/run_code is waiting for the cluster", "error", err) })

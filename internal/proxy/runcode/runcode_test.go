@@ -98,6 +98,7 @@ func TestNoFaultOfThePlatformIsScored(t *testing.T) {
 		"no scheduler":     {&scripted{first: slices.Repeat([]any{failure(client.ErrUnavailable)}, 100), delay: time.Minute}, 1},
 		"store down":       {&scripted{delay: time.Hour}, 1},
 		"lost":             {&scripted{first: []any{failure(client.ErrLost)}, delay: 15 * time.Second}, 2},
+		"unreadable":       {&scripted{first: []any{&client.Error{Kind: client.ErrUnavailable, ObjectFailing: true}}}, 2},
 		"frozen":           {&scripted{first: []any{frozen(0), frozen(1)}}, 3},
 		"killed":           {&scripted{first: []any{&apiv1.Result{Reason: apiv1.Reason_killed}}}, 2},
 	} {

@@ -155,8 +155,9 @@ def test_files_of_any_bytes(box: e2b.Sandbox) -> None:
 
 
 def test_many_files_in_one_call(box: e2b.Sandbox) -> None:
-    box.files.write_files([{"path": f"repo/{n}.py", "data": "pass"} for n in range(1100)])
-    assert box.commands.run("cat repo/* | wc -c").stdout == "4400\n"
+    box.files.write_files([{"path": f"repo/{n // 2}", "data": f"{n}\n"} for n in range(1100)])
+    kept = box.commands.run("sort -n repo/*").stdout.split()
+    assert kept == [str(n) for n in range(1, 1100, 2)], "a path's last content wins"
 
 
 def test_large_writes_take_turns() -> None:
