@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/topology"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -39,8 +40,8 @@ type creation struct {
 // settle gives every creation its answer, and returns when no call is open.
 func (b *batch) settle(ctx context.Context) {
 	how := manner{creates: true}
-	if cells := int(b.client.cells.Load()); cells > 0 && len(b.creations) == 1 {
-		how.preferred = b.client.forCell(int(sandbox.KeyOf(b.creations[0].request).Home(cells)), cells)
+	if cells := int(b.client.cells.Load()); cells > 0 && cells <= topology.MinRanges && len(b.creations) == 1 {
+		how.preferred = b.client.forCell(int(sandbox.KeyOf(b.creations[0].request).Home(topology.FirstHomes(cells))), cells)
 	}
 	e := b.client.persist(ctx, how, b.attempt)
 	open := slices.DeleteFunc(b.creations, func(c *creation) bool { return c.settled })

@@ -18,6 +18,7 @@ func fleetCommand() *cobra.Command {
 		Short: "Run and supervise this machine's nodes of one role",
 		Long: `Run this machine's nodes of one role (worker, scheduler, ledger or collector), each as its own
 process, as part of a cluster of many machines. Machines can start in any order.
+A new cluster's nodes wait for 'swarmbox init'.
 
 A node that fails is started again, with backoff. One that exits with code 0, as a drained worker
 does, stays down until this command is next run.

@@ -38,7 +38,7 @@ const (
 	announceSooner = 100 * time.Millisecond
 )
 
-var errNoLedger = errors.New("it has not heard from its ledger, or that has no cell ID yet")
+var errNoLedger = errors.New("it has not heard from its ledger, or that has no cell ID yet. A new cluster waits for `swarmbox init`")
 
 // Config is what a collector needs.
 type Config struct {
@@ -58,6 +58,7 @@ type collector struct {
 	nodev1.UnimplementedCollectorServer
 	Config
 	ctx     context.Context
+	refuse  context.CancelCauseFunc // ends Run with an error
 	ledger  *ledgerclient.Cell
 	server  *wire.Server
 	store   *guardedStore
@@ -79,6 +80,9 @@ type collector struct {
 	latest    *nodev1.AnnounceResponse // nil until the ledger has answered with a cell ID
 	heardIDAt time.Time
 	search    search
+	// drawUnder is the founding of a ledger that is being founded, and formerID the cell ID that a ledger has lost.
+	drawUnder uint64
+	formerID  string
 	// The foundings that were marked in the store when the founding listedUnder was first heard.
 	foundings   []uint64
 	listedUnder uint64
@@ -109,10 +113,13 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	cells := ledgerclient.New(config.Network, config.Ledgers)
 	defer cells.Close()
+	unfit, refuse := context.WithCancelCause(context.Background())
+	defer refuse(nil)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	context.AfterFunc(unfit, stop)
 
-	c := &collector{Config: config, ctx: ctx, ledger: cells[config.Cell], turns: newTurns(), reads: newReads(), sizes: newSizes()}
+	c := &collector{Config: config, ctx: ctx, refuse: refuse, ledger: cells[config.Cell], turns: newTurns(), reads: newReads(), sizes: newSizes()}
 	c.store = &guardedStore{Store: objects, folder: c.folder(), cellID: c.cellID, foreign: c.storeFailed}
 	c.library = c.newLibrary()
 	c.server = config.Network.ForResults().NewServer(config.Cell)
@@ -130,7 +137,8 @@ func RunOn(ctx context.Context, config Config, objects store.Store) error {
 	go c.fileLoop()
 	go c.notesLoop()
 	go c.reindexLoop()
-	return rpc.Serve(ctx, c.server, config.Listener)
+	err := rpc.Serve(ctx, c.server, config.Listener)
+	return cmp.Or(context.Cause(unfit), err)
 }
 
 func (c *collector) announceLoop(replica int) {
@@ -138,12 +146,15 @@ func (c *collector) announceLoop(replica int) {
 	for pause := announceSooner; c.ctx.Err() == nil; {
 		next := time.Now().Add(pause)
 		ctx, cancel := progress.Watch(c.ctx, env.Env{}, announceTimeout)
-		req := &nodev1.AnnounceRequest{Address: c.Advertise, StoredCellIds: c.storedCellIDs(), OtherCellId: c.otherCellID()}
+		req := &nodev1.AnnounceRequest{Address: c.Advertise, OtherCellId: c.otherCellID()}
+		c.reportSearch(req)
 		req.Receipts, req.StoreReceiptRead = c.receipts()
 		req.StoredFoundings, req.ListedUnder = c.storedFoundings()
 		resp, err := c.ledger.Replica(replica).Announce(ctx, req)
 		cancel()
-		if err == nil {
+		if unfit := topology.CheckLevel(resp.GetFeatureLevel()); unfit != nil {
+			c.refuse(unfit)
+		} else if err == nil {
 			c.heard(resp)
 			pause = announceEvery
 			if resp.CellId == "" {
@@ -161,7 +172,7 @@ func (c *collector) heard(resp *nodev1.AnnounceResponse) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if resp.CellId == "" {
-		c.beginSearch(resp.Founding)
+		c.beginSearch(resp)
 		return
 	}
 	c.search = search{}

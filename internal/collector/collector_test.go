@@ -70,7 +70,7 @@ func (c *cell) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*nodev1
 	if c.cellID == "" && len(req.StoredCellIds) > 0 {
 		c.cellID = req.StoredCellIds[0]
 	}
-	return &nodev1.AnnounceResponse{ClockMs: 1234, Folder: 0xabc, Life: 0xabc, CellId: c.cellID, Founding: testFounding, StoreMark: c.storeMark, Receipt: []byte("receipt"), Reindex: c.needsReindex.Load(), NotesDue: c.dueNotes.Load() != nil}, nil
+	return &nodev1.AnnounceResponse{ClockMs: 1234, Folder: 0xabc, Life: 0xabc, CellId: c.cellID, DrawCellId: true, Founding: testFounding, StoreMark: c.storeMark, Receipt: []byte("receipt"), Reindex: c.needsReindex.Load(), NotesDue: c.dueNotes.Load() != nil}, nil
 }
 
 func (c *cell) Commit(ctx context.Context, req *nodev1.CommitRequest) (*nodev1.CommitResponse, error) {

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +15,7 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// A ledger that has no cell ID takes one from the store. Its collectors tell it which are there, and draw one if there is none.
+// A ledger that has no cell ID takes one from the store. Its collectors tell it which are there, and draw one only for `swarmbox init`.
 
 const (
 	// idPrefix and a cell ID name an object, whose content does not matter.
@@ -28,6 +29,7 @@ const (
 type search struct {
 	founding uint64 // of the ledger that asks, or zero if none does
 	found    []string
+	served   bool // the store has some ledger's mark
 	err      error
 	doneAt   time.Time
 }
@@ -47,10 +49,12 @@ func (c *collector) whyNoCellID() error {
 	return errNoLedger
 }
 
-func (c *collector) storedCellIDs() []string {
+func (c *collector) reportSearch(req *nodev1.AnnounceRequest) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.search.found
+	if s := c.search; !s.doneAt.IsZero() && s.err == nil {
+		req.StoredCellIds, req.StoreSearched, req.StoreHasServed, req.FormerCellId = s.found, true, s.served, c.formerID
+	}
 }
 
 // otherCellID returns an ID of another founding, if the store has one in place of the cell's. The ledger may have been founded
@@ -68,11 +72,15 @@ func (c *collector) otherCellID() string {
 }
 
 // beginSearch is for a replica that has no cell ID. The caller holds mu.
-func (c *collector) beginSearch(founding uint64) {
+func (c *collector) beginSearch(resp *nodev1.AnnounceResponse) {
+	founding := resp.Founding
 	if founding == c.latest.GetFounding() && time.Since(c.heardIDAt) < searchAgainAfter {
 		return // it is only behind the others
 	}
-	c.latest = nil
+	c.formerID, c.latest = cmp.Or(c.latest.GetCellId(), c.formerID), nil
+	if resp.DrawCellId {
+		c.drawUnder = founding
+	}
 	if founding != c.search.founding {
 		c.search = search{founding: founding}
 	}
@@ -82,12 +90,13 @@ func (c *collector) searchLoop() {
 	var warnedAt time.Time
 	for range ctxtime.Ticks(c.ctx, announceSooner/2) {
 		c.mu.Lock()
-		due := c.search
+		due, draw := c.search, c.drawUnder == c.search.founding
 		c.mu.Unlock()
-		if due.founding == 0 || time.Since(due.doneAt) < searchAgainAfter {
+		drawsNow := draw && len(due.found) == 0 && due.err == nil
+		if due.founding == 0 || time.Since(due.doneAt) < searchAgainAfter && !drawsNow {
 			continue
 		}
-		due.found, due.err = c.findOrDraw(due.founding)
+		due.found, due.served, due.err = c.findOrDraw(due.founding, draw)
 		due.doneAt = time.Now()
 		if due.err != nil && c.ctx.Err() == nil && time.Since(warnedAt) > warnEvery {
 			warnedAt = time.Now()
@@ -101,31 +110,35 @@ func (c *collector) searchLoop() {
 	}
 }
 
-// findOrDraw returns the cell IDs in the store, of which there is then at least one. It is the only code that makes the cell's folder.
-func (c *collector) findOrDraw(founding uint64) ([]string, error) {
+// findOrDraw returns the cell IDs in the store, and whether a ledger has served from it. It is the only code that makes the cell's folder.
+func (c *collector) findOrDraw(founding uint64, draw bool) (ids []string, served bool, err error) {
 	ctx, cancel := context.WithTimeout(c.ctx, putTimeout)
 	defer cancel()
 	objects := c.store.Store
-	ids, err := findCellIDs(ctx, objects, c.folder())
+	ids, err = findCellIDs(ctx, objects, c.folder())
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	// An empty object of this founding is one whose write has not finished, and may never.
 	ids = slices.DeleteFunc(ids, func(id string) bool {
 		return nodev1.DrawnUnder(id, founding) && isShort(objects.Get(ctx, c.folder(), idPrefix+id, 0, make([]byte, 1)))
 	})
 	if len(ids) > 0 {
-		return ids, nil
+		marks, err := objects.Find(ctx, c.folder(), foundingPrefix)
+		return ids, len(marks) > 0, err
+	}
+	if !draw {
+		return nil, false, nil
 	}
 	id := nodev1.NewCellID(founding, rand.Uint64())
 	if err := objects.MakeFolder(ctx, c.folder()); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	if err := objects.Put(ctx, c.folder(), idPrefix+id, []byte(idText)); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	c.deleteSpareIDs() // another collector's may have been chosen meanwhile
-	return []string{id}, nil
+	return []string{id}, false, nil
 }
 
 func findCellIDs(ctx context.Context, objects store.Store, folder string) (ids []string, err error) {

@@ -95,8 +95,7 @@ func (l *ledger) makeDigests(ctx context.Context) {
 func (l *ledger) Watch(_ *nodev1.WatchRequest, stream grpc.ServerStreamingServer[nodev1.Digest]) error {
 	latest, stop := l.digests.watch()
 	defer stop()
-	var known []*nodev1.WorkerInfo
-	var panel *nodev1.Panel
+	var last *nodev1.Digest
 	digest := l.digest()
 	if digest != nil {
 		var err error
@@ -106,10 +105,10 @@ func (l *ledger) Watch(_ *nodev1.WatchRequest, stream grpc.ServerStreamingServer
 		}
 	}
 	for digest != nil {
-		if err := stream.Send(delta(digest, known, panel)); err != nil {
+		if err := stream.Send(delta(digest, last)); err != nil {
 			return err
 		}
-		known, panel = digest.Joined, digest.Panel
+		last = digest
 		next, err := env.Receive(stream.Context(), l.env, latest)
 		if err != nil {
 			return nil // the watcher has gone
@@ -122,17 +121,20 @@ func (l *ledger) Watch(_ *nodev1.WatchRequest, stream grpc.ServerStreamingServer
 	return sandbox.Unavailable("this ledger replica has no leader: %v", cmp.Or(l.log.Ready(), raftlog.ErrNoLeader))
 }
 
-// delta leaves out of a digest the workers and the panel that a watcher knows.
-func delta(d *nodev1.Digest, known []*nodev1.WorkerInfo, panel *nodev1.Panel) *nodev1.Digest {
+// delta leaves out of a digest the workers, the panel and the map that a watcher has from the last.
+func delta(d, last *nodev1.Digest) *nodev1.Digest {
 	out := &nodev1.Digest{} // a shallow copy: all the watchers share d
 	d.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		out.ProtoReflect().Set(field, value)
 		return true
 	})
-	if d.Panel == panel { // the state replaces a panel to change it
+	if d.Panel == last.GetPanel() { // the state replaces a panel to change it
 		out.Panel = nil
 	}
-	for _, worker := range known { // both are in order of incarnation, and newcomers come last
+	if d.Map == last.GetMap() {
+		out.Map = nil
+	}
+	for _, worker := range last.GetJoined() { // both are in order of incarnation, and newcomers come last
 		if len(out.Joined) > 0 && out.Joined[0].Incarnation == worker.Incarnation {
 			out.Joined = out.Joined[1:]
 		} else {

@@ -16,10 +16,10 @@ func TestADeltaLeavesOutOnlyWhatTheWatcherKnows(t *testing.T) {
 		}
 		return infos
 	}
-	d := &nodev1.Digest{Joined: workers(2, 4, 5), Panel: &nodev1.Panel{Epoch: 1}, Collectors: []string{"a"}, Backlog: 7}
+	d := &nodev1.Digest{Joined: workers(2, 4, 5), Panel: &nodev1.Panel{Epoch: 1}, Map: &nodev1.ClusterMap{Version: 1}, Collectors: []string{"a"}, Backlog: 7}
 	whole := d.CloneVT()
 
 	want := &nodev1.Digest{Joined: workers(5), Left: []uint32{1, 3}, Collectors: []string{"a"}, Backlog: 7}
-	require.True(t, proto.Equal(want, delta(d, workers(1, 2, 3, 4), d.Panel)))
-	require.True(t, proto.Equal(whole, delta(d, nil, nil)), "the digest is shared, and must not change")
+	require.True(t, proto.Equal(want, delta(d, &nodev1.Digest{Joined: workers(1, 2, 3, 4), Panel: d.Panel, Map: d.Map})))
+	require.True(t, proto.Equal(whole, delta(d, nil)), "the digest is shared, and must not change")
 }

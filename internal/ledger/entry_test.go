@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swarmbox/swarmbox/internal/topology"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -33,6 +34,7 @@ func TestAReplicaStopsAtWhatOnlyALaterVersionKnows(t *testing.T) {
 		before := l.Snapshot()
 		require.Panics(t, apply(&ledgerv1.Command{Expire: &ledgerv1.Expire{}}, withNewField(&ledgerv1.Command{})))
 		require.Panics(t, func() { l.Apply(encode(t, withNewField(&ledgerv1.Batch{}))) })
+		require.Panics(t, apply(&ledgerv1.Command{Map: &nodev1.ClusterMap{FeatureLevel: topology.FeatureLevel + 1}}))
 		require.Equal(t, before, l.Snapshot(), "no part of the entry is applied")
 		require.NotPanics(t, apply(&ledgerv1.Command{Join: withNewField(&nodev1.JoinRequest{})}), "a worker must not be able to stop its cell")
 

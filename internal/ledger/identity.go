@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/swarmbox/swarmbox/internal/ledger/raftlog"
 	"github.com/swarmbox/swarmbox/internal/ledger/state"
 	"github.com/swarmbox/swarmbox/internal/rpc/wire"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -18,35 +17,34 @@ import (
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
-// Empty disks cannot prove that a cell is new, so a ledger serves nothing until it has a cell ID from the store:
+// This file says when a replica must not serve. founding.go has how a cell gets its ID, and rollback.go how old disks are found.
 //
-//   - If the store has only IDs that were drawn under this ledger's founding, this is a first start.
-//   - If it has another, the cell existed and its ledger's disks are missing. It is rebuilt once an operator consents.
-//
-// If the store is missing too, the cell looks new. So it says nothing of its history until a worker has joined, and stops
-// while the signs of an earlier cell outweigh its own (whyMayNotBeNew).
+// An operator may found a cell whose ledger's disks and store are only missing. So a new cell says nothing of its history until a worker
+// has joined, and stops while the signs of an earlier cell outweigh its own (whyMayNotBeNew).
 
 const (
 	// strangerSilence is how long a worker of another cell is remembered. It asks to join several times a second.
 	strangerSilence = 10 * time.Second
 	// maxStrangers bounds how many of them are.
 	maxStrangers = 4096
-	// maxOfferedIDs bounds what is kept of one collector's list. A store should have one.
-	maxOfferedIDs = 8
-	remindEvery   = 15 * time.Second
+	remindEvery  = 15 * time.Second
 )
 
 // identity is what this replica has heard of which cell it is. It is not replicated.
 type identity struct {
 	mu         sync.Mutex
-	offers     map[string]offer     // by collector
-	stranger   string               // the cell ID of the last worker that named another than the state's
+	offers     map[string]offer // by collector
+	stranger   string           // the cell ID of the last worker that named another than the state's
+	strangerAt time.Time
 	strangers  map[string]time.Time // when each such worker was last heard, by its certificate or else its name
 	ownWorkers int                  // counted in the same way, at about the time that one was last heard
 	countedAt  time.Time
 	// A cell ID that a collector has found in its store in place of the state's, and when one last said so.
 	otherStore   string
 	otherStoreAt time.Time
+
+	// foundUntil is when the latest call of Found stops counting.
+	foundUntil atomic.Pointer[time.Time]
 
 	// storeVouched is set once a collector has shown the store's receipt, and that showed no rollback.
 	storeVouched atomic.Bool
@@ -57,48 +55,6 @@ type identity struct {
 	foundings atomic.Pointer[[]uint64]
 
 	remindAt time.Time // only chores use it
-}
-
-// An offer is the cell IDs in one collector's store.
-type offer struct {
-	ids []string
-	at  time.Time
-}
-
-func (i *identity) hearStore(req *nodev1.AnnounceRequest, now time.Time) {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	maps.DeleteFunc(i.offers, func(_ string, o offer) bool { return now.Sub(o.at) > collectorSilence })
-	if _, ok := nodev1.FoundingOf(req.OtherCellId); ok {
-		i.otherStore, i.otherStoreAt = req.OtherCellId, now
-	}
-	if len(req.StoredCellIds) == 0 {
-		return
-	}
-	if i.offers == nil {
-		i.offers = map[string]offer{}
-	}
-	i.offers[req.Address] = offer{req.StoredCellIds[:min(len(req.StoredCellIds), maxOfferedIDs)], now}
-}
-
-// candidates returns the IDs that the cell may have. Any of an earlier founding come before this founding's, and one that a worker
-// names comes before those.
-func (i *identity) candidates(founding uint64) (ids []string, earlier bool) {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	for _, o := range i.offers {
-		ids = append(ids, o.ids...)
-	}
-	slices.Sort(ids)
-	ids = slices.Compact(ids)
-	older := slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return nodev1.DrawnUnder(id, founding) })
-	if len(older) > 0 {
-		ids = older
-	}
-	if slices.Contains(ids, i.stranger) {
-		ids = []string{i.stranger}
-	}
-	return ids, len(older) > 0
 }
 
 // withIdentityChores adds to the state's chores. If they are the cell's founding, it holds that back until it is complete.
@@ -112,31 +68,6 @@ func (l *ledger) withIdentityChores(commands []*ledgerv1.Command) []*ledgerv1.Co
 		return nil
 	}
 	return commands
-}
-
-// completeFounding reports whether the cell may be founded, and asks for an operator's consent when that is needed.
-func (l *ledger) completeFounding(f *ledgerv1.Founding) bool {
-	founding, generation := l.log.Founding(), l.log.Generation()
-	ids, earlier := l.identity.candidates(founding)
-	if founding == 0 || generation == 0 || len(ids) == 0 {
-		return false
-	}
-	if earlier && (len(ids) > 1 || !l.log.AskConsent(lossOfLedger(ids[0], founding))) {
-		return false
-	}
-	f.CellId, f.Generation = ids[0], generation
-	f.Rebuilt = earlier || generation > 1 // an accepted loss may have taken the entry that founded the cell
-	f.Secret = fmt.Appendf(nil, "%016x%016x", l.env.Uint64(), l.env.Uint64())
-	return true
-}
-
-func lossOfLedger(cellID string, founding uint64) raftlog.Loss {
-	return raftlog.Loss{
-		Name: fmt.Sprintf("rebuild-%s-under-%016x", cellID, founding),
-		Cost: fmt.Sprintf("The store belongs to the cell %s, and this ledger's directories do not have that cell's log. "+
-			"Check the mounts, --dir, the order of --ledgers, and that no other cluster uses this store. "+
-			"To go on is to rebuild the cell: its log is given up, its live sandboxes are lost, and its cursors end", cellID),
-	}
 }
 
 // remind logs why the replica does not serve, unless that is over soon.
@@ -156,12 +87,16 @@ func (l *ledger) remind() {
 // refusal returns why the replica must not answer a call of this method, or nil. With no method it is about calls in general.
 func (l *ledger) refusal(method string) error {
 	switch {
+	case method == nodev1.Ledger_Describe_FullMethodName:
+		return nil
 	case peek(l, (*state.State).RolledBack):
 		return errRolledBack
-	case method == nodev1.Ledger_Announce_FullMethodName:
+	case method == nodev1.Ledger_Announce_FullMethodName || method == nodev1.Ledger_Found_FullMethodName:
 		return nil
 	case peek(l, (*state.State).Life) == 0:
 		return l.whyNoCellID()
+	case peek(l, (*state.State).AwaitsMap):
+		return sandbox.Unavailable("cell %d waits for `swarmbox init` to found the other cells. If that was cut short, run it again", l.cfg.Cell)
 	case renewals[method]:
 		return nil
 	}
@@ -226,22 +161,6 @@ func (i *identity) forgetStrangers(now time.Time) {
 	}
 }
 
-func (l *ledger) whyNoCellID() error {
-	founding := l.log.Founding()
-	ids, earlier := l.identity.candidates(founding)
-	switch {
-	case founding == 0 || len(ids) > 0 && !earlier:
-		return errStarting
-	case len(ids) == 0:
-		return sandbox.Unavailable("cell %d has no cell ID yet: it waits for a collector that can reach the store", l.cfg.Cell)
-	case len(ids) > 1:
-		return sandbox.Unavailable("the ledger of cell %d is empty, and its store has the cell IDs %v: bring the ledger's disks back, "+
-			"or to rebuild it delete every ID but its own", l.cfg.Cell, ids)
-	}
-	return sandbox.Unavailable("the ledger of cell %d is empty, and its store belongs to the cell %s: bring the ledger's disks back, "+
-		"or to rebuild it rename loss-found to accept-loss in a replica's directory", l.cfg.Cell, ids[0])
-}
-
 // noticeStranger remembers a join that shows that some cell was here before this log.
 func (l *ledger) noticeStranger(ctx context.Context, request any) {
 	join, isJoin := request.(*nodev1.JoinRequest)
@@ -258,7 +177,7 @@ func (l *ledger) noticeStranger(ctx context.Context, request any) {
 	i := &l.identity
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	i.stranger = join.CellId
+	i.stranger, i.strangerAt = join.CellId, l.env.Now()
 	if !knowsItsCell { // its own workers look like strangers until it has replayed its log
 		return
 	}

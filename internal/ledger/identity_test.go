@@ -71,12 +71,21 @@ func startLoneLedger(t *testing.T, cfg Config, checkpoint []byte) loneLedger {
 	}
 	go l.doChores(t.Context())
 	go l.checkRetentions(t.Context())
+	go l.keepMap(t.Context())
 	return loneLedger{l, log, t}
 }
 
 func (l loneLedger) offer(collector string, ids ...string) {
 	_, err := l.Announce(l.t.Context(), &nodev1.AnnounceRequest{Address: collector, StoredCellIds: ids})
 	require.NoError(l.t, err)
+}
+
+// init does what `swarmbox init` and a collector do for a new cell.
+func (l loneLedger) init() {
+	l.announce(&nodev1.AnnounceRequest{Address: "c", StoreSearched: true})
+	_, err := l.Found(l.t.Context(), &nodev1.FoundRequest{Founding: testFounding})
+	require.NoError(l.t, err)
+	l.offer("c", newID)
 }
 
 // consent accepts the loss that the replica has found.
@@ -113,7 +122,7 @@ func (l loneLedger) admits(method string) error {
 
 // found makes a first start, with one worker.
 func (l loneLedger) found() *nodev1.JoinResponse {
-	l.offer("c", newID)
+	l.init()
 	l.requireServes("")
 	joined, err := l.join(&nodev1.JoinRequest{})
 	require.NoError(l.t, err)
@@ -141,11 +150,16 @@ func (l loneLedger) requireServes(why string) {
 	require.ErrorContains(l.t, l.ready(), why)
 }
 
-func TestAnEmptyLedgerServesOnceTheStoreShowsAFirstStart(t *testing.T) {
+func TestAnEmptyLedgerServesOnlyOnceItIsFounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := startLoneLedger(t, Config{}, nil)
 		l.requireServes("waits for a collector")
-		l.offer("c", newID)
+		l.announce(&nodev1.AnnounceRequest{Address: "c", StoreSearched: true})
+		time.Sleep(time.Hour)
+		l.requireServes("waits for `swarmbox init`")
+		l.offer("c", newID) // an init that was cut short has left this
+		l.requireServes("waits for `swarmbox init`")
+		l.init()
 		l.requireServes("")
 	})
 }
@@ -181,7 +195,7 @@ func TestAStoreWithTwoCellIDsWaitsForAWorkerToNameOne(t *testing.T) {
 func TestACellThatNoWorkerHasJoinedSaysNothingOfItsHistory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := startLoneLedger(t, Config{}, nil)
-		l.offer("c", newID)
+		l.init()
 		l.requireServes("")
 		time.Sleep(time.Hour)
 		for _, method := range []string{"Feed", "Tail", "Status", "List", "ListRuns", "Audit"} {
@@ -195,7 +209,7 @@ func TestACellThatNoWorkerHasJoinedSaysNothingOfItsHistory(t *testing.T) {
 func TestANewCellDoesNotServeWhileItHearsAsManyOfAnotherCellsWorkers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := startLoneLedger(t, Config{}, nil)
-		l.offer("c", newID)
+		l.init()
 		l.requireServes("")
 		hearStranger := func() {
 			_, err := l.joinAs("old", &nodev1.JoinRequest{CellId: earlierID})
@@ -258,7 +272,7 @@ func TestARestoredLedgerStopsForAReceiptUntilAnOperatorConsents(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			old := startLoneLedger(t, Config{}, nil)
-			old.offer("c", newID)
+			old.init()
 			old.requireServes("")
 			backup := old.Snapshot()
 			joined, err := old.join(&nodev1.JoinRequest{})
@@ -279,7 +293,7 @@ func TestARestoredLedgerStopsForAReceiptUntilAnOperatorConsents(t *testing.T) {
 func TestALedgerFromBeforeARebuildStopsUntilAnOperatorConsents(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := startLoneLedger(t, Config{}, nil)
-		l.offer("c", newID)
+		l.init()
 		l.requireServes("")
 		const earlier, later = 0xea, 0x1a
 		own := l.log.Founding()
@@ -408,12 +422,24 @@ func TestARestartedLedgerConfirmsNoResultUntilItKnowsThatItWasNotRolledBack(t *t
 func TestOnlyAReplicaThatNamesTheRetentionChangesIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		old := startLoneLedger(t, Config{Retention: time.Hour}, nil)
-		old.offer("c", newID)
+		old.init()
 		old.requireServes("")
 		for replaced, want := range map[time.Duration]time.Duration{0: time.Hour, 2 * time.Hour: time.Hour, time.Hour: time.Minute} {
 			l := startLoneLedger(t, Config{Retention: time.Minute, ReplacedRetention: replaced}, old.Snapshot())
 			time.Sleep(2 * checkRetentionsEvery)
 			require.Equal(t, want, peek(l.ledger, (*state.State).Retention))
 		}
+	})
+}
+
+func TestDisksFromBeforeTheCellWasFoundedNeedConsent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startLoneLedger(t, Config{}, nil)
+		l.announce(&nodev1.AnnounceRequest{StoredCellIds: []string{newID}, StoreSearched: true, StoreHasServed: true})
+		_, err := l.Found(t.Context(), &nodev1.FoundRequest{Founding: testFounding})
+		require.Error(t, err)
+		l.requireServes("accept-loss")
+		l.consent()
+		require.True(t, peek(l.ledger, (*state.State).FollowsALoss))
 	})
 }

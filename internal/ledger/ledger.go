@@ -146,7 +146,7 @@ func newLedger(ctx context.Context, cfg Config, openLog func(raftlog.Machine) Lo
 
 // loops is a replica's background work.
 func (l *ledger) loops() []func(context.Context) {
-	return []func(context.Context){l.doChores, l.checkRetentions, l.auditLogged, l.makeDigests, l.watchKills}
+	return []func(context.Context){l.doChores, l.checkRetentions, l.auditLogged, l.keepMap, l.makeDigests, l.watchKills}
 }
 
 func (cfg Config) stateConfig() state.Config {

@@ -48,7 +48,7 @@ func (l *ledger) Join(ctx context.Context, req *nodev1.JoinRequest) (*nodev1.Joi
 	if resp == nil {
 		return nil, errStarting
 	}
-	resp.Receipt = receipt
+	resp.Receipt, resp.Map = receipt, peek(l, (*state.State).Map)
 	return resp, nil
 }
 
@@ -68,6 +68,7 @@ func (l *ledger) Publish(ctx context.Context, req *nodev1.PublishRequest) (*node
 	}
 	resp := peek(l, func(s *state.State) *nodev1.PublishResponse { return s.Published(req) })
 	resp.Collectors, resp.Receipt = l.collectors.list(), receipt
+	resp.FeatureLevel = peek(l, (*state.State).Map).GetFeatureLevel()
 	if leader, ok := l.log.Leader(); ok {
 		resp.Leader = l.cfg.Ledgers[l.cfg.Cell][leader]
 	}
@@ -137,6 +138,7 @@ func (l *ledger) Announce(_ context.Context, req *nodev1.AnnounceRequest) (*node
 	newFoundings := l.hearFoundings(req)
 	resp := peek(l, func(s *state.State) *nodev1.AnnounceResponse {
 		resp := &nodev1.AnnounceResponse{ClockMs: s.ClockMs(l.env.Now()), Folder: s.Folder(), Life: s.Life(), CellId: s.CellID(), StoreMark: s.StoreMark()}
+		resp.DrawCellId, resp.FeatureLevel = s.Life() == 0 && l.mayFound(), s.Map().GetFeatureLevel()
 		resp.FileAfter, resp.FileThrough = s.DueForFiling()
 		resp.Reindex, resp.RecentMs, resp.NotesDue = s.NeedsReindex(), s.Recent().Milliseconds(), s.NotesDue()
 		return resp

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 
 	"google.golang.org/protobuf/proto"
+
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // A Key is the hash of an idempotency key and the run that scopes it.
@@ -25,8 +27,8 @@ func KeyFrom(b []byte) (k Key) {
 }
 
 // Home returns the cell whose witnesses decide the key.
-func (k Key) Home(cells int) uint32 {
-	return uint32(binary.BigEndian.Uint64(k[:]) % uint64(cells))
+func (k Key) Home(m *nodev1.ClusterMap) uint32 {
+	return m.Homes[binary.BigEndian.Uint64(k[:])%uint64(len(m.Homes))]
 }
 
 // SpecHash tells whether two requests with one key ask for the same thing.

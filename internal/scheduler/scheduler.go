@@ -71,6 +71,8 @@ type Scheduler struct {
 	clocks      cellClocks
 	// awaitedCalls counts those that delay its stop.
 	awaitedCalls atomic.Int64
+	// unfit has why this version cannot serve the cluster, once that is known.
+	unfit chan error
 }
 
 // New returns a scheduler whose view stays empty until Run.
@@ -79,6 +81,7 @@ func New(cfg Config) *Scheduler {
 		cfg:     cfg,
 		ledgers: ledgerclient.New(cfg.Network, cfg.Ledgers),
 		peers:   rpc.NewPeers(cfg.Network),
+		unfit:   make(chan error, 1),
 		pauses:  pauses.Watch{Least: timing.CreateWithin, CatchUp: backlogReadWithin},
 		clocks:  cellClocks{cells: map[uint32]*cellClock{}},
 	}
@@ -92,7 +95,7 @@ func New(cfg Config) *Scheduler {
 	return s
 }
 
-// Run keeps the view up to date until ctx ends.
+// Run keeps the view up to date until ctx ends, or the cluster's map is one that this version cannot follow.
 func (s *Scheduler) Run(ctx context.Context) error {
 	defer s.ledgers.Close()
 	defer s.peers.Close()
@@ -100,6 +103,14 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	defer s.view.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { s.pauses.Run(ctx); return nil })
+	group.Go(func() error {
+		select {
+		case err := <-s.unfit:
+			return err
+		case <-ctx.Done():
+			return nil
+		}
+	})
 	for cell := range uint32(len(s.ledgers)) {
 		held := make(chan heldDigest, maxHeldDigests)
 		group.Go(func() error { defer close(held); s.watch(ctx, cell, held); return nil })
@@ -112,6 +123,13 @@ func (s *Scheduler) Run(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
+}
+
+func (s *Scheduler) refuse(why error) {
+	select {
+	case s.unfit <- why:
+	default:
+	}
 }
 
 // checkCaller comes before a call changes anything. After a long pause, a call's age is unknown: its caller may have sent
@@ -168,6 +186,10 @@ func (s *Scheduler) watchReplica(ctx context.Context, cell uint32, replica nodev
 	for first := true; ; first = false {
 		digest, err := stream.Recv()
 		if err != nil {
+			return err
+		}
+		if err := s.cfg.Ledgers.CheckMap(digest.Map); err != nil {
+			s.refuse(err)
 			return err
 		}
 		silence.Reset(placement.SilentAfter)

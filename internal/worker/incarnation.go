@@ -13,6 +13,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
 	"github.com/swarmbox/swarmbox/internal/timing"
+	"github.com/swarmbox/swarmbox/internal/topology"
 	"github.com/swarmbox/swarmbox/internal/worker/lease"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -55,6 +56,9 @@ func (w *worker) live(ctx context.Context) error {
 	for previous, mayLive := w.disk.lastIncarnation(); ; {
 		joined, err := w.join(ctx, previous, mayLive)
 		if joined == nil {
+			return err
+		}
+		if err := w.cfg.Ledgers.CheckMap(joined.Map); err != nil {
 			return err
 		}
 		if err := w.disk.saveCellID(joined.CellId); err != nil {
@@ -251,6 +255,9 @@ func (w *worker) listen(inc *incarnation) {
 func (w *worker) hear(inc *incarnation, a answer) error {
 	if a.err != nil {
 		return fmt.Errorf("%w: %w", errFenced, a.err)
+	}
+	if err := topology.CheckLevel(a.resp.FeatureLevel); err != nil {
+		return err
 	}
 	before := inc.lease.Deadline()
 	w.mu.Lock()

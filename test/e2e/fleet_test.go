@@ -34,6 +34,7 @@ func TestOneCommandPerMachineAndRoleMakesACluster(t *testing.T) {
 		workerFleets = append(workerFleets, fleet("worker", "--count", "2", "--", "--slots", "2", "--cpu-millis", "2000"))
 		dirs, urls = append(dirs, dir), append(urls, "http://"+host+":7000")
 	}
+	swarmbox(t, "init", "--ledgers", ledgers).succeeds()
 	for _, url := range urls {
 		within(t, 2*patience, "a scheduler", func() bool { return newAPI(t, []string{url}).send("GET", "/readyz", nil).status == 200 })
 	}

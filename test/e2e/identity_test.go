@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -42,24 +41,21 @@ func TestACellThatHasLostItsLedgerAndItsStoreIsRebuiltUnderItsWorkersID(t *testi
 			require.NoError(t, n.Start())
 		}
 	}
-	awaitStatus := func(why string) {
-		within(t, patience, "status to say: "+why, func() bool {
-			return strings.Contains(fmt.Sprint(ok[object](a, "GET", "/v1/fleet", nil)), why)
-		})
-	}
 
 	restartOnEmptyDisks(slices.Concat(ledgers, c.Role(cluster.Collector), []*cluster.Node{worker}), func() {
 		require.NoError(t, os.RemoveAll(c.DefaultStore()))
 	})
-	awaitStatus("may both be missing")
+	awaitReason(a, "a worker belongs to the cell")
+	swarmbox(t, "init", "--ledgers", c.Ledgers.String()).failsWith(1, "a worker belongs to the cell")
 
 	identity, err := os.ReadFile(filepath.Join(worker.Dir, "identity"))
 	require.NoError(t, err)
 	cellID := strings.TrimSpace(strings.Split(string(identity), "\n")[1])
 	restartOnEmptyDisks(ledgers, func() {
+		require.NoError(t, os.MkdirAll(filepath.Join(c.DefaultStore(), "cell-0"), 0o700))
 		require.NoError(t, os.WriteFile(filepath.Join(c.DefaultStore(), "cell-0", "id-"+cellID), nil, 0o600))
 	})
-	awaitStatus("its store belongs to the cell " + cellID)
+	awaitReason(a, "its store belongs to the cell " + cellID)
 	found, accepted := filepath.Join(ledgers[0].Dir, "loss-found"), filepath.Join(ledgers[0].Dir, "accept-loss")
 	within(t, patience, "a loss-found that names the workers' ID", func() bool {
 		loss, _ := os.ReadFile(found)

@@ -11,6 +11,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	keys "github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/topology"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -25,7 +26,7 @@ func TestAStreamAnswersMostOfABatchWhileOneCellIsStopped(t *testing.T) {
 	for i := uint32(1); i <= 20; i++ {
 		request := &apiv1.CreateRequest{Run: "r", Key: fmt.Sprint(i), Command: []string{"true"}}
 		batch.Requests, open[i] = append(batch.Requests, request), true
-		if keys.KeyOf(request).Home(cells) == stopped {
+		if keys.KeyOf(request).Home(topology.FirstHomes(cells)) == stopped {
 			held[i] = true
 		}
 	}

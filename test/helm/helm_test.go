@@ -4,12 +4,14 @@ package helm
 
 import (
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	appsv1 "k8s.io/api/apps/v1"
+	batchv1 "k8s.io/api/batch/v1"
 	corev1 "k8s.io/api/core/v1"
 	policyv1 "k8s.io/api/policy/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -30,6 +32,7 @@ type group struct {
 
 type release struct {
 	groups   []group
+	jobs     []group
 	services []corev1.Service
 	budgets  []policyv1.PodDisruptionBudget
 }
@@ -51,8 +54,8 @@ func decode[T any](t *testing.T, document string) (object T) {
 }
 
 // render makes the release "box" in the namespace "lab".
-func render(t *testing.T, values string) (r release) {
-	text := run(t, "helm", append(append([]string{"template", "box", chart, "--namespace", "lab"}, required...), "--set", values)...)
+func render(t *testing.T, values string, flags ...string) (r release) {
+	text := run(t, "helm", slices.Concat([]string{"template", "box", chart, "--namespace", "lab"}, required, []string{"--set", values}, flags)...)
 	for document := range strings.SplitSeq(text, "\n---\n") {
 		var meta metav1.TypeMeta
 		require.NoError(t, yaml.Unmarshal([]byte(document), &meta))
@@ -63,6 +66,9 @@ func render(t *testing.T, values string) (r release) {
 		case "apps/v1 Deployment":
 			set := decode[appsv1.Deployment](t, document)
 			r.groups = append(r.groups, group{set.Name, int(*set.Spec.Replicas), set.Spec.Template, nil})
+		case "batch/v1 Job":
+			job := decode[batchv1.Job](t, document)
+			r.jobs = append(r.jobs, group{job.Name, 1, job.Spec.Template, nil})
 		case "v1 Service":
 			r.services = append(r.services, decode[corev1.Service](t, document))
 		case "policy/v1 PodDisruptionBudget":
@@ -84,6 +90,12 @@ func TestBadValuesGetAClearError(t *testing.T) {
 		require.Error(t, err, value)
 		require.Contains(t, string(said), complaint)
 	}
+}
+
+func TestOnlyAnInstallFoundsTheCluster(t *testing.T) {
+	require.Len(t, render(t, "cells=2").jobs, 1)
+	require.Empty(t, render(t, "cells=2", "--is-upgrade").jobs)
+	require.Empty(t, render(t, "init=false").jobs)
 }
 
 func TestEveryGroupIsProtected(t *testing.T) {

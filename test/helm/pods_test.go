@@ -65,7 +65,9 @@ func newPod(t *testing.T, g group, index int, ip string, secrets map[string]stri
 		return cmd
 	}
 	p.cmd = command(append([]string{"swarmbox"}, container.Args...), slices.Concat(paths, variables))
-	p.probe = command(container.ReadinessProbe.Exec.Command, append(paths, "--wait=0", "--wait=2m"))
+	if container.ReadinessProbe != nil {
+		p.probe = command(container.ReadinessProbe.Exec.Command, append(paths, "--wait=0", "--wait=2m"))
+	}
 	return p
 }
 
@@ -125,6 +127,10 @@ func TestTheRenderedCommandsMakeACluster(t *testing.T) {
 	for _, p := range pods {
 		p.start(t)
 	}
+	job := newPod(t, r.jobs[0], 0, "10.99.0.1", secrets).cmd
+	job.Args = append(job.Args, "--wait=2m")
+	said, err := job.CombinedOutput()
+	require.NoError(t, err, "%s", said)
 	for _, p := range pods {
 		said, err := p.probe.CombinedOutput()
 		require.NoError(t, err, "%s: %s", p.name, said)

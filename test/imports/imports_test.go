@@ -44,7 +44,7 @@ var foundations = map[string][]string{
 	"internal/memory":   libraries,
 	"internal/async":    libraries,
 	"internal/process":  libraries,
-	"internal/topology": {},
+	"internal/topology": {"proto"},
 }
 
 // violations checks one package against everything of ours that it depends on, however indirectly.

@@ -5,6 +5,10 @@ imagePullSecrets: []
 # Neither this nor ledger.replicas can change once the cluster has started. Nor can the release's name or namespace.
 cells: 1
 
+# `helm install` founds the cluster with a Job. Tools that render the chart, such as Argo CD, take every sync for an install:
+# with those, set this to false once the cluster is founded.
+init: true
+
 store:
   # s3://BUCKET/PREFIX?region=REGION or ?endpoint=URL. Required.
   url: ""

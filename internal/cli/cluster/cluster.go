@@ -29,6 +29,7 @@ type Cluster struct {
 	ProxyAddress string
 
 	byRole map[Role][]*Node
+	layout layout
 	lock   *os.File
 	ports  ports
 }
@@ -77,7 +78,11 @@ func (c *Cluster) Start(ctx context.Context) error {
 	if err := StartAll(ctx, c.Nodes); err != nil {
 		return err
 	}
-	if err := c.waitFor(ctx, c.Nodes); err != nil {
+	wait := func(ctx context.Context) error { return c.waitFor(ctx, c.Nodes) }
+	if c.layout.New {
+		wait = c.foundAndWait
+	}
+	if err := wait(ctx); err != nil {
 		return err
 	}
 	return writeJSON(filepath.Join(c.Dir, manifestFile), c.Manifest())

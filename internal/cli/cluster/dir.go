@@ -29,6 +29,8 @@ const (
 type layout struct {
 	Plan      Plan                      `json:"plan"`
 	Addresses map[string]netip.AddrPort `json:"addresses"`
+	// New is set until the cluster has first been ready.
+	New bool `json:"new,omitempty"`
 }
 
 // DefaultDir is where a person's cluster is when they do not say.

@@ -56,7 +56,8 @@ func (c *Cluster) layOut(saved layout) error {
 			return err
 		}
 	}
-	return writeJSON(filepath.Join(c.Dir, layoutFile), layout{c.Plan, addresses})
+	c.layout = layout{c.Plan, addresses, saved.Addresses == nil || saved.New}
+	return writeJSON(filepath.Join(c.Dir, layoutFile), c.layout)
 }
 
 func (c *Cluster) add(role Role, count int, cellOf func(index int) int) {

@@ -40,6 +40,12 @@ func (c *cell) runCollector(p *process) {
 	for _, replica := range p.ledgers[c.number].ByPreference() {
 		p.Go(func() { collector.announce(replica) })
 	}
+	if c.number == 0 && !c.founded {
+		p.Go(func() { // as an operator would, until it has succeeded once
+			_, _, err := p.ledgers.Init(forever, func(error) {})
+			c.founded = err == nil
+		})
+	}
 	p.Go(collector.reindexWhenAsked)
 	p.Go(collector.storeNotesWhenDue)
 	collector.doChores()
@@ -50,14 +56,14 @@ func (c *collector) announce(to nodev1.LedgerClient) {
 	for pause := announceSooner; ; c.sleep(pause) {
 		ctx, cancel := c.env.WithTimeout(forever, time.Second)
 		resp, err := to.Announce(ctx, &nodev1.AnnounceRequest{
-			Address: c.address, StoredCellIds: c.cell.storedIDs, StoreReceiptRead: true, StoredFoundings: c.cell.storedMarks, ListedUnder: mark,
+			Address: c.address, StoredCellIds: c.cell.storedIDs, StoreSearched: true, StoreReceiptRead: true, StoredFoundings: c.cell.storedMarks, ListedUnder: mark,
 		})
 		cancel()
 		if err != nil {
 			continue
 		}
 		if resp.CellId == "" {
-			if len(c.cell.storedIDs) == 0 {
+			if len(c.cell.storedIDs) == 0 && resp.DrawCellId {
 				c.cell.storedIDs = []string{nodev1.NewCellID(resp.Founding, c.random.Uint64())}
 			}
 			pause = announceSooner

@@ -35,6 +35,7 @@ type cell struct {
 	// The cell IDs and the marks of lives that the store has.
 	storedIDs   []string
 	storedMarks []uint64
+	founded     bool // of cell 0: the cluster has been
 
 	// log has each entry from when the first replica applies it, and latest has applied them all. Only faults
 	// and promises may look at these.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/claim/round"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/topology"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -201,7 +202,7 @@ func (c *cell) panelChanged(old, panel *nodev1.Panel) {
 	}
 	c.note("maps given up on", "cell %d", c.number)
 	for _, b := range c.truth.minted {
-		if b.key.Home(len(c.cells)) == c.number && !c.published(b) {
+		if b.key.Home(topology.FirstHomes(len(c.cells))) == c.number && !c.published(b) {
 			b.keyLost = true
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/rpc"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/timing"
+	"github.com/swarmbox/swarmbox/internal/topology"
 	"github.com/swarmbox/swarmbox/internal/wal"
 	"github.com/swarmbox/swarmbox/internal/wal/waltest"
 	"github.com/swarmbox/swarmbox/internal/worker/admission"
@@ -344,7 +345,7 @@ func (w *worker) place(home uint32, req *nodev1.PlaceRequest, age time.Duration)
 
 // resolve returns the winner of a claim's key, or nil if ctx ends first.
 func (w *world) resolve(ctx context.Context, claimant *claim.Claimant, b *nodev1.Binding) (winner *nodev1.Binding) {
-	home := w.cells[sandbox.KeyFrom(b.Key).Home(len(w.cells))]
+	home := w.cells[sandbox.KeyFrom(b.Key).Home(topology.FirstHomes(len(w.cells)))]
 	_ = claimant.Resolve(ctx, home.number, []*nodev1.Binding{b}, func(_ int, found *nodev1.Binding) {
 		winner = found
 		w.note(home.pathOf(b.Key), "%s finds %s", sandbox.IDOf(b.Id), sandbox.IDOf(winner.Id))

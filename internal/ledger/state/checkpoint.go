@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/topology"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 )
 
@@ -46,7 +47,7 @@ func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
 	if c.Header.GetPanel() == nil || c.Header.Counts == nil {
 		return nil, errors.New("reading a checkpoint: it has no header")
 	}
-	if err := cmp.Or(checkKnown(&c), checkKnown(c.Header)); err != nil {
+	if err := cmp.Or(checkKnown(&c), checkKnown(c.Header), topology.CheckLevel(c.Header.Map.GetFeatureLevel())); err != nil {
 		return nil, fmt.Errorf("a later version of Swarmbox wrote this checkpoint: %w", err)
 	}
 	s := New(cfg)

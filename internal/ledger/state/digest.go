@@ -11,7 +11,7 @@ import (
 
 // Digest returns the cell's capacity, with every worker listed as joined.
 func (s *State) Digest() *nodev1.Digest {
-	d := &nodev1.Digest{Panel: s.head.Panel, Counts: s.head.Counts.CloneVT(), Backlog: s.head.Backlog, KeyTrouble: s.keyTrouble()}
+	d := &nodev1.Digest{Panel: s.head.Panel, Map: s.head.Map, Counts: s.head.Counts.CloneVT(), Backlog: s.head.Backlog, KeyTrouble: s.keyTrouble()}
 	free := make([]*apiv1.Resources, len(s.live))
 	for i, inc := range s.live {
 		d.Joined = append(d.Joined, inc.Worker)

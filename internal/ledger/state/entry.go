@@ -1,11 +1,13 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/swarmbox/swarmbox/internal/topology"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 )
 
@@ -17,7 +19,7 @@ func ReadEntry(entry []byte) (*ledgerv1.Batch, error) {
 		return nil, err
 	}
 	for _, c := range batch.Commands {
-		if err := checkKnown(c); err != nil {
+		if err := cmp.Or(checkKnown(c), topology.CheckLevel(c.Map.GetFeatureLevel())); err != nil {
 			return nil, err
 		}
 	}

@@ -21,7 +21,7 @@ func (s *State) found(f *ledgerv1.Founding) {
 	if s.Life() != 0 || f.Life == 0 {
 		return
 	}
-	s.head.CellId, s.head.Secret = f.CellId, f.Secret
+	s.head.CellId, s.head.Secret, s.head.AwaitsMap = f.CellId, f.Secret, f.AwaitsMap
 	s.retain(f.Retain)
 	s.beginLife(f.Life, f.Generation)
 	if f.Rebuilt {

@@ -135,6 +135,8 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 			s.head.RolledBack, s.head.ShownLifeRank = true, rankOf(receiptIn(c))
 		case len(c.StoredFoundings) > 0:
 			s.noteFoundings(c.StoredFoundings)
+		case c.Map != nil:
+			s.setMap(c.Map)
 		case c.Retain != nil:
 			s.retain(c.Retain)
 		case c.Join != nil:

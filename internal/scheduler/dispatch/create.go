@@ -14,6 +14,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/async/retry"
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
+	"github.com/swarmbox/swarmbox/internal/topology"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -84,6 +85,7 @@ type Create struct {
 type Placer struct {
 	world    World
 	view     *placement.View
+	homes    *nodev1.ClusterMap
 	lanes    []*lane
 	load     load
 	workers  retry.Latency // the time to a worker's first response to an offer
@@ -95,6 +97,7 @@ type Placer struct {
 // New returns a placer for so many cells.
 func New(world World, view *placement.View, cells int) *Placer {
 	p := &Placer{world: world, view: view, load: load{base: 2 * leastTarget}, throttle: retry.Throttle{Reserve: retry.SharedReserve}}
+	p.homes = topology.FirstHomes(cells)
 	for home := range uint32(cells) {
 		p.lanes = append(p.lanes, &lane{Placer: p, home: home})
 	}
@@ -107,7 +110,7 @@ func (p *Placer) Place(creates []*Create) {
 	now, arrivals := p.world.Now(), 0
 	var doubtful []*Create
 	for _, c := range creates {
-		c.lane, c.cameAt = p.lanes[c.Key.Home(len(p.lanes))], now
+		c.lane, c.cameAt = p.lanes[c.Key.Home(p.homes)], now
 		c.lane.queue = append(c.lane.queue, c)
 		if c.lane.out == 0 {
 			c.lane.decidedAt = now
@@ -257,3 +260,6 @@ func (l *lane) lookUp() {
 		l.advance()
 	})
 }
+
+// Homes is the map by which it places keys.
+func (p *Placer) Homes() *nodev1.ClusterMap { return p.homes }

@@ -11,6 +11,7 @@ import (
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler/placement"
 	"github.com/swarmbox/swarmbox/internal/timing"
+	"github.com/swarmbox/swarmbox/internal/topology"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
@@ -32,7 +33,7 @@ func newTwoCells(freeInTroubled uint32) *script {
 // createIn also returns the offer that the create led to, if any.
 func (s *script) createIn(home uint32) (*Create, *sentOffer) {
 	c := &Create{Spec: &sandbox.Spec{CpuMillis: 1, MemoryMib: 1}, Done: func() {}}
-	for n := 0; c.Key.Home(2) != home; n++ {
+	for n := 0; c.Key.Home(topology.FirstHomes(2)) != home; n++ {
 		c.Key = sandbox.KeyOf(&sandbox.Spec{Key: fmt.Sprint(n)})
 	}
 	before := len(s.offers)

@@ -64,6 +64,7 @@ class Cluster:
 
     def __post_init__(self):
         self.nodes = []
+        self.founded = False
         self._make_disks()
         cleanups.callback(self._stop_all)
         self.credentials = self.dir / "credentials"
@@ -170,6 +171,10 @@ class Cluster:
     def up(self):
         """Starts every node that is not running, and waits until the cluster serves."""
         self.start(*[node for node in self.nodes if not node.process])
+        if not self.founded:
+            flags = f"--credentials {self.credentials}/ledger" if self.tls else ""
+            sh(f"{BINARY} init --ledgers {self.ledger_list} {flags} >/dev/null")
+            self.founded = True
         need(until(self._serves, START_LIMIT_S), "the cluster did not start")
         return self
 

@@ -49,6 +49,7 @@ on "$control" "$(block 3 "s|s3://.*|$WORK/store|")"
 on "$control" "$(block 4)"
 on "m1 m2" "$(block 5)"
 eval "$(block 6)"
+eval "$(block 7)"
 kept=$(run --detach --key kept -- echo kept)
 all_is_kept
 
@@ -63,10 +64,10 @@ eventually has_worker m3-2
 step "Upgrade, and change a retention"
 on "$control" "echo SWARMBOX_RESULT_RETENTION=48h >>/etc/swarmbox/ledger.env"
 on c3 "echo $(quoted SWARMBOX_REPLACE_RESULT_RETENTION)=24h >>/etc/swarmbox/ledger.env"
-eval "$(block 7)"
-eval "$(block 6 '2,$d')"
-for host in $control; do on $host "$(block 8)"; done
-for host in m1 m2; do on $host "$(block 9)"; done
+eval "$(block 8)"
+eval "$(block 7 '2,$d')"
+for host in $control; do on $host "$(block 9)"; done
+for host in m1 m2; do on $host "$(block 10)"; done
 all_is_kept
 
 step "Stop a worker"
@@ -88,6 +89,8 @@ on c1 "echo SWARMBOX_RESULT_RETENTION=1h >>/etc/swarmbox/ledger.env" # so that i
 on "$control" "$(block 4)"
 on "m1 m2 m3" "$(block 5)"
 all_is_kept
+has_new_map() { eval "$(block 6 's|deploy/systemd|c1/etc/swarmbox|')" | grep "founded already: map version 2"; }
+eventually has_new_map
 eventually grep -q "are ignored.* result_retention=48h" c1/lib/swarmbox/ledger/logs/ledger-0-0.log
 on c3 "sed -i /REPLACE/d /etc/swarmbox/ledger.env"
 
@@ -106,7 +109,7 @@ dir=/var/lib/swarmbox/ledger/ledger-0-2
 on c3 "systemctl stop swarmbox@ledger; rm -r $dir; mv /var/lib/away/ledger-0-2 $dir; systemctl start swarmbox@ledger"
 eventually grep -q "$(quoted 'wrong ledger directory')" c3/lib/swarmbox/ledger/logs/ledger-0-2.log
 on c3 "mv $dir /var/lib/away; systemctl restart swarmbox@ledger"
-eval "$(block 6 '2,$d')"
+eval "$(block 7 '2,$d')"
 eventually has_result
 if grep -e "DATA RACE" -e "^panic: " ./*/lib/swarmbox/*/logs/*; then false; fi
 step Done

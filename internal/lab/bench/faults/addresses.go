@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
 	"github.com/swarmbox/swarmbox/internal/lab/hostile"
+	"github.com/swarmbox/swarmbox/internal/topology"
 )
 
 // This file has the faults in which a node's address, or its certificate, passes to another.
@@ -54,27 +56,44 @@ func (r *Rig) impersonate(t *target) (undo, error) {
 	if role == cluster.Ledger {
 		ledgers[t.cell] = t.address
 	}
-	foreign := func(role cluster.Role, flags ...string) *cluster.Node {
-		command := []string{r.Binary, string(role), "--name", t.name, "--ledgers", strings.Join(ledgers, "/"), "--cell", fmt.Sprint(t.cell)}
-		return &cluster.Node{Name: "the impostor's " + string(role), Command: append(command, flags...), LogPath: filepath.Join(dir, string(role)+".log")}
+	list, err := topology.Parse(strings.Join(ledgers, "/"))
+	if err != nil {
+		return nil, err
 	}
-	nodes := []*cluster.Node{foreign(cluster.Ledger, "--dir", dir+"/ledger")}
-	if role != cluster.Collector { // its ledger serves nothing without one
-		host, _, _ := net.SplitHostPort(ledgers[t.cell])
-		nodes = append(nodes, foreign(cluster.Collector, "--listen", net.JoinHostPort(host, "0"), "--store", dir+"/store"))
+	foreign := func(role cluster.Role, cell int, flags ...string) *cluster.Node {
+		command := []string{r.Binary, string(role), "--name", t.name, "--ledgers", list.String(), "--cell", fmt.Sprint(cell)}
+		log := filepath.Join(dir, fmt.Sprintf("%s-%d.log", role, cell))
+		return &cluster.Node{Name: "the impostor's " + string(role), Command: append(command, flags...), LogPath: log}
 	}
-	switch role {
-	case cluster.Collector:
-		nodes = append(nodes, foreign(role, "--listen", t.address, "--store", dir+"/store"))
-	case cluster.Worker:
-		nodes = append(nodes, foreign(role, "--listen", t.address, "--dir", dir+"/worker", "--runtime", "simulated"))
+	var nodes []*cluster.Node
+	for cell, address := range ledgers { // a cluster is founded only with all of its cells
+		host, _, _ := net.SplitHostPort(address)
+		listen := net.JoinHostPort(host, "0")
+		if role == cluster.Collector && cell == t.cell {
+			listen = t.address
+		}
+		nodes = append(nodes, foreign(cluster.Ledger, cell, "--dir", fmt.Sprint(dir, "/ledger-", cell)),
+			foreign(cluster.Collector, cell, "--listen", listen, "--store", dir+"/store"))
+	}
+	if role == cluster.Worker {
+		nodes = append(nodes, foreign(role, t.cell, "--listen", t.address, "--dir", dir+"/worker", "--runtime", "simulated"))
 	}
 
 	restart, err := t.kill(nil)
 	for _, n := range nodes {
 		err = errors.Join(err, n.Start())
 	}
+	founding, stopFounding := context.WithCancel(context.Background())
+	founded := make(chan error, 1)
+	go func() {
+		_, _, err := cluster.Init(founding, list, "", func(error) {})
+		founded <- err
+	}()
 	return func() (err error) {
+		stopFounding()
+		if why := <-founded; why != nil {
+			err = fmt.Errorf("the impostor's cluster was not founded: %w", why)
+		}
 		for _, n := range nodes {
 			if !n.Running() {
 				err = fmt.Errorf("%s ended by itself: %s", n.Name, n.LogTail())

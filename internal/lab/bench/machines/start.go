@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/swarmbox/swarmbox/client"
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/cli/cluster"
@@ -42,6 +44,11 @@ func (m *machine) agreeOnStart(ctx context.Context) (err error) {
 func (m *machine) awaitFleet(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, joinWithin)
 	defer cancel()
+	seldom := rate.Sometimes{Interval: 5 * time.Second}
+	waiting := func(why error) { seldom.Do(func() { m.say("founding the cluster: %v", why) }) }
+	if _, _, err := cluster.Init(ctx, m.ledgers, "", waiting); err != nil {
+		return fmt.Errorf("founding the cluster: %w", err)
+	}
 	conn := rpc.Network{}.DialPublic(m.address(m.where(func(n place) bool { return n.role == cluster.Scheduler })[0]))
 	defer conn.Close()
 	want, ready := m.Workload.Fleet.WorkerCount(), 0

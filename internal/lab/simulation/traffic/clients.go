@@ -6,6 +6,7 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 	"github.com/swarmbox/swarmbox/internal/scheduler/dispatch"
+	"github.com/swarmbox/swarmbox/internal/topology"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -43,7 +44,7 @@ func (w *world) newJobs(n int) []*Job {
 		}
 		binary.BigEndian.PutUint64(job.key[:], w.random.Uint64())
 		binary.BigEndian.PutUint64(job.key[8:], uint64(len(w.Jobs)))
-		job.Home, w.Jobs = int(job.key.Home(w.Cells)), append(w.Jobs, job)
+		job.Home, w.Jobs = int(job.key.Home(topology.FirstHomes(w.Cells))), append(w.Jobs, job)
 	}
 	return w.Jobs[len(w.Jobs)-n:]
 }

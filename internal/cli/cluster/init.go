@@ -1,0 +1,43 @@
+package cluster
+
+import (
+	"context"
+	"path/filepath"
+
+	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/rpc/credentials"
+	"github.com/swarmbox/swarmbox/internal/topology"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+// Init is ledgerclient.Cells.Init for the cluster with these ledgers. credentialsDir is empty if its nodes have none.
+func Init(ctx context.Context, ledgers topology.Ledgers, credentialsDir string, waiting func(error)) (m *nodev1.ClusterMap, founded bool, err error) {
+	network := rpc.Network{Cluster: ledgers.Fingerprint()}
+	if credentialsDir != "" {
+		network.Node, err = credentials.Load(credentialsDir)
+		if err != nil {
+			return nil, false, err
+		}
+	}
+	cells := ledgerclient.New(network, ledgers)
+	defer cells.Close()
+	return cells.Init(ctx, waiting)
+}
+
+// foundAndWait waits for a cluster that has never been ready, and founds it meanwhile. No later start does, so a
+// cluster whose disks have gone missing is never taken for a new one.
+func (c *Cluster) foundAndWait(ctx context.Context) error {
+	credentialsDir := ""
+	if c.TLS {
+		credentialsDir = CredentialsIn(c.Dir).RoleDir(credentials.Ledger)
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() { _, _, _ = Init(ctx, c.Ledgers, credentialsDir, func(error) {}) }() // the ledgers say why, if it does not succeed
+	if err := c.waitFor(ctx, c.Nodes); err != nil {
+		return err
+	}
+	c.layout.New = false
+	return writeJSON(filepath.Join(c.Dir, layoutFile), c.layout)
+}
