@@ -86,7 +86,7 @@ func (o *Offer) Distrust(now time.Time, hostToo bool) {
 func (o *Offer) distrust(now time.Time, hostToo bool) {
 	o.link.until = now.Add(distrustFor)
 	if hostToo {
-		o.worker.host.until = o.link.until
+		o.worker.host.noteBehind(now)
 	}
 }
 
@@ -128,7 +128,8 @@ func (o *Offer) Answered(now time.Time, resp *nodev1.PlaceResponse) {
 		o.distrust(now, resp.Behind == nodev1.PlaceResponse_STARTS)
 		return
 	}
-	l.distrust, o.worker.host.distrust = distrust{}, distrust{}
+	l.distrust = distrust{}
+	o.worker.host.notePrompt(now)
 	shape := sandbox.Shape(o.Specs[0])
 	missing := o.expected.Holds(shape) - l.free.Plus(taken).Holds(shape)
 	v.shortfall += (float64(max(missing, 0)) - v.shortfall) / 16

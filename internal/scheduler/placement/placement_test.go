@@ -123,6 +123,22 @@ func TestABusyHostIsPassedOverUnlessItHasTheOnlyRoom(t *testing.T) {
 	require.False(t, search.next(now.Add(distrustFor), []*sandbox.Spec{small}).LastResort)
 }
 
+func TestAHostThatStaysBehindIsTriedEverLessOften(t *testing.T) {
+	h, at, tries := &host{}, now, 0
+	for ; at.Before(now.Add(time.Minute)); at = at.Add(100 * time.Millisecond) {
+		if !h.holds(at) {
+			tries++
+			h.noteBehind(at)
+			h.notePrompt(at.Add(time.Millisecond)) // from another of its workers
+		}
+	}
+	require.Less(t, tries, 15)
+	at = at.Add(2 * maxHostDistrust)
+	h.noteBehind(at)
+	h.notePrompt(at)
+	require.False(t, h.holds(at), "one late start is soon forgiven")
+}
+
 func TestAReplyOutranksADigestThatMayBeOlder(t *testing.T) {
 	v := viewOf(t, digestOf(5))
 	c := v.cells[0]

@@ -11,8 +11,10 @@ import (
 
 const (
 	// A worker that is silent or behind is only a last resort for this long, or until it answers promptly.
-	// So are the others of its host, which share its kernel and its CPUs.
 	distrustFor = time.Second
+	// So are the others of its host, which share its kernel and its CPUs. A host that is still behind afterwards is avoided for
+	// twice as long, since hundreds of schedulers that each tried it every second would keep it busy refusing them.
+	maxHostDistrust = 8 * time.Second
 	// maxAbsentKinds is how many kinds with no live worker are remembered for each certificate. A worker that has been taken
 	// over can join as ever other kinds, and must not push out those of others.
 	maxAbsentKinds = 256
@@ -29,6 +31,27 @@ type host struct {
 	distrust
 	name    hostName
 	workers int
+	penalty time.Duration // how long it was last distrusted for; prompt answers wear it down
+}
+
+func (h *host) noteBehind(now time.Time) {
+	if h.holds(now) {
+		h.until = now.Add(max(distrustFor, h.until.Sub(now)))
+		return
+	}
+	if now.Sub(h.until) > maxHostDistrust {
+		h.penalty = 0
+	}
+	h.penalty = min(max(distrustFor, 2*h.penalty), maxHostDistrust)
+	h.until = now.Add(h.penalty)
+}
+
+// notePrompt trusts a host again at once, unless it has been behind time after time. A starved host still takes some offers.
+func (h *host) notePrompt(now time.Time) {
+	h.penalty -= h.penalty / 8
+	if h.penalty < distrustFor && h.holds(now) {
+		h.until = now
+	}
 }
 
 // A worker is one incarnation in view. There are tens of thousands, so they share what they can.
