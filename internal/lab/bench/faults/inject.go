@@ -141,6 +141,8 @@ func onTarget(f workload.Fault, t *target, restore func() error) (undo, error) {
 		return t.kill(nil)
 	case workload.Pause:
 		return t.pause()
+	case workload.Starve:
+		return t.starve(f.Amount)
 	case workload.PowerLoss:
 		return t.losePower()
 	case workload.LoseIndex:

@@ -31,6 +31,8 @@ type Fault struct {
 const (
 	Kill  = "kill"
 	Pause = "pause"
+	// Starve takes Amount percent of the victims' time, and of their sandboxes', in short slices.
+	Starve = "starve"
 	// Restart stops the victims with SIGTERM and starts them again, one at a time. Each is down for ForS.
 	Restart = "restart"
 	// Partition cuts each victim off from everything.
@@ -104,7 +106,7 @@ const (
 
 var (
 	networkFaults = []string{Partition, PartitionOneWay, PartitionInbound, Split, Delay, Loss}
-	allFaults     = append([]string{Kill, Pause, Restart, PowerLoss, WipeDisk, OldDisk, SlowDisk, FullDisk,
+	allFaults     = append([]string{Kill, Pause, Starve, Restart, PowerLoss, WipeDisk, OldDisk, SlowDisk, FullDisk,
 		TornSpool, CorruptSpool, DamageSegments, RestoreSegments, LoseIndex, EmptyStore, SwapAddresses, Impostor, TakeOver,
 		Rebuild, AcceptLoss, RollBack, AcceptKeyLoss, ClockJump}, networkFaults...)
 	allRoles   = []string{Worker, Scheduler, State, Store, Collector, All}

@@ -142,6 +142,8 @@ func (p *problems) fault(field string, f Fault) {
 		p.need(f.Amount != 0, "%s needs an amount", field)
 	case Loss:
 		p.need(f.Amount > 0 && f.Amount <= 100, "%s.amount must be a percentage above 0", field)
+	case Starve:
+		p.need(f.Role != Store && f.ForS != nil && f.Amount > 0 && f.Amount < 100, "%s needs nodes, a for_s, and a percentage above 0 and below 100", field)
 	case OldDisk, AcceptLoss, RollBack:
 		p.need(f.Amount > 0 && Seconds(f.Amount) <= f.AtS, "%s.amount, the disk's age, must be above 0 and at most at_s", field)
 	case TornSpool, CorruptSpool:

@@ -41,6 +41,7 @@ var effects = map[string]effect{
 	"destroy":           crashes | erases,
 	"pause":             stops,
 	"freeze":            stops | freezes,
+	"starve":            0, // It excuses nothing.
 	"partition":         isolates,
 	"partition_one_way": cuts,
 	"partition_inbound": cuts,
