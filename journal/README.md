@@ -61,6 +61,8 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [sandbox-network.md](sandbox-network.md) | Listeners on the sandbox's loopback, and a hop limit that keeps it off the nodes |
 | [scratch-disks.md](scratch-disks.md) | A container writes to a sparse ext4 file, which is used again if it is clean |
 | [restarting-a-full-host.md](restarting-a-full-host.md) | A restarted worker keeps its cgroups, once they are empty |
+| [starved-host.md](starved-host.md) | A host that is short of CPU refuses, keeps its leases and starts what it has accepted |
+| [frozen-hosts.md](frozen-hosts.md) | How a freeze, a signal or a bad disk of the host is kept out of a program's verdict |
 
 ## Clients and tools
 

@@ -583,3 +583,11 @@ No seed, deadline, load or rule has changed. [test-time.md](test-time.md) has th
 | `TestAChmodOfACachedImageLosesNothingAndHidesNothing` | It wanted `lost` after damage to a file that the sandbox had already read. It now wants the right bytes, which the kernel still has. `TestSilentDamageLosesItsReaderAndIsFetchedAgain` wants `lost` for the same damage to a file not yet read. | |
 | `worker/images/mounted_test.go` | Deleted with the scrub and the rule on times that it tested. `TestNoDamagedByteIsPassedOn` and `test/images/damage_test.go` take its place. | |
 | `TestAnyRefusalOfAPasswordWithdrawsItsImage` | Its realm is on the registry's own host, since another is now refused. | |
+## Signals from the host, and pauses of the worker
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| `TestAnExitBeforeTheFenceKeepsItsResult`, `TestACommandsLastOutputIsNotDroppedByASlowHost` | They ended a `sleep` with SIGUSR1 from the host, which now loses the sandbox. They send it as the sandbox's own user. No assertion has changed. | |
+| `TestAFailureWhileTheWorkerHeldUpTheNetworkIsNotThePrograms` | Now `TestAnOutcomeWhileTheWorkerHeldUpTheNetworkCannotBeScored`. It wants `frozen_s` of the whole pause where it wanted `lost`, and also of the program that exits with 0, which used to be scored. | |
+| `TestAKillByTheHostIsSeenOnAKernelThatDoesNotDescribeItsTypes` | Removed with the programs that it tested. A worker refuses such a kernel. | |
+| The checker's `effects` | A new fault, `starve`, which excuses nothing. The scenario *worker-starved* is new. | |

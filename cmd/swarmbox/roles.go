@@ -213,6 +213,7 @@ results are stored. Another SIGTERM changes nothing. SIGINT stops it at once, an
 	flags.Int64Var(&sandboxes.SharedCPUMillis, "shared-cpu-millis", 0, "one CPU limit for all sandboxes that ask for at least this, until they need more between them; for hosts with over 10,000. A busy sandbox can starve its neighbours for a second or two, which can change their results")
 	flags.BoolVar(&sandboxes.Lean, "lean", false, "give sandboxes no /proc, sockets or System V IPC, so that many more fit on a host")
 	flags.BoolVar(&sandboxes.AllowNoLimits, "allow-no-limits", false, "without root or a cgroup of this user's own, run sandboxes with no limit on memory or CPU, where it would refuse to start")
+	flags.BoolVar(&sandboxes.AllowUntraced, "allow-untraced", false, allowUntracedHelp)
 	flags.StringToStringVar(&sandboxes.Roots, "root", nil, "NAME=DIR of a root filesystem that a create may choose")
 	_ = cmd.MarkFlagRequired("dir")
 	return cmd

@@ -51,6 +51,7 @@ left out keeps its last value. Workers can be added then, but not cells or ledge
 	flags.StringArrayVar(&config.Roots, "root", nil, "a root filesystem that creates may ask for, as NAME=DIR (repeatable)")
 	flags.StringSliceVar(&config.PermitNetwork, "permit-network", nil, permitNetworkHelp)
 	flags.DurationVar(&config.Retention, "retention", 0, "how long a key and a status outlive their sandbox (default 15m)")
+	flags.BoolVar(&config.AllowUntraced, "allow-untraced", false, allowUntracedHelp)
 	flags.BoolVar(&config.TLS, "tls", false, "make credentials in DIR/credentials, and require them on every port")
 	e2bBaseImage := flags.String("e2b-base-image", "", e2bBaseImageHelp)
 
@@ -136,3 +137,5 @@ func startLocal(ctx context.Context, config cluster.Config, notes io.Writer) (_ 
 	}
 	return c, nil
 }
+
+const allowUntracedHelp = "run where a worker cannot see every failure of its host, as without root; such a failure may then be blamed on a program"

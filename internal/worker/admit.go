@@ -75,10 +75,12 @@ func (w *worker) fromThePast(req *nodev1.PlaceRequest) bool {
 
 // admit returns the indexes of the boxes that it admitted.
 func (w *worker) admit(ctx context.Context, req *nodev1.PlaceRequest, home uint32, boxes []*box) (inc *incarnation, admitted []int, resp *nodev1.PlaceResponse) {
+	stalled := !req.Void && w.hostStalled(ctx, admission.Patience(req))
 	stuck := w.claimant.Stuck(home)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	conditions := w.conditions()
+	conditions.HostStalled = stalled
 	if deadline, ok := ctx.Deadline(); ok { // an offer is dated, and has timing.CreateWithin
 		conditions.OfferAge = max(0, timing.CreateWithin-deadline.Sub(conditions.Now))
 	}
@@ -95,6 +97,17 @@ func (w *worker) admit(ctx context.Context, req *nodev1.PlaceRequest, home uint3
 		}
 	}
 	return w.current, admitted, resp
+}
+
+// hostStalled asks the runtime, unless the host already has too many starts waiting, so that a refusal stays quick.
+func (w *worker) hostStalled(ctx context.Context, patience time.Duration) bool {
+	w.mu.Lock()
+	inc := w.current
+	w.mu.Unlock()
+	if more, _ := w.runtime.Host().Allows(time.Now()); inc == nil || more <= 0 {
+		return false
+	}
+	return !inc.enclosure.Responds(ctx, patience)
 }
 
 // conditions is called with mu held.

@@ -78,6 +78,8 @@ type Config struct {
 	Dir string
 	// AllowNoLimits lets the workers of a user who cannot make cgroups run sandboxes with no limit on memory or CPU.
 	AllowNoLimits bool
+	// AllowUntraced lets workers run where they cannot see every failure of their host.
+	AllowUntraced bool
 	// Flags are added to the command of every node of a role.
 	Flags map[Role][]string
 	// Metrics gives every node a MetricsAddress, on loopback.

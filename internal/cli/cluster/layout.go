@@ -136,6 +136,9 @@ func (c *Cluster) planFlags(n *Node) (flags []string) {
 	case Collector:
 		add(true, "--store", cmp.Or(c.Store, c.DefaultStore()))
 	case Worker:
+		if c.AllowUntraced {
+			flags = append(flags, "--allow-untraced")
+		}
 		if c.AllowNoLimits {
 			flags = append(flags, "--allow-no-limits")
 		}

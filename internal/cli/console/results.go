@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/swarmbox/swarmbox/internal/sandbox"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
@@ -29,6 +30,7 @@ func (c Console) Result(result *apiv1.Result) error {
 		c.Note("the output file %q could not be read: %s", file.Path, file.Error)
 	}
 	c.Reason(result.Reason)
+	c.Frozen(result.Usage)
 	if result.ExitCode == 0 && (result.Truncated || len(result.UnreadFiles) > 0) {
 		return errors.New("the program exited with 0, but some of its output is missing")
 	}
@@ -39,6 +41,13 @@ func (c Console) Result(result *apiv1.Result) error {
 func (c Console) Reason(reason apiv1.Reason) {
 	if reason != apiv1.Reason_completed {
 		c.Note("ended with the reason %s", reason)
+	}
+}
+
+// Frozen warns that an outcome may not be the program's own doing.
+func (c Console) Frozen(usage *apiv1.Usage) {
+	if !sandbox.Scorable(usage) {
+		c.Note("its host froze it for %.1f s, so its own timers may have fired: run it again before you trust this outcome", usage.FrozenS)
 	}
 }
 
@@ -71,6 +80,7 @@ func (f *Feed) Page(page *apiv1.ReadFeedResponse) {
 			took = (time.Duration(r.EndedUs-r.StartedUs) * time.Microsecond).Round(time.Millisecond).String()
 		}
 		fmt.Fprintf(f.Out, feedRow, r.Id, fmt.Sprint(r.ExitCode), r.Reason, took, preview(r.Stdout))
+		f.Frozen(r.Usage)
 	}
 	for _, id := range page.Lost {
 		fmt.Fprintf(f.Out, feedRow, id, "-", "lost", "-", "-")

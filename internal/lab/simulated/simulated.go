@@ -87,6 +87,8 @@ type enclosure struct {
 // The caller holds mu.
 func (e *enclosure) fenced() bool { return e.closed || !time.Now().Before(e.deadline) }
 
+func (e *enclosure) Responds(context.Context, time.Duration) bool { return true }
+
 func (e *enclosure) Connected() bool { return false }
 
 func (e *enclosure) Extend(deadline time.Time) error {

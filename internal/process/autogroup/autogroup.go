@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,10 +23,29 @@ func Boost(pid int) (undo func()) {
 	return func() { _ = os.WriteFile(path, []byte("0"), 0) }
 }
 
+// self counts the reasons that this process has to be boosted.
+var self struct {
+	sync.Mutex
+	reasons int
+	undo    func()
+}
+
 // BoostSelf boosts this process if its session is its own, and not that of a shell that started it.
+// The boost lasts until every call has been undone.
 func BoostSelf() (undo func()) {
 	if session, _ := unix.Getsid(0); session != os.Getpid() {
 		return func() {}
 	}
-	return Boost(os.Getpid())
+	self.Lock()
+	defer self.Unlock()
+	if self.reasons++; self.reasons == 1 {
+		self.undo = Boost(os.Getpid())
+	}
+	return func() {
+		self.Lock()
+		defer self.Unlock()
+		if self.reasons--; self.reasons == 0 {
+			self.undo()
+		}
+	}
 }

@@ -52,6 +52,8 @@ type Conditions struct {
 	Supplies       Supplies // for all its sandboxes together
 	// ExitWait is how long the oldest exit has waited for its turn to be recorded.
 	ExitWait time.Duration
+	// HostStalled says that the runtime did not respond within Patience.
+	HostStalled bool
 	// OfferAge is the longest that the offer which is being admitted can have been on its way.
 	OfferAge time.Duration
 	// UseImage is the last check of the spec at an index, if that has an image. It succeeds if the image is ready.
@@ -102,6 +104,8 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 	case req.Void:
 	case c.ExitWait > lateAfter: // even as a last resort, since every start will be one more exit
 		closed, resp.Behind = "its exits are late", nodev1.PlaceResponse_STARTS
+	case c.HostStalled:
+		closed, resp.Behind = "its host is stalled", nodev1.PlaceResponse_STARTS
 	case late || waited > lateAfter:
 		resp.Behind = nodev1.PlaceResponse_STARTS
 		if !req.LastResort || waited > stuckAfter {
@@ -150,6 +154,14 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 	}
 	d.cfg.Host.promise(d.promised)
 	return tickets, resp
+}
+
+// Patience is how long an offer may wait for the runtime to respond, which it must before the offer is admitted.
+func Patience(req *nodev1.PlaceRequest) time.Duration {
+	if req.LastResort {
+		return stuckAfter
+	}
+	return lateAfter
 }
 
 // ImageRefusal begins each refusal for want of an image.
@@ -240,7 +252,7 @@ func (d *Desk) Decide(c Conditions, t *Ticket, winner *nodev1.Binding) *nodev1.P
 // Started is for a sandbox that has started, or never will.
 func (d *Desk) Started(now time.Time, t *Ticket) {
 	d.cfg.Host.Wait(t.waitsSince, -1)
-	d.cfg.Host.done(now)
+	d.cfg.Host.done(now, now.Sub(t.WonAt))
 	t.waitsSince = time.Time{}
 	for len(d.starting) > 0 && d.starting[0].waitsSince.IsZero() {
 		d.starting[0], d.starting = nil, d.starting[1:]

@@ -68,6 +68,29 @@ func TestALateHostIsALastResortAndAStuckWorkerNotEvenThat(t *testing.T) {
 	require.NotEmpty(t, other.take(stuckAfter+tick, 1, false), "the stall is forgotten at once")
 }
 
+// Each of its hundreds of workers has too few starts to notice by itself.
+func TestASlowHostTakesNoBurstEvenAsALastResort(t *testing.T) {
+	starts := new(Starts)
+	one, other := newWorker(starts), newWorker(starts)
+	at := 2 * lateAfter
+	for _, ticket := range one.take(0, 10, false) {
+		at += tick
+		one.Started(boot.Add(at), ticket)
+	}
+	few := other.take(at, 500, true)
+	require.Len(t, few, startsPerSlowCore+2)
+	for _, ticket := range few {
+		other.Started(other.Now, ticket)
+	}
+	require.Len(t, other.take(6*time.Second, 500, false), startsPerCore, "it has recovered")
+}
+
+func TestAStalledHostIsNotEvenALastResort(t *testing.T) {
+	w := newWorker(new(Starts))
+	w.HostStalled = true
+	require.Empty(t, w.take(0, 1, true))
+}
+
 func TestOnlyALiveWorkersStuckStartsGoOnCounting(t *testing.T) {
 	for _, lives := range []bool{false, true} {
 		starts := new(Starts)

@@ -7,22 +7,28 @@ import (
 
 // The workers of a host share its kernel, and so one queue of starts. A host allows as many starts to wait as it finished
 // in the last lateAfter, so by Little's law each waits about that long. It also allows startsPerCore, so that an idle host
-// can take a burst. Older history is ignored, so it is back at its full rate as soon as a stall is over.
+// can take a burst. A slow host, where over one in slowFraction of the latest starts were late, would take seconds over
+// a burst. It allows only startsPerSlowCore and half of those that it finished, so its queue shrinks until starts are prompt.
 const (
-	lateAfter     = 300 * time.Millisecond
-	startsPerCore = 32
-	idleAfter     = time.Second
+	lateAfter         = 300 * time.Millisecond
+	startsPerCore     = 32
+	startsPerSlowCore = 2
+	slowFraction      = 10
+	idleAfter         = time.Second
 
 	// Starts are counted in buckets of one tick. A bucket is forgotten after so many ticks, since the worker that filled
 	// it may have died.
 	tick, ticks = lateAfter / 3, 30
-	countBits   = 24
+	// slowTicks is in how many of those a host must have finished late starts, to be remembered as slow.
+	slowTicks = ticks / 4
+	countBits = 24
 )
 
 // Starts counts a host's starts. It has no pointers or locks, so that processes can share it.
 type Starts struct {
 	waiting [ticks]counter // by when they began
 	done    [ticks]counter // by when they ended
+	late    [ticks]counter // those of done that took over lateAfter
 }
 
 // A Host is one worker's handle on its host's starts and promises.
@@ -44,23 +50,41 @@ func (h Host) Wait(since time.Time, delta int64) {
 	h.Starts.waiting[n%ticks].add(n, delta)
 }
 
-func (h Host) done(now time.Time) {
+func (h Host) done(now time.Time, took time.Duration) {
 	n := h.tickAt(now)
 	h.Starts.done[n%ticks].add(n, 1)
+	if took > lateAfter {
+		h.Starts.late[n%ticks].add(n, 1)
+	}
 }
 
 // Allows returns how many more starts may wait. late says that more starts have waited over lateAfter than finished in the
 // last lateAfter.
 func (h Host) Allows(now time.Time) (more int64, late bool) {
-	var recent, overdue, done int64
+	var recent, overdue, done, allDone, allLate, lateTicks int64
 	for age, last := int64(0), h.tickAt(now); age < ticks; age++ {
-		if n := last - age; age <= int64(lateAfter/tick) {
-			recent, done = recent+h.Starts.waiting[n%ticks].of(n), done+h.Starts.done[n%ticks].of(n)
+		n := last - age
+		waiting := h.Starts.waiting[n%ticks].of(n)
+		endedLate := h.Starts.late[n%ticks].of(n)
+		allDone, allLate, lateTicks = allDone+h.Starts.done[n%ticks].of(n), allLate+endedLate, lateTicks+min(endedLate, 1)
+		if age <= int64(lateAfter/tick) {
+			recent, done = recent+waiting, allDone
 		} else {
-			overdue += h.Starts.waiting[n%ticks].of(n)
+			overdue += waiting
 		}
 	}
-	return int64(startsPerCore*h.Cores) + done - recent - overdue, overdue > done
+	window := int64(startsPerCore*h.Cores) + done
+	// The first test sees a host become slow, and the second remembers it. A host that only stalls passes both: it
+	// finishes nothing for a while, and then all at once.
+	if h.isSlow(min(overdue, done), done) || lateTicks >= slowTicks && h.isSlow(allLate, allDone) {
+		window = int64(startsPerSlowCore*h.Cores) + done/2
+	}
+	return window - recent - overdue, overdue > done
+}
+
+// isSlow passes over a few late starts, which may have causes of their own.
+func (h Host) isSlow(late, done int64) bool {
+	return late > int64(startsPerSlowCore*h.Cores) && late*slowFraction > done
 }
 
 // Idle reports whether no start is waiting, and none has ended for idleAfter.

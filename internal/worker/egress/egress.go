@@ -14,7 +14,6 @@ import (
 	"net/netip"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -109,6 +108,8 @@ type Sandbox struct {
 	Live context.Context
 	// End wraps a connection that the sandbox has made.
 	End func(*net.TCPConn) tunnel.End
+	// HeldUp is told, again and again, how long a socket has been waiting for something that the host is short of.
+	HeldUp func(time.Duration)
 }
 
 type server struct {
@@ -135,7 +136,7 @@ func (p Plan) Serve(ctx context.Context, box Sandbox, sockets []*os.File) {
 }
 
 func (s *server) accept(file *os.File, d sandbox.Destination) {
-	listener, err := despiteShortage(s.ctx, func() (net.Listener, error) { return net.FileListener(file) })
+	listener, err := despiteShortage(s.ctx, s.box, func() (net.Listener, error) { return net.FileListener(file) })
 	file.Close()
 	if err != nil {
 		return
@@ -182,7 +183,7 @@ func (s *server) admit(inside tunnel.End, d sandbox.Destination) {
 }
 
 func (s *server) connect(inside tunnel.End, d sandbox.Destination) {
-	conn, err := despiteShortage(s.ctx, func() (net.Conn, error) { return dial(s.ctx, d) })
+	conn, err := despiteShortage(s.ctx, s.box, func() (net.Conn, error) { return dial(s.ctx, d) })
 	if err != nil {
 		inside.Close() // a reset, so that it does not read as an empty answer
 		return
@@ -195,20 +196,6 @@ func (s *server) connect(inside tunnel.End, d sandbox.Destination) {
 	})()
 	tunnel.Join(inside, outside)
 }
-
-// despiteShortage tries again for as long as the worker has no descriptor to spare, and ctx lasts.
-// A program would take that failure for its destination's.
-func despiteShortage[T any](ctx context.Context, open func() (T, error)) (T, error) {
-	for {
-		opened, err := open()
-		if err == nil || !isShortage(err) || !ctxtime.Sleep(ctx, acceptPause) {
-			return opened, err
-		}
-	}
-}
-
-// isShortage goes by the text, which is all that a resolver's error keeps of its cause. ENFILE's begins with EMFILE's.
-func isShortage(err error) bool { return strings.Contains(err.Error(), syscall.EMFILE.Error()) }
 
 var errForbidden = errors.New("no sandbox may reach that address")
 

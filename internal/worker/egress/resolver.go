@@ -16,7 +16,7 @@ const (
 
 // resolve answers for the plan's names, and says that no other exists.
 func (s *server) resolve(file *os.File) {
-	socket, err := despiteShortage(s.box.Live, func() (net.PacketConn, error) { return net.FilePacketConn(file) })
+	socket, err := despiteShortage(s.box.Live, s.box, func() (net.PacketConn, error) { return net.FilePacketConn(file) })
 	file.Close()
 	if err != nil {
 		return

@@ -67,6 +67,8 @@ type Enclosure interface {
 	// Extend moves the deadline. It returns ErrFenced if that came too late. It never waits
 	// behind starts or exits.
 	Extend(deadline time.Time) error
+	// Responds reports whether its host is taking up starts within patience, and waits no longer than that to find out.
+	Responds(ctx context.Context, patience time.Duration) bool
 	// Start returns once the program is running. Any error that does not match ErrProgramsFault is the
 	// platform's. It is called from many goroutines at once, and limits starts in flight by itself. If ctx
 	// ends before its turn comes, it starts nothing and returns ctx's error. If ctx ends later, but before

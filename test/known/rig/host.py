@@ -1,13 +1,9 @@
 """The host's processes, and faults that it can give them."""
 
 import contextlib
-import ctypes
 import os
 import signal
-import struct
 from pathlib import Path
-
-from .script import need
 
 
 def descendants(pid):
@@ -49,19 +45,3 @@ def _signal_all(pids, number):
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):  # it has ended since it was listed
             os.kill(pid, number)
-
-
-def forbid_bpf():
-    """From now on, bpf fails with EPERM in this process and those that it starts. For x86-64."""
-    load_call, jump_if_equal, give = 0x20, 0x15, 0x06
-    bpf, eperm, allow = 321, 0x50001, 0x7FFF0000
-    steps = [
-        (load_call, 0, 0, 0),
-        (jump_if_equal, 0, 1, bpf),
-        (give, 0, 0, eperm),
-        (give, 0, 0, allow),
-    ]
-    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
-    program = struct.pack("HP", len(steps), ctypes.addressof(code))
-    set_seccomp, filter_mode = 22, 2
-    need(ctypes.CDLL(None).prctl(set_seccomp, filter_mode, program) == 0, "it needs seccomp")

@@ -96,6 +96,7 @@ func Start(t testing.TB, config cluster.Config) *cluster.Cluster {
 	}
 	config.Cells, config.Schedulers = cmp.Or(config.Cells, 1), cmp.Or(config.Schedulers, 2)
 	config.AllowNoLimits = os.Geteuid() != 0
+	config.AllowUntraced = os.Geteuid() != 0
 	c, err := cluster.New(config)
 	require.NoError(t, err)
 	t.Cleanup(c.Close)

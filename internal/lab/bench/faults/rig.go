@@ -63,6 +63,7 @@ func NewRig(config cluster.Config, weed string, w *workload.Workload) (_ *Rig, e
 		}
 	}
 	config.AllowNoLimits = os.Geteuid() != 0
+	config.AllowUntraced = os.Geteuid() != 0
 	r.Cluster, err = cluster.New(config)
 	if err != nil || hostErr != nil {
 		return nil, errors.Join(hostErr, err)

@@ -14,12 +14,16 @@ const awakeTick, lateTick = 250 * time.Millisecond, 300 * time.Millisecond
 // longPause is long enough to make a program give up on its network.
 const longPause = lateTick + 500*time.Millisecond
 
+// keptPauses is how many long pauses are remembered one by one.
+const keptPauses = 16
+
 // An awakeClock stands still while the worker's process is paused. See helper/src/clock.c.
 type awakeClock struct {
 	mu       sync.Mutex
 	lookedAt time.Time
 	awake    time.Duration
-	pauses   int64 // long ones
+	pauses   int64                     // long ones
+	lengths  [keptPauses]time.Duration // of the latest long pauses
 }
 
 func (c *awakeClock) run(ctx context.Context) {
@@ -33,6 +37,7 @@ func (c *awakeClock) now() time.Duration {
 	defer c.mu.Unlock()
 	now := time.Now()
 	if now.Sub(c.lookedAt) > longPause {
+		c.lengths[c.pauses%keptPauses] = now.Sub(c.lookedAt)
 		c.pauses++
 	}
 	c.awake += min(now.Sub(c.lookedAt), lateTick)
@@ -46,6 +51,17 @@ func (c *awakeClock) longPauses() int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.pauses
+}
+
+// longestPauseAfter looks at those since longPauses returned a count.
+func (c *awakeClock) longestPauseAfter(count int64) (longest time.Duration) {
+	c.now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for n := max(count, c.pauses-keptPauses); n < c.pauses; n++ {
+		longest = max(longest, c.lengths[n%keptPauses])
+	}
+	return longest
 }
 
 // sleep reports whether the worker has been awake for so long before ctx ended.

@@ -25,7 +25,7 @@ func TestAWorkerThatWasMovedFindsTheCgroupThatItInherited(t *testing.T) {
 }
 
 func TestAWorkerThatCannotSetLimitsStartsNoSandbox(t *testing.T) {
-	opened, err := Open(Config{Dir: t.TempDir(), Slots: 1, AllowNoLimits: true})
+	opened, err := Open(Config{Dir: t.TempDir(), Slots: 1, AllowNoLimits: true, AllowUntraced: true})
 	require.NoError(t, err)
 	defer opened.Close()
 	r := opened.(*linuxRuntime)

@@ -40,7 +40,7 @@ func (p *process) Exec(ctx context.Context, req *apiv1.ExecRequest) (_ runtime.C
 	if err != nil {
 		return nil, err
 	}
-	c, q := &command{killsBefore: kills, delaysBefore: p.delays(), stopTimer: func() {}, fed: make(chan struct{})}, newRequest()
+	c, q := &command{killsBefore: kills, delaysBefore: p.delaysBeforeCommand(), stopTimer: func() {}, fed: make(chan struct{})}, newRequest()
 	defer q.close()
 	q.number(visitExec)
 	stdinStaysOpen := req.OpenStdin || req.Terminal != nil

@@ -179,7 +179,7 @@ func TestACommandsLastOutputIsNotDroppedByASlowHost(t *testing.T) {
 		}
 		signalAll(visitor, syscall.SIGSTOP)
 		require.Eventually(t, hasState(visitor[0], "T"), runtimetest.Patience, pollInterval)
-		signalAll([]int{sleeper}, syscall.SIGUSR1)
+		signalFromInside(t, sleeper, syscall.SIGUSR1)
 		require.Eventually(t, hasState(program, "Z"), runtimetest.Patience, pollInterval)
 		s.Kill()
 		if !resumes {

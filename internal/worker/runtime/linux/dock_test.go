@@ -159,7 +159,7 @@ func TestAWorkerThatReturnsUnderOtherCgroupsRemovesItsOldOnesLater(t *testing.T)
 
 func TestAReturningWorkerMakesItsSparesAfterItIsOpen(t *testing.T) {
 	t.Parallel()
-	config := Config{Dir: t.TempDir(), Slots: 4, AllowNoLimits: true}
+	config := Config{Dir: t.TempDir(), Slots: 4, AllowNoLimits: true, AllowUntraced: true}
 	for _, ready := range []int{config.Slots, 0} {
 		r, err := Open(config)
 		require.NoError(t, err)
@@ -286,7 +286,7 @@ func TestClaimingEveryUIDStopsNoWorker(t *testing.T) {
 func TestTheWorkersOfAClusterKnowThatTheyShareADisk(t *testing.T) {
 	t.Parallel()
 	open := func() *linuxRuntime {
-		r, err := Open(Config{Dir: t.TempDir(), Slots: 1, Cluster: t.Name(), AllowNoLimits: true})
+		r, err := Open(Config{Dir: t.TempDir(), Slots: 1, Cluster: t.Name(), AllowNoLimits: true, AllowUntraced: true})
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, r.Close()) })
 		return r.(*linuxRuntime)

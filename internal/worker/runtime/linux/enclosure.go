@@ -39,6 +39,7 @@ type enclosure struct {
 
 	forks   forkRefusals
 	awake   awakeClock
+	pings   pings
 	guard   guard
 	changes rootChanges
 	drawn   chan struct{}  // a start has taken from the pools
@@ -67,6 +68,7 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 	e.users.Go(func() { e.guard.run(e.broken) })
 	e.users.Go(func() { e.changes.run(e.broken) })
 	e.users.Go(e.keepSpares)
+	e.users.Go(e.favourLateRenewals)
 	e.users.Go(func() { r.berths.shared.watch(e.broken, r.berths.cgroups) })
 	return e, nil
 }
@@ -186,7 +188,9 @@ func (e *enclosure) setTimer(deadline time.Time) (pid int, err error) {
 }
 
 func (e *enclosure) watchSpawner(noteBroken func()) {
-	_, _ = e.spawner.receive() // it has nothing more to say, so this returns when it dies
+	for _, err := e.spawner.receive(); err == nil; _, err = e.spawner.receive() { // until it dies
+		e.pings.noteAnswer()
+	}
 	noteBroken()
 	// A pid 1 has not ended until the rest of its namespace has.
 	raw, _ := e.pidfd.SyscallConn()
@@ -274,6 +278,8 @@ func (e *enclosure) Close() error {
 	e.forks.close()
 	if c := e.berths.cgroups; c != nil && !e.holder.ProcessState.Success() {
 		_ = c.weigh() // it may have been killed with them raised; the next fence would also do this
+	} else if c != nil {
+		_ = c.weighAll() // it has put back the weight that suited the host when it began
 	}
 	if e.rootless { // they belong to the holder's user namespace
 		return e.closeNetworks()

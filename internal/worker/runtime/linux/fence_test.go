@@ -30,7 +30,7 @@ const workerDirEnv = "LINUX_TEST_WORKER_DIR"
 
 // actAsWorker obeys "start SCRIPT", "extend DURATION" and "wait", and answers each with a line.
 func actAsWorker(dir string) {
-	r, err := linux.Open(linux.Config{Dir: dir, Slots: 4, AllowNoLimits: true})
+	r, err := linux.Open(linux.Config{Dir: dir, Slots: 4, AllowNoLimits: true, AllowUntraced: true})
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -201,7 +201,7 @@ func TestAnExitBeforeTheFenceKeepsItsResult(t *testing.T) {
 	waiting := awaitSleepers(t, gate, 1)
 	require.Equal(t, noError, w.ask("extend 5s"))
 	require.NoError(t, w.Process.Signal(syscall.SIGSTOP))
-	signalAll(waiting, syscall.SIGUSR1) // a kill from outside would lose it
+	signalFromInside(t, waiting[0], syscall.SIGUSR1)
 	awaitSleepers(t, mark, 0)
 
 	require.NoError(t, w.Process.Signal(syscall.SIGCONT))

@@ -35,7 +35,7 @@ type guard struct {
 
 type watched struct {
 	*process
-	kernelMemory *tracing.Limit
+	kernelMemory *tracing.Account
 	busyAt       time.Time
 	// Its live processes' CPU at busyAt and at the last count, and how long that count took.
 	seen, counted, cost time.Duration
@@ -47,7 +47,7 @@ func (g *guard) add(p *process) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.added = append(g.added, &watched{process: p, kernelMemory: p.standing.traces.kernelMemory})
+	g.added = append(g.added, &watched{process: p, kernelMemory: p.standing.traces.account})
 }
 
 func (g *guard) takeAdded() (added []*watched) {

@@ -196,7 +196,7 @@ func TestASandboxInWhichAProgramOfTheHostKillsIsLost(t *testing.T) {
 	t.Parallel()
 	h := enclose(t, linux.Config{Slots: 2})
 	bystander := h.Begin(&sandbox.Spec{Idle: true})
-	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGABRT} {
+	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGABRT, syscall.SIGUSR1, syscall.SIGSEGV, syscall.SIGALRM} {
 		for _, script := range []string{"exec sleep %s", "sleep %s && echo pass || echo fail"} {
 			mark := marker()
 			s := h.Begin(runtimetest.Shell(fmt.Sprintf(script, mark)))
@@ -399,7 +399,7 @@ print(socket.create_connection(("127.0.0.1", %d)).recv(2))`, port)}}
 	d.hear("ready")
 	restore := leaveDescriptors(t, 1) // enough to accept, and not to dial
 	d.say("go\n")
-	time.Sleep(time.Second)
+	time.Sleep(2 * time.Second)
 	restore()
 	require.NoError(t, server.(*net.TCPListener).SetDeadline(time.Now().Add(runtimetest.Patience/4)))
 	conn, err := server.Accept()
@@ -407,6 +407,8 @@ print(socket.create_connection(("127.0.0.1", %d)).recv(2))`, port)}}
 	defer conn.Close()
 	fmt.Fprint(conn, "hi")
 	d.hear("b'hi'")
+	s.Kill()
+	require.False(t, sandbox.Scorable(s.Wait().Usage), "the wait may have outlasted the program's patience")
 }
 
 func TestCallsLeaveDescriptorsForStarts(t *testing.T) {

@@ -55,6 +55,8 @@ type Config struct {
 	Logger *slog.Logger
 	// AllowNoLimits lets a user who is not root, and cannot make cgroups, run sandboxes with no limit on memory or CPU.
 	AllowNoLimits bool
+	// AllowUntraced lets it run where it cannot see every failure of its host, which may then be blamed on a program.
+	AllowUntraced bool
 }
 
 // reservedFiles are the descriptors that sandboxes must leave for the rest of a worker.
@@ -84,6 +86,7 @@ type linuxRuntime struct {
 	containers containers
 	tracer     *tracing.Tracer
 	oomLog     *oomLog
+	rootDirs   rootDirs
 
 	spareFiles       spareFiles
 	lingeringFiles   atomic.Int64 // of the connections of sandboxes that have ended
@@ -143,9 +146,9 @@ func (r *linuxRuntime) open(config Config) (err error) {
 		return err
 	}
 	r.openContainers(config)
-	r.openTracer(config.Slots)
-	r.oomLog = openOOMLog()
-	r.undo = append(r.undo, r.oomLog.close)
+	if err := r.openTraces(config); err != nil {
+		return err
+	}
 	cgroups, err := findCgroups()
 	if err != nil && !r.rootless {
 		return err

@@ -66,7 +66,7 @@ func TestRunsWithoutLimitsOnlyIfAllowed(t *testing.T) {
 	if !linux.NeedsAllowNoLimits() {
 		t.Skip("this needs a user who cannot make cgroups")
 	}
-	_, err := linux.Open(linux.Config{Dir: t.TempDir(), Slots: 1})
+	_, err := linux.Open(linux.Config{Dir: t.TempDir(), Slots: 1, AllowUntraced: true})
 	require.ErrorContains(t, err, "--allow-no-limits")
 }
 
@@ -89,7 +89,7 @@ func needRoot(t *testing.T) {
 func open(t *testing.T, config linux.Config) runtime.Runtime {
 	t.Helper()
 	config.Dir, config.Slots = cmp.Or(config.Dir, t.TempDir()), cmp.Or(config.Slots, runtimetest.Slots)
-	config.AllowNoLimits = true
+	config.AllowNoLimits, config.AllowUntraced = true, true
 	r, err := linux.Open(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, r.Close()) })

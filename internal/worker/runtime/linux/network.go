@@ -80,8 +80,9 @@ func (p *process) serveNetwork(plan egress.Plan, sockets []*os.File) {
 		p.enclosure.lingeringFiles.Add(-files)
 	})
 	plan.Serve(connected, egress.Sandbox{
-		Live: p.live,
-		End:  func(conn *net.TCPConn) tunnel.End { return p.endOf(connected, flow, conn) },
+		Live:   p.live,
+		HeldUp: p.noteHold,
+		End:    func(conn *net.TCPConn) tunnel.End { return p.endOf(connected, flow, conn) },
 	}, sockets)
 }
 

@@ -1,6 +1,7 @@
 package linux
 
 import (
+	"fmt"
 	"io"
 	"regexp"
 	"strconv"
@@ -21,14 +22,13 @@ type oomLog struct {
 	victims map[int64]bool // by uid, or by the first of its range
 }
 
-// openOOMLog returns nil if this user may not read the log.
-func openOOMLog() *oomLog {
+func openOOMLog() (*oomLog, error) {
 	fd, err := unix.Open("/dev/kmsg", unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return nil
+		return nil, fmt.Errorf("it cannot read the kernel's log: /dev/kmsg: %w", err)
 	}
 	_, _ = unix.Seek(fd, 0, io.SeekEnd) // it cannot fail
-	return &oomLog{fd: fd, victims: map[int64]bool{}}
+	return &oomLog{fd: fd, victims: map[int64]bool{}}, nil
 }
 
 func (l *oomLog) close() error {

@@ -68,7 +68,7 @@ func TestAPauseOfTheWorkerIsNotACommandsTimeout(t *testing.T) {
 	follow(t, sleeper).requireEnding(apiv1.Reason_timeout, runtime.KilledExitCode) // an open stdin is no escape
 }
 
-func TestAFailureWhileTheWorkerHeldUpTheNetworkIsNotThePrograms(t *testing.T) {
+func TestAnOutcomeWhileTheWorkerHeldUpTheNetworkCannotBeScored(t *testing.T) {
 	if !inOwnProcess(t) {
 		return
 	}
@@ -100,12 +100,13 @@ exit(1)`))
 	for _, s := range []*runtimetest.Sandbox{fails, succeeds, offline, busy, server} {
 		_ = s.WriteFile(t.Context(), &apiv1.File{Path: "go"}) // it may end before the answer
 	}
-	require.Nil(t, fails.Wait())
-	require.Nil(t, timesOut.Wait())
-	require.Nil(t, server.Wait(), "it was reached through a port")
-	runtimetest.RequireCode(t, apiv1.Error_lost, command.Follow(func(*apiv1.ExecEvent) error { return nil }))
-	runtimetest.RequireEnding(t, succeeds.Wait(), apiv1.Reason_completed, 0)
-	runtimetest.RequireEnding(t, offline.Wait(), apiv1.Reason_completed, 1)
+	for _, s := range []*runtimetest.Sandbox{fails, timesOut, succeeds, server} {
+		require.GreaterOrEqual(t, s.Wait().GetUsage().GetFrozenS(), 1.5)
+	}
+	require.GreaterOrEqual(t, usageOf(t, command).GetFrozenS(), 1.5)
+	untouched := offline.Wait()
+	runtimetest.RequireEnding(t, untouched, apiv1.Reason_completed, 1)
+	require.Less(t, untouched.Usage.FrozenS, 1.5)
 }
 
 func TestASlowStartIsNotATimeout(t *testing.T) {

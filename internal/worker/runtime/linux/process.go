@@ -182,7 +182,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	if err != nil {
 		return err
 	}
-	if err := p.standing.traces.begin(e, uid, p.memoryBytes, p.container); err != nil {
+	if err := p.standing.traces.begin(e, uid, p.memoryBytes, p.container, spec.Root); err != nil {
 		return err
 	}
 	p.usageBefore = p.berth.beginUsage()
@@ -457,15 +457,15 @@ var errBadFrame = errors.New("a helper sent a frame that makes no sense")
 // parseEnding reads what send_ending writes, in helper/src/program.c.
 func parseEnding(body []byte) (*apiv1.Result, error) {
 	field := func(i int) int32 { return int32(binary.NativeEndian.Uint32(body[4*i:])) }
-	const headerBytes = 32
+	const headerBytes = 36
 	if len(body) < headerBytes || field(3) < 0 || int(field(3)) > len(body)-headerBytes {
 		return nil, errBadFrame
 	}
 	output, stdoutBytes := body[headerBytes:], field(3)
-	cpuUs, peakKiB := int64(binary.NativeEndian.Uint64(body[16:])), int64(binary.NativeEndian.Uint64(body[24:]))
+	cpuUs, peakKiB := int64(binary.NativeEndian.Uint64(body[20:])), int64(binary.NativeEndian.Uint64(body[28:]))
 	return &apiv1.Result{
 		ExitCode: field(0), Reason: apiv1.Reason(field(1)), Truncated: field(2) != 0,
 		Stdout: output[:stdoutBytes:stdoutBytes], Stderr: output[stdoutBytes:],
-		Usage: &apiv1.Usage{CpuS: float64(cpuUs) / 1e6, PeakMemoryMib: mib(peakKiB << 10)},
+		Usage: &apiv1.Usage{CpuS: float64(cpuUs) / 1e6, PeakMemoryMib: mib(peakKiB << 10), FrozenS: float64(field(4)) / 1000},
 	}, nil
 }

@@ -7,12 +7,12 @@ import (
 )
 
 func FuzzParseEnding(f *testing.F) {
-	f.Add(make([]byte, 20))
+	f.Add(make([]byte, 40))
 	f.Add([]byte("short"))
-	f.Add([]byte("stdout is longer than this"))
+	f.Add([]byte("its stdout is longer than all of this body"))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if result, err := parseEnding(body); err == nil {
-			require.Len(t, body, 16+len(result.Stdout)+len(result.Stderr))
+			require.Len(t, body, 36+len(result.Stdout)+len(result.Stderr))
 		}
 	})
 }

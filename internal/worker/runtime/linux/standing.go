@@ -27,6 +27,7 @@ type standing struct {
 	settled     bool       // there is nothing more to find out
 	memoryKills int64      // at the sandbox's own limit
 	lost        error
+	lastHold    hold
 	traces      traces // until it is settled
 }
 
@@ -61,7 +62,9 @@ func (p *process) settle(result *apiv1.Result) *apiv1.Result {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p.examineLocked()
-	if !p.idle {
+	if p.idle {
+		p.noteFreezesLocked(result, s.delays)
+	} else {
 		p.doubtLocked(result, s.delays)
 	}
 	if !s.settled && s.memoryKills > 0 && blameMemory(result.Reason, result.ExitCode) != result.Reason && !p.stillConnected && p.hasPagesPinnedByOthers() {
@@ -89,7 +92,7 @@ func (p *process) examineLocked() {
 		return
 	}
 	kills, err := p.berth.ownMemoryKills(p.enclosure.oomLog)
-	s.memoryKills = kills + s.traces.kernelMemory.Kills()
+	s.memoryKills = kills + s.traces.account.Kills()
 	if err == nil {
 		err = s.traces.check()
 	}
@@ -117,6 +120,7 @@ type delays struct {
 	stalls  int64         // of its disks
 	overdue time.Duration // of their requests
 	at      time.Duration // on the awake clock
+	stopped time.Duration // by a program of the host; it is 0 at the sandbox's start
 }
 
 // A slow disk may be why a program timed out if it has taken so much of its time, and at least this fraction.
@@ -145,18 +149,24 @@ func (p *process) delays() (d delays) {
 	return d
 }
 
-// doubtLocked loses a sandbox whose program or command has failed, if a delay may be why. One of the network can
-// use up its timeout, or the patience of the program itself.
+func (p *process) delaysBeforeCommand() delays {
+	d := p.delays()
+	p.standing.mu.Lock()
+	defer p.standing.mu.Unlock()
+	d.stopped = p.standing.traces.account.HostFaults().AllStops
+	return d
+}
+
+// doubtLocked loses a sandbox whose program or command has timed out, if a delay that counted against its timeout may be why.
 func (p *process) doubtLocked(result *apiv1.Result, before delays) {
-	now, timedOut := p.delays(), result.Reason == apiv1.Reason_timeout
-	failed := timedOut || result.Reason == apiv1.Reason_completed && result.ExitCode != 0
+	stopsCounted := p.noteFreezesLocked(result, before)
 	var why error
 	switch {
-	case p.standing.settled:
+	case p.standing.settled || result.Reason != apiv1.Reason_timeout:
 		return
-	case failed && now.pauses > before.pauses && (p.hasNetwork || p.wasDialled.Load()):
-		why = errors.New("a pause of its worker held up its network")
-	case timedOut && now.diskHeldUpSince(before):
+	case stopsCounted:
+		why = errors.New("a program of its host stopped one of its processes")
+	case p.delays().diskHeldUpSince(before):
 		why = errors.New("its host's disk stalled, or was too slow")
 	default:
 		return

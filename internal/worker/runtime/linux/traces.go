@@ -3,6 +3,7 @@ package linux
 import (
 	"errors"
 	"fmt"
+	"os"
 
 	"golang.org/x/sys/unix"
 
@@ -12,19 +13,47 @@ import (
 // helperName is the name that helper/src/holder.c takes.
 const helperName = "swarmbox-helper"
 
-// openTracer lets the runtime go on without one, since not every kernel can trace.
-func (r *linuxRuntime) openTracer(slots int) {
-	if r.rootless {
-		return
-	}
-	const keysPerSandbox = 3
+// openTraces refuses a host whose failures could not be seen, and so would be blamed on programs.
+func (r *linuxRuntime) openTraces(config Config) error {
+	const devicesPerSandbox = 2
 	sandboxes := tracing.Sandboxes{FirstUID: firstUID, FirstRangeUID: firstContainerID, UIDsPerRange: idsPerRange, HelperName: helperName}
-	var err error
-	r.tracer, err = tracing.Open(sandboxes, keysPerSandbox*berthsFor(slots), r.hostDir)
-	if err != nil {
-		r.logger.Warn("a kill by a program of this host or a failure of its disk may be blamed on a sandbox, or a sandbox may take the host's memory", "because", err)
+	var tracerErr, logErr error
+	if r.rootless {
+		tracerErr = errors.New("it is not root")
+	} else {
+		r.tracer, tracerErr = tracing.Open(sandboxes, devicesPerSandbox*berthsFor(config.Slots), r.hostDir)
 	}
-	r.undo = append(r.undo, r.tracer.Close)
+	if tracerErr != nil {
+		tracerErr = fmt.Errorf("it cannot trace the kernel: %w", tracerErr)
+	}
+	r.oomLog, logErr = openOOMLog()
+	r.rootDirs = findRootDirs(config.Roots)
+	r.undo = append(r.undo, r.tracer.Close, r.oomLog.close)
+	switch blind := errors.Join(tracerErr, logErr, checkPidsAreVisible(), r.rootDirs.checkTraceable()); {
+	case blind == nil:
+	case config.AllowUntraced:
+		r.logger.Warn("a failure of this host may be blamed on a program, and a sandbox may take the host's memory", "because", blind)
+	default:
+		return fmt.Errorf("this worker could not tell its host's failures from a program's, a risk that --allow-untraced accepts: %w", blind)
+	}
+	return nil
+}
+
+// checkPidsAreVisible fails if a pids limit could refuse a program a process unseen.
+func checkPidsAreVisible() error {
+	const hostsNamespace = 0xeffffffb // PROC_CGROUP_INIT_INO
+	var namespace unix.Stat_t
+	if unix.Stat("/proc/self/ns/cgroup", &namespace) == nil && namespace.Ino != hostsNamespace {
+		return errors.New("it is not in the host's cgroup namespace, so it cannot see every pids limit")
+	}
+	own, err := os.ReadFile("/proc/self/cgroup")
+	if err == nil {
+		_, err = cgroupDir(string(own), "pids")
+	}
+	if err != nil {
+		return fmt.Errorf("it cannot see its pids limit: %w", err)
+	}
+	return nil
 }
 
 // findNamespace lets the tracer tell this enclosure's sandboxes from other workers'.
@@ -38,17 +67,16 @@ func (e *enclosure) findNamespace(spawner int) {
 
 // traces are what the tracer watches for one sandbox.
 type traces struct {
-	kills, disk, image *tracing.Watch
-	kernelMemory       *tracing.Limit
+	account     *tracing.Account
+	disk, image *tracing.Watch // nil unless it has an image
+	rootDir     string         // empty if it has only an image
 }
 
-func (t *traces) begin(e *enclosure, uid, memoryBytes int64, c *container) (err error) {
-	key := tracing.Key{Number: uint32(uid), Namespace: e.namespace}
-	t.kernelMemory, err = e.tracer.LimitMemory(key, memoryBytes)
-	if err != nil {
-		return err
+func (t *traces) begin(e *enclosure, uid, memoryBytes int64, c *container, root string) (err error) {
+	if c == nil || root != "" {
+		t.rootDir = e.rootDirs[root]
 	}
-	t.kills, err = e.tracer.Watch(key)
+	t.account, err = e.tracer.OpenAccount(tracing.Key{Number: uint32(uid), Namespace: e.namespace}, memoryBytes)
 	if err != nil || c == nil {
 		return err
 	}
@@ -61,9 +89,13 @@ func (t *traces) begin(e *enclosure, uid, memoryBytes int64, c *container) (err 
 }
 
 func (t *traces) check() error {
-	switch {
-	case t.kills.Failed():
-		return errors.New("a program of its host killed one of its processes")
+	switch faults := t.account.HostFaults(); {
+	case faults.Signalled:
+		return errors.New("a program of its host signalled one of its processes")
+	case faults.BadDisk || faults.BadLoopDevice && t.rootDir != "": // a container's own loop devices are watched one by one
+		return errors.New("a disk that it has read from has failed a read")
+	case t.rootDir != "" && hasShutDown(t.rootDir):
+		return errors.New("the filesystem of its root has shut down")
 	case t.disk.Failed() || t.image.Failed():
 		return errors.New("its host's disk failed a read or a write")
 	}
@@ -72,8 +104,7 @@ func (t *traces) check() error {
 
 // end may be called more than once.
 func (t *traces) end() {
-	t.kernelMemory.End()
-	t.kills.End()
+	t.account.End()
 	t.disk.End()
 	t.image.End()
 	*t = traces{}

@@ -6,8 +6,13 @@ import (
 	"os"
 	"path/filepath"
 	goruntime "runtime"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
+	"github.com/swarmbox/swarmbox/internal/process/autogroup"
+	"github.com/swarmbox/swarmbox/internal/timing"
 )
 
 // weights are for the CPU: the usual ones of a worker's cgroup and of all workers' together, and
@@ -17,40 +22,83 @@ type weights struct {
 	own, all, highest int
 }
 
-// However many sandboxes spin, together they weigh no more than the worker does on each CPU. On v2
-// that is the default, since the worker is in one group beside theirs.
+// On v2 the weights are the defaults, since a host's workers are in one group beside their sandboxes'.
 func (c *cgroups) weights() weights {
 	if c.v2 {
 		return weights{"cpu.weight", 100, 100, 10_000}
 	}
-	return weights{"cpu.shares", 1024, sandboxShares(filepath.Dir(filepath.Dir(c.cpuDir()))), 1 << 18}
+	all := filepath.Dir(c.cpuDir())
+	return weights{"cpu.shares", workerShares, sandboxShares(countWorkers(all), goruntime.NumCPU(), groupsSessions(filepath.Dir(all))), mostShares}
 }
 
-// sandboxShares is for v1, where each of a worker's threads has 1024 shares, unless the kernel groups
-// them by session. Then they have 1024 in all, and sandboxes with more would cost the worker its lease.
-func sandboxShares(inherited string) int {
-	const shares = 1024
-	autogroups, _ := readNumber("/proc/sys/kernel/sched_autogroup_enabled", "") // absent if the kernel has none
-	// Sessions are grouped only in the root cgroup, and only the root has this file.
-	if autogroups == 1 && unix.Access(inherited+"/release_agent", unix.F_OK) == nil {
-		return shares
+const workerShares, mostShares = 1024, 1 << 18
+
+// sandboxShares weighs all of a host's sandboxes together against its workers, under v1.
+//
+// Beside a few workers they weigh no more than one does on each CPU, however many spin. Beside hundreds, that would leave
+// them no CPU to start or die on whenever the host is short of it. So they weigh as a fraction of the workers, up to a
+// bound that still leaves any one worker a ninth of a CPU. See journal/starved-host.md.
+func sandboxShares(workers, cpus int, sessionsGrouped bool) int {
+	const workersPerShare, mostPerCPU = 4, 8
+	least := cpus // each of a worker's threads has its own shares
+	if sessionsGrouped {
+		least = 1
 	}
-	return shares * goruntime.NumCPU()
+	return min(workerShares*max(least, min(workers/workersPerShare, mostPerCPU*cpus)), mostShares)
 }
 
-// weigh sets the usual weights. That of all workers is left to any fence that has raised it.
+// countWorkers counts the cgroups under all workers' together, by its links. It includes any that have lately stopped.
+func countWorkers(all string) int {
+	var stat unix.Stat_t
+	_ = unix.Stat(all, &stat) // if it has gone, there are none
+	return max(int(stat.Nlink)-2, 0)
+}
+
+// groupsSessions reports whether the kernel shares the CPU among the sessions of a cgroup, and not among its threads.
+func groupsSessions(cgroup string) bool {
+	autogroups, _ := readNumber("/proc/sys/kernel/sched_autogroup_enabled", "") // absent if the kernel has none
+	// It does so only in the root cgroup, and only the root has this file.
+	return autogroups == 1 && unix.Access(cgroup+"/release_agent", unix.F_OK) == nil
+}
+
+// favourLateRenewals puts a worker ahead of its host's starts, and of the other workers, while its lease is running out.
+func (e *enclosure) favourLateRenewals() {
+	const lateAt = timing.Lease - timing.QuietAfter
+	untilLate := func() time.Duration {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		return time.Until(e.deadline) - lateAt
+	}
+	for ctxtime.Sleep(e.broken, untilLate()) {
+		if untilLate() > 0 {
+			continue
+		}
+		undo := autogroup.BoostSelf()
+		for untilLate() <= 0 && ctxtime.Sleep(e.broken, timing.PublishEvery) {
+		}
+		undo()
+	}
+}
+
+// weigh sets the usual weights.
 func (c *cgroups) weigh() error {
+	w := c.weights()
+	return cmp.Or(c.weighAll(), apply(c.cpuDir(), setting{file: w.file, value: w.own}))
+}
+
+// weighAll sets that of all workers' sandboxes, unless a fence has raised it.
+func (c *cgroups) weighAll() error {
 	all, err := os.Open(filepath.Dir(c.cpuDir()))
 	if err != nil {
 		return err
 	}
 	defer all.Close()
-	w := c.weights()
 	if unix.Flock(int(all.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil {
+		w := c.weights()
 		err = apply(all.Name(), setting{file: w.file, value: w.all})
 		_ = unix.Flock(int(all.Fd()), unix.LOCK_UN) // a child that is just starting may have a copy of it
 	}
-	return cmp.Or(err, apply(c.cpuDir(), setting{file: w.file, value: w.own}))
+	return err
 }
 
 // hurryRequest writes what hurry_deaths reads, in helper/src/hurry.c.

@@ -105,6 +105,7 @@ const (
 	orderTimeout
 	orderSignal
 	orderResize
+	orderPing
 )
 
 // maxFrameBytes has room for a whole result and its ending.

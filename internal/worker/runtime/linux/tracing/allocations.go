@@ -1,3 +1,5 @@
+// SPDX-License-Identifier: MIT OR GPL-2.0-only
+
 package tracing
 
 import (
@@ -7,7 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// These programs keep a sample of the overlay's listings and the file locks that each sandbox holds.
+// The kernel charges no cgroup for an overlay's listings or for file locks. So these programs keep a sample of those that each
+// sandbox holds, and kill a process that allocates while its sandbox holds too much.
 // A sample stands for the bytes of all the allocations like it that were passed over.
 //
 // They leave the kernel's other objects alone, since a process also allocates for others: the events of whoever
@@ -156,7 +159,7 @@ func (p *program) keep(place int16) { p.emit(store|unix.BPF_DW, stack, value, pl
 
 // keepIfSampled keeps a slab tracepoint's address, and ends the program unless that is one of those that are looked at.
 func (p *program) keepIfSampled() {
-	const object, goldenRatio = 1, 0x9e3779b1
+	const object = 1
 	p.argument(object)
 	p.toEnd = append(p.toEnd, p.jumpIfNull())
 	p.keep(address)

@@ -1,10 +1,9 @@
-// Package tracing hears from the kernel of two failures of a host that leave no other trace: a program of
-// the host has killed a sandbox's process, or a loop device has failed a request. A small BPF program on
-// a tracepoint counts each, in one map. Others limit the kernel's memory that each sandbox holds: see memory.go.
+// Package tracing hears from the kernel of the failures of a host that leave no other trace: a program of the host has
+// signalled a sandbox's process, or a disk has failed a request. Small BPF programs on tracepoints count them (programs.go),
+// and others limit the kernel's memory that each sandbox holds (allocations.go). accounts.go reads what they have counted.
 package tracing
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -32,56 +31,40 @@ type Sandboxes struct {
 	HelperName string
 }
 
-// A Tracer counts failures for the keys that are being watched. A nil Tracer hears of none.
+// A Tracer counts failures for the sandboxes and the loop devices that are being watched. A nil Tracer hears of none.
 type Tracer struct {
-	counts            int // the map
-	links             links
-	memory            *memoryLimits // nil if the kernel cannot do that
-	ignoresNamespaces bool
+	counts int // the map of loop devices
+	links  links
+	host   *hostTracer
 
 	mu       sync.Mutex
 	watchers map[Key]int
 }
 
-// Open needs root, and a directory that the host's workers share. If the kernel can do only some of the tracing, it returns a Tracer as well as an error.
-func Open(sandboxes Sandboxes, maxKeys int, hostDir string) (*Tracer, error) {
-	return open("/sys/kernel/btf/vmlinux", sandboxes, maxKeys, hostDir)
-}
-
-func open(typesPath string, sandboxes Sandboxes, maxKeys int, hostDir string) (*Tracer, error) {
-	counts, err := newMap(unix.BPF_MAP_TYPE_HASH, countBytes, maxKeys, 0)
+// Open needs root, Linux 6.1 with BTF, and a directory that the host's workers share.
+func Open(sandboxes Sandboxes, maxDevices int, hostDir string) (*Tracer, error) {
+	description, err := os.ReadFile("/sys/kernel/btf/vmlinux")
+	if err != nil {
+		return nil, fmt.Errorf("the kernel does not describe its types: %w", err)
+	}
+	kernel, err := readLayout(description, "task_struct", "cred", "nsproxy", "pid_namespace", "ns_common", "request", "request_queue",
+		"gendisk", "bio", "block_device", "kmem_cache", "file_lock", slabEventSinceLinux61)
 	if err != nil {
 		return nil, err
 	}
-	t := &Tracer{counts: counts, watchers: map[Key]int{}}
-	var kernel layout
-	description, err := os.ReadFile(typesPath)
+	t := &Tracer{watchers: map[Key]int{}}
+	t.counts, err = newMap(unix.BPF_MAP_TYPE_HASH, countBytes, maxDevices, 0)
 	if err == nil {
-		kernel, err = readLayout(description, "task_struct", "cred", "nsproxy", "pid_namespace", "ns_common", "request", "request_queue", "gendisk", "kmem_cache", "file_lock", slabEventSinceLinux61)
+		err = t.links.attach("block_rq_error", countFailedRequests(kernel, t.counts))
+	}
+	if err == nil {
+		t.host, err = openHostTracer(kernel, sandboxes, hostDir)
 	}
 	if err != nil {
-		return t, errors.Join(fmt.Errorf("trace failed disks and allocations: %w", err), t.traceKillsWithoutTypes(sandboxes))
+		_ = t.Close() // the error that matters is the first
+		return nil, err
 	}
-	t.memory, err = openMemoryLimits(kernel, sandboxes, hostDir)
-	return t, errors.Join(err, t.links.attach("signal_generate", countKills(kernel, sandboxes, counts)), t.links.attach("block_rq_error", countFailedRequests(kernel, counts)))
-}
-
-func (t *Tracer) traceKillsWithoutTypes(sandboxes Sandboxes) error {
-	// Beyond so many that have been signalled and have yet to exit, the oldest are forgotten.
-	const maxVictims = 1 << 14
-	t.ignoresNamespaces = true
-	victims, err := newMap(unix.BPF_MAP_TYPE_LRU_HASH, countBytes, maxVictims, 0)
-	if err != nil {
-		return err
-	}
-	defer unix.Close(victims) // the programs keep it
-	if err := t.links.attach("sched_process_exit", countMarkedExits(sandboxes, victims, t.counts)); err != nil {
-		return err
-	}
-	if err := t.links.attach("task_newtask", unmarkNewProcesses(victims)); err != nil {
-		return err
-	}
-	return t.links.attach("signal_generate", markVictims(sandboxes, victims))
+	return t, nil
 }
 
 const keyBytes, countBytes = 8, 8
@@ -90,7 +73,7 @@ func newMap(kind uint32, valueBytes, entries int, flags uint32) (int, error) {
 	return bpf(unix.BPF_MAP_CREATE, &struct{ kind, keyBytes, valueBytes, entries, flags uint32 }{kind, keyBytes, uint32(valueBytes), uint32(entries), flags})
 }
 
-// The kernel lets a program read its memory only under such a licence. It covers programs.go and allocations.go.
+// The kernel lets a program read its memory only under such a licence. It covers the files that have an SPDX line.
 const licence = "Dual MIT/GPL"
 
 // links keep programs attached, for as long as any process has them open.
@@ -132,11 +115,11 @@ func (t *Tracer) Close() error {
 		return nil
 	}
 	t.links.close()
-	t.memory.close()
+	t.host.close()
 	return unix.Close(t.counts)
 }
 
-// A Watch is on one key. A nil Watch sees nothing.
+// A Watch is on one loop device. A nil Watch sees nothing.
 type Watch struct {
 	tracer *Tracer
 	key    Key
@@ -147,9 +130,6 @@ type Watch struct {
 func (t *Tracer) Watch(key Key) (*Watch, error) {
 	if t == nil {
 		return nil, nil
-	}
-	if t.ignoresNamespaces {
-		key.Namespace = 0
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -5,53 +5,63 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
-func TestAKillByTheHostIsSeenOnAKernelThatDoesNotDescribeItsTypes(t *testing.T) {
+func TestAStopIsTimedUntilEveryProcessGoesOn(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("this needs root")
 	}
 	// These uids are below any worker's.
 	sandboxes := Sandboxes{FirstUID: 1 << 29, FirstRangeUID: 1 << 31, UIDsPerRange: 1 << 16, HelperName: "helper"}
-	uid := sandboxes.FirstUID + uint32(os.Getpid())
-	tracer, err := open(t.TempDir()+"/absent", sandboxes, 1, t.TempDir())
-	require.NotNil(t, tracer, "%v", err)
-	defer tracer.Close()
-	watch, err := tracer.Watch(Key{Number: uid, Namespace: 1})
+	tracer, err := Open(sandboxes, 1, t.TempDir())
 	require.NoError(t, err)
-	defer watch.End()
-	start := func(script string) *exec.Cmd {
-		cmd := exec.Command("sh", "-c", script)
-		cmd.Dir, cmd.SysProcAttr = "/", &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uid}}
+	defer tracer.Close()
+	var above unix.Stat_t
+	require.NoError(t, unix.Stat("/proc/self/ns/pid", &above))
+	key := Key{Number: sandboxes.FirstUID + uint32(os.Getpid()), Namespace: uint32(above.Ino)}
+	account, err := tracer.OpenAccount(key, 1<<30)
+	require.NoError(t, err)
+	defer account.End()
+	var pids [2]int
+	for i := range pids {
+		cmd := exec.CommandContext(t.Context(), "sleep", "1000")
+		cmd.Dir, cmd.SysProcAttr = "/", &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: key.Number}, Cloneflags: unix.CLONE_NEWPID}
 		require.NoError(t, cmd.Start())
-		return cmd
+		t.Cleanup(func() { _ = cmd.Wait() })
+		pids[i] = cmd.Process.Pid
 	}
-
-	require.ErrorContains(t, start("kill -9 $$").Wait(), "killed")
-	require.False(t, watch.Failed(), "it killed itself")
-
-	// A process that has exited can still be killed, and the kernel soon gives its address to another.
-	for range 100 {
-		dead := exec.Command("true")
-		require.NoError(t, dead.Start())
-		for unix.Waitid(unix.P_PID, dead.Process.Pid, nil, unix.WEXITED|unix.WNOWAIT, nil) == unix.EINTR {
+	send := func(signal unix.Signal, pids ...int) {
+		for _, pid := range pids {
+			require.NoError(t, unix.Kill(pid, signal))
 		}
-		require.NoError(t, syscall.Kill(dead.Process.Pid, syscall.SIGKILL))
-		require.NoError(t, dead.Wait())
-		require.NoError(t, start("").Wait())
 	}
-	require.False(t, watch.Failed(), "those were not a sandbox's")
 
-	sleeper := start("exec sleep 1000")
-	require.NoError(t, syscall.Kill(sleeper.Process.Pid, syscall.SIGKILL))
-	require.ErrorContains(t, sleeper.Wait(), "killed")
-	require.True(t, watch.Failed())
+	const spell = 50 * time.Millisecond
+	send(unix.SIGCONT, pids[0])
+	require.Zero(t, account.HostFaults())
+	send(unix.SIGSTOP, pids[0], pids[0], pids[1])
+	send(unix.SIGCONT, pids[1], pids[1])
+	time.Sleep(spell)
+	require.GreaterOrEqual(t, account.HostFaults().LongestStop, spell, "one is still stopped")
+	send(unix.SIGCONT, pids[0])
+	over := account.HostFaults()
+	require.GreaterOrEqual(t, over.LongestStop, spell)
+	require.Equal(t, HostFaults{LongestStop: over.LongestStop, AllStops: over.LongestStop}, account.HostFaults())
+
+	send(unix.SIGSTOP, pids[1])
+	send(unix.SIGCONT, pids[1])
+	again := account.HostFaults()
+	require.Greater(t, again.AllStops, again.LongestStop)
+	require.False(t, again.Signalled)
+	send(unix.SIGWINCH, pids[0])
+	require.True(t, account.HostFaults().Signalled)
 }
 
-func TestAHostsWorkersShareTheProgramsThatLimitMemory(t *testing.T) {
+func TestAHostsWorkersShareTheProgramsThatKeepAccounts(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("this needs root")
 	}
@@ -62,12 +72,12 @@ func TestAHostsWorkersShareTheProgramsThatLimitMemory(t *testing.T) {
 		return tracer
 	}
 	first, second := join(), join()
-	shared := idOf(first.memory.accounts)
+	shared := idOf(first.host.accounts)
 	require.NotZero(t, shared)
 	require.NoError(t, first.Close())
 	third := join()
-	require.Equal(t, shared, idOf(third.memory.accounts))
-	require.Len(t, third.memory.links, 4)
+	require.Equal(t, shared, idOf(third.host.accounts))
+	require.Len(t, third.host.links, 8)
 	require.NoError(t, second.Close())
 	require.NoError(t, third.Close())
 	require.NoError(t, join().Close(), "once the last has gone")

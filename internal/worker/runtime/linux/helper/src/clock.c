@@ -6,23 +6,43 @@
 // Up to this much of a pause is counted as running.
 enum { LATE_TICK_US = (TICK_MS + 50) * 1000 };
 
+// Freezes are remembered by their length, in steps, up to more than any that a lease survives.
+enum { FREEZE_STEP_US = 20 * 1000, FREEZE_STEPS = 500 };
+
 static struct {
     _Atomic int64_t paused_us;
     _Atomic int64_t limit_us; // the clock stops here until the next tick
+    _Atomic int64_t ticked_us;
+    _Atomic int64_t thawed_us[FREEZE_STEPS]; // when the last freeze ended that was longer than so many steps
 } *shared;
 
 void start_clock(void) {
     shared = mmap(NULL, sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (shared == MAP_FAILED) fail("share the clock");
-    shared->limit_us = now_us(CLOCK_MONOTONIC) + LATE_TICK_US;
+    shared->ticked_us = now_us(CLOCK_MONOTONIC);
+    shared->limit_us = shared->ticked_us + LATE_TICK_US;
 }
 
 void protect_clock(void) { must(mprotect(shared, sizeof *shared, PROT_READ), "protect the clock"); }
 
+// A freeze is taken to have lasted for the whole gap between two ticks, so it is never too short.
+static int64_t freeze_us(int64_t gap_us) { return gap_us > LATE_TICK_US ? gap_us : 0; }
+
 void tick(void) {
-    int64_t now = now_us(CLOCK_MONOTONIC);
+    int64_t now = now_us(CLOCK_MONOTONIC), frozen_us = freeze_us(now - shared->ticked_us);
+    for (int step = 0; step < FREEZE_STEPS && step * FREEZE_STEP_US < frozen_us; step++) shared->thawed_us[step] = now;
+    shared->ticked_us = now;
     shared->paused_us = MAX(shared->paused_us, now - shared->limit_us);
     shared->limit_us = now - shared->paused_us + LATE_TICK_US;
+}
+
+// The caller may have been thawed before the holder, whose next tick would only then record the freeze.
+int64_t longest_freeze_us(int64_t since_us) {
+    int64_t now = now_us(CLOCK_MONOTONIC);
+    int64_t longest_us = MIN(freeze_us(now - shared->ticked_us), now - since_us);
+    for (int step = 0; step < FREEZE_STEPS && shared->thawed_us[step] > since_us; step++)
+        longest_us = MAX(longest_us, MIN((step + 1) * FREEZE_STEP_US, shared->thawed_us[step] - since_us));
+    return longest_us;
 }
 
 // In this order, a pause between any two reads changes nothing.

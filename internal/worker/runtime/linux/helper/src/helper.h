@@ -59,7 +59,8 @@ struct order {
         ORDER_TIMEOUT, // move the deadline to value microseconds from now, and answer on fd;
                        // to a visitor, that the worker has been awake for its command's timeout
         ORDER_SIGNAL,
-        ORDER_RESIZE
+        ORDER_RESIZE,
+        ORDER_PING // to the spawner, which answers with FRAME_OK
     } kind;
     int64_t value;
     int fd;
@@ -111,6 +112,7 @@ enum { TICK_MS = 200 };
 void start_clock(void); // in the holder, which must then tick at least every TICK_MS
 void tick(void);
 void protect_clock(void);
+int64_t longest_freeze_us(int64_t since_us); // of the host, since a time on CLOCK_MONOTONIC
 int64_t running_us(void);      // it leaves out pauses of the host
 int64_t program_time_us(void); // it also leaves out this process's waits for the worker
 void begin_waiting_for_worker(void);
@@ -315,6 +317,7 @@ struct program {
     bool idle; // it only writes the sandbox's files, and its success ends nothing
     int stop;  // the program is to be killed once this is readable; -1 for none
     int64_t timeout_us, deadline_us, ended_us; // the deadline is in program_time_us
+    int64_t began_us, frozen_us;               // on CLOCK_MONOTONIC; and the longest freeze from then until its end
     struct usage usage;    // for its ending
     struct output *output; // NULL if it has none
     void (*obey)(struct program *, struct order);

@@ -83,6 +83,7 @@ void start_program(struct program *program, enum birth birth, int input, struct 
     program->timeout_us = take_number(request);
     int stdio[] = {input, program->output->write_ends[0], program->output->write_ends[1]};
     int64_t started_us = now_us(CLOCK_REALTIME);
+    program->began_us = now_us(CLOCK_MONOTONIC);
     int32_t pid = program->children.first = spawn(birth, stdio, execute, request);
     program->deadline_us = program_time_us() + (sandbox.starting[0] ? start_limit_us(program) : program->timeout_us);
     if (sandbox.starting[1]) close(sandbox.starting[1]);
@@ -154,6 +155,7 @@ enum reason watch_program(struct program *program) {
     enum reason reason = await_reason(program);
     if (reason == COMPLETED && program->children.exit_code == KILLED_CODE && worker_has_hung_up()) reason = KILLED;
     program->ended_us = now_us(CLOCK_REALTIME);
+    program->frozen_us = longest_freeze_us(program->began_us);
     if (!fence_has_begun()) return reason;
     // What the fence kills has not ended, and must not be reported.
     if (getpid() == 1 && has_live_children()) kill_every_process();
@@ -164,7 +166,7 @@ enum reason watch_program(struct program *program) {
 void send_ending(struct program *program, enum reason reason, bool truncated,
                  const struct iovec output[2]) {
     int32_t exit_code = reason == COMPLETED ? program->children.exit_code : KILLED_CODE;
-    int32_t ending[] = {exit_code, reason, truncated, output[0].iov_len};
+    int32_t ending[] = {exit_code, reason, truncated, output[0].iov_len, program->frozen_us / 1000};
     struct iovec parts[] = {{ending, sizeof ending}, {&program->usage, sizeof program->usage}, output[0], output[1]};
     send_parts(FRAME_ENDED, program->ended_us, parts, COUNT(parts), -1);
 }

@@ -71,6 +71,10 @@ void run_spawner(void) {
     while (--spawners > 0 && fork() != 0) continue;
 
     for (struct order order; receive_order(&order); close(order.fd)) {
+        if (order.kind == ORDER_PING) {
+            send_frame(FRAME_OK, 0, NULL, 0);
+            continue;
+        }
         pid_t pid = syscall(SYS_clone, CLONE_NEWPID | SIGCHLD, 0, 0, 0, 0);
         if (pid == 0) {
             channel = order.fd;

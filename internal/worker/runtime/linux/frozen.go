@@ -1,0 +1,45 @@
+package linux
+
+import (
+	"time"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+// A program's own timers run on while it is frozen, so its outcome says for how long it was. See journal/frozen-hosts.md.
+
+// noteFreezesLocked completes an outcome's frozen_s. Its helper has put in the longest freeze of the whole host, by the
+// holder's clock. A program of the host can also stop a sandbox alone, and the worker can stop its network.
+//
+// It reports whether stops have taken from the timeout. They have unless the whole host was stopped, and so the holder's clock.
+func (p *process) noteFreezesLocked(result *apiv1.Result, before delays) (stopsCounted bool) {
+	if result.Usage == nil { // it failed to start
+		result.Usage = &apiv1.Usage{}
+	}
+	faults, hostFroze := p.standing.traces.account.HostFaults(), !sandbox.Scorable(result.Usage)
+	stopped := faults.AllStops - before.stopped
+	longest := min(faults.LongestStop, stopped)
+	if p.hasNetwork || p.wasDialled.Load() {
+		longest = max(longest, p.enclosure.awake.longestPauseAfter(before.pauses))
+	}
+	if hold := p.standing.lastHold; hold.at > before.at {
+		longest = max(longest, hold.length)
+	}
+	result.Usage.FrozenS = max(result.Usage.FrozenS, longest.Round(time.Millisecond).Seconds())
+	return stopped > awakeTick && !hostFroze
+}
+
+// A hold is a long wait of one of a sandbox's connections for something that the host is short of.
+type hold struct {
+	length time.Duration
+	at     time.Duration // when it was last seen, on the awake clock
+}
+
+func (p *process) noteHold(length time.Duration) {
+	if length > sandbox.MaxFrozen {
+		p.standing.mu.Lock()
+		defer p.standing.mu.Unlock()
+		p.standing.lastHold = hold{length, p.enclosure.awake.now()}
+	}
+}

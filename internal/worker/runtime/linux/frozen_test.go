@@ -1,0 +1,123 @@
+package linux_test
+
+import (
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+)
+
+const freeze = 1200 * time.Millisecond
+
+func usageOf(t *testing.T, command runtime.Command) (usage *apiv1.Usage) {
+	require.NoError(t, command.Follow(func(event *apiv1.ExecEvent) error {
+		usage = event.GetExit().GetUsage()
+		return nil
+	}))
+	return usage
+}
+
+func execute(t *testing.T, s *runtimetest.Sandbox, script string) runtime.Command {
+	command, err := s.Process.Exec(t.Context(), shell(script))
+	require.NoError(t, err)
+	return command
+}
+
+func TestAnOutcomeSaysHowLongItWasFrozen(t *testing.T) {
+	needTracing(t) // and a holder that nothing keeps from its CPU
+	t.Parallel()
+	for name, victims := range map[string]func(mark string) []int{
+		"the holder's clock alone shows it": func(mark string) []int { return []int{holderOf(t, mark)} },
+		"the whole host":                    func(mark string) []int { return family(holderOf(t, mark)) },
+		"one process":                       sleepers,
+	} {
+		h, mark := enclose(t, linux.Config{}), marker()
+		s := h.Begin(runtimetest.Shell("sleep " + mark + " & " + untilGo))
+		awaitSleepers(t, mark, 1)
+		during, pids := execute(t, s, "until [ -e thawed ]; do sleep 0.05; done"), victims(mark)
+		began := time.Now()
+		for _, length := range []time.Duration{freeze, freeze / 4} {
+			signalAll(pids, syscall.SIGSTOP)
+			time.Sleep(length)
+			signalAll(pids, syscall.SIGCONT)
+			time.Sleep(freeze / 4)
+		}
+		most := time.Since(began) - freeze/4
+		require.True(t, sandbox.Scorable(usageOf(t, execute(t, s, "sleep 0.9; touch thawed"))), name)
+		for _, usage := range []*apiv1.Usage{usageOf(t, during), letGo(t, s).GetUsage()} {
+			require.GreaterOrEqual(t, usage.GetFrozenS(), freeze.Seconds(), name)
+			require.Less(t, usage.GetFrozenS(), most.Seconds(), "%s: it is the longest, and not the sum", name)
+		}
+	}
+}
+
+func TestATimeoutOfAProgramThatTheHostHasStoppedIsLost(t *testing.T) {
+	needTracing(t)
+	t.Parallel()
+	h, mark := enclose(t, linux.Config{}), marker()
+	stopped, stopsItself := h.Begin(runtimetest.Command("sleep", mark)), h.Begin(runtimetest.Shell("kill -STOP $$"))
+	signalAll(awaitSleepers(t, mark, 1), syscall.SIGSTOP)
+	require.NoError(t, stopped.SetTimeout(freeze))
+	require.NoError(t, stopsItself.SetTimeout(freeze))
+	require.Nil(t, stopped.Wait())
+	own := stopsItself.Wait()
+	runtimetest.RequireEnding(t, own, apiv1.Reason_timeout, runtime.KilledExitCode)
+	require.True(t, sandbox.Scorable(own.Usage))
+}
+
+func TestAStalledSpawnerDoesNotRespond(t *testing.T) {
+	t.Parallel()
+	h, mark := enclose(t, linux.Config{}), marker()
+	h.Begin(runtimetest.Command("sleep", mark))
+	helpers := family(holderOf(t, mark))[1:]
+	signalAll(helpers, syscall.SIGSTOP)
+	require.Eventually(t, func() bool { return !h.Responds(t.Context(), 100*time.Millisecond) }, runtimetest.Patience, pollInterval)
+	signalAll(helpers, syscall.SIGCONT)
+	require.True(t, h.Responds(t.Context(), runtimetest.Patience))
+}
+
+func TestAWorkerThatCannotTraceRefusesToStart(t *testing.T) {
+	if !inOwnProcess(t) {
+		return
+	}
+	steps := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_ABS},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ, Jf: 1, K: unix.SYS_BPF},
+		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EPERM)},
+		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
+	}
+	if os.Geteuid() == 0 {
+		filter := &unix.SockFprog{Len: uint16(len(steps)), Filter: &steps[0]}
+		_, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_TSYNC, uintptr(unsafe.Pointer(filter)))
+		require.Zero(t, errno)
+	}
+	_, err := linux.Open(linux.Config{Dir: t.TempDir(), Slots: 1, AllowNoLimits: true})
+	require.ErrorContains(t, err, "--allow-untraced")
+	require.Equal(t, "ran\n", enclose(t, linux.Config{}).Output(runtimetest.Command("echo", "ran")))
+}
+
+// signalFromInside sends a signal as the victim's own user, since one from the host would lose its sandbox.
+func signalFromInside(t *testing.T, pid int, signal syscall.Signal) {
+	var owner unix.Stat_t
+	require.NoError(t, unix.Stat(fmt.Sprint("/proc/", pid), &owner))
+	attributes := &os.ProcAttr{Dir: "/", Sys: &syscall.SysProcAttr{}}
+	if os.Geteuid() == 0 {
+		attributes.Sys.Credential = &syscall.Credential{Uid: owner.Uid, Gid: owner.Gid}
+	}
+	sender, err := os.StartProcess("/bin/sh", []string{"sh", "-c", fmt.Sprintf("kill -%d %d", signal, pid)}, attributes)
+	require.NoError(t, err)
+	state, err := sender.Wait()
+	require.NoError(t, err)
+	require.True(t, state.Success())
+}

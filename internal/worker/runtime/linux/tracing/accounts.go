@@ -1,0 +1,236 @@
+package tracing
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// The programs that keep sandboxes' accounts run at every signal, disk read and allocation of the host, so its workers
+// share one set. That lasts until the last of them has ended.
+
+const (
+	// marginBytes are allowed beyond a sandbox's memory, with a quarter of that memory. Together they are many times the error of a sample.
+	marginBytes, marginFraction = 32 << 20, 4
+	// maxSamples stand for 16 GiB. Nothing more is counted while a host's sandboxes hold that much together.
+	maxSamples = 1 << 18
+	// maxAccounts is more than the sandboxes of a host, and maxCallers more than the kernel's calls of its allocators.
+	maxAccounts, maxCallers = 1 << 18, 1 << 12
+	// maxStopped is how many stopped processes are remembered. Beyond it, a sandbox seems stopped for good.
+	maxStopped = 1 << 16
+	// diskClasses is how many classes disks are hashed to. The upper half are for loop devices.
+	diskClasses = 64
+)
+
+// An account is one sandbox's entry in the map of accounts.
+type account struct {
+	heldBytes, maxBytes, kills int64 // of the kernel's memory
+
+	signals int64 // from the host, but for SIGSTOP and SIGCONT
+	// How many of its processes the host has stopped, since when it has had any such, and the spells of that which are over.
+	stopped, stoppedSinceNs, longestStopNs, allStopsNs int64
+
+	disksRead uint64 // a bit for each class
+}
+
+// failedReads counts them for each class of disks.
+type failedReads [diskClasses]uint64
+
+type hostTracer struct {
+	accounts, failedReads int // maps; the second has one entry, under the zero Key
+	links                 links
+}
+
+// sharedIDs are the kernel's names for the parts of a hostTracer. It does not use one twice in a boot.
+type sharedIDs struct {
+	Accounts, FailedReads uint32
+	Links                 []uint32
+}
+
+func openHostTracer(kernel layout, sandboxes Sandboxes, hostDir string) (*hostTracer, error) {
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return nil, err
+	}
+	// The number changes with the programs, so that a worker never takes another version's.
+	file, err := os.OpenFile(filepath.Join(hostDir, "tracer-3-"+strings.TrimSpace(string(boot))), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	lockBriefly(file)
+	var ids sharedIDs
+	if json.NewDecoder(file).Decode(&ids) == nil {
+		if m, err := joinHostTracer(ids); err == nil {
+			return m, nil
+		}
+	}
+	m, err := newHostTracer(kernel, sandboxes)
+	if err != nil {
+		return nil, err
+	}
+	ids = sharedIDs{Accounts: idOf(m.accounts), FailedReads: idOf(m.failedReads)}
+	for _, link := range m.links {
+		ids.Links = append(ids.Links, idOf(link))
+	}
+	text, _ := json.Marshal(ids) // they are only numbers
+	_, _ = file.WriteAt(text, 0) // if this fails, the next worker makes its own
+	return m, nil
+}
+
+// lockBriefly does not wait long for a worker that has been stopped. Without the lock, two may each make a set.
+func lockBriefly(file *os.File) {
+	const patience, pause = 5 * time.Second, 20 * time.Millisecond
+	for began := time.Now(); unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil && time.Since(began) < patience; {
+		time.Sleep(pause)
+	}
+}
+
+func newHostTracer(kernel layout, sandboxes Sandboxes) (*hostTracer, error) {
+	if _, found := kernel[slabEventSinceLinux61+".ptr"]; !found {
+		return nil, errors.New("tracing the kernel's allocations needs Linux 6.1")
+	}
+	samples, samplesErr := newMap(unix.BPF_MAP_TYPE_HASH, sampleBytes, maxSamples, unix.BPF_F_NO_PREALLOC)
+	defer unix.Close(samples) // the programs keep it
+	callers, callersErr := newMap(unix.BPF_MAP_TYPE_HASH, countBytes, maxCallers, unix.BPF_F_NO_PREALLOC)
+	defer unix.Close(callers)
+	stopped, stoppedErr := newMap(unix.BPF_MAP_TYPE_LRU_HASH, countBytes, maxStopped, 0)
+	defer unix.Close(stopped)
+	failures, failuresErr := newMap(unix.BPF_MAP_TYPE_HASH, int(unsafe.Sizeof(failedReads{})), 1, 0)
+	accounts, err := newMap(unix.BPF_MAP_TYPE_HASH, int(unsafe.Sizeof(account{})), maxAccounts, unix.BPF_F_NO_PREALLOC)
+	m := &hostTracer{accounts: accounts, failedReads: failures}
+	if err = errors.Join(samplesErr, callersErr, stoppedErr, failuresErr, err); err == nil {
+		err = errors.Join(
+			element(failures, unix.BPF_MAP_UPDATE_ELEM, Key{}, &failedReads{}),
+			allocations{kernel: kernel, sandboxes: sandboxes, samples: samples, untracedCallers: callers, accounts: accounts}.attach(&m.links),
+			m.links.attach("signal_generate", countSignals(kernel, sandboxes, accounts, stopped)),
+			m.links.attach("block_bio_queue", noteDisksRead(kernel, sandboxes, accounts)),
+			m.links.attach("block_rq_error", countFailedReadRequests(kernel, failures)),
+			m.links.attach("block_bio_complete", countFailedReadBios(kernel, failures)))
+	}
+	if err != nil {
+		m.close()
+		return nil, err
+	}
+	return m, nil
+}
+
+func joinHostTracer(ids sharedIDs) (*hostTracer, error) {
+	accounts, err := bpf(unix.BPF_MAP_GET_FD_BY_ID, &ids.Accounts)
+	if err != nil {
+		return nil, err
+	}
+	m := &hostTracer{accounts: accounts}
+	if m.failedReads, err = bpf(unix.BPF_MAP_GET_FD_BY_ID, &ids.FailedReads); err != nil {
+		m.close()
+		return nil, err
+	}
+	for _, id := range ids.Links {
+		link, err := bpf(unix.BPF_LINK_GET_FD_BY_ID, &id)
+		if err != nil {
+			m.close()
+			return nil, err
+		}
+		m.links = append(m.links, link)
+	}
+	return m, nil
+}
+
+// idOf takes a map or a link. If it fails it returns 0, which nothing has.
+func idOf(fd int) uint32 {
+	type info struct{ _, id uint32 }
+	var found info
+	_, _ = bpf(unix.BPF_OBJ_GET_INFO_BY_FD, &struct {
+		fd, bytes uint32
+		info      *info
+	}{uint32(fd), uint32(unsafe.Sizeof(found)), &found})
+	return found.id
+}
+
+func (m *hostTracer) close() {
+	if m != nil {
+		m.links.close()
+		unix.Close(m.accounts)
+		unix.Close(m.failedReads)
+	}
+}
+
+// An Account is what the kernel counts for one sandbox. A nil Account counts nothing.
+type Account struct {
+	host         *hostTracer
+	key          Key
+	failedBefore failedReads
+}
+
+// OpenAccount begins a new account for a sandbox that has so much memory. The caller must call End.
+func (t *Tracer) OpenAccount(key Key, memoryBytes int64) (*Account, error) {
+	if t == nil {
+		return nil, nil
+	}
+	a, fresh := &Account{host: t.host, key: key}, account{maxBytes: memoryBytes + memoryBytes/marginFraction + marginBytes}
+	err := element(t.host.failedReads, unix.BPF_MAP_LOOKUP_ELEM, Key{}, &a.failedBefore)
+	if err == nil {
+		err = element(t.host.accounts, unix.BPF_MAP_UPDATE_ELEM, key, &fresh)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("trace the sandbox: %w", err)
+	}
+	return a, nil
+}
+
+func (a *Account) read() (now account) {
+	if a != nil {
+		_ = element(a.host.accounts, unix.BPF_MAP_LOOKUP_ELEM, a.key, &now) // it is there until End
+	}
+	return now
+}
+
+// Kills counts the times that a process has been killed at the limit on the kernel's memory.
+func (a *Account) Kills() int64 { return a.read().kills }
+
+// HostFaults are what a host has done to a sandbox so far.
+type HostFaults struct {
+	// Signalled says that a program of the host has sent one of its processes a signal other than SIGSTOP and SIGCONT.
+	Signalled bool
+	// BadDisk and BadLoopDevice say that it has read from a disk that has failed a read in its life, or from one of the same class.
+	BadDisk, BadLoopDevice bool
+	// LongestStop and AllStops measure the spells in which a program of the host had any of its processes stopped.
+	LongestStop, AllStops time.Duration
+}
+
+// HostFaults includes a stop that is still going on.
+func (a *Account) HostFaults() HostFaults {
+	now := a.read()
+	faults := HostFaults{Signalled: now.signals > 0, LongestStop: time.Duration(now.longestStopNs), AllStops: time.Duration(now.allStopsNs)}
+	if now.stoppedSinceNs != 0 {
+		var clock unix.Timespec
+		_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &clock) // it fails only for a clock that does not exist
+		spell := time.Duration(clock.Nano() - now.stoppedSinceNs)
+		faults.LongestStop, faults.AllStops = max(faults.LongestStop, spell), faults.AllStops+spell
+	}
+	if now.disksRead != 0 {
+		var failed failedReads
+		_ = element(a.host.failedReads, unix.BPF_MAP_LOOKUP_ELEM, Key{}, &failed) // it is always there
+		for class := range failed {
+			if now.disksRead>>class&1 == 1 && failed[class] != a.failedBefore[class] {
+				isLoop := class >= diskClasses/2
+				faults.BadDisk, faults.BadLoopDevice = faults.BadDisk || !isLoop, faults.BadLoopDevice || isLoop
+			}
+		}
+	}
+	return faults
+}
+
+// End is called once.
+func (a *Account) End() {
+	if a != nil {
+		_ = element[account](a.host.accounts, unix.BPF_MAP_DELETE_ELEM, a.key, nil) // it is there
+	}
+}

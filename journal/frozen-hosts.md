@@ -1,0 +1,42 @@
+# Freezes, signals and bad disks of a host
+
+## Freezes
+
+After a pause of 3 s, a test runner's own timer fired, and it printed `fail` under exit code 0. No exit code shows that, so every outcome has `usage.frozen_s`.
+
+| option | |
+|---|---|
+| Lose every sandbox that lived through a pause | A live migration would lose a whole host's sandboxes, agents' long sessions too. |
+| The worker's clock | A worker can be paused while its sandboxes run on. |
+| **The holder's clock** | It already ticks five times a second at real-time priority, in a page that every helper reads. It costs a start two more reads of the clock. |
+
+A helper needs the longest freeze since its program began, with no lock, since the holder can be stopped at any instruction. So the page has one time for each 20 ms of length:
+when the last freeze of at least that length ended. A freeze reads as the whole gap between two ticks, so up to 0.2 s too long, and never too short.
+
+A pause of the worker alone stops a sandbox's network. That used to lose the sandbox if its program then failed, and was missed under exit code 0. It is now a freeze too, and so is a wait for a port.
+
+## Signals
+
+Only six fatal signals were counted, so SIGUSR1 read as exit code 138, and SIGSTOP as `timeout`. Now all count but SIGCONT.
+
+SIGSTOP cannot simply lose the sandbox, since stopping every process is one way to pause a host. So the tracer times each spell in which the host has any of a sandbox's processes stopped.
+The longest goes into `frozen_s`. If the spells add up to over 0.25 s, the holder saw no freeze, and the program timed out, it is lost: that covers `cpulimit`, whose stops are short.
+
+Each worker had its own program on `signal_generate`, so a host of 400 ran 400 for each signal. Looking at every signal would have made that costly. They now share one.
+
+## A root's disk
+
+A program reads its root with no helper in between.
+
+| option | |
+|---|---|
+| Lose every sandbox that uses the root | One bad sector would lose bystanders, for as long as anything reads it. |
+| Look for `EIO` at each system call's return | It slows every call on the host, and terminals give `EIO` too. |
+| **Note which disks each sandbox has read from** | It runs only for a real read of a disk, and sees page faults and `exec` too. |
+
+A sandbox is lost if one of its disks failed any read in its life. Disks are hashed to 32 classes, and loop devices to 32 others, so that an account needs one word.
+A filesystem that has shut down fails with no read at all, so each outcome also asks its root for an attribute. Failures of bio-based volumes are traced, but that is untested.
+
+## Hosts that cannot be traced
+
+They used to get a warning, and three more programs stood in for a kernel with no BTF. A worker now refuses them without `--allow-untraced`, and those programs are gone.
