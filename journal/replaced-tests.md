@@ -591,3 +591,12 @@ No seed, deadline, load or rule has changed. [test-time.md](test-time.md) has th
 | `TestAFailureWhileTheWorkerHeldUpTheNetworkIsNotThePrograms` | Now `TestAnOutcomeWhileTheWorkerHeldUpTheNetworkCannotBeScored`. It wants `frozen_s` of the whole pause where it wanted `lost`, and also of the program that exits with 0, which used to be scored. | |
 | `TestAKillByTheHostIsSeenOnAKernelThatDoesNotDescribeItsTypes` | Removed with the programs that it tested. A worker refuses such a kernel. | |
 | The checker's `effects` | A new fault, `starve`, which excuses nothing. The scenario *worker-starved* is new. | |
+
+## A ledger that restarts without its workers
+
+The simulation's rule that a sound ledger answers every read assumed that the store could vouch for a restarted one. [It no longer can](who-vouches-for-a-ledger.md).
+With seed 211, a cell's only worker stopped while its whole ledger was down, and stayed away for 36 s. The rule now excuses a read that was sent when every replica had restarted since the last join or publish
+was committed, and the log had a live incarnation. It takes those times from the simulation's own record, and not from a replica.
+
+The simulation's collector now also lists the store's marks, and cell 0's runs `init`. The *impersonate* fault starts all the cells of its other cluster and founds it, and fails if that cluster was not founded.
+The independent check and the rig of the known issues run `swarmbox init` when they make a cluster. No limit, timing, workload or seed changed.

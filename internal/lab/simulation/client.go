@@ -129,8 +129,9 @@ func (c *client) read(boxes []*box) {
 	for _, b := range boxes {
 		req.Ids, sent = append(req.Ids, b.id.Proto()), append(sent, c.expect(b))
 	}
+	lackedWorkers := cell.lacksItsWorkers()
 	resp := query(c.process, cell.number, nodev1.LedgerClient.Status, req)
-	c.require(resp != nil || cell.disturbed(), "P9", "a sound ledger did not answer a read of %s", boxes[0].id)
+	c.require(resp != nil || cell.disturbed() || lackedWorkers, "P9", "a sound ledger did not answer a read of %s", boxes[0].id)
 	for i, status := range resp.GetStatuses() {
 		c.wasRead(boxes[i], sent[i], status)
 	}

@@ -47,8 +47,11 @@ type cell struct {
 
 	disturbedUntil          time.Duration // when the last fault on a replica ended
 	collectorDisturbedUntil time.Duration
-	oldDiskAtBase           uint32
-	disowns                 bool // the results of the next commit are to be refused
+	// startedAt is when each replica's process did, and heardWorkerAt when a join or a publish was last committed.
+	startedAt     [replicas]time.Duration
+	heardWorkerAt time.Duration
+	oldDiskAtBase uint32
+	disowns       bool // the results of the next commit are to be refused
 
 	// life is zero from a loss of the ledger's disks until a new life begins.
 	life        uint64
@@ -85,6 +88,12 @@ func (c *cell) config() state.Config {
 // disturbed reports whether a fault can still explain a read that fails.
 func (c *cell) disturbed() bool { return c.now < max(c.disturbedUntil, c.network.noisyUntil)+calmAfter }
 
+// lacksItsWorkers reports whether every replica has restarted since the cell last heard a worker, though it has live ones.
+// Only they can show that it has not been rolled back, so it must answer no read.
+func (c *cell) lacksItsWorkers() bool {
+	return c.latest.Workers() > 0 && c.heardWorkerAt < slices.Min(c.startedAt[:])
+}
+
 func (c *cell) commit(entry []byte) {
 	c.endReplay()
 	c.log = append(c.log, entry)
@@ -106,6 +115,9 @@ func (c *cell) applyToLatest(entry []byte) {
 	var batch ledgerv1.Batch
 	must(batch.UnmarshalVT(entry))
 	c.latest.Apply(&batch, time.Unix(0, int64(c.now)))
+	if slices.ContainsFunc(batch.Commands, func(c *ledgerv1.Command) bool { return c.Join != nil || c.Publish != nil }) {
+		c.heardWorkerAt = c.now
+	}
 }
 
 func (c *cell) pathOf(key []byte) string {
@@ -127,6 +139,7 @@ type replica struct {
 }
 
 func (c *cell) runReplica(p *process, self int) {
+	c.startedAt[self] = c.now
 	r := &replica{process: p, cell: c, log: &raftLog{process: p, cell: c, self: self}}
 	r.service, r.admit = ledger.Simulate(forever, ledger.Config{
 		Ledgers: c.ledgerAddresses, Cell: int(c.number), Replica: self,
