@@ -600,3 +600,7 @@ was committed, and the log had a live incarnation. It takes those times from the
 
 The simulation's collector now also lists the store's marks, and cell 0's runs `init`. The *impersonate* fault starts all the cells of its other cluster and founds it, and fails if that cluster was not founded.
 The independent check and the rig of the known issues run `swarmbox init` when they make a cluster. No limit, timing, workload or seed changed.
+## Reserved disks
+
+- `containers_share_one_disk` is now `TestReservedDiskCannotBeTakenByAnotherWorkerOrAnythingElse`. What is left of it is `containers_share_one_hosts_memory`.
+- The tests of a tiny disk's share went with that exception. `TestAQuotaGoesOnlyToADiskThatCouldHoldIt` now requires 400 for the default there.

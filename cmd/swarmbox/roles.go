@@ -204,7 +204,7 @@ results are stored. Another SIGTERM changes nothing. SIGINT stops it at once, an
 	flags.Int64Var(&cfg.Capacity.MemoryMiB, "memory-mib", 0, "memory that it declares (default: 512 for each slot, likewise)")
 	flags.Int64Var(&spoolMiB, "spool-mib", 0, "disk for results, reserved at admission; at least 16 (default: 1 for each slot, and 4096 more)")
 	flags.Int64Var(&imageCacheMiB, "image-cache-mib", 0, "disk for images (default: 65536, or what is free)")
-	flags.Int64Var(&cfg.ScratchMiB, "scratch-mib", 0, "disk that the quotas of sandboxes with images may add up to (default: the free room on --dir's disk)")
+	flags.Int64Var(&cfg.ScratchMiB, "scratch-mib", 0, "disk that the requests of sandboxes with images may add up to, with none of it reserved (default: each is reserved on --dir's disk)")
 	flags.DurationVar(&cfg.DrainTimeout, "drain-timeout", worker.DefaultDrainTimeout, "how long it drains after SIGTERM, before it stops and loses the sandboxes that are left")
 	flags.BoolVar(&cfg.PreferredWitness, "preferred-witness", false, "mark this worker as a stable one, to be preferred as a witness")
 	flags.StringVar(&runtimeName, "runtime", "linux", "linux, or simulated to run timers in place of processes")

@@ -128,6 +128,7 @@ and some of its output is missing. Ctrl-C kills the sandbox.`,
 	r.registry.add(flags)
 	flags.StringVarP(&r.request.User, "user", "u", "", "whom to run as, in place of the image's user")
 	flags.Uint32Var(&r.request.DiskMib, "disk-mib", 0, "the quota for what is written to the image (default 4096)")
+	flags.Uint32Var(&r.request.DiskRequestMib, "disk-request-mib", 0, "the disk that is reserved for it (default: --disk-mib)")
 	flags.StringSliceVar(&r.request.AllowNetwork, "allow-network", nil, "let it connect to HOST:PORT, if the operator permits (repeatable)")
 	flags.StringVar(&r.request.Root, "root", "", "a root filesystem that workers were given (default: the host's /usr)")
 	flags.BoolVar(&r.request.WritableRoot, "writable-root", false, "put a private writable layer on the root")

@@ -42,7 +42,7 @@ left out keeps its last value. Workers can be added then, but not cells or ledge
 	flags.IntVar(&config.Workers[0].Count, "workers", 4, "number of workers")
 	flags.IntVar(&config.Workers[0].Slots, "slots", 16, "the most sandboxes on each worker")
 	flags.IntVar(&config.Workers[0].CPUMillis, "cpu-millis", 0, "CPU that each worker may promise, to oversell this machine (default: the workers share its cores)")
-	flags.Int64Var(&config.ScratchMiB, "scratch-mib", 0, "disk that each worker may promise to sandboxes with images (default: the free room on DIR's disk)")
+	flags.Int64Var(&config.ScratchMiB, "scratch-mib", 0, "disk that each worker may promise to sandboxes with images (default: each one's request is reserved on DIR's disk)")
 	flags.IntVar(&config.Schedulers, "schedulers", 2, "number of schedulers")
 	flags.IntVar(&config.Cells, "cells", 1, "number of cells, each with its ledger nodes and two collectors")
 	flags.IntVar(&config.LedgersPerCell, "ledgers-per-cell", cluster.DefaultLedgersPerCell, "3 to survive losing one, or 5 to survive losing two")

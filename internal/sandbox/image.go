@@ -17,7 +17,7 @@ import (
 // The scratch disk of a sandbox that has an image.
 const MinDiskMiB, DefaultDiskMiB, MaxDiskMiB = 16, 4 << 10, 64 << 10
 
-// DiskMiB is the quota of a spec that has an image. Normalize does not fill in this default, since a tiny disk takes only specs that name none.
+// DiskMiB is the quota of a spec that has an image.
 func DiskMiB(spec *Spec) uint32 { return cmp.Or(spec.DiskMib, DefaultDiskMiB) }
 
 // MaxID is the last user or group that a sandbox with an image has.

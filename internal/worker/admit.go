@@ -42,6 +42,7 @@ func (w *worker) Place(req *nodev1.PlaceRequest, stream nodev1.Worker_PlaceServe
 	w.claimant.Learn(req.Panel)
 
 	inc, admitted, resp := w.admit(ctx, req, home, boxes)
+	admitted = w.reserveDisks(inc, boxes, admitted, resp)
 	decisions := w.claim(inc, home, boxes, admitted, waitForHedges)
 	linger := time.NewTimer(cmp.Or(time.Duration(req.LingerMs)*time.Millisecond, timing.CreateWithin))
 	defer linger.Stop()

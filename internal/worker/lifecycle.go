@@ -33,6 +33,7 @@ type box struct {
 	memoryMiB    uint32
 	image        *nodev1.Image // nil if it has none
 	releaseImage func()
+	releaseDisk  func()
 	ticket       *admission.Ticket
 	spec         *sandbox.Spec // dropped at the start, since it can be large
 
@@ -118,6 +119,9 @@ func (w *worker) vacate(b *box) {
 // freeRoom is called with mu held.
 func (w *worker) freeRoom(b *box) {
 	w.desk.Release(b.ticket)
+	if b.releaseDisk != nil {
+		b.releaseDisk()
+	}
 	if b.releaseImage != nil {
 		b.releaseImage()
 	}

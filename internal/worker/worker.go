@@ -59,7 +59,7 @@ type Config struct {
 	Capacity  sandbox.Resources
 	// SpoolBytes bounds unshipped results, together with the most that live sandboxes could return.
 	SpoolBytes int64
-	// ScratchMiB bounds the sum of live sandboxes' disk_mib, by default to the disk's free room. ImageCacheBytes bounds the images on disk.
+	// ScratchMiB bounds the sum of live sandboxes' requests for disk. By default each is reserved on the disk. ImageCacheBytes bounds the images on disk.
 	ScratchMiB, ImageCacheBytes int64
 	PreferredWitness            bool
 	// Lean says that its sandboxes can have no network.
@@ -135,10 +135,10 @@ func Run(ctx context.Context, cfg Config) error {
 	w.info = &nodev1.WorkerInfo{
 		Name: cfg.Name, Address: cmp.Or(cfg.Advertise, cfg.Listener.Addr().String()), Boot: rand.Uint64(), Host: cfg.Host,
 		Capacity: cfg.Capacity.Proto(), Roots: w.runtime.Roots(), Runtime: w.runtime.Name(), PreferredWitness: cfg.PreferredWitness,
-		Pid: uint32(os.Getpid()), Images: w.runtime.CheckImages() == nil, Lean: cfg.Lean,
+		Pid: uint32(os.Getpid()), Images: w.runtime.CheckImages() == nil, Lean: cfg.Lean, LargestDiskMib: w.largestDiskMiB(),
 	}
 	w.desk = admission.New(admission.Config{
-		Cell: uint32(cfg.Cell), Capacity: cfg.Capacity, SpoolBytes: cfg.SpoolBytes, ScratchMiB: cfg.ScratchMiB, DiskShareMiB: w.sizeDisks(),
+		Cell: uint32(cfg.Cell), Capacity: cfg.Capacity, SpoolBytes: cfg.SpoolBytes, ScratchMiB: cfg.ScratchMiB,
 		Needs: w.runtime.Needs, Roots: w.runtime.Roots(), Host: w.runtime.Host(), Lean: cfg.Lean,
 	})
 	keys, err := witness.Open(wal.OS, filepath.Join(cfg.Dir, "witness"), cfg.Name, w.info.Boot)

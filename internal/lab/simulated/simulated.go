@@ -49,6 +49,8 @@ func (simulator) Supplies() admission.Supplies { return admission.Supplies{} }
 
 func (simulator) DiskMiB() int64 { return 0 }
 
+func (simulator) ReserveDisk(*sandbox.Spec) (func(), error) { return func() {}, nil }
+
 func (simulator) Needs(*sandbox.Spec) admission.Supplies { return admission.Supplies{} }
 
 func (s simulator) Roots() []string { return slices.Sorted(maps.Keys(s.roots)) }

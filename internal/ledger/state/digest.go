@@ -42,7 +42,7 @@ func (s *State) Absent() (kinds []*nodev1.WorkerInfo) {
 				continue
 			}
 			kind := &nodev1.WorkerInfo{Capacity: inc.Worker.Capacity, Roots: inc.Worker.Roots, Runtime: inc.Worker.Runtime, Images: inc.Worker.Images, Lean: inc.Worker.Lean}
-			kind.LargestDiskMib, kind.TinyDisk = inc.Worker.LargestDiskMib, inc.Worker.TinyDisk
+			kind.LargestDiskMib = inc.Worker.LargestDiskMib
 			encoded, _ := kind.MarshalVT() // it cannot fail
 			if !seen[string(encoded)] {
 				kind.Certificate = inc.Certificate

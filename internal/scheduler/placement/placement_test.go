@@ -235,16 +235,18 @@ func TestAQuotaGoesOnlyToADiskThatCouldHoldIt(t *testing.T) {
 		digest := digestOf(slices.Repeat([]uint32{70}, len(disks))...)
 		for i, disk := range disks {
 			digest.Joined[i].Images, digest.Joined[i].LargestDiskMib = true, disk
-			digest.Joined[i].TinyDisk = disk < sandbox.DefaultDiskMiB
 		}
 		return viewOf(t, digest)
 	}
 	small := fleet(1000, 1000)
-	require.NotNil(t, small.Search(0).next(now, []*sandbox.Spec{quota(0)}))
+	modest := quota(0)
+	modest.DiskRequestMib = 1000
+	require.NotNil(t, small.Search(0).next(now, []*sandbox.Spec{modest}))
 	require.Nil(t, small.CannotRefuse(now, quota(1000)))
-	for _, diskMiB := range []uint32{1001, sandbox.DefaultDiskMiB} {
+	for _, diskMiB := range []uint32{0, 1001, sandbox.DefaultDiskMiB} {
 		require.Nil(t, small.Search(0).next(now, []*sandbox.Spec{quota(diskMiB)}))
 		require.Equal(t, apiv1.Error_bad_request, small.CannotRefuse(now, quota(diskMiB)).Code)
+		require.Contains(t, small.CannotRefuse(now, quota(diskMiB)).Message, "the largest that fits is 1000")
 	}
 
 	bounded := digestOf(70) // by --scratch-mib

@@ -36,8 +36,6 @@ type View struct {
 	heard  int                // cells that have a digest
 	kinds  map[string][]*kind // by certificate: those that it has seen, or that a ledger remembered
 	hosts  map[hostName]*host
-	// hasLargeDisks says that it has known a worker that could give the default disk_mib.
-	hasLargeDisks bool
 	// shortfall is a moving mean of how many fewer sandboxes workers have room for than the view says.
 	shortfall float64
 	// guesses throttles the offers to workers that look full, and the dials that may not find room.
@@ -168,12 +166,15 @@ func (v *View) CannotRefuse(now time.Time, spec *sandbox.Spec) *apiv1.Error {
 	case !v.current(now):
 		return sandbox.Unavailable("no worker that this scheduler knows could run it, but it has lost touch with a cell; try another")
 	}
+	if largest := v.largestDiskFor(spec); largest > 0 {
+		return sandbox.BadRequest("no worker's disk could hold a disk_mib of %d; the largest that fits is %d", sandbox.DiskRequestMiB(spec), largest)
+	}
 	also := ""
 	if spec.Root != "" {
 		also = " and the root " + spec.Root
 	}
 	if spec.Image != "" {
-		also += fmt.Sprintf(" and can run images with a disk_mib of %d", sandbox.DiskMiB(spec))
+		also += fmt.Sprintf(" and can run images with a disk_mib of %d", sandbox.DiskRequestMiB(spec))
 	}
 	if len(spec.AllowNetwork) > 0 {
 		also += " and a network for its sandboxes, which lean workers lack"

@@ -77,10 +77,7 @@ type kind struct {
 	images         bool
 	lean           bool
 	largestDiskMiB uint32
-	tinyDisk       bool
-	// takesDefault says that it may have specs that name no disk_mib although its disk is tiny, since no kind has room for them.
-	takesDefault bool
-	workers      int // how many are of this kind now
+	workers        int // how many are of this kind now
 }
 
 func (v *View) newWorker(info *nodev1.WorkerInfo) *worker {
@@ -145,27 +142,13 @@ func (v *View) kindOf(info *nodev1.WorkerInfo) *kind {
 	capacity, largestDiskMiB := sandbox.ResourcesOf(info.Capacity), cmp.Or(info.LargestDiskMib, sandbox.MaxDiskMiB)
 	for _, k := range v.kinds[info.Certificate] {
 		if k.capacity == capacity && slices.Equal(k.roots, info.Roots) && k.runtime == info.Runtime && k.images == info.Images && k.lean == info.Lean &&
-			k.largestDiskMiB == largestDiskMiB && k.tinyDisk == info.TinyDisk {
+			k.largestDiskMiB == largestDiskMiB {
 			return k
 		}
 	}
-	k := &kind{capacity: capacity, roots: info.Roots, runtime: info.Runtime, images: info.Images, lean: info.Lean, largestDiskMiB: largestDiskMiB, tinyDisk: info.TinyDisk}
+	k := &kind{capacity: capacity, roots: info.Roots, runtime: info.Runtime, images: info.Images, lean: info.Lean, largestDiskMiB: largestDiskMiB}
 	v.kinds[info.Certificate] = append(v.kinds[info.Certificate], k)
-	v.noteDisk(k)
 	return k
-}
-
-// noteDisk keeps the default quota off tiny disks, which it could fill, in a fleet that has larger ones.
-func (v *View) noteDisk(k *kind) {
-	if v.hasLargeDisks || !k.images {
-		return
-	}
-	v.hasLargeDisks = k.largestDiskMiB >= sandbox.DefaultDiskMiB
-	for _, kinds := range v.kinds {
-		for _, k := range kinds {
-			k.takesDefault = k.tinyDisk && !v.hasLargeDisks
-		}
-	}
 }
 
 // A need is all that a spec asks of its worker.
@@ -177,17 +160,24 @@ type need struct {
 }
 
 func needOf(spec *sandbox.Spec) need {
-	return need{sandbox.Shape(spec), spec.Root, spec.Image, len(spec.AllowNetwork) > 0, spec.DiskMib}
+	return need{sandbox.Shape(spec), spec.Root, spec.Image, len(spec.AllowNetwork) > 0, sandbox.DiskRequestMiB(spec)}
 }
 
 func (k *kind) suits(spec *sandbox.Spec) bool {
 	n := needOf(spec)
-	return k.capacity.Fits(n.shape) && (n.root == "" || slices.Contains(k.roots, n.root)) && (n.image == "" || k.images && k.hasDiskFor(spec)) && !(n.network && k.lean)
+	return k.capacity.Fits(n.shape) && (n.root == "" || slices.Contains(k.roots, n.root)) && (n.image == "" || k.images && k.largestDiskMiB >= n.diskMiB) && !(n.network && k.lean)
 }
 
-func (k *kind) hasDiskFor(spec *sandbox.Spec) bool {
-	if spec.DiskMib == 0 && k.takesDefault {
-		return k.largestDiskMiB >= sandbox.MinDiskMiB
+// largestDiskFor is the largest request for disk with which some worker could run a spec, or 0 if none could.
+func (v *View) largestDiskFor(spec *sandbox.Spec) (largestMiB uint32) {
+	modest := spec.CloneVT()
+	modest.DiskRequestMib = sandbox.MinDiskMiB
+	for _, kinds := range v.kinds {
+		for _, k := range kinds {
+			if k.suits(modest) {
+				largestMiB = max(largestMiB, k.largestDiskMiB)
+			}
+		}
 	}
-	return k.largestDiskMiB >= sandbox.DiskMiB(spec)
+	return largestMiB
 }

@@ -29,8 +29,6 @@ type Config struct {
 	SpoolBytes int64
 	// ScratchMiB, if not 0, bounds the sum of their scratch disks in place of Supplies.DiskMiB.
 	ScratchMiB int64
-	// DiskShareMiB, if not 0, is all that is promised for the default disk_mib, since the disk could never hold that.
-	DiskShareMiB int64
 	// Needs returns the most that a sandbox can draw. If it is nil, that is nothing.
 	Needs func(*sandbox.Spec) Supplies
 	Roots []string

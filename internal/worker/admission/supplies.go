@@ -3,7 +3,7 @@ package admission
 import "github.com/swarmbox/swarmbox/internal/sandbox"
 
 // Supplies are what sandboxes draw from their host. If a host runs short of one, the
-// sandboxes that notice are late or lost. So a worker admits no more than could all go to their limits at once.
+// sandboxes that notice are late or lost. So a worker admits no more than could all use their requests at once.
 // Otherwise a program could escape its verdict, and take its neighbours' with it.
 type Supplies struct {
 	CPUMillis   int64
@@ -25,11 +25,7 @@ func (d *Desk) needs(spec *sandbox.Spec) Supplies {
 	if d.cfg.Needs == nil {
 		return Supplies{}
 	}
-	needs := d.cfg.Needs(spec)
-	if spec.DiskMib == 0 && d.cfg.DiskShareMiB != 0 {
-		needs.DiskMiB = min(needs.DiskMiB, d.cfg.DiskShareMiB)
-	}
-	return needs
+	return d.cfg.Needs(spec)
 }
 
 // usableOf says how many of some free slots the host has the processes for. Every sandbox needs as many of those.
@@ -42,6 +38,9 @@ func (d *Desk) usableOf(c Conditions, slots int64) int64 {
 	return min(slots, max(c.Supplies.Processes-d.promised.Processes, 0)/each)
 }
 
+// DiskRefusal is for want of room for a scratch disk.
+const DiskRefusal = "its disk has too little free room for that disk_mib"
+
 // shortage says what the host lacks for one more sandbox with these needs, if anything. It leaves them promised,
 // so Admit puts that right when it has decided.
 func (d *Desk) shortage(c Conditions, needs Supplies) string {
@@ -53,7 +52,7 @@ func (d *Desk) shortage(c Conditions, needs Supplies) string {
 	case bounded && own.DiskMiB > d.cfg.ScratchMiB:
 		return "its scratch space is full"
 	case !bounded && needs.DiskMiB > 0 && all.DiskMiB+d.resultBytes>>20 > c.Supplies.DiskMiB:
-		return "its disk has too little free room for that disk_mib"
+		return DiskRefusal
 	case all.CPUMillis > c.Supplies.CPUMillis:
 		return "its host's CPU has been promised to other sandboxes"
 	case all.MemoryMiB > c.Supplies.MemoryMiB:

@@ -35,14 +35,6 @@ func TestAWorkerPromisesNoMoreThanItsHostHas(t *testing.T) {
 	}
 }
 
-func TestATinyDiskPromisesAShareOnlyForTheDefaultQuota(t *testing.T) {
-	w := newWorker(new(Starts))
-	w.cfg.Needs = func(spec *sandbox.Spec) Supplies { return Supplies{DiskMiB: int64(sandbox.DiskMiB(spec))} }
-	w.cfg.DiskShareMiB, w.Supplies = 100, Supplies{DiskMiB: 399}
-	require.Len(t, w.take(0, 10, false), 3)
-	require.EqualValues(t, 300, w.needs(&sandbox.Spec{DiskMib: 300}).DiskMiB)
-}
-
 func TestAWorkerOffersNoSlotThatItHasNoProcessesFor(t *testing.T) {
 	w := newWorker(new(Starts))
 	w.cfg.Needs = func(*sandbox.Spec) Supplies { return Supplies{Processes: 10} }

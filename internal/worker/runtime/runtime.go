@@ -53,6 +53,9 @@ type Runtime interface {
 	Needs(*sandbox.Spec) admission.Supplies
 	// DiskMiB is the most that its disk could ever hold for sandboxes, or 0 if that has no bound.
 	DiskMiB() int64
+	// ReserveDisk takes the room that a spec with an image requests, for a later Start of that very spec. release does not
+	// wait, and is called once the sandbox is gone or will never start.
+	ReserveDisk(*sandbox.Spec) (release func(), err error)
 	// Ready is false while a worker that has come back could start nothing on time. It needs an
 	// enclosure to become true, and then stays so.
 	Ready() bool

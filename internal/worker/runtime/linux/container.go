@@ -39,7 +39,7 @@ func (c *containers) close() error {
 func (r *linuxRuntime) openContainers(config Config) {
 	c := &r.containers
 	c.scratch.dir, c.scratch.slots = config.Dir, config.Slots
-	c.scratch.maxFree, c.scratch.inUse = min(config.Slots+spareDisks, int(r.spareFiles.unusedDisks())), map[*container]bool{}
+	c.scratch.maxFree, c.scratch.inUse = min(config.Slots+spareDisks, int(r.spareFiles.unusedDisks())), map[*container]uint32{}
 	c.unable = r.checkForContainers()
 	r.undo = append(r.undo, c.close)
 }
@@ -77,7 +77,7 @@ type mountedImage struct {
 func (r *linuxRuntime) MountImage(image *nodev1.ImageFile, pack *os.File) (unmount func(), failure func() error, err error) {
 	c := &r.containers
 	// This shows that a container can be given all that it needs, before one is accepted.
-	disk, err := c.scratch.take(sandbox.DefaultDiskMiB)
+	disk, err := c.scratch.take(sandbox.DefaultDiskMiB, 0)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -120,12 +120,12 @@ func (c *containers) newContainer(spec *sandbox.Spec) (*container, error) {
 	if !ok {
 		return nil, errors.New("its image is not mounted")
 	}
-	disk, err := c.scratch.take(sandbox.DiskMiB(spec))
+	disk, err := c.scratch.takeFor(spec)
 	if err != nil {
 		return nil, err
 	}
 	made := &container{pool: &c.scratch, image: mounted.(*mountedImage), disk: disk, user: spec.User, workingDir: image.Config.GetWorkingDir()}
-	c.scratch.noteUse(made, true)
+	c.scratch.noteUse(made, sandbox.DiskRequestMiB(spec))
 	return made, nil
 }
 
@@ -162,7 +162,7 @@ func (c *container) releaseOverlay() {
 func (c *container) close(sound bool) {
 	if c != nil {
 		c.releaseOverlay()
-		c.pool.noteUse(c, false)
+		c.pool.noteUse(c, 0)
 		c.pool.give(c.disk, sound)
 	}
 }

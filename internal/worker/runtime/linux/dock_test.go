@@ -292,7 +292,8 @@ func TestTheWorkersOfAClusterKnowThatTheyShareADisk(t *testing.T) {
 		return r.(*linuxRuntime)
 	}
 	one, other := open(), open()
-	require.NotZero(t, one.sources.Disk)
+	require.NotZero(t, one.sources.Memory)
+	require.Equal(t, one.containers.scratch.reserves, one.sources.Disk == 0, "room that is not reserved must be counted")
 	require.Equal(t, one.sources, other.sources)
 	require.NotNil(t, one.host.Promises)
 	require.NotEqual(t, one.host.Row, other.host.Row)

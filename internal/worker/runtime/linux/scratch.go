@@ -10,7 +10,9 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -24,7 +26,7 @@ import (
 const (
 	// spareDisks of the default size are kept ready, from when the worker first has an image.
 	spareDisks = 8
-	// A disk is used again if it has no more files than this, and its file takes no more of the host's disk.
+	// A disk is used again if it has no more files than this, and its file takes no more of the host's disk than was reserved, and this.
 	maxReusedFiles, maxReusedBytes = 256, 16 << 20
 	// Nor may its files take more than this fraction of it.
 	maxReusedFraction = 256
@@ -32,17 +34,21 @@ const (
 )
 
 // mkfsOptions leave out all that would be written up front. Nothing on a scratch disk outlives a crash.
+// There is an inode for each block, so only empty files can run out of those first.
 var mkfsOptions = []string{
-	"-q", "-F", "-b", "4096", "-i", "8192", "-I", "256", "-m", "0",
+	"-q", "-F", "-b", "4096", "-i", "4096", "-I", "256", "-m", "0",
 	"-O", "sparse_super2,^has_journal,^resize_inode", "-E", "lazy_itable_init=1,nodiscard,num_backup_sb=0",
 }
 
 type scratchDisk struct {
 	*volume
-	file    *os.File // it has no name
-	loop    *os.File // the device, kept open for its errors
-	sizeMiB uint32
-	uses    int
+	file        *os.File // it has no name
+	loop        *os.File // the device, kept open for its errors
+	sizeMiB     uint32
+	uses        int
+	pool        *scratchPool
+	reservedMiB uint32 // of its file, from the start
+	timesKept   int    // guarded by the pool's mu
 }
 
 // directory names the present sandbox's files on the disk. It is new each time, since the kernel may still be
@@ -62,7 +68,7 @@ func (d *scratchDisk) empty() bool {
 	if unix.Fstatfs(int(d.root.Fd()), &inside) != nil || unix.Fstat(int(d.file.Fd()), &outside) != nil {
 		return false
 	}
-	if inside.Files-inside.Ffree > maxReusedFiles || outside.Blocks*512 > maxReusedBytes {
+	if inside.Files-inside.Ffree > maxReusedFiles || outside.Blocks*512 > int64(d.reservedMiB)<<20+maxReusedBytes {
 		return false
 	}
 	// A removed file keeps its blocks until the last overlay is gone, and a sandbox can make that slow.
@@ -86,6 +92,7 @@ func (d *scratchDisk) close() {
 	d.root.Close()
 	d.loop.Close()
 	d.file.Close()
+	d.pool.reservedMiB.Add(-int64(d.reservedMiB))
 }
 
 // A scratchPool is one worker's unused disks.
@@ -95,17 +102,24 @@ type scratchPool struct {
 	maxFree int
 	busy    sync.WaitGroup // disks that are being made or emptied
 
+	device      uint64       // of dir
+	reserves    bool         // see canReserve
+	reserving   sync.Mutex   // held from a look at the free room until it has been taken
+	reservedMiB atomic.Int64 // by all its disks
+	held        sync.Map     // by *sandbox.Spec: the disk that is reserved for it, or nil once its start has taken that
+
 	mu         sync.Mutex
-	free       []*scratchDisk // oldest first
-	inUse      map[*container]bool
+	free       []*scratchDisk        // oldest first
+	inUse      map[*container]uint32 // with their requests, in MiB
 	restocking bool
 	closed     bool
 	blanks     map[uint32]func() (blank, error) // by size
 }
 
-func (p *scratchPool) take(sizeMiB uint32) (*scratchDisk, error) {
+// take prefers a disk that already has so much reserved, and never returns one with more.
+func (p *scratchPool) take(sizeMiB, reservedMiB uint32) (*scratchDisk, error) {
 	defer p.restock()
-	for d := p.takeFree(sizeMiB); d != nil; d = p.takeFree(sizeMiB) {
+	for d := p.takeFree(sizeMiB, reservedMiB); d != nil; d = p.takeFree(sizeMiB, reservedMiB) {
 		if d.checkMetadata() == nil {
 			return d, nil
 		}
@@ -114,11 +128,12 @@ func (p *scratchPool) take(sizeMiB uint32) (*scratchDisk, error) {
 	return p.make(sizeMiB)
 }
 
-func (p *scratchPool) noteUse(c *container, inUse bool) {
+// noteUse takes a request of 0 for a container that has ended.
+func (p *scratchPool) noteUse(c *container, requestMiB uint32) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if inUse {
-		p.inUse[c] = true
+	if requestMiB > 0 {
+		p.inUse[c] = requestMiB
 	} else {
 		delete(p.inUse, c)
 	}
@@ -130,14 +145,24 @@ func (p *scratchPool) users() []*container {
 	return slices.Collect(maps.Keys(p.inUse))
 }
 
-// roomMiB is what sandboxes' quotas may add up to: the free room on the host's disk, and what they have already taken.
+// roomMiB is what sandboxes' requests may add up to: the free room on the host's disk, and what they have already taken of those.
 // It is 0 if that cannot be known. The free room is read last, so that what they write meanwhile is not counted twice.
 func (p *scratchPool) roomMiB() int64 {
-	var bytes int64
-	for _, c := range p.users() {
-		info, err := c.disk.file.Stat()
+	p.mu.Lock()
+	unreserved := map[*os.File]uint32{}
+	for c, requestMiB := range p.inUse {
+		if c.disk.reservedMiB == 0 {
+			unreserved[c.disk.file] = requestMiB
+		}
+	}
+	p.mu.Unlock()
+	p.reserving.Lock()
+	defer p.reserving.Unlock()
+	bytes := p.reservedMiB.Load() << 20
+	for file, requestMiB := range unreserved {
+		info, err := file.Stat()
 		if err == nil { // or else it has been closed
-			bytes += info.Sys().(*syscall.Stat_t).Blocks * 512
+			bytes += min(info.Sys().(*syscall.Stat_t).Blocks*512, int64(requestMiB)<<20)
 		}
 	}
 	var disk unix.Statfs_t
@@ -147,10 +172,13 @@ func (p *scratchPool) roomMiB() int64 {
 	return (bytes + int64(disk.Bavail)*int64(disk.Bsize)) >> 20
 }
 
-func (p *scratchPool) takeFree(sizeMiB uint32) *scratchDisk {
+func (p *scratchPool) takeFree(sizeMiB, reservedMiB uint32) *scratchDisk {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	i := slices.IndexFunc(p.free, func(d *scratchDisk) bool { return d.sizeMiB == sizeMiB })
+	i := slices.IndexFunc(p.free, func(d *scratchDisk) bool { return d.sizeMiB == sizeMiB && d.reservedMiB == reservedMiB })
+	if i < 0 {
+		i = slices.IndexFunc(p.free, func(d *scratchDisk) bool { return d.sizeMiB == sizeMiB && d.reservedMiB < reservedMiB })
+	}
 	if i < 0 {
 		return nil
 	}
@@ -159,14 +187,7 @@ func (p *scratchPool) takeFree(sizeMiB uint32) *scratchDisk {
 	return d
 }
 
-func (p *scratchPool) discardFree() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, d := range p.free {
-		p.give(d, false)
-	}
-	p.free = nil
-}
+func (p *scratchPool) discardFree() { p.discardFreeIf(func(*scratchDisk) bool { return true }) }
 
 // give takes back a disk once no process of its sandbox is left. It does not wait.
 func (p *scratchPool) give(d *scratchDisk, sound bool) {
@@ -183,6 +204,10 @@ func (p *scratchPool) keep(d *scratchDisk) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.free = append(p.free, d)
+	d.timesKept++
+	if kept := d.timesKept; d.reservedMiB > 0 {
+		time.AfterFunc(reservationLasts, func() { p.expire(d, kept) })
+	}
 	if len(p.free) > p.maxFree {
 		p.busy.Go(p.free[0].close)
 		p.free = slices.Delete(p.free, 0, 1)
@@ -232,7 +257,7 @@ func (p *scratchPool) make(sizeMiB uint32) (*scratchDisk, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &scratchDisk{file: file, sizeMiB: sizeMiB}
+	d := &scratchDisk{file: file, sizeMiB: sizeMiB, pool: p}
 	err = errors.Join(os.Remove(file.Name()), file.Truncate(int64(sizeMiB)<<20), p.format(file, sizeMiB))
 	if err == nil {
 		d.volume, err = openVolume(file, "ext4", "nobarrier", "noinit_itable")

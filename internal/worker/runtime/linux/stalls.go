@@ -10,7 +10,7 @@ import (
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// Time that a sandbox spends waiting for a CPU that its neighbours have does not count against its timeout, or a command's.
+// Time that a sandbox spends waiting for a CPU or a disk that its neighbours have does not count against its timeout, or a command's.
 // Helpers keep the deadlines, so that those pass even while the worker is paused. The worker looks at the sandbox now and
 // then, and moves them: by the stall so far, and by what is likely to follow before it can look again.
 
@@ -31,12 +31,13 @@ const (
 	negligibleStall = 100 * time.Millisecond
 )
 
-var errStalledTooLong = errors.New("it ran out of time while it waited for a CPU that others had")
+var errStalledTooLong = errors.New("it ran out of time while it waited for a CPU or a disk that others had")
 
 // A stallMeter measures one sandbox's stalls, and extends its timeouts.
 type stallMeter struct {
 	mu         sync.Mutex
 	cgroups    *cgroups // nil if it has none, or has ended
+	disk       *diskWait
 	limitCores float64
 	timer      *time.Timer
 	due        time.Time
@@ -63,10 +64,10 @@ type timeout struct {
 }
 
 // begin is called before the sandbox has a process.
-func (m *stallMeter) begin(b *berth, cpuMillis uint32, used time.Duration) {
+func (m *stallMeter) begin(b *berth, cpuMillis uint32, used time.Duration, disk *diskWait) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	m.cgroups, m.limitCores = b.cgroups, float64(cpuMillis)/1000
+	m.cgroups, m.disk, m.limitCores = b.cgroups, disk, float64(cpuMillis)/1000
 	m.lookedAt, m.used, m.throttles = time.Now(), used, b.throttles
 }
 
@@ -213,13 +214,14 @@ func (m *stallMeter) extension(t *timeout, now time.Time, gap time.Duration) tim
 	return min(stalled, max(maxStallRatio*t.length, minStallAllowed))
 }
 
-// measure costs a sandbox that is asleep one read.
+// measure costs a sandbox that is asleep one read, and two more if it has a scratch disk.
 func (m *stallMeter) measure(now time.Time) {
 	used, err := m.cgroups.cpuUsed()
 	if err != nil {
 		return
 	}
-	if used == m.used && m.rate == 0 && m.nextGap(now) >= usualLookGap {
+	diskStall := m.disk.stall()
+	if used == m.used && diskStall == 0 && m.rate == 0 && m.nextGap(now) >= usualLookGap {
 		m.lookedAt = now
 		return
 	}
@@ -227,20 +229,22 @@ func (m *stallMeter) measure(now time.Time) {
 		m.throttles, m.throttledAt = times, now
 	}
 	throttled := now.Sub(m.throttledAt) < 3*cpuPeriod // the kernel counts a period when it ends
-	if used == m.used && !throttled && m.cgroups.hasRunnableThread() {
+	if used == m.used && diskStall == 0 && !throttled && m.cgroups.hasRunnableThread() {
 		m.rate = 1 // it has had no CPU at all, and the interval goes on until it does
 		return
 	}
 	length := now.Sub(m.lookedAt)
 	interval := cpuInterval{length: length + m.uncounted, used: used - m.used, limitCores: m.limitCores, throttled: throttled, earlierWait: m.waitRatio}
 	m.threads, interval.threads = m.cgroups.threadsSince(m.threads)
+	idle := interval.length - time.Duration(float64(interval.used)/m.limitCores) // a program that computes meanwhile loses nothing to its disk
 	stall := interval.stall()
+	stall = max(stall, min(stall+diskStall, idle, length))
 	m.stalled, m.rate = m.stalled+stall, min(float64(stall)/float64(length), 1)
 	m.waitRatio, m.uncounted = max(interval.waitRatio(), m.waitRatio*waitRatioDecay), 0
 	if throttled { // which is no neighbour's doing
 		m.waitRatio = 0
 	} else if stall > 0 {
-		m.uncounted = min(max(interval.length-stall-time.Duration(float64(interval.used)/m.limitCores), 0), lateLook)
+		m.uncounted = min(max(idle-stall, 0), lateLook)
 	}
 	m.lookedAt, m.used = now, used
 }

@@ -54,3 +54,10 @@ func TestTheDefaultOfProcessesNeverCostsASlotThatTheLeastWouldHave(t *testing.T)
 	require.EqualValues(t, 1000-helperProcesses, defaultProcesses(70_000, 70, 1<<22))
 	require.EqualValues(t, leastDefaultProcesses, defaultProcesses(4096, 70, 1<<22))
 }
+
+func TestOnlyANeighboursRequestsStallADisk(t *testing.T) {
+	const s = time.Second
+	require.Zero(t, new(diskWait).advance(queueTimes{s, 8 * s}, queueTimes{s, 8 * s}), "it is alone")
+	require.Zero(t, new(diskWait).advance(queueTimes{}, queueTimes{s, 8 * s}), "it does not use the disk")
+	require.Equal(t, s*3/8, new(diskWait).advance(queueTimes{s / 2, s}, queueTimes{s, 8 * s}))
+}

@@ -50,7 +50,7 @@ func (r *linuxRuntime) Needs(spec *sandbox.Spec) admission.Supplies {
 		Descriptors: egress.MostDescriptors(len(spec.AllowNetwork)), Processes: r.maxProcesses(spec) + helperProcesses,
 	}
 	if spec.Image != "" {
-		needs.DiskMiB = int64(sandbox.DiskMiB(spec))
+		needs.DiskMiB = int64(sandbox.DiskRequestMiB(spec))
 		needs.Descriptors += filesPerContainer
 	}
 	return needs
@@ -76,14 +76,19 @@ func (r *linuxRuntime) findSupplies(config Config) (err error) {
 		return fmt.Errorf("measure the disk of %s: %w", config.Dir, err)
 	}
 	rootsOwn := disk.Bfree - disk.Bavail
-	r.diskSizeMiB = max(int64(disk.Blocks-rootsOwn)*int64(disk.Bsize)>>20-ownDiskMiB, 1)
+	r.diskSizeMiB = max(int64(disk.Blocks-rootsOwn)*int64(disk.Bsize)>>20-max(ownDiskMiB, 3*keptFreeMiB(&disk)/2), 1)
 	r.cpuMillis, r.memoryMiB = cmp.Or(config.CPUMillis, math.MaxInt64), cmp.Or(config.MemoryMiB, math.MaxInt64)
 
 	// The same addresses are another cluster's in another network namespace.
 	r.cluster = config.Cluster + identify("/proc/self/ns/net")
 	_, memoryCgroup := memoryLimit()
 	_, cpus := cpuLimit()
-	r.sources = admission.Sources{CPU: r.source(cpus), Disk: r.source(fmt.Sprint(dir.Dev)), Memory: r.source(identify(memoryCgroup))}
+	r.sources = admission.Sources{CPU: r.source(cpus), Memory: r.source(identify(memoryCgroup))}
+	scratch := &r.containers.scratch
+	scratch.device, scratch.reserves = dir.Dev, canReserve(config.Dir, &disk)
+	if !scratch.reserves { // or else the free room shows what others have promised
+		r.sources.Disk = r.source(fmt.Sprint(dir.Dev))
+	}
 	r.host.Row = r.dock.number
 	r.host.Promises, err = mapShared[admission.Promises](filepath.Join(r.hostDir, "promises-2")) // 0.4.0 has another layout
 	return err

@@ -1,0 +1,67 @@
+package linux
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A scratch disk shares the host's disk with its neighbours'. While it has requests waiting there, the others' share of
+// the queue is taken to be the share of its time that they have cost it.
+
+// maxDiskStall keeps a program that never stops reading or writing within the bound on stalls, so that it reads timeout.
+// A disk that is slower still is the concern of noticeDelays.
+const maxDiskStall = 0.9
+
+// queueTimes are how long a device has had any request in flight, and the sum of its requests' times.
+type queueTimes struct{ busy, queued time.Duration }
+
+// readQueueTimes returns zeros for a filesystem that is not on one block device.
+func readQueueTimes(device uint64) queueTimes {
+	const busyMs, queuedMs = 9, 10 // in Documentation/block/stat.rst of Linux
+	text, _ := readStart(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(device), unix.Minor(device)))
+	fields := strings.Fields(text)
+	if len(fields) <= queuedMs {
+		return queueTimes{}
+	}
+	busy, _ := strconv.ParseInt(fields[busyMs], 10, 64)
+	queued, _ := strconv.ParseInt(fields[queuedMs], 10, 64)
+	return queueTimes{time.Duration(busy) * time.Millisecond, time.Duration(queued) * time.Millisecond}
+}
+
+// A diskWait measures the stalls of one sandbox's scratch disk. It is nil for a sandbox that has none.
+type diskWait struct {
+	ownDevice, hostDevice uint64
+	own, host             queueTimes
+}
+
+func (c *container) newDiskWait() *diskWait {
+	if c == nil {
+		return nil
+	}
+	w := &diskWait{ownDevice: c.disk.number, hostDevice: c.pool.device}
+	w.stall()
+	return w
+}
+
+// stall counts from the last call.
+func (w *diskWait) stall() time.Duration {
+	if w == nil {
+		return 0
+	}
+	return w.advance(readQueueTimes(w.ownDevice), readQueueTimes(w.hostDevice))
+}
+
+func (w *diskWait) advance(own, host queueTimes) time.Duration {
+	busy, ownQueued := own.busy-w.own.busy, own.queued-w.own.queued
+	hostBusy, hostQueued := host.busy-w.host.busy, host.queued-w.host.queued
+	w.own, w.host = own, host
+	if busy <= 0 || hostBusy <= 0 || hostQueued <= 0 {
+		return 0
+	}
+	ownDepth, hostDepth := max(float64(ownQueued)/float64(busy), 1), float64(hostQueued)/float64(hostBusy)
+	return time.Duration(float64(busy) * min(max(1-ownDepth/hostDepth, 0), maxDiskStall))
+}

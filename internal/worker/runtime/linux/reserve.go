@@ -1,0 +1,129 @@
+package linux
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+)
+
+// A scratch disk's file is sparse, and anything on the host could take the room that it was promised. So the room for a
+// sandbox's request is allocated before the sandbox is accepted. See journal/disk-requests.md.
+
+const (
+	// Reservations leave this fraction of a disk free, up to maxKeptFreeMiB, for results, images and whatever else is on it.
+	keptFreeFraction, maxKeptFreeMiB = 16, 4 << 10
+	// reservationLasts is how long an unused disk keeps its room, in case another sandbox wants as much.
+	reservationLasts = time.Second
+)
+
+func keptFreeMiB(disk *unix.Statfs_t) int64 {
+	return min(int64(disk.Blocks)*int64(disk.Bsize)>>20/keptFreeFraction, maxKeptFreeMiB)
+}
+
+// canReserve is false for a filesystem that cannot allocate ahead, and for one in memory, where that is as costly as writing.
+func canReserve(dir string, disk *unix.Statfs_t) bool {
+	file, err := os.CreateTemp(dir, "scratch-")
+	if err != nil {
+		return true // the disk is full, which says nothing
+	}
+	defer file.Close()
+	_ = os.Remove(file.Name())
+	return disk.Type != unix.TMPFS_MAGIC && unix.Fallocate(int(file.Fd()), 0, 0, 1) != unix.EOPNOTSUPP
+}
+
+func (r *linuxRuntime) ReserveDisk(spec *sandbox.Spec) (release func(), err error) {
+	p := &r.containers.scratch
+	if !p.reserves {
+		return func() {}, nil
+	}
+	d, err := p.takeReserved(spec)
+	if err != nil {
+		return nil, err
+	}
+	p.held.Store(spec, d)
+	return func() {
+		if d, _ := p.held.LoadAndDelete(spec); d != nil { // it was never started
+			p.give(d.(*scratchDisk), true)
+		}
+	}, nil
+}
+
+// takeFor returns the disk that was reserved for a sandbox. It has none if its worker reserves nothing.
+func (p *scratchPool) takeFor(spec *sandbox.Spec) (*scratchDisk, error) {
+	d, reserved := p.held.Swap(spec, nil)
+	switch {
+	case d != nil:
+		return d.(*scratchDisk), nil
+	case reserved: // and has turned out to be unsound
+		return p.takeReserved(spec)
+	}
+	p.held.Delete(spec)
+	return p.take(sandbox.DiskMiB(spec), 0)
+}
+
+func (p *scratchPool) takeReserved(spec *sandbox.Spec) (*scratchDisk, error) {
+	requestMiB := sandbox.DiskRequestMiB(spec)
+	d, err := p.take(sandbox.DiskMiB(spec), requestMiB)
+	if err != nil {
+		return nil, err
+	}
+	if err := p.reserve(d, requestMiB); err != nil {
+		p.give(d, errors.Is(err, errNoRoom)) // otherwise it may hold part of the room
+		p.discardFreeIf(func(d *scratchDisk) bool { return d.reservedMiB > 0 })
+		return nil, fmt.Errorf("reserve %d MiB: %w", requestMiB, err)
+	}
+	return d, nil
+}
+
+var errNoRoom = errors.New("the disk has too little free room")
+
+// reserve allocates the start of a disk's file, which is all of it unless the request is below the limit.
+func (p *scratchPool) reserve(d *scratchDisk, requestMiB uint32) error {
+	more := int64(requestMiB) - int64(d.reservedMiB)
+	if more <= 0 {
+		return nil
+	}
+	p.reserving.Lock()
+	defer p.reserving.Unlock()
+	var disk unix.Statfs_t
+	if err := unix.Statfs(p.dir, &disk); err != nil {
+		return err
+	}
+	if int64(disk.Bavail)*int64(disk.Bsize)>>20-more < keptFreeMiB(&disk) {
+		return errNoRoom
+	}
+	if err := ignoreInterrupts(func() error { return unix.Fallocate(int(d.file.Fd()), 0, 0, int64(requestMiB)<<20) }); err != nil {
+		return err
+	}
+	d.reservedMiB = requestMiB
+	p.reservedMiB.Add(more)
+	return nil
+}
+
+// expire closes a disk that has been kept with its room, unless it has been used since. Giving the room back and keeping
+// the disk would race with its filesystem's own writes.
+func (p *scratchPool) expire(d *scratchDisk, kept int) {
+	p.discardFreeIf(func(free *scratchDisk) bool { return free == d && d.timesKept == kept })
+	p.restock()
+}
+
+func (p *scratchPool) discardFreeIf(unwanted func(*scratchDisk) bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed { // which closes them all
+		return
+	}
+	p.free = slices.DeleteFunc(p.free, func(d *scratchDisk) bool {
+		if unwanted(d) {
+			p.give(d, false)
+			return true
+		}
+		return false
+	})
+}
