@@ -106,6 +106,8 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [baseline.md](baseline.md) | The commit that later versions are measured against |
 | [unreadable-results.md](unreadable-results.md) | An error of the store never makes a result lost: the cursor owes it |
 | [proxy.md](proxy.md) | E2B's API and `/run_code` move to the trainer's machine, which ends with the proxy |
+| [stalls.md](stalls.md) | Capacity is what the host has, and waiting for a neighbour's CPU or disk extends a timeout |
+| [disk-requests.md](disk-requests.md) | A sandbox's disk is allocated before it is accepted |
 
 ## Bugs
 

@@ -6,7 +6,7 @@ On a disk of 1,400 MiB so did every create with the default, and four reproducti
 **Cause.** Schedulers did not know the sizes of workers' disks, and the default took no account of them.
 
 **Mend.** A worker says the largest quota that it could ever give. Schedulers place by that, and give 400 if no worker could.
-If no worker could give 4,096 MiB, a create that names no quota still gets that, and its worker [sets aside only a share of its disk](../../docs/images.md#tiny-disks). A disk that fills is the host's failure, and reads `lost`.
+If no worker could give 4,096 MiB, a create that names no quota still gets that, and its worker sets aside only a share of its disk ([no longer](../disk-requests.md)). A disk that fills is the host's failure, and reads `lost`.
 
 **A mend that was undone.** At first such a create silently got the share as its quota. A program within the documented default then met "No space left on device", and that read as its own verdict. That is a wrong answer, so a non-author took it out.
 A `--scratch-mib` under 4,096 now gives 400 for the default, since the operator has asked for that bound.

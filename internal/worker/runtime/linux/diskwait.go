@@ -12,10 +12,6 @@ import (
 // A scratch disk shares the host's disk with its neighbours'. While it has requests waiting there, the others' share of
 // the queue is taken to be the share of its time that they have cost it.
 
-// maxDiskStall keeps a program that never stops reading or writing within the bound on stalls, so that it reads timeout.
-// A disk that is slower still is the concern of noticeDelays.
-const maxDiskStall = 0.9
-
 // queueTimes are how long a device has had any request in flight, and the sum of its requests' times.
 type queueTimes struct{ busy, queued time.Duration }
 
@@ -63,5 +59,5 @@ func (w *diskWait) advance(own, host queueTimes) time.Duration {
 		return 0
 	}
 	ownDepth, hostDepth := max(float64(ownQueued)/float64(busy), 1), float64(hostQueued)/float64(hostBusy)
-	return time.Duration(float64(busy) * min(max(1-ownDepth/hostDepth, 0), maxDiskStall))
+	return time.Duration(float64(busy) * max(1-ownDepth/hostDepth, 0))
 }
