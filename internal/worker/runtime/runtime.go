@@ -120,7 +120,8 @@ type Process interface {
 type Command interface {
 	// Pid is its process ID inside the sandbox, or 0.
 	Pid() uint32
-	// Elapsed is how much of a timeout it has used so far, which leaves out the platform's delays. It does not wait.
+	// Elapsed is how much of a timeout it has used so far, which leaves out the platform's delays. It is 0 if a timeout
+	// now would not be scored.
 	Elapsed() time.Duration
 	// Follow passes its output to emit, one call at a time, with the exit last. An event has one stream's
 	// output or the exit. While emit waits, so does a command that prints. If emit fails, it is killed.

@@ -113,6 +113,9 @@ func (c *command) feed(stdin []byte, staysOpen bool) {
 func (c *command) Pid() uint32 { return c.pid }
 
 func (c *command) Elapsed() time.Duration {
+	if !c.process.wouldScoreTimeout(c.delaysBefore) {
+		return 0
+	}
 	return c.process.enclosure.awake.now() - c.startedAwake - c.process.stalls.since(c.timeout)
 }
 

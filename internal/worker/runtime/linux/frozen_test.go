@@ -54,6 +54,9 @@ func TestAnOutcomeSaysHowLongItWasFrozen(t *testing.T) {
 			time.Sleep(freeze / 4)
 		}
 		most := time.Since(began) - freeze/4
+		if name != "the holder's clock alone shows it" { // a real freeze of the host stops the worker's clock too
+			require.Zero(t, during.Elapsed(), "%s: a client's own deadline must not blame it", name)
+		}
 		require.True(t, sandbox.Scorable(usageOf(t, execute(t, s, "sleep 0.9; touch thawed"))), name)
 		for _, usage := range []*apiv1.Usage{usageOf(t, during), letGo(t, s).GetUsage()} {
 			require.GreaterOrEqual(t, usage.GetFrozenS(), freeze.Seconds(), name)

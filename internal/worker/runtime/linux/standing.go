@@ -160,19 +160,32 @@ func (p *process) delaysBeforeCommand() delays {
 // doubtLocked loses a sandbox whose program or command has timed out, if a delay that counted against its timeout may be why.
 func (p *process) doubtLocked(result *apiv1.Result, before delays) {
 	stopsCounted := p.noteFreezesLocked(result, before)
-	var why error
-	switch {
-	case p.standing.settled || result.Reason != apiv1.Reason_timeout:
-		return
-	case stopsCounted:
-		why = errors.New("a program of its host stopped one of its processes")
-	case p.delays().diskHeldUpSince(before):
-		why = errors.New("its host's disk stalled, or was too slow")
-	default:
+	if p.standing.settled || result.Reason != apiv1.Reason_timeout {
 		return
 	}
-	p.logLoss(why)
-	p.loseLocked(why)
+	if why := p.excuse(stopsCounted, before); why != nil {
+		p.logLoss(why)
+		p.loseLocked(why)
+	}
+}
+
+// excuse returns the delay that may be why something has run out of time, or nil.
+func (p *process) excuse(stopsCounted bool, before delays) error {
+	switch {
+	case stopsCounted:
+		return errors.New("a program of its host stopped one of its processes")
+	case p.delays().diskHeldUpSince(before):
+		return errors.New("its host's disk stalled, or was too slow")
+	}
+	return nil
+}
+
+// wouldScoreTimeout reports whether a command that timed out now would be blamed for that.
+func (p *process) wouldScoreTimeout(before delays) bool {
+	p.standing.mu.Lock()
+	defer p.standing.mu.Unlock()
+	var sofar apiv1.Result
+	return p.excuse(p.noteFreezesLocked(&sofar, before), before) == nil && sandbox.Scorable(sofar.Usage)
 }
 
 func (p *process) logLoss(why error) {
