@@ -27,7 +27,7 @@ const (
 	// A flood pauses between calls. The attacker shares a machine with its victims, and is not to take their CPUs.
 	floodPause = 20 * time.Millisecond
 
-	greeting                         = "swarmbox wire 3\n"
+	greeting                         = "swarmbox wire 4\n"
 	pieceBytes                       = 127 << 10
 	open, message, large, piece, end = 1, 2, 3, 4, 5
 	cancel                           = 6
