@@ -604,3 +604,7 @@ The independent check and the rig of the known issues run `swarmbox init` when t
 
 - `containers_share_one_disk` is now `TestReservedDiskCannotBeTakenByAnotherWorkerOrAnythingElse`. What is left of it is `containers_share_one_hosts_memory`.
 - The tests of a tiny disk's share went with that exception. `TestAQuotaGoesOnlyToADiskThatCouldHoldIt` now requires 400 for the default there.
+## A verdict follows a suspicion
+
+- Four tests of `ledger/state` moved the clock and asked for a verdict. They now log the silences meanwhile, as a ledger does. Their limits are the same.
+- `TestNoAnswerGivesALeaseThatOutlastsTheVerdict` and `TestASilenceThatARenewalHasEndedCountsForNothing` required that no verdict was due, which would now hold for want of a suspicion. They compare the ledger's count of the lease instead, with no margin.

@@ -39,6 +39,7 @@ const (
 var renewals = map[string]bool{
 	nodev1.Ledger_Join_FullMethodName:    true,
 	nodev1.Ledger_Publish_FullMethodName: true,
+	nodev1.Ledger_Extend_FullMethodName:  true,
 	nodev1.Ledger_Clock_FullMethodName:   true,
 }
 

@@ -64,7 +64,7 @@ func TestOnlyRenewalsGetPastAReplicaThatIsBusy(t *testing.T) {
 		for _, method := range nodev1.Ledger_ServiceDesc.Methods {
 			info := &grpc.UnaryServerInfo{FullMethod: "/" + nodev1.Ledger_ServiceDesc.ServiceName + "/" + method.MethodName}
 			_, err := l.admit(nil)(t.Context(), nil, info, func(context.Context, any) (any, error) { return nil, nil })
-			if strings.Contains("Join Publish Clock", method.MethodName) {
+			if strings.Contains("Join Publish Extend Clock", method.MethodName) {
 				require.NoError(t, err, method.MethodName)
 			} else {
 				require.True(t, apiv1.ErrorOf(err).GetRetryable(), method.MethodName)

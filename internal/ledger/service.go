@@ -17,7 +17,10 @@ import (
 
 const bindingsPerChunk = 4096
 
-var errStarting = sandbox.Unavailable("this ledger replica is still starting")
+var (
+	errStarting    = sandbox.Unavailable("this ledger replica is still starting")
+	errNotExtended = sandbox.Unavailable("only a publish can renew this lease")
+)
 
 func (l *ledger) Join(ctx context.Context, req *nodev1.JoinRequest) (*nodev1.JoinResponse, error) {
 	if req.Worker.GetName() == "" || req.Worker.Address == "" {
@@ -34,7 +37,7 @@ func (l *ledger) Join(ctx context.Context, req *nodev1.JoinRequest) (*nodev1.Joi
 		return nil, err
 	}
 	req.Receipt = l.receiptToLog(req.Receipt)
-	if err := l.leases.Do(ctx, &ledgerv1.Command{Join: req, Vouches: vouches, Certificate: wire.PeerOf(ctx)}); err != nil {
+	if err := l.leases.Do(ctx, &ledgerv1.Command{Join: req, Retires: true, Vouches: vouches, Certificate: wire.PeerOf(ctx)}); err != nil {
 		return nil, err
 	}
 	receipt, err := l.nextReceipt()
@@ -73,6 +76,22 @@ func (l *ledger) Publish(ctx context.Context, req *nodev1.PublishRequest) (*node
 		resp.Leader = l.cfg.Ledgers[l.cfg.Cell][leader]
 	}
 	return resp, nil
+}
+
+func (l *ledger) Extend(ctx context.Context, req *nodev1.PublishRequest) (*apiv1.Empty, error) {
+	if !l.shares.takePublish(wire.PeerOf(ctx)) {
+		return nil, errOverShare
+	}
+	if !peek(l, func(s *state.State) bool { return s.AskedToExtend(req, l.env.Now()) }) {
+		return nil, errNotExtended
+	}
+	if err := l.barrier(ctx); err != nil {
+		return nil, err
+	}
+	if !peek(l, func(s *state.State) bool { return s.Extends(req) }) {
+		return nil, errNotExtended
+	}
+	return &apiv1.Empty{}, nil
 }
 
 func (l *ledger) Clock(context.Context, *apiv1.Empty) (*nodev1.Moment, error) {

@@ -47,6 +47,7 @@ var callers = map[string][]credentials.Role{
 
 	nodev1.Ledger_Join_FullMethodName:          {worker},
 	nodev1.Ledger_Clock_FullMethodName:         {worker},
+	nodev1.Ledger_Extend_FullMethodName:        {worker},
 	nodev1.Ledger_Publish_FullMethodName:       {worker},
 	nodev1.Ledger_Watch_FullMethodName:         {scheduler},
 	nodev1.Ledger_Status_FullMethodName:        {scheduler},

@@ -5,6 +5,7 @@
 //
 //	0            the last publish that renewed the lease was sent
 //	QuietAfter   the worker gets no more sandboxes
+//	SuspectAfter the ledger logs that it will extend the lease no more
 //	StaleAfter   what it published is flagged as stale
 //	Lease        the kernel kills its sandboxes: the fence
 //	FenceWithin  they are all dead
@@ -83,6 +84,9 @@ const (
 	PublishEvery = StatusLag / 5
 	// Lease is how long sandboxes live after a publish that renewed it was sent.
 	Lease = FenceWithin - Spare - KillTime
+	// Extension is how long they live after a request for an extension was sent, if it is granted. It is short, so that the
+	// wait for it delays no verdict.
+	Extension = Lease - SuspectAfter - FollowerDelay - CommitTime
 	// AcceptMargin is the least lease that is worth starting a sandbox under.
 	AcceptMargin = PublishEvery
 	// StartWithin is how long a start may take before its sandbox is lost. It is far more than a host that is only busy needs.
@@ -109,6 +113,11 @@ const (
 
 	// LostAfter is the silence that ends an incarnation. It leaves room for a fence that is late.
 	LostAfter = FenceWithin + 2*PublishEvery
+	// SuspectAfter is the silence after which a worker gets no extension, and SuspectFor is the least time from then to its verdict.
+	SuspectAfter = QuietAfter
+	SuspectFor   = Extension + HurriedLostAfter - Lease
+	// ExtendWithin is how long after its last renewal a lease can be extended. Nobody hears of its sandboxes meanwhile.
+	ExtendWithin = BulkTimeout
 	// FollowerDelay lets the leader give a verdict first.
 	FollowerDelay = CommitTime
 	// OverdueAfter is the age at which published state is not given out at all. The sandboxes may be

@@ -15,6 +15,7 @@ func TestEachDeadlineLeavesRoomForWhatMustComeBeforeIt(t *testing.T) {
 		// If one of these fails, an answer can be wrong.
 		{"the sandboxes are dead when promised", Lease + KillTime + Spare, FenceWithin},
 		{"no verdict comes before they are dead", FenceWithin + clockError, min(LostAfter, HurriedLostAfter)},
+		{"nor before they are dead after an extension", Extension + KillTime + Spare + clockError, SuspectFor},
 		{"state that is too old says so", StaleAfter + clockError, StatusLag},
 		{"no read says running once it should say lost", OverdueAfter + clockError, LostWithin},
 		{"a pause that goes unreported is within the lag", NoticedPause + 2*PublishEvery, StatusLag},
@@ -23,7 +24,9 @@ func TestEachDeadlineLeavesRoomForWhatMustComeBeforeIt(t *testing.T) {
 
 		// If one of these fails, reads fail or sandboxes are lost for no good reason.
 		{"a silent worker's verdict comes before its state is overdue", PublishEvery + LostAfter + FollowerDelay + CommitTime, OverdueAfter},
-		{"so does a hurried one", HurryAge + FollowerDelay + CommitTime, OverdueAfter},
+		{"the wait for extensions delays no verdict", SuspectAfter + FollowerDelay + CommitTime + SuspectFor, HurriedLostAfter},
+		{"an extension outlasts two lost requests", 3*PublishEvery + CommitTime, Extension - AcceptMargin},
+		{"a hurried verdict comes before the state is overdue too", HurryAge + FollowerDelay + CommitTime, OverdueAfter},
 		{"the latest renewal does not put that off", EchoAge + HurriedLostAfter, HurryAge},
 		{"a read that waits for a verdict outlasts it", HurriedLostAfter + FollowerDelay + CommitTime, VerdictNearAfter + VerdictWait},
 		{"an idle worker's publishes renew its lease", PublishEvery + CommitTime, EchoAge},

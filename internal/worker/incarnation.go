@@ -77,6 +77,7 @@ func (w *worker) live(ctx context.Context) error {
 		inc.life = joined.Panel.GetLife()
 		go w.reportLosses(inc)
 		err = w.keepLease(inc)
+		publishes := inc.lease.Describe(time.Now())
 		end()
 		if closeErr := w.fence(inc); closeErr != nil {
 			return fmt.Errorf("killing the sandboxes: %w", closeErr)
@@ -90,7 +91,7 @@ func (w *worker) live(ctx context.Context) error {
 			return nil
 		case errors.Is(err, errFenced) || errors.Is(err, runtime.ErrFenced):
 			fencesMetric.Inc()
-			w.cfg.Logger.Warn("fenced: all sandboxes were killed", "incarnation", inc.number, "cause", err)
+			w.cfg.Logger.Warn("fenced: all sandboxes were killed", "incarnation", inc.number, "cause", err, "publishes", publishes)
 		default:
 			return err
 		}
@@ -128,12 +129,15 @@ type answer struct {
 // lease's deadlines, so it reads them without the lock.
 func (w *worker) keepLease(inc *incarnation) error {
 	pace := rate.NewLimiter(publishesPerS, publishBurst)
-	answers := make(chan answer)
+	answers, extensions := make(chan answer), make(chan time.Time)
 	heartbeat, expiry := time.NewTimer(0), time.NewTimer(timing.Lease)
 	defer heartbeat.Stop()
 	defer expiry.Stop()
 	for {
 		heartbeat.Reset(time.Until(inc.lease.Due()))
+		if deadline := inc.lease.Deadline(); !deadline.IsZero() {
+			expiry.Reset(time.Until(deadline))
+		}
 		news, patience := w.news, ledgerclient.Patience
 		if inc.lease.Unanswered() {
 			news, patience = nil, overlapPatience
@@ -147,8 +151,10 @@ func (w *worker) keepLease(inc *incarnation) error {
 			if err := w.hear(inc, a); err != nil {
 				return err
 			}
-			if deadline := inc.lease.Deadline(); !deadline.IsZero() {
-				expiry.Reset(time.Until(deadline))
+			continue
+		case askedAt := <-extensions:
+			if err := w.extend(inc, askedAt); err != nil {
+				return err
 			}
 			continue
 		case <-heartbeat.C:
@@ -159,6 +165,7 @@ func (w *worker) keepLease(inc *incarnation) error {
 		}
 		if inc.lease.Unanswered() {
 			w.listen(inc)
+			w.askToExtend(inc, extensions)
 		}
 		if req := w.nextPublish(inc, inc.lease.NextOrBare); req.Bulk {
 			go w.publishBulk(inc, req, answers)
@@ -249,6 +256,37 @@ func (w *worker) listen(inc *incarnation) {
 			}
 		}()
 	}
+}
+
+// askToExtend sends the time of its request for each replica that grants it. It asks them all, since one that has not heard
+// from the worker makes it a suspect.
+func (w *worker) askToExtend(inc *incarnation, extensions chan<- time.Time) {
+	req, askedAt := inc.lease.ExtensionRequest(inc.heardClock.Load()), time.Now()
+	for _, replica := range w.ledger.ByPreference() {
+		go func() {
+			ctx, cancel := context.WithTimeout(inc.ctx, timing.Extension)
+			defer cancel()
+			if _, err := replica.Extend(ctx, req); err == nil {
+				select {
+				case extensions <- askedAt:
+				case <-ctx.Done():
+				}
+			}
+		}()
+	}
+}
+
+// extend acts on an extension, and returns an error if the incarnation is over.
+func (w *worker) extend(inc *incarnation, askedAt time.Time) error {
+	before := inc.lease.Deadline()
+	w.mu.Lock()
+	inc.lease.Extended(askedAt, time.Now())
+	w.mu.Unlock()
+	if !inc.lease.Deadline().After(before) {
+		return nil
+	}
+	extensionsMetric.Inc()
+	return w.renew(inc)
 }
 
 // hear acts on an answer, and returns an error if the incarnation is over.

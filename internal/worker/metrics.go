@@ -19,6 +19,9 @@ var (
 	fencesMetric = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "swarmbox_worker_fences_total", Help: "Times that it lost its lease, and so its sandboxes.",
 	})
+	extensionsMetric = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "swarmbox_worker_lease_extensions_total", Help: "Times that its lease was extended, because its ledger was seconds late with a commit.",
+	})
 	usedSlotsMetric = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "swarmbox_worker_used_slots", Help: "Slots in use, as of its last publish.",
 	})

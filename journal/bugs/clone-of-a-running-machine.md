@@ -16,3 +16,5 @@ and so does its next join once it is fenced. Until then it runs each sandbox a s
 Meanwhile every real crash would have kept lists stale, and `KillRun` waiting, until the verdict.
 
 **Attacked by a non-author.** A worker was killed twice, and restarted at a new port each time. Its sandboxes read `lost` after 11 to 12 s, no create waited, and every key kept its sandbox.
+
+**Later.** No join brings a verdict before the lease is over now, nor does a goodbye that leaves a sandbox open: see [lease-extensions.md](../lease-extensions.md#joins-and-goodbyes). The second run, and the clone's word for exits, remain.

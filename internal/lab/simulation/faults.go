@@ -39,6 +39,12 @@ func (w *world) scheduleFaults() {
 	if w.OldDisks {
 		w.faults.kinds, w.faults.longest, w.faults.ambushes = []func(){w.muteThenRestore}, 40*time.Second, 0
 	}
+	if w.LedgerDisksStall {
+		w.faults.kinds = append(w.faults.kinds, w.stallLedgerDisks, w.stallLedgerDisks, w.isolate, w.crash)
+	}
+	if w.OnlyLedgerDisksStall {
+		w.faults.kinds, w.faults.longest, w.faults.ambushes = []func(){w.stallLedgerDisks}, 40*time.Second, 0
+	}
 	if w.Losses {
 		w.faults.kinds = append(w.faults.kinds, w.swapCollectors, w.impersonate, w.disown)
 		for range 1 + w.random.IntN(2) {
@@ -281,6 +287,16 @@ func (w *world) slowDisk() {
 	h, d := pick(w, w.hosts), w.lasting()
 	w.strike("slow disk", h.machine, d)
 	h.slowUntil = w.now + d
+}
+
+// stallLedgerDisks hangs most or all of a ledger's disks, once they have got over the last stall.
+func (w *world) stallLedgerDisks() {
+	c, d := pick(w, w.cells), min(w.between(0, 40*time.Second), w.faultsFor-w.now)
+	if w.now < c.stalledUntil+2*time.Second || c.life == 0 {
+		return
+	}
+	c.stalledUntil, c.spared = w.now+d, w.random.IntN(2*replicas)
+	w.strike("ledger disks stalled", c.machines[0], d)
 }
 
 func (w *world) failDisk() {

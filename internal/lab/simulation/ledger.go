@@ -47,6 +47,8 @@ type cell struct {
 
 	disturbedUntil          time.Duration // when the last fault on a replica ended
 	collectorDisturbedUntil time.Duration
+	stalledUntil            time.Duration // all its disks are, but that of the replica which is spared
+	spared                  int
 	// startedAt is when each replica's process did, and heardWorkerAt when a join or a publish was last committed.
 	startedAt     [replicas]time.Duration
 	heardWorkerAt time.Duration

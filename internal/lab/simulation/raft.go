@@ -54,7 +54,11 @@ func (h raftHost) After(wait time.Duration, then func()) {
 }
 
 func (h raftHost) Disk(work, then func()) {
-	h.process.afterQuietly(h.process.between(time.Millisecond, 5*time.Millisecond), func() { h.Compute(work, then) })
+	var stall time.Duration
+	if h.self != h.cell.spared {
+		stall = max(0, h.cell.stalledUntil-h.process.now)
+	}
+	h.process.afterQuietly(stall+h.process.between(time.Millisecond, 5*time.Millisecond), func() { h.Compute(work, then) })
 }
 
 func (h raftHost) Compute(work, then func()) {

@@ -44,6 +44,8 @@ type Config struct {
 	WitnessesCutOff bool
 	// OldDisks makes every fault a restart of all of a cell's witnesses, two of them on old disks.
 	OldDisks bool
+	// LedgerDisksStall adds stalls of ledgers' disks to the faults, and OnlyLedgerDisksStall makes every fault one.
+	LedgerDisksStall, OnlyLedgerDisksStall bool
 	// Plant, if set, breaks one rule.
 	Plant Bug
 	// Trace, if set, gets the story of the run.

@@ -99,6 +99,14 @@ func TestPromisesHoldWhenTwoWitnessesRestartOnOldDisks(t *testing.T) {
 	holds(t, Config{OldDisks: true}, max(1, *seeds/20), "two old disks")
 }
 
+func TestNoWorkerIsFencedWhenLedgersDisksStall(t *testing.T) {
+	holds(t, Config{OnlyLedgerDisksStall: true}, max(1, *seeds/30), "extended")
+}
+
+func TestPromisesHoldWhenLedgersDisksStallAmongOtherFaults(t *testing.T) {
+	holds(t, Config{LedgerDisksStall: true}, max(1, *seeds/10), "extended", "fenced")
+}
+
 // holds runs so many seeds, which between them must get as far as certain things.
 func holds(t *testing.T, cfg Config, n uint64, reached ...string) {
 	t.Parallel()

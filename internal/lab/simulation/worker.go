@@ -146,6 +146,7 @@ func (h *host) runWorker(p *process) {
 			return
 		}
 		w.note("fenced", "%s, incarnation %d", w.name, inc.number)
+		w.require(!w.OnlyLedgerDisksStall, "P8", "%s was fenced, and only disks had stalled", w.name)
 		w.require(w.now < w.faultsFor+calmAfter, "P8", "%s was fenced with no fault", w.name)
 	}
 }
@@ -221,6 +222,11 @@ func (w *worker) hear(inc *incarnation, resp *nodev1.PublishResponse) bool {
 	w.ledger.Follow(resp.Leader)
 	w.cancelRuns(inc, resp.CancelledRuns)
 	w.keeper.Hear(resp.Panel)
+	w.moveFence(inc, before)
+	return true
+}
+
+func (w *worker) moveFence(inc *incarnation, before time.Time) {
 	if deadline := inc.lease.Deadline(); deadline.After(before) {
 		w.current, inc.fenceAt = inc, w.trueTime(deadline)
 		if w.Plant == LateFence {
@@ -228,7 +234,6 @@ func (w *worker) hear(inc *incarnation, resp *nodev1.PublishResponse) bool {
 		}
 		inc.expiresAt = inc.fenceAt
 	}
-	return true
 }
 
 func (w *worker) nextPublish(inc *incarnation, next func(time.Time) *nodev1.PublishRequest) *nodev1.PublishRequest {
@@ -250,6 +255,7 @@ func (w *worker) publish(inc *incarnation) {
 	if inc.lease.Unanswered() {
 		patience = overlapPatience
 		w.listen(inc)
+		w.askToExtend(inc)
 	}
 	req := w.nextPublish(inc, inc.lease.NextOrBare)
 	if req.Bulk {
@@ -295,6 +301,26 @@ func (w *worker) listen(inc *incarnation) {
 			defer cancel()
 			now, _ := replica.Clock(ctx, &apiv1.Empty{})
 			inc.heardClockMs = max(inc.heardClockMs, now.GetClockMs())
+		})
+	}
+}
+
+func (w *worker) askToExtend(inc *incarnation) {
+	req, askedAt := inc.lease.ExtensionRequest(inc.heardClockMs), w.clock()
+	for _, replica := range w.ledger.ByPreference() {
+		w.Go(func() {
+			ctx, cancel := w.env.WithTimeout(inc.ctx, timing.Extension)
+			defer cancel()
+			if _, err := replica.Extend(ctx, req); err != nil || w.current != inc || !inc.enclosed() {
+				return
+			}
+			before := inc.lease.Deadline()
+			inc.lease.Extended(askedAt, w.clock())
+			inc.heardAt = w.now
+			if inc.lease.Deadline().After(before) {
+				w.note("extended", "%s", w.name)
+			}
+			w.moveFence(inc, before)
 		})
 	}
 }

@@ -80,7 +80,7 @@ func Restore(cfg Config, checkpoint []byte, now time.Time) (*State, error) {
 			return nil, errors.New("reading a checkpoint: an incarnation is incomplete or repeated")
 		}
 		inc := &incarnation{Incarnation: saved.Incarnation, labels: saved.Labels}
-		inc.renewedAt = now.Add(-inc.loggedSilence())
+		inc.resumeCounts(now)
 		inc.appliedAt = slices.Repeat([]time.Time{now}, len(inc.Arrivals))
 		inc.records, inc.abandoned = records, abandoned
 		for _, a := range saved.Adoptions {

@@ -12,8 +12,9 @@ import (
 // Digest returns the cell's capacity, with every worker listed as joined.
 func (s *State) Digest() *nodev1.Digest {
 	d := &nodev1.Digest{Panel: s.head.Panel, Map: s.head.Map, Counts: s.head.Counts.CloneVT(), Backlog: s.head.Backlog, KeyTrouble: s.keyTrouble()}
-	free := make([]*apiv1.Resources, len(s.live))
-	for i, inc := range s.live {
+	serving := slices.DeleteFunc(slices.Clone(s.live), (*incarnation).GetRetired)
+	free := make([]*apiv1.Resources, len(serving))
+	for i, inc := range serving {
 		d.Joined = append(d.Joined, inc.Worker)
 		if !s.quiet(inc) {
 			free[i] = inc.Last.Free
@@ -37,7 +38,7 @@ func (s *State) Joins() *nodev1.StatusResponse {
 func (s *State) Absent() (kinds []*nodev1.WorkerInfo) {
 	seen, byCertificate := map[string]bool{}, map[string]int{}
 	for _, number := range slices.Backward(s.Incarnations()) {
-		if inc := s.incarnations[number]; inc.Ended && inc.Worker.Capacity != nil {
+		if inc := s.incarnations[number]; (inc.Ended || inc.Retired) && inc.Worker.Capacity != nil {
 			if inc.Certificate != "" && byCertificate[inc.Certificate] == maxAbsentKinds {
 				continue
 			}

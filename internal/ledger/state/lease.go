@@ -3,6 +3,7 @@ package state
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/timing"
@@ -18,8 +19,6 @@ const (
 	maxLinger       = timing.PublishEvery
 	// maxArrivals is more publishes than a worker has on their way at once.
 	maxArrivals = 16
-	// A silence is logged once it has outlasted logSilenceAfter, and again each time that it has grown by logSilenceEvery.
-	logSilenceAfter, logSilenceEvery = 2 * timing.PublishEvery, timing.PublishEvery
 	// warmAfter is long enough for every reachable worker to publish, and then to echo the answer.
 	warmAfter = 2 * timing.LogPause
 )
@@ -38,6 +37,9 @@ type incarnation struct {
 	renewedAt time.Time
 	// appliedAt is when this replica applied each of Arrivals.
 	appliedAt []time.Time
+	// suspectedAt is when this replica applied its suspicion, and askedAt when its worker last asked it for an extension.
+	suspectedAt time.Time
+	askedAt     atomic.Pointer[time.Time]
 }
 
 func (inc *incarnation) number() uint32 { return inc.Worker.Incarnation }
@@ -70,6 +72,9 @@ func (inc *incarnation) renew(p *ledgerv1.Publish, now time.Time) {
 	i := inc.echoed(p.Request.Echo)
 	inc.Renewed, inc.LateMs, inc.Echoed = p.Request.Number, p.LateMs, inc.Arrivals[i].Number
 	inc.SilentMs = 0
+	if p.LateMs == 0 { // a worker that cannot hear goes on publishing, and must stay a suspect
+		inc.Suspect, inc.SuspectMs = false, 0
+	}
 	late := min(time.Duration(p.LateMs)*time.Millisecond, max(0, now.Sub(inc.appliedAt[i])-timing.EchoAge))
 	if from := now.Add(-late); from.After(inc.renewedAt) {
 		inc.renewedAt = from
@@ -86,18 +91,23 @@ func (s *State) liveIncarnation(number uint32) *incarnation {
 // publisher returns the incarnation that a publish renews, or nil if it may not.
 func (s *State) publisher(req *nodev1.PublishRequest) *incarnation {
 	inc := s.liveIncarnation(req.GetIncarnation())
-	if inc == nil || inc.Worker.Name != req.Name {
+	if inc == nil || inc.Retired || inc.Worker.Name != req.Name {
 		return nil
 	}
 	return inc
 }
 
-func (s *State) join(req *nodev1.JoinRequest, certificate string, now time.Time) {
+func (s *State) join(c *ledgerv1.Command, now time.Time) {
+	req, certificate := c.Join, c.Certificate
 	if req.Worker == nil || s.IsStranger(req) || s.Joined(req) != nil {
 		return
 	}
-	if old := s.liveIncarnation(req.Previous); old != nil && provesDead(req, old) {
-		s.end(old)
+	if old := s.liveIncarnation(req.Previous); old != nil && succeeds(req, old) {
+		if c.Retires {
+			s.retire(old, now)
+		} else {
+			s.end(old)
+		}
 	}
 	if s.HasTooManyWorkers(certificate) {
 		return
@@ -127,9 +137,9 @@ func (s *State) join(req *nodev1.JoinRequest, certificate string, now time.Time)
 	s.hearOfLastLife(inc, req)
 }
 
-// provesDead reports whether a join shows that its worker's last incarnation has no sandbox alive. A clone of a running machine
-// holds what looks like the original's lock, and only its address can tell them apart.
-func provesDead(req *nodev1.JoinRequest, old *incarnation) bool {
+// succeeds reports whether a join comes from the same process as an incarnation, or from one that has taken over its directory.
+// A copy of that directory must not cost the original its lease.
+func succeeds(req *nodev1.JoinRequest, old *incarnation) bool {
 	return !req.PreviousMayLive && old.Worker.Name == req.Worker.Name && old.Worker.Address == req.Worker.Address
 }
 
@@ -141,7 +151,7 @@ func (s *State) addIncarnation(inc *incarnation) {
 // Joined answers a join that has been applied, and returns nil if it has no live incarnation.
 func (s *State) Joined(req *nodev1.JoinRequest) *nodev1.JoinResponse {
 	for _, inc := range slices.Backward(s.live) {
-		if inc.JoinNonce == req.Nonce && inc.Worker.Name == req.Worker.GetName() {
+		if inc.JoinNonce == req.Nonce && !inc.Retired && inc.Worker.Name == req.Worker.GetName() {
 			return &nodev1.JoinResponse{Incarnation: inc.number(), Cancels: inc.Last.Cancels, Panel: s.head.Panel, FirstSeq: s.firstSeq(inc), CellId: s.CellID()}
 		}
 	}
@@ -153,7 +163,8 @@ func (s *State) Joined(req *nodev1.JoinRequest) *nodev1.JoinResponse {
 // delay the verdict. They are marked with how late they are, and renew by that much less.
 func (s *State) Publish(req *nodev1.PublishRequest, now time.Time) *ledgerv1.Command {
 	late := min(max(0, s.sinceHeard(req, now)-timing.EchoAge), timing.Lease)
-	return &ledgerv1.Command{Publish: &ledgerv1.Publish{Request: req, LateMs: uint32(late.Milliseconds()), ArrivedMs: s.ClockMs(now)}}
+	publish := &ledgerv1.Publish{Request: req, LateMs: uint32(late.Milliseconds()), ArrivedMs: s.ClockMs(now)}
+	return &ledgerv1.Command{Publish: publish, Retires: req.Leaving}
 }
 
 // DeferChanges takes the changes out of a publish, which then only renews its lease. It alters the request.
@@ -177,8 +188,8 @@ func (s *State) sinceHeard(req *nodev1.PublishRequest, now time.Time) time.Durat
 	return since
 }
 
-func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
-	req := p.Request
+func (s *State) publish(c *ledgerv1.Command, now time.Time) {
+	p, req := c.Publish, c.Publish.Request
 	inc := s.publisher(req)
 	if inc == nil {
 		return
@@ -190,7 +201,7 @@ func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
 	if req.Number < inc.Last.Number {
 		return
 	}
-	if int64(p.LateMs) < timing.Lease.Milliseconds() && req.Number > inc.Renewed && !s.holdsKillsUp(inc, req) {
+	if int64(p.LateMs) < timing.Lease.Milliseconds() && req.Number > inc.Renewed && !s.holdsKillsUp(inc, req) && !c.Retires {
 		inc.renew(p, now)
 		s.noteRenewal(inc.renewedAt)
 	}
@@ -210,7 +221,10 @@ func (s *State) publish(p *ledgerv1.Publish, now time.Time) {
 	inc.Last.Stalled, inc.Last.StartsLate = req.Stalled || p.ChangesDeferred, req.StartsLate || p.ChangesDeferred
 
 	s.hearWitness(inc)
-	if req.Leaving {
+	switch {
+	case c.Retires && inc.hasOpenRecords():
+		s.retire(inc, now)
+	case req.Leaving:
 		s.end(inc)
 	}
 }
@@ -273,87 +287,32 @@ func (s *State) lingerMs() uint32 {
 	return uint32(min(time.Duration(len(s.live))*lingerPerWorker, maxLinger).Milliseconds())
 }
 
-func (s *State) verdicts(now time.Time, leader bool) (commands []*ledgerv1.Command) {
-	if !leader {
-		now = now.Add(-timing.FollowerDelay)
-	}
-	for _, inc := range s.live {
-		silence := now.Sub(inc.renewedAt)
-		if silence >= timing.LostAfter || silence >= timing.HurriedLostAfter && s.publishedAge(inc, now) >= timing.HurryAge {
-			verdict := &ledgerv1.Verdict{Incarnation: inc.number(), Renewed: inc.Renewed}
-			commands = append(commands, &ledgerv1.Command{Verdict: verdict})
-		}
-	}
-	return commands
-}
-
-func (s *State) verdict(v *ledgerv1.Verdict) {
-	if inc := s.liveIncarnation(v.Incarnation); inc != nil && inc.Renewed == v.Renewed {
-		s.end(inc)
-	}
-}
-
-// silences returns the commands that log how long workers have been silent. A replica counts silence by its own
-// clock, so without them each restart would begin the count again, and put the verdict off.
-func (s *State) silences(now time.Time, leader bool) (commands []*ledgerv1.Command) {
-	delay := time.Duration(0)
-	if !leader {
-		delay = timing.FollowerDelay
-	}
-	for _, inc := range s.live {
-		silence := now.Sub(inc.renewedAt)
-		due := max(logSilenceAfter, inc.loggedSilence()+logSilenceEvery) + delay
-		if silence >= due && silence < timing.HurriedLostAfter { // any later, and it could hold up the verdict
-			logged := &ledgerv1.Silence{Incarnation: inc.number(), Renewed: inc.Renewed, Ms: silence.Milliseconds()}
-			commands = append(commands, &ledgerv1.Command{Silence: logged})
-		}
-	}
-	return commands
-}
-
-func (inc *incarnation) loggedSilence() time.Duration {
-	return time.Duration(inc.SilentMs) * time.Millisecond
-}
-
-// noteSilence counts from now a silence that was measured earlier, so no verdict comes sooner than its proposer's would.
-func (s *State) noteSilence(silence *ledgerv1.Silence, now time.Time) {
-	inc := s.liveIncarnation(silence.Incarnation)
-	if inc == nil || inc.Renewed != silence.Renewed {
-		return
-	}
-	inc.SilentMs = max(inc.SilentMs, silence.Ms)
-	if from := now.Add(-inc.loggedSilence()); from.Before(inc.renewedAt) {
-		inc.renewedAt = from
-	}
-}
-
-// onlySilences reports whether an entry says nothing but that workers are silent.
-func onlySilences(batch *ledgerv1.Batch) bool {
-	return len(batch.Commands) > 0 && !slices.ContainsFunc(batch.Commands, func(c *ledgerv1.Command) bool { return c.Silence == nil })
-}
-
-// end closes all of an incarnation's sandboxes, and tells their feeds.
-func (s *State) end(inc *incarnation) {
-	inc.Ended, inc.EndedMs = true, s.steadyMs()
-	s.countKilling(inc, -1)
-	inc.Last.KillingRuns = nil
-	s.live = slices.DeleteFunc(s.live, func(other *incarnation) bool { return other == inc })
-	s.closeRecords(inc)
-}
-
 func (s *State) closeRecords(inc *incarnation) {
 	for r := range inc.records.all() {
-		switch r.state() {
-		case apiv1.State_accepted, apiv1.State_running:
-			s.lose(inc, r)
-		case apiv1.State_exited:
-			s.loseResult(inc, r)
-		case apiv1.State_lost:
-			if !inc.InDoubt {
-				s.loseForSure(inc, r)
-			}
+		s.loseResult(inc, r)
+		s.closeLiveRecord(inc, r)
+	}
+}
+
+func (s *State) closeLiveRecord(inc *incarnation, r *record) {
+	switch r.state() {
+	case apiv1.State_accepted, apiv1.State_running:
+		s.lose(inc, r)
+	case apiv1.State_lost:
+		if !inc.InDoubt {
+			s.loseForSure(inc, r)
 		}
 	}
+}
+
+// hasOpenRecords reports whether the feed has yet to be told what became of some sandbox.
+func (inc *incarnation) hasOpenRecords() bool {
+	for r := range inc.records.all() {
+		if !r.closed() {
+			return true
+		}
+	}
+	return false
 }
 
 // quiet reports whether a worker has been silent while the ledger was listening.

@@ -34,7 +34,7 @@ func TestNoAnswerGivesALeaseThatOutlastsTheVerdict(t *testing.T) {
 			for _, do := range due[c.now] {
 				do()
 			}
-			require.Empty(t, c.verdicts(l.Deadline().Add(timing.FenceWithin-timing.Lease), true), "seed %d", seed)
+			require.LessOrEqual(t, l.Deadline().Sub(c.live[0].renewedAt), timing.Lease, "seed %d", seed)
 			if c.now.Before(l.Due()) {
 				continue
 			}
@@ -139,7 +139,8 @@ func TestASilenceThatARenewalHasEndedCountsForNothing(t *testing.T) {
 	w.publish()
 	c.apply(overtaken...)
 	c.restore(t)
-	require.Empty(t, c.verdicts(c.now.Add(timing.FenceWithin), true))
+	require.False(t, c.live[0].Suspect)
+	require.WithinDuration(t, c.now, c.live[0].renewedAt, time.Millisecond)
 }
 
 func TestAStatusIsStaleIfItsWorkersNewsIsWaiting(t *testing.T) {

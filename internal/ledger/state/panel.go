@@ -116,7 +116,7 @@ func (s *State) settledSeats() (n int) {
 // occupant returns the latest live incarnation of a seat's process, if there is one.
 func (s *State) occupant(seat *nodev1.Seat) *incarnation {
 	for _, inc := range slices.Backward(s.live) {
-		if inc.holds(seat) {
+		if inc.holds(seat) && !inc.Retired {
 			return inc
 		}
 	}

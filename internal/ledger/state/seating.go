@@ -72,7 +72,7 @@ func (s *State) choose(draining bool, random uint64) []*incarnation {
 	}
 	for i := range s.live {
 		inc := s.live[(uint64(i)+random>>1)%uint64(len(s.live))]
-		heard := inc.Renewed > 0 && s.appliedAt.Sub(inc.renewedAt) < timing.QuietAfter && s.heardSinceCatchUp(inc)
+		heard := inc.Renewed > 0 && !inc.Retired && s.appliedAt.Sub(inc.renewedAt) < timing.QuietAfter && s.heardSinceCatchUp(inc)
 		if heard && inc.Last.Draining == draining && !seated(s.head.Panel.Seats, inc) {
 			others = append(others, inc)
 		}

@@ -140,10 +140,10 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 		case c.Retain != nil:
 			s.retain(c.Retain)
 		case c.Join != nil:
-			s.join(c.Join, c.Certificate, now)
+			s.join(c, now)
 			s.hearWorker(c.Vouches, now)
 		case c.Publish != nil:
-			s.publish(c.Publish, now)
+			s.publish(c, now)
 			number := c.Publish.Request.GetIncarnation()
 			s.hearWorker(s.incarnations[number] != nil && s.PredatesReplica(number), now)
 		case c.Verdict != nil:
@@ -160,6 +160,7 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 			s.reindex(c.Commit)
 		case c.Commit != nil:
 			s.commit(c.Commit)
+			s.hearShippers(c.Commit)
 		case c.Reindexed != 0:
 			s.noteReindexed(&nodev1.ReindexRequest{Life: c.Reindexed, Done: true})
 		case c.PartlyReindexed != nil:
@@ -184,6 +185,7 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 		}
 	}
 	s.advanceRecovery()
+	s.giveUpSpools()
 }
 
 // CaughtUp says that the replica has finished replaying the log. Only the first call counts.

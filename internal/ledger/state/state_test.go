@@ -189,6 +189,7 @@ func TestALateEchoRenewsOnlyAsLongAsTheVerdictWaits(t *testing.T) {
 			require.EqualValues(t, 1, resp.PartAfter)
 		}
 		deadBy := c.now.Add(lease + timing.FenceWithin - timing.Lease)
+		c.passInSilence(deadBy.Sub(c.now))
 		require.Empty(t, c.verdicts(deadBy, true))
 		require.NotEmpty(t, c.verdicts(deadBy.Add(timing.LostAfter-timing.FenceWithin), true))
 	}
@@ -213,7 +214,7 @@ func TestAVerdictComesAfterTheFenceAndBeforeStateIsOverdue(t *testing.T) {
 			c := newCell()
 			w := c.join("a")
 			before, renewedAt := w.next.CloneVT(), c.now
-			c.now = c.now.Add(late)
+			c.passInSilence(late)
 			if repeated {
 				c.apply(c.Publish(before, c.now))
 			}
@@ -223,7 +224,7 @@ func TestAVerdictComesAfterTheFenceAndBeforeStateIsOverdue(t *testing.T) {
 			}
 
 			for len(c.verdicts(c.now, true)) == 0 {
-				c.now = c.now.Add(tick)
+				c.passInSilence(tick)
 			}
 			require.Greater(t, c.now.Sub(renewedAt), deadBy)
 			c.now = c.now.Add(commit)
@@ -259,7 +260,8 @@ func TestAfterARestartASilentWorkersVerdictIsNearFromFourSecondsOn(t *testing.T)
 	require.Nil(t, c.Statuses(req, c.now.Add(time.Second)), "another replica may know more")
 	require.False(t, c.Statuses(req, c.now.Add(4*time.Second)).VerdictNear)
 	require.True(t, c.Statuses(req, c.now.Add(4100*time.Millisecond)).VerdictNear)
-	c.apply(c.verdicts(c.now.Add(timing.HurriedLostAfter), true)...)
+	c.passInSilence(timing.HurriedLostAfter)
+	c.apply(c.verdicts(c.now, true)...)
 	resp := c.Statuses(req, c.now.Add(timing.HurriedLostAfter))
 	require.False(t, resp.VerdictNear)
 	require.Equal(t, apiv1.State_lost, resp.Statuses[0].Sandbox.State)
@@ -268,8 +270,10 @@ func TestAfterARestartASilentWorkersVerdictIsNearFromFourSecondsOn(t *testing.T)
 func TestAVerdictLosesToARenewalThatWasLoggedFirst(t *testing.T) {
 	c := newCell()
 	w := c.join("a")
-	verdicts := c.verdicts(c.now.Add(timing.LostAfter), true)
+	c.passInSilence(timing.LostAfter)
+	verdicts := c.verdicts(c.now, true)
 	require.Len(t, verdicts, 1)
+	w.next.HeardClockMs = c.ClockMs(c.now)
 	w.publish()
 	c.apply(verdicts...)
 	require.Equal(t, apiv1.State_accepted, w.status(1).Sandbox.State)

@@ -3,6 +3,7 @@
 package lease
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	// A witness may hold a loser, which can win once its key is freed. By then the ledger must know that it lost, or have
 	// ended its incarnation. So one that the settled mark has not passed in this time is abandoned instead.
 	voidWithin = timing.KeyKept - timing.LostWithin - timing.PublishEvery
+	// describedPublishes covers a whole lease of an idle worker.
+	describedPublishes = 12
 )
 
 // A Lease is not safe for concurrent use.
@@ -262,6 +265,32 @@ func (l *Lease) begin(now time.Time) *nodev1.PublishRequest {
 
 // Backlogged reports whether news has long been coming faster than publishes carry it, so that no sandbox should be added.
 func (l *Lease) Backlogged() bool { return l.backlog > maxBacklog }
+
+// Extended takes an extension that was asked for at a time. Like part of a lease, it is worth nothing before the first,
+// nor once the lease has run out.
+func (l *Lease) Extended(askedAt, now time.Time) {
+	if until := askedAt.Add(timing.Extension); now.Before(l.deadline) && until.After(l.deadline) {
+		l.deadline = until
+	}
+}
+
+// ExtensionRequest is to be sent while a publish is unanswered.
+func (l *Lease) ExtensionRequest(heardClockMs int64) *nodev1.PublishRequest {
+	return &nodev1.PublishRequest{Incarnation: l.incarnation, Name: l.name, Echo: l.echo, HeardClockMs: heardClockMs}
+}
+
+// Describe says how long ago the latest publishes were sent and answered, which shows whether the worker or its ledger was late.
+func (l *Lease) Describe(now time.Time) string {
+	var ages []time.Duration
+	for _, s := range l.sent[max(0, len(l.sent)-describedPublishes):] {
+		ages = append(ages, now.Sub(s.at).Round(time.Millisecond))
+	}
+	answered := "none has been answered"
+	if l.echo > 0 {
+		answered = fmt.Sprintf("%d was answered %v ago", l.echo, now.Sub(l.answeredAt).Round(time.Millisecond))
+	}
+	return fmt.Sprintf("those up to %d were sent %v ago, and %s", l.number, ages, answered)
+}
 
 // Acknowledged takes the answers to publishes, in any order, and reports whether the incarnation goes
 // on. The caller must cancel the runs that this leaves in the answer before the next publish.

@@ -103,6 +103,8 @@ type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With a join: the worker could have shown a rollback; see State.Vouches.
 	Vouches bool `protobuf:"varint,140,opt,name=vouches,proto3" json:"vouches,omitempty"`
+	// With a join or a goodbye: the incarnation that it gives up is retired. In a log of 0.4.0 it ends at once.
+	Retires bool `protobuf:"varint,320,opt,name=retires,proto3" json:"retires,omitempty"`
 	// Gives the state its cell ID, and begins its first life. No other command counts before it.
 	Founding *Founding `protobuf:"bytes,50,opt,name=founding,proto3" json:"founding,omitempty"`
 	// Counts if it lists this cell, and is a later version of the cell's map.
@@ -180,6 +182,13 @@ func (*Command) Descriptor() ([]byte, []int) {
 func (x *Command) GetVouches() bool {
 	if x != nil {
 		return x.Vouches
+	}
+	return false
+}
+
+func (x *Command) GetRetires() bool {
+	if x != nil {
+		return x.Retires
 	}
 	return false
 }
@@ -772,10 +781,14 @@ func (x *Verdict) GetRenewed() uint64 {
 // Silence says that an incarnation has had no renewal since this publish, for at least so long. A replica that
 // restarts counts on from there.
 type Silence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint32                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Renewed       uint64                 `protobuf:"varint,2,opt,name=renewed,proto3" json:"renewed,omitempty"`
-	Ms            int64                  `protobuf:"varint,3,opt,name=ms,proto3" json:"ms,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint32                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Renewed     uint64                 `protobuf:"varint,2,opt,name=renewed,proto3" json:"renewed,omitempty"`
+	Ms          int64                  `protobuf:"varint,3,opt,name=ms,proto3" json:"ms,omitempty"`
+	// It makes the incarnation a suspect.
+	Suspects bool `protobuf:"varint,4,opt,name=suspects,proto3" json:"suspects,omitempty"`
+	// For how long the incarnation has been one.
+	SuspectMs     int64 `protobuf:"varint,5,opt,name=suspect_ms,json=suspectMs,proto3" json:"suspect_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -827,6 +840,20 @@ func (x *Silence) GetRenewed() uint64 {
 func (x *Silence) GetMs() int64 {
 	if x != nil {
 		return x.Ms
+	}
+	return 0
+}
+
+func (x *Silence) GetSuspects() bool {
+	if x != nil {
+		return x.Suspects
+	}
+	return false
+}
+
+func (x *Silence) GetSuspectMs() int64 {
+	if x != nil {
+		return x.SuspectMs
 	}
 	return 0
 }
@@ -1009,9 +1036,11 @@ type Header struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Map   *v1.ClusterMap         `protobuf:"bytes,440,opt,name=map,proto3" json:"map,omitempty"`
 	// As in its founding, until it has a map.
-	AwaitsMap  bool        `protobuf:"varint,441,opt,name=awaits_map,json=awaitsMap,proto3" json:"awaits_map,omitempty"`
-	CellId     string      `protobuf:"bytes,50,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
-	Retentions *Retentions `protobuf:"bytes,51,opt,name=retentions,proto3" json:"retentions,omitempty"`
+	AwaitsMap bool `protobuf:"varint,441,opt,name=awaits_map,json=awaitsMap,proto3" json:"awaits_map,omitempty"`
+	// The incarnations that have ended, and whose workers may still be shipping their results.
+	AwaitedSpools []uint32    `protobuf:"varint,320,rep,packed,name=awaited_spools,json=awaitedSpools,proto3" json:"awaited_spools,omitempty"`
+	CellId        string      `protobuf:"bytes,50,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	Retentions    *Retentions `protobuf:"bytes,51,opt,name=retentions,proto3" json:"retentions,omitempty"`
 	// A bit for each replica whose flags no longer count towards the retentions.
 	FlagsHeard uint64 `protobuf:"varint,52,opt,name=flags_heard,json=flagsHeard,proto3" json:"flags_heard,omitempty"`
 	Secret     []byte `protobuf:"bytes,53,opt,name=secret,proto3" json:"secret,omitempty"`
@@ -1124,6 +1153,13 @@ func (x *Header) GetAwaitsMap() bool {
 		return x.AwaitsMap
 	}
 	return false
+}
+
+func (x *Header) GetAwaitedSpools() []uint32 {
+	if x != nil {
+		return x.AwaitedSpools
+	}
+	return nil
 }
 
 func (x *Header) GetCellId() string {
@@ -1939,6 +1975,13 @@ type Incarnation struct {
 	ChangesTaken uint64 `protobuf:"varint,15,opt,name=changes_taken,json=changesTaken,proto3" json:"changes_taken,omitempty"`
 	// The longest silence that has been logged since its last renewal.
 	SilentMs int64 `protobuf:"varint,70,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
+	// A suspect gets no extension of its lease. This says for how long it has been one, as far as that has been logged.
+	Suspect   bool  `protobuf:"varint,320,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	SuspectMs int64 `protobuf:"varint,321,opt,name=suspect_ms,json=suspectMs,proto3" json:"suspect_ms,omitempty"`
+	// Its worker has joined again or said goodbye, so it gets no renewal either.
+	Retired bool `protobuf:"varint,322,opt,name=retired,proto3" json:"retired,omitempty"`
+	// When a result of a suspect was last committed.
+	ShippedMs int64 `protobuf:"varint,323,opt,name=shipped_ms,json=shippedMs,proto3" json:"shipped_ms,omitempty"`
 	// As in the command that it joined with.
 	Certificate string `protobuf:"bytes,71,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	Ended       bool   `protobuf:"varint,6,opt,name=ended,proto3" json:"ended,omitempty"`
@@ -2064,6 +2107,34 @@ func (x *Incarnation) GetChangesTaken() uint64 {
 func (x *Incarnation) GetSilentMs() int64 {
 	if x != nil {
 		return x.SilentMs
+	}
+	return 0
+}
+
+func (x *Incarnation) GetSuspect() bool {
+	if x != nil {
+		return x.Suspect
+	}
+	return false
+}
+
+func (x *Incarnation) GetSuspectMs() int64 {
+	if x != nil {
+		return x.SuspectMs
+	}
+	return 0
+}
+
+func (x *Incarnation) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
+}
+
+func (x *Incarnation) GetShippedMs() int64 {
+	if x != nil {
+		return x.ShippedMs
 	}
 	return 0
 }
@@ -2541,10 +2612,11 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\x127\n" +
 	"\bcommands\x18\x02 \x03(\v2\x1b.swarmbox.ledger.v1.CommandR\bcommands\x12&\n" +
 	"\x0fsteady_limit_ms\x18\x03 \x01(\x03R\rsteadyLimitMs\x12\x12\n" +
-	"\x04boot\x182 \x01(\x06R\x04boot\"\xbf\n" +
+	"\x04boot\x182 \x01(\x06R\x04boot\"\xda\n" +
 	"\n" +
 	"\aCommand\x12\x19\n" +
-	"\avouches\x18\x8c\x01 \x01(\bR\avouches\x128\n" +
+	"\avouches\x18\x8c\x01 \x01(\bR\avouches\x12\x19\n" +
+	"\aretires\x18\xc0\x02 \x01(\bR\aretires\x128\n" +
 	"\bfounding\x182 \x01(\v2\x1c.swarmbox.ledger.v1.FoundingR\bfounding\x12/\n" +
 	"\x03map\x18\xb9\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x122\n" +
 	"\x06retain\x183 \x01(\v2\x1a.swarmbox.ledger.v1.RetainR\x06retain\x12\x18\n" +
@@ -2610,11 +2682,14 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x10changes_deferred\x18\x05 \x01(\bR\x0fchangesDeferredJ\x04\b\x02\x10\x03\"E\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x18\n" +
-	"\arenewed\x18\x02 \x01(\x04R\arenewed\"U\n" +
+	"\arenewed\x18\x02 \x01(\x04R\arenewed\"\x90\x01\n" +
 	"\aSilence\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\rR\vincarnation\x12\x18\n" +
 	"\arenewed\x18\x02 \x01(\x04R\arenewed\x12\x0e\n" +
-	"\x02ms\x18\x03 \x01(\x03R\x02ms\"f\n" +
+	"\x02ms\x18\x03 \x01(\x03R\x02ms\x12\x1a\n" +
+	"\bsuspects\x18\x04 \x01(\bR\bsuspects\x12\x1d\n" +
+	"\n" +
+	"suspect_ms\x18\x05 \x01(\x03R\tsuspectMs\"f\n" +
 	"\x06Reseat\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12,\n" +
 	"\x05seats\x18\x02 \x03(\v2\x16.swarmbox.node.v1.SeatR\x05seats\x12\x18\n" +
@@ -2626,11 +2701,12 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
 	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\fR\x04tail\"\x90\x0f\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xb8\x0f\n" +
 	"\x06Header\x12/\n" +
 	"\x03map\x18\xb8\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12\x1e\n" +
 	"\n" +
-	"awaits_map\x18\xb9\x03 \x01(\bR\tawaitsMap\x12\x17\n" +
+	"awaits_map\x18\xb9\x03 \x01(\bR\tawaitsMap\x12&\n" +
+	"\x0eawaited_spools\x18\xc0\x02 \x03(\rR\rawaitedSpools\x12\x17\n" +
 	"\acell_id\x182 \x01(\tR\x06cellId\x12>\n" +
 	"\n" +
 	"retentions\x183 \x01(\v2\x1e.swarmbox.ledger.v1.RetentionsR\n" +
@@ -2724,7 +2800,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\rStoredSegment\x12-\n" +
 	"\x04name\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\x04name\x12\x1c\n" +
 	"\tcollector\x18\x02 \x01(\tR\tcollector\x12\x18\n" +
-	"\arevived\x18\x04 \x01(\bR\arevivedJ\x04\b\x03\x10\x04\"\xc5\t\n" +
+	"\arevived\x18\x04 \x01(\bR\arevivedJ\x04\b\x03\x10\x04\"\xbb\n" +
+	"\n" +
 	"\vIncarnation\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x1d\n" +
 	"\n" +
@@ -2735,7 +2812,13 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06echoed\x18\x0e \x01(\x04R\x06echoed\x127\n" +
 	"\barrivals\x18\f \x03(\v2\x1b.swarmbox.ledger.v1.ArrivalR\barrivals\x12#\n" +
 	"\rchanges_taken\x18\x0f \x01(\x04R\fchangesTaken\x12\x1b\n" +
-	"\tsilent_ms\x18F \x01(\x03R\bsilentMs\x12 \n" +
+	"\tsilent_ms\x18F \x01(\x03R\bsilentMs\x12\x19\n" +
+	"\asuspect\x18\xc0\x02 \x01(\bR\asuspect\x12\x1e\n" +
+	"\n" +
+	"suspect_ms\x18\xc1\x02 \x01(\x03R\tsuspectMs\x12\x19\n" +
+	"\aretired\x18\xc2\x02 \x01(\bR\aretired\x12\x1e\n" +
+	"\n" +
+	"shipped_ms\x18\xc3\x02 \x01(\x03R\tshippedMs\x12 \n" +
 	"\vcertificate\x18G \x01(\tR\vcertificate\x12\x14\n" +
 	"\x05ended\x18\x06 \x01(\bR\x05ended\x12\x19\n" +
 	"\bended_ms\x18\a \x01(\x03R\aendedMs\x12\x18\n" +

@@ -55,6 +55,7 @@ func (m *Command) CloneVT() *Command {
 	}
 	r := new(Command)
 	r.Vouches = m.Vouches
+	r.Retires = m.Retires
 	r.Founding = m.Founding.CloneVT()
 	r.Retain = m.Retain.CloneVT()
 	r.AcceptRollback = m.AcceptRollback.CloneVT()
@@ -300,6 +301,8 @@ func (m *Silence) CloneVT() *Silence {
 	r.Incarnation = m.Incarnation
 	r.Renewed = m.Renewed
 	r.Ms = m.Ms
+	r.Suspects = m.Suspects
+	r.SuspectMs = m.SuspectMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -444,6 +447,11 @@ func (m *Header) CloneVT() *Header {
 		} else {
 			r.Map = proto.Clone(rhs).(*v1.ClusterMap)
 		}
+	}
+	if rhs := m.AwaitedSpools; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AwaitedSpools = tmpContainer
 	}
 	if rhs := m.Secret; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -750,6 +758,10 @@ func (m *Incarnation) CloneVT() *Incarnation {
 	r.Echoed = m.Echoed
 	r.ChangesTaken = m.ChangesTaken
 	r.SilentMs = m.SilentMs
+	r.Suspect = m.Suspect
+	r.SuspectMs = m.SuspectMs
+	r.Retired = m.Retired
+	r.ShippedMs = m.ShippedMs
 	r.Certificate = m.Certificate
 	r.Ended = m.Ended
 	r.EndedMs = m.EndedMs
@@ -1116,6 +1128,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1b
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.Retires {
+		i--
+		if m.Retires {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Vouches {
 		i--
@@ -1889,6 +1913,21 @@ func (m *Silence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SuspectMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspectMs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.Suspects {
+		i--
+		if m.Suspects {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Ms != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ms))
 		i--
@@ -2175,6 +2214,28 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1b
 		i--
 		dAtA[i] = 0xc2
+	}
+	if len(m.AwaitedSpools) > 0 {
+		var pksize2 int
+		for _, num := range m.AwaitedSpools {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.AwaitedSpools {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.DroppedUnnoted {
 		i--
@@ -3181,6 +3242,44 @@ func (m *Incarnation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShippedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShippedMs))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.Retired {
+		i--
+		if m.Retired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.SuspectMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspectMs))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.Suspect {
+		i--
+		if m.Suspect {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Unexpired != nil {
 		if vtmsg, ok := interface{}(m.Unexpired).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -4084,6 +4183,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.Vouches {
 		n += 3
 	}
+	if m.Retires {
+		n += 3
+	}
 	if m.AwaitsMark {
 		n += 3
 	}
@@ -4250,6 +4352,12 @@ func (m *Silence) SizeVT() (n int) {
 	}
 	if m.Ms != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ms))
+	}
+	if m.Suspects {
+		n += 2
+	}
+	if m.SuspectMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SuspectMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4542,6 +4650,13 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if m.DroppedUnnoted {
 		n += 3
+	}
+	if len(m.AwaitedSpools) > 0 {
+		l = 0
+		for _, e := range m.AwaitedSpools {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.Map != nil {
 		if size, ok := interface{}(m.Map).(interface {
@@ -4910,6 +5025,18 @@ func (m *Incarnation) SizeVT() (n int) {
 			l = proto.Size(m.Unexpired)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Suspect {
+		n += 3
+	}
+	if m.SuspectMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SuspectMs))
+	}
+	if m.Retired {
+		n += 3
+	}
+	if m.ShippedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShippedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6102,6 +6229,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Vouches = bool(v != 0)
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retires", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Retires = bool(v != 0)
 		case 440:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsMark", wireType)
@@ -7056,6 +7203,45 @@ func (m *Silence) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Ms |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspects", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Suspects = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectMs", wireType)
+			}
+			m.SuspectMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuspectMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8676,6 +8862,82 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DroppedUnnoted = bool(v != 0)
+		case 320:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.AwaitedSpools = append(m.AwaitedSpools, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.AwaitedSpools) == 0 {
+					m.AwaitedSpools = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.AwaitedSpools = append(m.AwaitedSpools, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedSpools", wireType)
+			}
 		case 440:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Map", wireType)
@@ -10726,6 +10988,84 @@ func (m *Incarnation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspect", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Suspect = bool(v != 0)
+		case 321:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectMs", wireType)
+			}
+			m.SuspectMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuspectMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 322:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Retired = bool(v != 0)
+		case 323:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShippedMs", wireType)
+			}
+			m.ShippedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShippedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12703,6 +13043,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Vouches = bool(v != 0)
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retires", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Retires = bool(v != 0)
 		case 440:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsMark", wireType)
@@ -13658,6 +14018,45 @@ func (m *Silence) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Ms |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspects", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Suspects = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectMs", wireType)
+			}
+			m.SuspectMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuspectMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15276,6 +15675,82 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DroppedUnnoted = bool(v != 0)
+		case 320:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.AwaitedSpools = append(m.AwaitedSpools, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.AwaitedSpools) == 0 {
+					m.AwaitedSpools = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.AwaitedSpools = append(m.AwaitedSpools, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedSpools", wireType)
+			}
 		case 440:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Map", wireType)
@@ -17331,6 +17806,84 @@ func (m *Incarnation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Suspect", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Suspect = bool(v != 0)
+		case 321:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectMs", wireType)
+			}
+			m.SuspectMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuspectMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 322:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Retired = bool(v != 0)
+		case 323:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShippedMs", wireType)
+			}
+			m.ShippedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShippedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6632,10 +6632,11 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\aWitness\x12H\n" +
 	"\x05Relay\x12\x1e.swarmbox.node.v1.RelayRequest\x1a\x1f.swarmbox.node.v1.RelayResponse\x12H\n" +
 	"\x05Claim\x12\x1e.swarmbox.node.v1.ClaimRequest\x1a\x1f.swarmbox.node.v1.ClaimResponse\x12D\n" +
-	"\x04Copy\x12\x1d.swarmbox.node.v1.CopyRequest\x1a\x1b.swarmbox.node.v1.CopyChunk0\x012\xb5\r\n" +
+	"\x04Copy\x12\x1d.swarmbox.node.v1.CopyRequest\x1a\x1b.swarmbox.node.v1.CopyChunk0\x012\xf5\r\n" +
 	"\x06Ledger\x12E\n" +
 	"\x04Join\x12\x1d.swarmbox.node.v1.JoinRequest\x1a\x1e.swarmbox.node.v1.JoinResponse\x12N\n" +
-	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x125\n" +
+	"\aPublish\x12 .swarmbox.node.v1.PublishRequest\x1a!.swarmbox.node.v1.PublishResponse\x12>\n" +
+	"\x06Extend\x12 .swarmbox.node.v1.PublishRequest\x1a\x12.swarmbox.v1.Empty\x125\n" +
 	"\x05Clock\x12\x12.swarmbox.v1.Empty\x1a\x18.swarmbox.node.v1.Moment\x12C\n" +
 	"\x05Watch\x12\x1e.swarmbox.node.v1.WatchRequest\x1a\x18.swarmbox.node.v1.Digest0\x01\x12K\n" +
 	"\x06Status\x12\x1f.swarmbox.node.v1.StatusRequest\x1a .swarmbox.node.v1.StatusResponse\x12E\n" +
@@ -6909,86 +6910,88 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	17,  // 114: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
 	20,  // 115: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
 	23,  // 116: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	99,  // 117: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	25,  // 118: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	27,  // 119: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	30,  // 120: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	100, // 121: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	99,  // 122: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	33,  // 123: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	34,  // 124: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	36,  // 125: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	37,  // 126: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	39,  // 127: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	99,  // 128: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	99,  // 129: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
-	101, // 130: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
-	53,  // 131: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	55,  // 132: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	57,  // 133: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	58,  // 134: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	61,  // 135: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	52,  // 136: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	46,  // 137: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	47,  // 138: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	99,  // 139: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	41,  // 140: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	48,  // 141: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	50,  // 142: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
-	64,  // 143: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
-	66,  // 144: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
-	69,  // 145: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	6,   // 146: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	99,  // 147: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	102, // 148: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	102, // 149: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	103, // 150: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	99,  // 151: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
-	99,  // 152: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	99,  // 153: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
-	104, // 154: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
-	104, // 155: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
-	8,   // 156: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
-	99,  // 157: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	7,   // 158: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
-	99,  // 159: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	49,  // 160: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	14,  // 161: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
-	16,  // 162: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	18,  // 163: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	21,  // 164: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	24,  // 165: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	32,  // 166: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	26,  // 167: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	29,  // 168: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	31,  // 169: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	105, // 170: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	32,  // 171: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	99,  // 172: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	35,  // 173: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	18,  // 174: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	38,  // 175: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	99,  // 176: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	99,  // 177: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	106, // 178: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
-	99,  // 179: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
-	54,  // 180: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	56,  // 181: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	60,  // 182: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	60,  // 183: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	99,  // 184: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	99,  // 185: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	46,  // 186: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	46,  // 187: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	44,  // 188: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	42,  // 189: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
-	49,  // 190: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	51,  // 191: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
-	65,  // 192: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
-	67,  // 193: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
-	49,  // 194: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	146, // [146:195] is the sub-list for method output_type
-	97,  // [97:146] is the sub-list for method input_type
+	23,  // 117: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
+	99,  // 118: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	25,  // 119: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	27,  // 120: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	30,  // 121: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	100, // 122: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	99,  // 123: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	33,  // 124: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	34,  // 125: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	36,  // 126: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	37,  // 127: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	39,  // 128: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	99,  // 129: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	99,  // 130: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
+	101, // 131: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
+	53,  // 132: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	55,  // 133: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	57,  // 134: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	58,  // 135: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	61,  // 136: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	52,  // 137: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	46,  // 138: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	47,  // 139: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	99,  // 140: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	41,  // 141: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	48,  // 142: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	50,  // 143: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
+	64,  // 144: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
+	66,  // 145: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
+	69,  // 146: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	6,   // 147: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	99,  // 148: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	102, // 149: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	102, // 150: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	103, // 151: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	99,  // 152: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
+	99,  // 153: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	99,  // 154: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
+	104, // 155: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
+	104, // 156: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
+	8,   // 157: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
+	99,  // 158: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	7,   // 159: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
+	99,  // 160: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	49,  // 161: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	14,  // 162: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
+	16,  // 163: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	18,  // 164: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	21,  // 165: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	24,  // 166: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	99,  // 167: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
+	32,  // 168: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	26,  // 169: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	29,  // 170: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	31,  // 171: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	105, // 172: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	32,  // 173: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	99,  // 174: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	35,  // 175: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	18,  // 176: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	38,  // 177: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	99,  // 178: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	99,  // 179: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	106, // 180: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	99,  // 181: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
+	54,  // 182: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	56,  // 183: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	60,  // 184: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	60,  // 185: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	99,  // 186: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	99,  // 187: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	46,  // 188: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	46,  // 189: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	44,  // 190: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	42,  // 191: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	49,  // 192: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	51,  // 193: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	65,  // 194: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
+	67,  // 195: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
+	49,  // 196: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	147, // [147:197] is the sub-list for method output_type
+	97,  // [97:147] is the sub-list for method input_type
 	97,  // [97:97] is the sub-list for extension type_name
 	97,  // [97:97] is the sub-list for extension extendee
 	0,   // [0:97] is the sub-list for field type_name

@@ -864,6 +864,7 @@ var Witness_ServiceDesc = grpc.ServiceDesc{
 const (
 	Ledger_Join_FullMethodName          = "/swarmbox.node.v1.Ledger/Join"
 	Ledger_Publish_FullMethodName       = "/swarmbox.node.v1.Ledger/Publish"
+	Ledger_Extend_FullMethodName        = "/swarmbox.node.v1.Ledger/Extend"
 	Ledger_Clock_FullMethodName         = "/swarmbox.node.v1.Ledger/Clock"
 	Ledger_Watch_FullMethodName         = "/swarmbox.node.v1.Ledger/Watch"
 	Ledger_Status_FullMethodName        = "/swarmbox.node.v1.Ledger/Status"
@@ -898,6 +899,9 @@ type LedgerClient interface {
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*JoinResponse, error)
 	// Publish reports a worker's changes. Its acknowledgement is the lease.
 	Publish(ctx context.Context, in *PublishRequest, opts ...grpc.CallOption) (*PublishResponse, error)
+	// Extend lengthens a lease while a publish is unanswered, and waits for no disk. Of the request it reads only the
+	// incarnation, the name and what the worker has heard.
+	Extend(ctx context.Context, in *PublishRequest, opts ...grpc.CallOption) (*v1.Empty, error)
 	// Clock reads the cell's clock on one replica, without waiting for the others.
 	Clock(ctx context.Context, in *v1.Empty, opts ...grpc.CallOption) (*Moment, error)
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Digest], error)
@@ -964,6 +968,16 @@ func (c *ledgerClient) Publish(ctx context.Context, in *PublishRequest, opts ...
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PublishResponse)
 	err := c.cc.Invoke(ctx, Ledger_Publish_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) Extend(ctx context.Context, in *PublishRequest, opts ...grpc.CallOption) (*v1.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.Empty)
+	err := c.cc.Invoke(ctx, Ledger_Extend_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -1227,6 +1241,9 @@ type LedgerServer interface {
 	Join(context.Context, *JoinRequest) (*JoinResponse, error)
 	// Publish reports a worker's changes. Its acknowledgement is the lease.
 	Publish(context.Context, *PublishRequest) (*PublishResponse, error)
+	// Extend lengthens a lease while a publish is unanswered, and waits for no disk. Of the request it reads only the
+	// incarnation, the name and what the worker has heard.
+	Extend(context.Context, *PublishRequest) (*v1.Empty, error)
 	// Clock reads the cell's clock on one replica, without waiting for the others.
 	Clock(context.Context, *v1.Empty) (*Moment, error)
 	Watch(*WatchRequest, grpc.ServerStreamingServer[Digest]) error
@@ -1284,6 +1301,9 @@ func (UnimplementedLedgerServer) Join(context.Context, *JoinRequest) (*JoinRespo
 }
 func (UnimplementedLedgerServer) Publish(context.Context, *PublishRequest) (*PublishResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Publish not implemented")
+}
+func (UnimplementedLedgerServer) Extend(context.Context, *PublishRequest) (*v1.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Extend not implemented")
 }
 func (UnimplementedLedgerServer) Clock(context.Context, *v1.Empty) (*Moment, error) {
 	return nil, status.Error(codes.Unimplemented, "method Clock not implemented")
@@ -1407,6 +1427,24 @@ func _Ledger_Publish_Handler(srv interface{}, ctx context.Context, dec func(inte
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).Publish(ctx, req.(*PublishRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_Extend_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PublishRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Extend(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Extend_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Extend(ctx, req.(*PublishRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1825,6 +1863,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Publish",
 			Handler:    _Ledger_Publish_Handler,
+		},
+		{
+			MethodName: "Extend",
+			Handler:    _Ledger_Extend_Handler,
 		},
 		{
 			MethodName: "Clock",

@@ -70,9 +70,9 @@ func (r *Replica) newRequest(done func(error)) *request {
 	return &request{id: r.requests.lastID, done: done, began: r.now()}
 }
 
-// serve refuses a request that would have to wait for this replica, so that it goes to another.
+// serve refuses a request that would have to wait for this replica, so that it goes to another. A barrier waits for no disk.
 func (r *Replica) serve(q *request) {
-	if !r.current() || r.checkpoints.aside {
+	if !r.current() || r.checkpoints.aside || q.entry != nil && r.diskHangs() {
 		q.done(ErrCatchingUp)
 		return
 	}
@@ -82,8 +82,10 @@ func (r *Replica) serve(q *request) {
 
 // current reports whether the replica can follow the log as it grows.
 func (r *Replica) current() bool {
-	return r.requests.caughtUp && r.requests.applied >= r.log.start.index && !r.awaitsCheckpoint() && r.diskWait() < outOfTouchAfter
+	return r.requests.caughtUp && r.requests.applied >= r.log.start.index && !r.awaitsCheckpoint()
 }
+
+func (r *Replica) diskHangs() bool { return r.diskWait() >= outOfTouchAfter }
 
 func (r *Replica) hasLeader() bool {
 	return r.leads() || r.Lead != raft.None && !r.silent(r.peer(int(r.Lead)-1))
@@ -91,7 +93,7 @@ func (r *Replica) hasLeader() bool {
 
 // Leader returns the replica that leads. ok is false if none is known, or if this replica is behind.
 func (r *Replica) Leader() (replica int, ok bool) {
-	if !r.hasLeader() || !r.current() || !r.inTouch() {
+	if !r.hasLeader() || !r.current() || r.diskHangs() || !r.inTouch() {
 		return 0, false
 	}
 	return int(r.Lead) - 1, true
