@@ -104,6 +104,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [who-vouches-for-a-ledger.md](who-vouches-for-a-ledger.md) | Only a live worker ends a restarted ledger's doubt, and every life is marked in the store |
 | [sandbox-sees-its-size.md](sandbox-sees-its-size.md) | `/sys` with the fewest mounts, and the variables for thread pools |
 | [cluster-map.md](cluster-map.md) | The cluster's map, and why only `swarmbox init` founds a cell |
+| [broker.md](broker.md) | `sendfile`, 32-bit sockets and tracers, by seccomp notification |
 | [baseline.md](baseline.md) | The commit that later versions are measured against |
 | [unreadable-results.md](unreadable-results.md) | An error of the store never makes a result lost: the cursor owes it |
 | [proxy.md](proxy.md) | E2B's API and `/run_code` move to the trainer's machine, which ends with the proxy |

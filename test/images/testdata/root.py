@@ -59,7 +59,7 @@ attempts = {
     "set the clock": lambda: time.clock_settime(time.CLOCK_REALTIME, time.time()),
     "raise its priority": lambda: os.nice(-1),
     "raise a limit": lambda: resource.setrlimit(resource.RLIMIT_RTPRIO, (99, 99)),
-    "open a raw socket": lambda: socket.socket(socket.AF_INET, socket.SOCK_RAW, 1),
+    "open a raw socket but for ICMP": lambda: socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW),
     "fork without end": fork_without_end,
     "leave a chroot": leave_a_chroot,
 }

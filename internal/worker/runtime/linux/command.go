@@ -230,9 +230,6 @@ func (c *command) parseExit(ending frame) (*apiv1.ExecEvent_Exit, error) {
 		return nil, err
 	}
 	if kills > c.killsBefore && blameMemory(result.Reason, result.ExitCode) != result.Reason {
-		if err := c.process.loseIfCommandWasStarved(); err != nil {
-			return nil, err
-		}
 		result.Reason = apiv1.Reason_out_of_memory
 	}
 	return &apiv1.ExecEvent_Exit{ExitCode: result.ExitCode, Reason: result.Reason, Usage: result.Usage, MemoryKills: uint32(kills)}, nil

@@ -116,9 +116,9 @@ var programs embed.FS
 var forbiddenCalls = map[string]int{
 	"clone": unix.SYS_CLONE, "clone3": unix.SYS_CLONE3, "unshare": unix.SYS_UNSHARE, "setns": unix.SYS_SETNS,
 	"mount": unix.SYS_MOUNT, "umount2": unix.SYS_UMOUNT2, "open_tree": unix.SYS_OPEN_TREE, "listmount": unix.SYS_LISTMOUNT,
-	"ptrace": unix.SYS_PTRACE, "process_vm_readv": unix.SYS_PROCESS_VM_READV, "pidfd_getfd": unix.SYS_PIDFD_GETFD,
-	"add_key": unix.SYS_ADD_KEY, "keyctl": unix.SYS_KEYCTL, "bpf": unix.SYS_BPF, "io_uring_setup": unix.SYS_IO_URING_SETUP,
-	"perf_event_open": unix.SYS_PERF_EVENT_OPEN, "name_to_handle_at": unix.SYS_NAME_TO_HANDLE_AT, "io_setup": unix.SYS_IO_SETUP,
+	"pidfd_getfd": unix.SYS_PIDFD_GETFD,
+	"add_key":     unix.SYS_ADD_KEY, "keyctl": unix.SYS_KEYCTL, "bpf": unix.SYS_BPF, "io_uring_setup": unix.SYS_IO_URING_SETUP,
+	"perf_event_open": unix.SYS_PERF_EVENT_OPEN, "open_by_handle_at": unix.SYS_OPEN_BY_HANDLE_AT, "io_setup": unix.SYS_IO_SETUP,
 }
 
 // python returns a spec that runs one of the programs in testdata.

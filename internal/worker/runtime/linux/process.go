@@ -60,7 +60,6 @@ type process struct {
 	wasDialled       atomic.Bool
 	standing         standing
 	root             rootWatch
-	stillConnected   bool // only the goroutine that reads its result uses this
 
 	timing     sync.Mutex // guards deadlineUs, and is held while the init is asked to move it
 	deadlineUs int64
@@ -430,8 +429,8 @@ func (p *process) readResult() (*apiv1.Result, error) {
 			files = append(files, &apiv1.File{Path: p.outputFiles[f.value>>1], Executable: f.value&1 == 1, Content: f.body})
 		case f.kind == frameUnreadFile && isIndex(f.value):
 			unread = append(unread, &apiv1.UnreadFile{Path: p.outputFiles[f.value], Error: describeFileError(unix.Errno(f.number()))})
-		case f.kind == frameStillConnected:
-			p.stillConnected = true
+		case f.kind == frameWantsBroker:
+			p.enclosure.users.Go(func() { p.provideBroker(f.value) })
 		case f.kind == frameSlowToDie:
 			_, _ = p.vouch() // so that calls hear of a loss, and not of an end
 			p.end(runtime.ErrEnded)

@@ -67,10 +67,6 @@ func (p *process) settle(result *apiv1.Result) *apiv1.Result {
 	} else {
 		p.doubtLocked(result, s.delays)
 	}
-	if !s.settled && s.memoryKills > 0 && blameMemory(result.Reason, result.ExitCode) != result.Reason && !p.stillConnected && p.hasPagesPinnedByOthers() {
-		p.logLoss(errPinnedByOthers)
-		p.loseLocked(errPinnedByOthers)
-	}
 	s.settled = true
 	s.traces.end()
 	p.end(runtime.ErrEnded)

@@ -3,20 +3,17 @@ package linux
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
-	goruntime "runtime"
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
-// The kernel charges no cgroup for file locks, for netlink's answers, for a datagram that is yet to be sent, or for the pages that splice puts in a socket.
+// The kernel charges no cgroup for file locks, for netlink's answers, for a datagram that is yet to be sent, or for one of ICMP that is unread.
 // No filter can refuse those and keep ordinary programs working, so the worker counts them. guard.go says when.
 
 const (
@@ -37,11 +34,7 @@ func (p *process) excess(ctx context.Context, pids []int) error {
 	if len(tasks) == 0 {
 		return nil
 	}
-	owner := anyOwner
-	if p.enclosure.lean { // they share a network namespace
-		owner = p.berth.uid
-	}
-	if held := unreadNetlinkBytes(tasks[0]) + unsentUDPBytes(tasks[0]) + unreadUnixBytes(tasks[0], owner); held > p.memoryBytes {
+	if held := unreadNetlinkBytes(tasks[0]) + unchargedDatagramBytes(tasks[0]); held > p.memoryBytes {
 		return fmt.Errorf("its sockets hold %d MiB", held>>20)
 	}
 	if held := p.berth.cgroups.bufferBytes() - p.earlierBuffers; held > 2*p.memoryBytes+spareBufferBytes {
@@ -171,107 +164,25 @@ func unreadNetlinkBytes(task string) (held int64) {
 	return held
 }
 
-// unsentUDPBytes counts the datagrams that wait for more, as MSG_MORE and UDP_CORK ask.
-func unsentUDPBytes(task string) (held int64) {
+// unchargedDatagramBytes counts the datagrams that wait for more, as MSG_MORE and UDP_CORK ask, and those of ICMP that are unread.
+func unchargedDatagramBytes(task string) (held int64) {
 	const queuesColumn = 4
-	for _, name := range []string{"udp", "udp6"} {
+	for _, name := range []string{"udp", "udp6", "icmp", "icmp6", "raw", "raw6"} {
 		table, _ := os.ReadFile(task + "/net/" + name)
 		for line := range strings.Lines(string(table)) {
 			if columns := strings.Fields(line); len(columns) > queuesColumn {
-				unsent, _, _ := strings.Cut(columns[queuesColumn], ":")
-				size, _ := strconv.ParseInt(unsent, 16, 64) // the heading is not a number
-				held += size
+				unsent, unread, _ := strings.Cut(columns[queuesColumn], ":")
+				held += parseHex(unsent)
+				if !strings.HasPrefix(name, "udp") {
+					held += parseHex(unread)
+				}
 			}
 		}
 	}
 	return held
 }
 
-const anyOwner = -1
-
-// unreadUnixBytes asks sock_diag, which also knows the sockets that no process has open. See linux/unix_diag.h.
-func unreadUnixBytes(task string, owner int) (held int64) {
-	const showQueues, showOwner, established = 0x10, 0x40, 1
-	// Our socket lingers for a moment, and a namespace that has one at its sandbox's end is not used again.
-	if table, _ := readStart(task + "/net/unix"); strings.Count(table, "\n") == 1 { // only the heading
-		return 0
-	}
-	fd, err := diagSocketOf(task)
-	if err != nil {
-		return 0
-	}
-	defer unix.Close(fd)
-	var question struct {
-		unix.NlMsghdr
-		Family, Protocol    uint8
-		_                   uint16
-		States, Inode, Show uint32
-		Cookie              [2]uint32
-	}
-	question.NlMsghdr = unix.NlMsghdr{Len: uint32(binary.Size(question)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP}
-	question.Family, question.States, question.Show = unix.AF_UNIX, 1<<established, showQueues|showOwner
-	encoded, _ := binary.Append(nil, binary.NativeEndian, question) // its size is fixed
-	if _, err := unix.Write(fd, encoded); err != nil {
-		return 0
-	}
-	for buffer := make([]byte, 32<<10); ; {
-		size, _ := unix.Read(fd, buffer)
-		messages, _ := syscall.ParseNetlinkMessage(buffer[:max(size, 0)])
-		for _, message := range messages {
-			held += unreadOf(message, owner)
-		}
-		if len(messages) == 0 || slices.ContainsFunc(messages, endsDump) {
-			return held
-		}
-	}
-}
-
-func endsDump(m syscall.NetlinkMessage) bool { return m.Header.Type != unix.SOCK_DIAG_BY_FAMILY }
-
-func unreadOf(m syscall.NetlinkMessage, owner int) (unread int64) {
-	const headBytes, attributeBytes, queuesAttribute, ownerAttribute = 16, 8, 4, 7
-	if endsDump(m) {
-		return 0
-	}
-	for rest := m.Data[headBytes:]; len(rest) >= attributeBytes; {
-		size, kind, value := binary.NativeEndian.Uint16(rest), binary.NativeEndian.Uint16(rest[2:]), binary.NativeEndian.Uint32(rest[4:])
-		if kind == ownerAttribute && owner != anyOwner && int(value) != owner {
-			return 0
-		}
-		if kind == queuesAttribute {
-			unread = int64(value)
-		}
-		rest = rest[(size+3)&^3:]
-	}
-	return unread
-}
-
-// diagSocketOf makes a socket in a thread's network namespace. Only root can.
-func diagSocketOf(task string) (fd int, err error) {
-	theirs, err := os.Open(task + "/ns/net")
-	if err != nil {
-		return -1, err
-	}
-	defer theirs.Close()
-	made := make(chan struct{})
-	go func() {
-		defer close(made)
-		goruntime.LockOSThread() // if it cannot come back, the thread ends with this goroutine
-		var ours *os.File
-		ours, err = os.Open("/proc/thread-self/ns/net")
-		if err == nil {
-			defer ours.Close()
-			err = unix.Setns(int(theirs.Fd()), unix.CLONE_NEWNET)
-		}
-		if err != nil {
-			goruntime.UnlockOSThread()
-			return
-		}
-		fd, err = unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_SOCK_DIAG)
-		if unix.Setns(int(ours.Fd()), unix.CLONE_NEWNET) == nil {
-			goruntime.UnlockOSThread()
-		}
-	}()
-	<-made
-	return fd, err
+func parseHex(text string) int64 {
+	size, _ := strconv.ParseInt(text, 16, 64) // a heading is not a number
+	return size
 }

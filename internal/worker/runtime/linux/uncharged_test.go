@@ -28,7 +28,7 @@ func TestMemoryThatNoCgroupCountsIsLimitedToo(t *testing.T) {
 	t.Parallel()
 	h := enclose(t, linux.Config{})
 	for way, amounts := range map[string]struct{ fine, tooMuch int }{
-		"splice": {24, 40}, "splice-in-flight": {24, 40}, "netlink": {24, 40}, "corked": {24, 40},
+		"splice": {12, 32}, "splice-in-flight": {12, 32}, "unaccepted": {12, 32}, "pings": {24, 40}, "netlink": {24, 40}, "corked": {24, 40},
 		"locks": {20_000, 70_000}, "ofd-locks": {20_000, 70_000}, "shared-locks": {1000, 3000}, "shared-flocks": {1000, 3000},
 	} {
 		fine, tooMuch := h.Begin(hoard(way, amounts.fine, 0.3)), h.Begin(hoard(way, amounts.tooMuch, 20))
@@ -37,6 +37,12 @@ func TestMemoryThatNoCgroupCountsIsLimitedToo(t *testing.T) {
 	}
 	exit := h.Begin(&sandbox.Spec{Idle: true, MemoryMib: 32}).Do(&apiv1.ExecRequest{Command: hoard("splice", 40, 20).Command})
 	require.Equal(t, apiv1.Reason_out_of_memory, exit.Reason, "a command")
+}
+
+func TestOneFileInManySocketsCountsOnce(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	runtimetest.RequireEnding(t, enclose(t, linux.Config{}).Run(hoard("one-file", 64, 0.3)), apiv1.Reason_completed, 0)
 }
 
 func TestManyConnectionsCannotTakeASandboxFarBeyondItsMemory(t *testing.T) {
@@ -93,7 +99,7 @@ func TestALeanSandboxIsNotBlamedForItsNeighboursSockets(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
 	h := enclose(t, linux.Config{Lean: true})
-	first, second, third := h.Begin(hoard("splice", 24, 1)), h.Begin(hoard("splice", 24, 1)), h.Begin(hoard("splice", 40, 20))
+	first, second, third := h.Begin(hoard("splice", 12, 1)), h.Begin(hoard("splice", 12, 1)), h.Begin(hoard("splice", 40, 20))
 	require.Equal(t, apiv1.Reason_out_of_memory, third.Wait().Reason)
 	runtimetest.RequireEnding(t, first.Wait(), apiv1.Reason_completed, 0)
 	runtimetest.RequireEnding(t, second.Wait(), apiv1.Reason_completed, 0)
@@ -145,7 +151,7 @@ func TestAProgramIsNotBlamedForTheEventsThatItsWatchersHold(t *testing.T) {
 	runtimetest.RequireEnding(t, result, apiv1.Reason_completed, 0)
 }
 
-func TestPagesThatANeighbourPinsAreNotTheProgramsFault(t *testing.T) {
+func TestANeighbourCannotPinTheCachedPagesOfAProgram(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
 	dir := rootWithPin(t)
@@ -165,35 +171,12 @@ func TestPagesThatANeighbourPinsAreNotTheProgramsFault(t *testing.T) {
 	writeAnew()
 	runtimetest.RequireEnding(t, begin("read", "grow").Wait(), apiv1.Reason_completed, 0)
 	writeAnew()
-	require.Equal(t, apiv1.Reason_out_of_memory, begin("read", "pin", "grow").Wait().Reason, "it has pinned them itself")
-	writeAnew()
-	require.Equal(t, apiv1.Reason_out_of_memory, begin("read", "strand", "grow").Wait().Reason, "in connections that outlive it")
-
+	require.Equal(t, apiv1.Reason_out_of_memory, begin("read", "pin", "grow").Wait().Reason, "its copies are its own")
 	writeAnew()
 	victim := begin("read", "wait", "grow")
 	awaitFile(t, victim, "read")
-	neighbour := begin("pin", "wait")
-	awaitFile(t, neighbour, "pin")
-	_ = victim.WriteFile(t.Context(), &apiv1.File{Path: "go"}) // it may be lost before this returns
-	require.Nil(t, victim.Verdict())
-	neighbour.Kill()
-	<-neighbour.Gone()
-
-	idle := func() *runtimetest.Sandbox { return h.Begin(&sandbox.Spec{Root: "data", Idle: true, MemoryMib: 32}) }
-	command := func(steps ...string) *apiv1.ExecRequest {
-		return &apiv1.ExecRequest{Command: append([]string{"/pin"}, steps...)}
-	}
-	for _, way := range []string{"pin", "strand", "background"} {
-		writeAnew()
-		s := idle()
-		require.Equal(t, apiv1.Reason_out_of_memory, s.Do(command("read", way, "grow")).Reason, "a command that has pinned them itself: %s", way)
-		require.Zero(t, s.Do(command()).ExitCode)
-		s.Kill()
-		<-s.Gone()
-	}
-	writeAnew()
-	victim = idle()
-	require.Zero(t, victim.Do(command("read")).ExitCode)
-	awaitFile(t, begin("pin", "wait"), "pin")
-	runtimetest.RequireCode(t, apiv1.Error_lost, victim.Exec(t.Context(), command("grow"), func(*apiv1.ExecEvent) error { return nil }))
+	awaitFile(t, h.Begin(&sandbox.Spec{Root: "data", Command: []string{"/pin", "pin", "strand", "wait"}, MemoryMib: 128}), "strand")
+	runtimetest.RequireEnding(t, victim.Do(&apiv1.ExecRequest{Command: []string{"/pin", "grow"}}), apiv1.Reason_completed, 0)
+	_ = victim.WriteFile(t.Context(), &apiv1.File{Path: "go"}) // it may end before this is answered
+	runtimetest.RequireEnding(t, victim.Wait(), apiv1.Reason_completed, 0)
 }

@@ -18,7 +18,7 @@ const (
 	visitReadFile
 	visitWriteFile
 	visitConnect
-	visitAskForConnections
+	visitBroker
 )
 
 // maxVisits bounds the calls in progress in one sandbox, each of which is a process outside its limits.

@@ -88,13 +88,13 @@ const (
 	frameGone       // every process of the sandbox is gone
 	frameUnreadFile // the value is its index in output_files, and the body an errno
 	frameListener
-	frameSlowToDie      // every process has been killed, and some have yet to die
-	frameRejected       // as frameFailed, at a step that the request or the sandbox decides
-	frameOverlay        // a container's root
-	frameLastOutput     // a file that gets the rest of a command's stdout if the value is 0, and of its stderr if 1
-	frameDrained        // a command has been killed with its sandbox, and all its output that can be read has been sent
-	frameStillConnected // a program has failed, and a connection on its loopback may have outlived it
-	frameWatchedMounts  // the body has their IDs
+	frameSlowToDie     // every process has been killed, and some have yet to die
+	frameRejected      // as frameFailed, at a step that the request or the sandbox decides
+	frameOverlay       // a container's root
+	frameLastOutput    // a file that gets the rest of a command's stdout if the value is 0, and of its stderr if 1
+	frameDrained       // a command has been killed with its sandbox, and all its output that can be read has been sent
+	frameWantsBroker   // a program waits on the listener whose number in the init is the value
+	frameWatchedMounts // the body has their IDs
 )
 
 type orderKind int64

@@ -8,6 +8,7 @@
 //	      └─ init     pid 1 of one sandbox; keeps its output and timeout      init.c
 //	         ├─ the sandbox's program, with its own uid and cgroups           program.c
 //	         └─ visitor: one command, file or connection                      visitor.c
+//	            └─ broker: the calls that no filter can judge                 broker.h
 //
 // Once a program is running, helpers keep three rules:
 //

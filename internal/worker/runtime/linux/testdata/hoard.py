@@ -1,4 +1,4 @@
-# Holds so many MiB that no cgroup is charged for, or so many locks, and then spins for so many seconds of CPU.
+# Holds so many MiB that the kernel alone would charge to no cgroup, or so many locks, and then spins for so many seconds of CPU.
 import fcntl, resource, struct, threading
 
 way, amount, seconds = sys.argv[1], int(sys.argv[2]), float(sys.argv[3])
@@ -21,6 +21,32 @@ def splice(hide):
             theirs.close()
         theirs.detach()
     return keeper
+
+
+def unaccepted():
+    source, held = os.open("/dev/urandom", os.O_RDONLY), 0
+    listener = socket.create_server("listener", family=socket.AF_UNIX, backlog=4096)
+    while held < amount << 20:
+        with socket.socket(socket.AF_UNIX) as ours:
+            ours.connect("listener")
+            held += os.sendfile(ours.fileno(), source, None, 1 << 17)
+    return listener
+
+
+def one_file():
+    file, pairs = os.memfd_create(""), [socket.socketpair() for _ in range(amount * 8)]
+    os.write(file, bytes(1 << 17))
+    for ours, _ in pairs:
+        os.sendfile(ours.fileno(), file, 0, 1 << 17)
+    return pairs
+
+
+def pings():
+    for _ in range(amount * 8):
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM, socket.IPPROTO_ICMP) as ping:
+            for _ in range(2):
+                ping.sendto(b"\x08" + bytes(64000), ("127.0.0.1", 0))
+            ping.detach()
 
 
 def netlink():
@@ -119,6 +145,9 @@ kept = {
     "batches": objects_freed_in_batches,
     "splice": lambda: splice(False),
     "splice-in-flight": lambda: splice(True),
+    "unaccepted": unaccepted,
+    "one-file": one_file,
+    "pings": pings,
     "netlink": netlink,
     "corked": corked,
     "connections": connections,

@@ -53,8 +53,6 @@ int main(int count, char **steps) {
         while (!strcmp(steps[i], "pin") && pin_piece(file, &at) > 0) continue;
         while (!strcmp(steps[i], "strand") && strand_piece(file, &at) > 0) continue;
         while (!strcmp(steps[i], "wait") && access("go", F_OK)) usleep(10000);
-        while (!strcmp(steps[i], "background") && pin_piece(file, &at) > 0) continue;
-        if (!strcmp(steps[i], "background") && fork() == 0) pause();
         if (!strcmp(steps[i], "grow")) memset(mmap(NULL, 16 << 20, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 1, 16 << 20);
         for (int n = 0; steps[i][0] == '/' && n < 8192; n++) close(open(steps[i], O_RDONLY));
         close(creat(steps[i], 0600));

@@ -1,4 +1,4 @@
-// The system calls that a sandbox may make with any arguments. Docker's default profile allows every
+// The system calls that the main filter allows with any arguments. Docker's default profile allows every
 // one of them too, which a test checks.
 // clang-format off
 
@@ -8,7 +8,7 @@ ALLOWED(preadv), ALLOWED(preadv2), ALLOWED(pwritev), ALLOWED(pwritev2), ALLOWED(
 ALLOWED(openat2), ALLOWED(close), ALLOWED(close_range), ALLOWED(lseek), ALLOWED(dup), ALLOWED(dup3),
 ALLOWED(flock), ALLOWED(fsync), ALLOWED(fdatasync),
 ALLOWED(sync_file_range), ALLOWED(fallocate), ALLOWED(truncate), ALLOWED(ftruncate),
-ALLOWED(readahead), ALLOWED(fstat), ALLOWED(newfstatat), ALLOWED(statx),
+ALLOWED(readahead), ALLOWED(fstat), ALLOWED(statx),
 ALLOWED(statfs), ALLOWED(fstatfs), ALLOWED(faccessat), ALLOWED(faccessat2), ALLOWED(getdents64),
 ALLOWED(getcwd), ALLOWED(chdir), ALLOWED(fchdir), ALLOWED(umask), ALLOWED(mkdirat),
 ALLOWED(mknodat), ALLOWED(linkat), ALLOWED(symlinkat), ALLOWED(readlinkat), ALLOWED(unlinkat),
@@ -18,25 +18,28 @@ ALLOWED(listxattr), ALLOWED(llistxattr),
 ALLOWED(flistxattr), ALLOWED(removexattr), ALLOWED(lremovexattr), ALLOWED(fremovexattr),
 ALLOWED(pipe2), ALLOWED(splice), ALLOWED(tee), ALLOWED(sendfile), ALLOWED(copy_file_range),
 ALLOWED(memfd_create), ALLOWED(inotify_init1), ALLOWED(inotify_add_watch),
-ALLOWED(inotify_rm_watch),
+ALLOWED(inotify_rm_watch), ALLOWED(fcntl), ALLOWED(vmsplice), ALLOWED(name_to_handle_at),
 
 // Memory.
 ALLOWED(brk), ALLOWED(mmap), ALLOWED(munmap), ALLOWED(mremap), ALLOWED(mprotect), ALLOWED(madvise),
 ALLOWED(msync), ALLOWED(mincore), ALLOWED(munlock),
 ALLOWED(munlockall), ALLOWED(membarrier), ALLOWED(pkey_alloc),
-ALLOWED(pkey_free), ALLOWED(pkey_mprotect),
+ALLOWED(pkey_free), ALLOWED(pkey_mprotect), ALLOWED(remap_file_pages), ALLOWED(process_mrelease),
 
 // Processes and threads.
 ALLOWED(execve), ALLOWED(execveat), ALLOWED(exit), ALLOWED(exit_group), ALLOWED(wait4),
 ALLOWED(waitid), ALLOWED(getpid), ALLOWED(getppid), ALLOWED(gettid), ALLOWED(getpgid),
 ALLOWED(setpgid), ALLOWED(getsid), ALLOWED(setsid), ALLOWED(pidfd_open), ALLOWED(set_tid_address),
 ALLOWED(set_robust_list), ALLOWED(get_robust_list), ALLOWED(rseq), ALLOWED(futex),
-ALLOWED(futex_waitv), ALLOWED(prctl), ALLOWED(getrlimit), ALLOWED(setrlimit), ALLOWED(prlimit64),
+ALLOWED(futex_waitv), ALLOWED(prctl), ALLOWED(getrlimit),
 ALLOWED(getrusage), ALLOWED(times), ALLOWED(getcpu), ALLOWED(getpriority), ALLOWED(setpriority),
 ALLOWED(ioprio_get), ALLOWED(ioprio_set), ALLOWED(sched_yield), ALLOWED(sched_getaffinity),
 ALLOWED(sched_setaffinity), ALLOWED(sched_getattr), ALLOWED(sched_setattr), ALLOWED(sched_getparam),
 ALLOWED(sched_setparam), ALLOWED(sched_getscheduler), ALLOWED(sched_setscheduler),
 ALLOWED(sched_get_priority_max), ALLOWED(sched_get_priority_min), ALLOWED(sched_rr_get_interval),
+
+// Debuggers and sanitizers. No sandbox has CAP_SYS_PTRACE, so these reach only its own user's programs.
+ALLOWED(ptrace), ALLOWED(process_vm_readv), ALLOWED(process_vm_writev),
 
 // Users, and giving rights up.
 ALLOWED(getuid), ALLOWED(geteuid), ALLOWED(getresuid), ALLOWED(getgid), ALLOWED(getegid),
@@ -60,14 +63,14 @@ ALLOWED(timerfd_gettime), ALLOWED(timerfd_settime), ALLOWED(ppoll), ALLOWED(psel
 ALLOWED(epoll_create1), ALLOWED(epoll_ctl), ALLOWED(epoll_pwait), ALLOWED(epoll_pwait2),
 ALLOWED(eventfd2),
 
-// Sockets. seccomp.c has the calls that make them.
-ALLOWED(bind), ALLOWED(listen), ALLOWED(accept), ALLOWED(accept4), ALLOWED(connect),
+// Sockets. rules.h has the calls that make them.
+ALLOWED(bind), ALLOWED(listen), ALLOWED(accept4), ALLOWED(connect),
 ALLOWED(shutdown), ALLOWED(getsockname), ALLOWED(getpeername), ALLOWED(getsockopt), ALLOWED(sendto),
 ALLOWED(recvfrom), ALLOWED(sendmsg), ALLOWED(recvmsg), ALLOWED(sendmmsg), ALLOWED(recvmmsg),
 
 // System V IPC and message queues.
-ALLOWED(shmget), ALLOWED(shmat), ALLOWED(shmdt), ALLOWED(shmctl), ALLOWED(semget), ALLOWED(semop),
-ALLOWED(semtimedop), ALLOWED(semctl), ALLOWED(msgget), ALLOWED(msgsnd), ALLOWED(msgrcv),
+ALLOWED(shmget), ALLOWED(shmat), ALLOWED(shmdt), ALLOWED(shmctl), ALLOWED(semget),
+ALLOWED(semctl), ALLOWED(msgget), ALLOWED(msgsnd), ALLOWED(msgrcv),
 ALLOWED(msgctl), ALLOWED(mq_open), ALLOWED(mq_unlink), ALLOWED(mq_timedsend),
 ALLOWED(mq_timedreceive), ALLOWED(mq_notify), ALLOWED(mq_getsetattr),
 
@@ -82,5 +85,22 @@ ALLOWED(fork), ALLOWED(futimesat), ALLOWED(getdents), ALLOWED(getpgrp), ALLOWED(
 ALLOWED(lchown), ALLOWED(link), ALLOWED(lstat), ALLOWED(mkdir), ALLOWED(mknod), ALLOWED(open),
 ALLOWED(pause), ALLOWED(pipe), ALLOWED(poll), ALLOWED(readlink), ALLOWED(rename), ALLOWED(rmdir),
 ALLOWED(select), ALLOWED(signalfd), ALLOWED(stat), ALLOWED(symlink), ALLOWED(time), ALLOWED(unlink),
-ALLOWED(utime), ALLOWED(utimes), ALLOWED(vfork),
+ALLOWED(utime), ALLOWED(utimes), ALLOWED(vfork), ALLOWED(modify_ldt), ALLOWED(get_thread_area), ALLOWED(set_thread_area),
+#endif
+
+#ifdef FOR_I386
+// Its own forms of those above. The seal keeps socketcall from making sockets or setting their options.
+ALLOWED(_llseek), ALLOWED(_newselect), ALLOWED(fcntl64), ALLOWED(fstat64), ALLOWED(fstatat64), ALLOWED(fstatfs64),
+ALLOWED(ftruncate64), ALLOWED(lstat64), ALLOWED(stat64), ALLOWED(statfs64), ALLOWED(truncate64), ALLOWED(sendfile64),
+ALLOWED(mmap2), ALLOWED(ugetrlimit), ALLOWED(waitpid), ALLOWED(sigprocmask), ALLOWED(sigreturn), ALLOWED(ipc), ALLOWED(socketcall),
+ALLOWED(chown32), ALLOWED(fchown32), ALLOWED(lchown32), ALLOWED(getuid32), ALLOWED(geteuid32), ALLOWED(getresuid32),
+ALLOWED(getgid32), ALLOWED(getegid32), ALLOWED(getresgid32), ALLOWED(getgroups32), ALLOWED(setuid32), ALLOWED(setreuid32),
+ALLOWED(setresuid32), ALLOWED(setfsuid32), ALLOWED(setgid32), ALLOWED(setregid32), ALLOWED(setresgid32), ALLOWED(setfsgid32),
+ALLOWED(setgroups32), ALLOWED(clock_adjtime64), ALLOWED(clock_getres_time64), ALLOWED(clock_gettime64),
+ALLOWED(clock_nanosleep_time64), ALLOWED(futex_time64), ALLOWED(mq_timedreceive_time64), ALLOWED(mq_timedsend_time64),
+ALLOWED(ppoll_time64), ALLOWED(pselect6_time64), ALLOWED(recvmmsg_time64), ALLOWED(rt_sigtimedwait_time64),
+ALLOWED(sched_rr_get_interval_time64), ALLOWED(semtimedop_time64), ALLOWED(timer_gettime64), ALLOWED(timer_settime64),
+ALLOWED(timerfd_gettime64), ALLOWED(timerfd_settime64), ALLOWED(utimensat_time64),
+#else
+ALLOWED(newfstatat), ALLOWED(accept), ALLOWED(semop), ALLOWED(semtimedop),
 #endif

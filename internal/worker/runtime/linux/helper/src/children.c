@@ -11,7 +11,8 @@ enum { MAX_PIDS_TRIED = 1 << 15 };
 static pid_t find_exited(struct children *children, idtype_t which, pid_t pid) {
     siginfo_t child = {0};
     waitid(which, pid, &child, WEXITED | WNOHANG | WNOWAIT | __WALL);
-    if (child.si_pid == children->first && !children->first_has_exited) {
+    // A child that has asked to be traced reports its stops too.
+    if (child.si_pid == children->first && child.si_code != CLD_TRAPPED && !children->first_has_exited) {
         children->exit_code = child.si_status + (child.si_code == CLD_EXITED ? 0 : 128);
         children->first_has_exited = true;
     }

@@ -22,9 +22,9 @@ static struct cgroups take_cgroups(struct request *request) {
 }
 
 // Closing on exec would be too late: a path such as /proc/self/fd/7/.. could lead out before that.
-// A container's user namespaces stay open too, until one has been entered, and so does a pipe.
+// A container's user namespaces stay open too, until one has been entered, and so do a pipe and a socket.
 void close_all_but_channel(void) {
-    const unsigned kept[] = {channel, sandbox.program_users, sandbox.clerk_users, sandbox.starting[1]};
+    const unsigned kept[] = {channel, sandbox.program_users, sandbox.clerk_users, sandbox.starting[1], sandbox.listeners_out};
     for (unsigned first = STDERR_FILENO + 1, next = 0; next != ~0U; first = next + 1) {
         next = ~0U;
         for (size_t i = 0; i < COUNT(kept); i++)
@@ -75,18 +75,27 @@ void empty_bounding_set(void) {
     for (int capability = 0; prctl(PR_CAPBSET_DROP, capability) == 0;) capability++;
 }
 
-static void keep_only(uint32_t capabilities) {
+static void set_capabilities(uint32_t effective, uint32_t permitted) {
     struct __user_cap_header_struct version = {.version = _LINUX_CAPABILITY_VERSION_3};
-    struct __user_cap_data_struct sets[2] = {{.effective = capabilities, .permitted = capabilities}};
+    struct __user_cap_data_struct sets[2] = {{.effective = effective, .permitted = permitted}};
     must(syscall(SYS_capset, &version, sets), "drop capabilities");
+}
+
+// No program may trace a helper, which has the worker's socket until its exec. The kernel forbids that while a process has a
+// capability that the tracer lacks, or is not dumpable. A change of user may make it dumpable, so the last capabilities go after that.
+static void keep_only(uint32_t capabilities) {
+    must(prctl(PR_SET_DUMPABLE, 0), "hide a helper's memory");
+    set_capabilities(capabilities, capabilities);
     umask(022);
 }
 
-// A container's root has those of Docker's capabilities that mean anything in a user namespace.
+// A container's root has Docker's capabilities. Some mean nothing in a user namespace, but a file that asks for one could not run without it.
 #define OVER_FILES (1u << CAP_CHOWN | 1u << CAP_DAC_OVERRIDE | 1u << CAP_FOWNER | 1u << CAP_FSETID)
 #define OVER_CONTAINER                                                                             \
     (OVER_FILES | 1u << CAP_KILL | 1u << CAP_SETGID | 1u << CAP_SETUID | 1u << CAP_SETPCAP |       \
-     1u << CAP_SYS_CHROOT | 1u << CAP_SETFCAP)
+     1u << CAP_SYS_CHROOT | 1u << CAP_SETFCAP | 1u << CAP_NET_BIND_SERVICE | 1u << CAP_NET_RAW |   \
+     1u << CAP_MKNOD | 1u << CAP_AUDIT_WRITE)
+#define AGAINST_TRACERS (1u << CAP_SYS_BOOT) // any that no program has, and it is never effective
 
 // This gives up every capability on the host, and leaves us the container's root as far as files go.
 static void enter_users(int users) {
@@ -105,10 +114,13 @@ static void enter_users(int users) {
 static const char *become_containers_user(char *user) {
     static struct account account;
     enter_users(sandbox.program_users);
+    must(prctl(PR_SET_KEEPCAPS, 1), "keep capabilities");
     set_ids(0);
     for (int capability = 0; capability < 64; capability++)
         if (!((uint64_t)OVER_CONTAINER >> capability & 1)) prctl(PR_CAPBSET_DROP, capability);
-    keep_only(OVER_CONTAINER);
+    must(prctl(PR_SET_DUMPABLE, 0), "hide a helper's memory");
+    set_capabilities(OVER_CONTAINER, OVER_CONTAINER | AGAINST_TRACERS);
+    umask(022);
     sandbox_decides = true;
     enter_working_dir();
     find_account(user, FAIL, &account);
@@ -121,14 +133,24 @@ static const char *become_containers_user(char *user) {
     return account.home;
 }
 
+static void hand_over_listener(int listener) {
+    int own = channel;
+    channel = sandbox.listeners_out;
+    send_parts(FRAME_OK, 0, NULL, 0, listener); // an empty frame reads as an order
+    channel = own;
+    close(listener);
+    close(sandbox.listeners_out);
+}
+
 const char *become_program(char *user) {
     must(unshare(CLONE_NEWCGROUP), "make a cgroup namespace");
-    install_seal();
+    hand_over_listener(install_seal());
     // Where a cgroup limits them, other processes with the same uid must not count. A worker that may not lift its own limit passes that on.
     rlim_t processes = sandbox.max_processes ?: RLIM_INFINITY;
     if (setrlimit(RLIMIT_NPROC, &(struct rlimit){processes, processes}) < 0 && errno != EPERM) fail("limit processes");
     if (in_container()) return become_containers_user(user);
     must(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "set no_new_privs");
+    must(prctl(PR_SET_KEEPCAPS, 1), "keep capabilities");
     set_ids(sandbox.uid);
     keep_only(0);
     sandbox_decides = true;
@@ -148,16 +170,29 @@ static uint32_t become_containers_clerk(char *user, enum if_unknown what) {
     return account.uid == 0 ? OVER_FILES : 0;
 }
 
+static void take_clerks_uid(void) {
+    must(prctl(PR_SET_SECUREBITS, SECBIT_NO_SETUID_FIXUP), "keep capabilities");
+    set_ids(CLERK_UID);
+}
+
 // A clerk is the sandbox's user to files, and another to processes, so that none of the sandbox's can
 // signal, renice or limit it. Without root there is no other user to be.
 void become_clerk(char *user, enum if_unknown what) {
     if (!rootless) {
-        must(prctl(PR_SET_SECUREBITS, SECBIT_NO_SETUID_FIXUP), "keep capabilities");
-        set_ids(CLERK_UID);
+        take_clerks_uid();
         syscall(SYS_setfsgid, sandbox.uid);
         syscall(SYS_setfsuid, sandbox.uid);
     }
     keep_only(in_container() ? become_containers_clerk(user, what) : 0);
-    must(prctl(PR_SET_DUMPABLE, 0), "hide a clerk's memory");
     sandbox_decides = true;
 }
+
+// A broker follows no path of the sandbox's, and stays outside a container's user namespace.
+#define BROKERS (1u << CAP_SYS_PTRACE | 1u << CAP_DAC_OVERRIDE | 1u << CAP_KILL | 1u << CAP_NET_RAW)
+
+void become_broker(void) {
+    if (!rootless) take_clerks_uid();
+    keep_only(BROKERS);
+}
+
+void use_capabilities(uint32_t effective) { set_capabilities(effective, BROKERS); }

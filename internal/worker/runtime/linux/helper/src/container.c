@@ -128,7 +128,6 @@ void enter_container(struct request *request, int root) {
     sandbox.clerk_users = map_users(makers[1]);
     // The network namespace is not the container's own, so its root has no capability there.
     write_text(AT_FDCWD, "/proc/" LOWEST_PORT_SETTING, "0");
-    must(mount_on("/proc", NULL, NULL, MS_REMOUNT | MS_RDONLY | proc_flags, NULL), "protect /proc");
 
     // The converter has made /dev and /proc plain directories: see package convert.
     mount_overlay(image, scratch, scratch_directory);

@@ -23,6 +23,8 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "filter.h"
+
 #define COUNT(array) (sizeof(array) / sizeof *(array))
 #define WORK_DIR "/work"
 
@@ -82,7 +84,7 @@ enum frame_kind {
     FRAME_OVERLAY,
     FRAME_LAST_OUTPUT,
     FRAME_DRAINED,
-    FRAME_STILL_CONNECTED,
+    FRAME_WANTS_BROKER,
     FRAME_WATCHED_MOUNTS
 };
 // Sends a frame whose body is the parts joined, with fd unless that is -1.
@@ -141,14 +143,20 @@ extern struct sandbox {
     int program_users, clerk_users;
     // A pipe that a forked program holds until its exec. Each end is 0 once it is closed, or if there is none.
     int starting[2];
+    int listeners_out; // a socket, by which a new program hands its init the listener of its seal
 } sandbox;
 static inline bool in_container(void) { return sandbox.program_users; }
 enum { IDS_PER_CONTAINER = 1 << 16 };
 
 // ---- seccomp.c ----
 
-void install_filter(void);
-void install_seal(void);
+void install_filter(bool may_dump_core);
+int install_seal(void); // returns its listener
+const struct abi *abi_of(unsigned architecture);
+
+// ---- limits.c ----
+
+bool set_resource_limits(void); // returns whether programs may dump core
 
 // ---- files.c ----
 
@@ -182,6 +190,8 @@ void empty_bounding_set(void);
 // Only a container heeds user. A program's returns that user's home, or NULL elsewhere.
 const char *become_program(char *user);
 void become_clerk(char *user, enum if_unknown);
+void become_broker(void);
+void use_capabilities(uint32_t effective); // in one thread of a broker
 
 // ---- rootfs.c ----
 
@@ -224,11 +234,12 @@ void enter_container(struct request *, int root);
 // ---- network.c ----
 
 #define LOWEST_PORT_SETTING "sys/net/ipv4/ip_unprivileged_port_start" // in /proc
+int mount_private_proc(void); // one that can be written, and that no path leads to; or -1
+bool try_setting(int proc, const char *path, const char *value);
 int enter_network(int pooled);
 // Sends the worker each listening socket that the request asks for, and returns how many.
 int send_listeners(struct request *);
 int connect_to_port(int port);
-bool network_may_have_connections(void);
 bool network_is_unused(void);
 
 // ---- output.c: reading a program's stdout and stderr ----
@@ -327,6 +338,13 @@ void start_program(struct program *, enum birth, int input, struct request *);
 enum reason watch_program(struct program *);
 void signal_program(struct program *, int signal); // and its process group, unless it has ended
 void send_ending(struct program *, enum reason, bool truncated, const struct iovec output[2]);
+
+// ---- listeners.c: giving each program a broker when it needs one. broker.h has the rest. ----
+
+void prepare_for_brokers(void);
+int broker_events(void); // in an init, a descriptor that is readable when tend_listeners has work; elsewhere -1
+void tend_listeners(void);
+void keep_broker(struct request *); // in a visitor
 
 // ---- visitor.c, init.c, spawner.c and hurry.c. holder.c has main. ----
 

@@ -149,6 +149,7 @@ void run_init(void) {
     signal(SIGCHLD, SIG_DFL);
     struct request request = receive_request();
     int network = take_fd(&request);
+    prepare_for_brokers(); // whose sockets would keep the sandbox's network from being used again
     if (!lean) network = enter_network(network);
     if (!take_number(&request)) { // the worker only wants a namespace for its pool
         send_parts(FRAME_OK, 0, NULL, 0, network);
@@ -184,8 +185,6 @@ void run_init(void) {
     kill_sandbox(&program);
     finish_reading(&output);
     program.usage = children_usage(&program.children);
-    bool has_failed = reason == COMPLETED && program.children.exit_code != 0;
-    if (has_failed && !lean && network_may_have_connections()) send_frame(FRAME_STILL_CONNECTED, 0, NULL, 0);
     // A container's clerk has to enter a user namespace, which a process with threads cannot.
     bool needs_child = in_container() && program.children.has_reaper;
     if (!needs_child || must(fork(), "fork") == 0) {

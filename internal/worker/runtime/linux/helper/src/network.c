@@ -2,6 +2,7 @@
 // there. A namespace is the dearest part of a sandbox to make, so an unused one is used again.
 #include "helper.h"
 #include <linux/mount.h>
+#include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <netinet/in.h>
 #include <sys/ioctl.h>
@@ -10,18 +11,64 @@
 // These sockets are the worker's, so no sandbox is charged for their buffers.
 enum { SOCKET_BUFFER_BYTES = 64 << 10, MAX_WAITING_CONNECTIONS = 128, CONNECT_SECONDS = 5 };
 
-// A container does this too, and leaves it so. It needs a /proc of its own: in the host's, each namespace
-// would cache one more entry of the same name, and every look-up walks them all under one lock of the host's.
-// It fails only where /proc cannot be mounted for writing.
-static void open_low_ports(void) {
+// The C library takes a machine whose only address is 127.0.0.1 to have no IPv4, and AI_ADDRCONFIG then finds no name.
+#define SECOND_LOOPBACK_ADDRESS (INADDR_LOOPBACK + 1)
+#define DUMMY_ADDRESS 0xc0000008 // 192.0.0.8, which RFC 7600 sets aside for a machine that has no other
+
+int mount_private_proc(void) {
     int context = syscall(SYS_fsopen, "proc", FSOPEN_CLOEXEC);
     syscall(SYS_fsconfig, context, FSCONFIG_CMD_CREATE, NULL, NULL, 0);
     int proc = syscall(SYS_fsmount, context, FSMOUNT_CLOEXEC, 0);
-    int setting = openat(proc, LOWEST_PORT_SETTING, O_WRONLY | O_CLOEXEC);
-    syscall(SYS_write, setting, "0", 1);
-    close(setting);
-    close(proc);
     close(context);
+    return proc;
+}
+
+bool try_setting(int proc, const char *path, const char *value) {
+    int setting = openat(proc, path, O_WRONLY | O_CLOEXEC);
+    bool is_set = write(setting, value, strlen(value)) > 0;
+    close(setting);
+    return is_set;
+}
+
+// Every user may listen on low ports, and ping. This needs a /proc of its own: in the host's, each namespace
+// would cache one more entry of the same name, and every look-up walks them all under one lock of the host's.
+// It fails only where /proc cannot be mounted for writing.
+static void permit_everyone(void) {
+    int proc = mount_private_proc();
+    try_setting(proc, LOWEST_PORT_SETTING, "0");
+    // Containers' groups start at 2^31, which is beyond this setting before Linux 6.4.
+    const char *pingers = "sys/net/ipv4/ping_group_range";
+    if (!try_setting(proc, pingers, rootless ? "0 0" : "0 4294967294")) try_setting(proc, pingers, "0 2147483647");
+    close(proc);
+}
+
+static int set_address(int fd, const char *interface, int request, in_addr_t address) {
+    struct ifreq setting = {0};
+    snprintf(setting.ifr_name, sizeof setting.ifr_name, "%s", interface);
+    memcpy(&setting.ifr_addr, &(struct sockaddr_in){AF_INET, 0, {htonl(address)}, {0}}, sizeof(struct sockaddr_in));
+    return ioctl(fd, request, &setting);
+}
+
+// A browser takes a machine with only loopback to be offline. Both ends of this link are inside, and no route leads to it.
+// A kernel without veth leaves the sandbox as it was.
+static void look_online(void) {
+    struct {
+        struct nlmsghdr header;
+        struct ifinfomsg link;
+        struct { struct rtattr is; char text[8]; } name;
+        struct { struct rtattr is, kind; char text[8]; } info;
+    } pair = {{sizeof pair, RTM_NEWLINK, NLM_F_REQUEST | NLM_F_CREATE, 0, 0},
+              {.ifi_flags = IFF_UP, .ifi_change = IFF_UP},
+              {{sizeof pair.name, IFLA_IFNAME}, "eth0"},
+              {{sizeof pair.info, IFLA_LINKINFO}, {sizeof pair.info - sizeof pair.info.is, IFLA_INFO_KIND}, "veth"}};
+    int links = must(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), "socket");
+    must(write(links, &pair, sizeof pair), "add an interface");
+    close(links);
+    int fd = must(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket");
+    ioctl(fd, SIOCSIFFLAGS, &(struct ifreq){.ifr_name = "veth0", .ifr_flags = IFF_UP});
+    set_address(fd, "eth0", SIOCSIFADDR, DUMMY_ADDRESS);
+    set_address(fd, "eth0", SIOCSIFNETMASK, INADDR_BROADCAST);
+    close(fd);
 }
 
 // Enters the pooled namespace, or a new one if that is -1, and returns its descriptor.
@@ -34,8 +81,9 @@ int enter_network(int pooled) {
     int fd = must(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket");
     must(ioctl(fd, SIOCSIFFLAGS, &(struct ifreq){.ifr_name = "lo", .ifr_flags = IFF_UP}),
          "start loopback");
+    must(set_address(fd, "lo:ipv4", SIOCSIFADDR, SECOND_LOOPBACK_ADDRESS), "add an address to loopback");
     close(fd);
-    open_low_ports();
+    permit_everyone();
     return must(open("/proc/self/ns/net", O_RDONLY | O_CLOEXEC), "open the network namespace");
 }
 
@@ -47,14 +95,14 @@ static int make_socket(int family, int type) {
 }
 
 static void add_loopback_address(int fd, int number, struct sockaddr_in address) {
-    struct ifreq alias = {0};
-    snprintf(alias.ifr_name, sizeof alias.ifr_name, "lo:%hu", number);
-    memcpy(&alias.ifr_addr, &address, sizeof address);
-    must(ioctl(fd, SIOCSIFADDR, &alias), "add an address to loopback");
+    char alias[IFNAMSIZ];
+    snprintf(alias, sizeof alias, "lo:%hu", number);
+    must(set_address(fd, alias, SIOCSIFADDR, ntohl(address.sin_addr.s_addr)), "add an address to loopback");
 }
 
 int send_listeners(struct request *request) {
     int count = take_number(request);
+    if (count > 0) look_online();
     for (int i = 0; i < count; i++) {
         bool is_tcp = take_number(request), is_new_address = take_number(request);
         struct sockaddr_in address = {.sin_family = AF_INET};
@@ -103,8 +151,6 @@ static bool counter_is_zero(const char *path, const char *label) {
 
 static bool has_sent_packets(void) { return !counter_is_zero("1/net/dev", " lo:"); }
 static bool has_sockets(void) { return !counter_is_zero("1/net/sockstat", "sockets: used"); }
-
-bool network_may_have_connections(void) { return has_sent_packets() && has_sockets(); }
 
 // A connection can outlive its process, but not without having sent a packet. A Unix socket can
 // too, by being sent through itself.

@@ -25,7 +25,8 @@ static void exec_or_set_errno(char **command) {
 // Runs in the child, which may share its parent's memory.
 static void execute(struct request *request) {
     bool has_terminal = take_number(request);
-    must(has_terminal ? setsid() : setpgid(0, 0), "make a process group");
+    // A container can write to /proc, and so change the priority of its session, which must not be the helpers'.
+    must(has_terminal || in_container() ? setsid() : setpgid(0, 0), "make a process group");
     // Another process of the sandbox can take it first.
     if (has_terminal && ioctl(STDIN_FILENO, TIOCSCTTY, 0) < 0) reject("take the terminal");
     const char *home = become_program(take_string(request));
@@ -106,7 +107,7 @@ static bool has_completed(struct program *program) {
 }
 
 static enum reason await_reason(struct program *program) {
-    enum { CHILDREN, STARTED, ORDERS, STOP, STDOUT, STDERR, EVENTS };
+    enum { CHILDREN, STARTED, ORDERS, STOP, BROKERS, STDOUT, STDERR, EVENTS };
     struct output *output = program->output;
     // Most programs print and end, and so never need a reader or a reaper.
     for (int64_t reader_at_us = INT64_MAX;;) {
@@ -124,6 +125,7 @@ static enum reason await_reason(struct program *program) {
             [STARTED] = {starting ? sandbox.starting[0] : -1, POLLIN, 0},
             [ORDERS] = {channel, starting ? POLLRDHUP : POLLIN, 0},
             [STOP] = {program->stop, POLLIN, 0},
+            [BROKERS] = {broker_events(), POLLIN, 0},
             [STDOUT] = {listening ? output->pipes[0] : -1, POLLIN, 0},
             [STDERR] = {listening ? output->pipes[1] : -1, POLLIN, 0},
         };
@@ -144,6 +146,7 @@ static enum reason await_reason(struct program *program) {
             else
                 program->obey(program, order);
         }
+        if (events[BROKERS].revents) tend_listeners();
         if (events[STDOUT].revents || events[STDERR].revents)
             reader_at_us = now_us(CLOCK_MONOTONIC) + OUTPUT_REST_US;
     }

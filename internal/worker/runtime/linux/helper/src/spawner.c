@@ -4,17 +4,7 @@
 #include <grp.h>
 #include <linux/keyctl.h>
 #include <malloc.h>
-#include <sys/resource.h>
 #include <sys/signalfd.h>
-
-enum { MAX_OPEN_FILES = 4096, MAX_PENDING_SIGNALS = 4096 };
-
-static void lower_limit(int resource, rlim_t to) {
-    struct rlimit limit;
-    must(getrlimit(resource, &limit), "getrlimit");
-    limit.rlim_cur = limit.rlim_max = to < limit.rlim_max ? to : limit.rlim_max;
-    must(setrlimit(resource, &limit), "setrlimit");
-}
 
 static void set_what_sandboxes_inherit(void) {
     // Lean sandboxes stay in these network and ipc namespaces, which the filter keeps empty.
@@ -26,14 +16,8 @@ static void set_what_sandboxes_inherit(void) {
     syscall(SYS_keyctl, KEYCTL_JOIN_SESSION_KEYRING, NULL); // an empty one, if the kernel has any
     // If the whole host runs out of memory, the kernel takes a sandbox and not the worker.
     write_text(AT_FDCWD, "/proc/self/oom_score_adj", "1000");
-    lower_limit(RLIMIT_NOFILE, MAX_OPEN_FILES);
-    lower_limit(RLIMIT_SIGPENDING, MAX_PENDING_SIGNALS);
-    lower_limit(RLIMIT_MEMLOCK, 0); // for MAP_LOCKED; the filter has mlock
-    lower_limit(RLIMIT_CORE, 1); // unlike 0, this also keeps dumps from the host's crash handler
-    lower_limit(RLIMIT_NICE, 0);
-    lower_limit(RLIMIT_RTPRIO, 0);
     empty_bounding_set();
-    install_filter();
+    install_filter(set_resource_limits());
 }
 
 // No helper handles a signal, and programs start with all of them at their defaults.

@@ -1,0 +1,53 @@
+// A broker carries out the few system calls that a filter can neither allow nor refuse, because what matters is not in
+// their arguments. The kernel holds the caller meanwhile: see seccomp_unotify(2).
+#pragma once
+#include "helper.h"
+#include <linux/capability.h>
+#include <linux/seccomp.h>
+
+// A broker's descriptors: the listener of one program's seal, and a /proc of the sandbox that can be written.
+enum { LISTENER_FD, PROC_FD };
+
+// With these it reaches into a caller. It has none while it uses what it has taken from there.
+#define OVER_CALLERS (1u << CAP_SYS_PTRACE | 1u << CAP_DAC_OVERRIDE | 1u << CAP_KILL)
+
+// One system call, whose thread waits for the answer.
+struct call {
+    uint64_t id, args[6];
+    const struct abi *abi;
+    enum brokered kind;
+    pid_t thread, process;
+    // These name the caller even if its pid is used again.
+    int status, memory, pidfd;
+    _Atomic int interruption; // the errno that the call is to end with, if it has done nothing yet
+    bool goes_to_kernel;
+    // The rest is broker.c's.
+    pthread_t server;
+    int looks_with_signal;
+    struct call *next;
+};
+
+// ---- caller.c. Each fails with errno set. ----
+
+bool open_caller(struct call *);
+void close_caller(struct call *);
+bool caller_waits(struct call *);
+uint64_t status_field(int status, const char *label, int base); // of a /proc/PID/status; 0 if it has gone
+int open_status(pid_t);
+int borrow_fd(struct call *, int fd);
+int give_fd(struct call *, int fd, bool close_on_exec); // and closes ours
+bool read_caller(struct call *, uint64_t address, void *into, size_t size);
+bool write_caller(struct call *, uint64_t address, const void *from, size_t size);
+
+// ---- transfer.c and mediate.c. Each returns what the system call would. ----
+
+extern struct timespec sandbox_began;
+long serve_transfer(struct call *);
+long serve_socket(struct call *);
+long serve_socketcall(struct call *);
+void prepare_for_tracers(void); // in an init, before its first broker
+long serve_trace_exits(struct call *);
+
+// ---- broker.c ----
+
+void run_broker(struct request *unused);

@@ -1,0 +1,25 @@
+// What seccomp.c asks of rules.h, which is compiled once for each kind of program that the machine runs.
+#pragma once
+#include <linux/filter.h>
+#include <stdbool.h>
+#include <stddef.h>
+
+// See seccomp.c for what each is for.
+enum filter { LEAN_FILTER, MAIN_FILTER, SEAL };
+
+struct filter_options {
+    bool in_container;
+    bool shares_inodes;  // with other sandboxes, through a root
+    bool may_dump_core;
+};
+
+// The calls that the seal sends to a broker.
+enum brokered { SENDFILE, SENDFILE_32, SPLICE, VMSPLICE, RAW_SOCKET, SOCKETCALL, TRACE_EXITS };
+
+struct abi {
+    unsigned architecture, pointer_bytes;
+    // Returns how many instructions it has written. They end with a verdict on every path.
+    size_t (*write_rules)(enum filter, struct filter_options, struct sock_filter *into);
+    enum brokered (*name_call)(int number);
+};
+extern const struct abi native_abi, i386_abi;

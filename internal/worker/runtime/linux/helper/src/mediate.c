@@ -1,0 +1,79 @@
+// The brokered calls that move no data.
+#include "broker.h"
+#include <linux/net.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+enum { MAX_OPTION_BYTES = 256, MAX_PIDS = 1 << 22 };
+
+// A broker is under the main filter too, so the calls below are refused whatever a 64-bit program would be.
+
+// A container's network namespace is not its own, so its CAP_NET_RAW means nothing to the kernel. Old pings need that.
+static long make_socket(struct call *call, int family, int type, int protocol) {
+    uint32_t lent = family == AF_INET || family == AF_INET6 ? 1u << CAP_NET_RAW : 0;
+    use_capabilities(status_field(call->status, "\nCapEff:", 16) & lent);
+    return give_fd(call, socket(family, type, protocol), type & SOCK_CLOEXEC);
+}
+
+long serve_socket(struct call *call) { return make_socket(call, call->args[0], call->args[1], call->args[2]); }
+
+static long make_pair(struct call *call, int family, int type, int protocol, uint32_t address) {
+    int ends[2];
+    use_capabilities(0);
+    if (socketpair(family, type, protocol, ends) < 0) return -1;
+    for (int i = 0; i < 2; i++) ends[i] = give_fd(call, ends[i], type & SOCK_CLOEXEC);
+    return ends[0] >= 0 && ends[1] >= 0 && write_caller(call, address, ends, sizeof ends) ? 0 : -1;
+}
+
+static long set_option(struct call *call, int their_fd, int level, int option, uint32_t address, uint32_t size) {
+    union {
+        char bytes[MAX_OPTION_BYTES];
+        int32_t short_time[2];
+        struct timeval time;
+    } value = {0};
+    size = MIN(size, sizeof value);
+    if (!read_caller(call, address, &value, size)) return -1;
+    if (level == SOL_SOCKET && (option == SO_RCVTIMEO || option == SO_SNDTIMEO) && size >= sizeof value.short_time) {
+        value.time = (struct timeval){value.short_time[0], value.short_time[1]};
+        size = sizeof value.time;
+    }
+    int fd = borrow_fd(call, their_fd);
+    if (fd < 0) return -1;
+    use_capabilities(0);
+    long result = setsockopt(fd, level, option, &value, size);
+    close(fd);
+    return result;
+}
+
+// A 32-bit program keeps these calls' arguments in memory, where a filter cannot look.
+long serve_socketcall(struct call *call) {
+    uint32_t args[5], which = call->args[0];
+    size_t count = which == SYS_SOCKET ? 3 : which == SYS_SOCKETPAIR ? 4 : 5;
+    if (!read_caller(call, call->args[1], args, count * sizeof *args)) return -1;
+    if (which == SYS_SOCKET) return make_socket(call, args[0], args[1], args[2]);
+    if (which == SYS_SOCKETPAIR) return make_pair(call, args[0], args[1], args[2], args[3]);
+    return set_option(call, args[0], args[1], args[2], args[3], args[4]);
+}
+
+// By pid, the processes for which PTRACE_O_TRACEEXIT has been asked. All of a sandbox's brokers share it.
+static _Atomic bool *may_stop_at_exit;
+
+void prepare_for_tracers(void) {
+    if (may_stop_at_exit) return;
+    may_stop_at_exit = mmap(NULL, MAX_PIDS, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (may_stop_at_exit == MAP_FAILED) fail("prepare for a broker");
+}
+
+// With this option even a killed process stops until its tracer lets it go. Tracers in a ring would wait for each other for
+// ever, and nothing could end their sandbox. Whoever would close a ring is traced already, or about to be, and is refused.
+long serve_trace_exits(struct call *call) {
+    int status = open_status(call->args[1]);
+    pid_t tracee = status_field(status, "\nTgid:", 10);
+    close(status);
+    errno = ESRCH;
+    if (tracee == 0) return -1;
+    may_stop_at_exit[tracee] = true;
+    call->goes_to_kernel = !may_stop_at_exit[call->process] && status_field(call->status, "\nTracerPid:", 10) == 0;
+    errno = EPERM;
+    return call->goes_to_kernel ? 0 : -1;
+}

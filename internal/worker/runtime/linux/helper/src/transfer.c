@@ -1,0 +1,164 @@
+// sendfile, splice and vmsplice put pages in pipes and sockets without copying them. Left to the kernel, those can be new pages
+// that no cgroup is charged for, from a device or /proc. Or they are cached pages that a neighbour is charged for, which
+// then cannot be evicted. So only the sandbox's own pages go by reference, and all others are copied into its memory.
+#include "broker.h"
+#include <sys/mman.h>
+#include <sys/sendfile.h>
+#include <sys/socket.h>
+#include <sys/statvfs.h>
+
+struct timespec sandbox_began;
+
+// One end of a transfer.
+struct end {
+    int fd;
+    struct statx file;
+    uint64_t offset_address; // in the caller, or 0 if the descriptor's own position is meant
+    off_t offset;
+};
+
+struct transfer {
+    struct call *call;
+    struct end from, to;
+    size_t size;
+    unsigned flags;
+    int stage[2]; // a pipe of ours, from which the kernel takes what the destination has room for
+    char buffer[PIPE_BYTES];
+};
+
+static bool is(struct end *end, mode_t type) { return (end->file.stx_mode & S_IFMT) == type; }
+static off_t *offset_of(struct end *end) { return end->offset_address ? &end->offset : NULL; }
+static size_t offset_bytes(struct call *call) { return call->kind == SENDFILE_32 ? sizeof(int32_t) : sizeof(off_t); }
+
+static long refuse(int error) {
+    errno = error;
+    return -1;
+}
+
+static bool open_end(struct call *call, struct end *end, int fd, uint64_t offset_address) {
+    end->offset_address = offset_address;
+    if (offset_address && !read_caller(call, offset_address, &end->offset, offset_bytes(call))) return false;
+    end->fd = borrow_fd(call, fd);
+    return end->fd >= 0 && statx(end->fd, "", AT_EMPTY_PATH, STATX_TYPE | STATX_SIZE | STATX_BTIME, &end->file) == 0;
+}
+
+// Only the sandbox makes files where it can write. A file of an image, which others read too, is older or has no such date.
+static bool is_sandboxs_own(struct end *end) {
+    struct statx_timestamp born = end->file.stx_btime;
+    bool is_new = born.tv_sec > sandbox_began.tv_sec || (born.tv_sec == sandbox_began.tv_sec && born.tv_nsec >= sandbox_began.tv_nsec);
+    struct statvfs mount;
+    return is(end, S_IFREG) && end->file.stx_mask & STATX_BTIME && is_new && fstatvfs(end->fd, &mount) == 0 && !(mount.f_flag & ST_RDONLY);
+}
+
+// A splice would not do: the caller could set O_DIRECT meanwhile, and the kernel would then make uncharged pages.
+static ssize_t stage_by_reference(struct transfer *t, off_t at, size_t size) {
+    if (at < 0 || (uint64_t)at >= t->from.file.stx_size) return -1;
+    size_t skipped = at % getpagesize(), length = skipped + MIN(size, t->from.file.stx_size - at);
+    char *pages = mmap(NULL, length, PROT_READ, MAP_SHARED, t->from.fd, at - skipped);
+    if (pages == MAP_FAILED) return -1;
+    ssize_t staged = vmsplice(t->stage[1], &(struct iovec){pages + skipped, length - skipped}, 1, SPLICE_F_NONBLOCK);
+    munmap(pages, length);
+    return staged;
+}
+
+static ssize_t stage_buffer(struct transfer *t, ssize_t size) { return size <= 0 ? size : write(t->stage[1], t->buffer, size); }
+
+static ssize_t deliver(struct transfer *t, ssize_t staged) {
+    return staged <= 0 ? staged : splice(t->stage[0], NULL, t->to.fd, NULL, staged, t->flags);
+}
+
+// Bytes leave the socket only once the pipe has taken them.
+static long copy_from_socket(struct transfer *t) {
+    if (t->from.offset_address || !is(&t->to, S_IFIFO)) return refuse(EINVAL);
+    ssize_t moved = deliver(t, stage_buffer(t, recv(t->from.fd, t->buffer, MIN(t->size, PIPE_BYTES), MSG_PEEK)));
+    if (moved > 0) recv(t->from.fd, t->buffer, moved, MSG_DONTWAIT);
+    return moved;
+}
+
+static long copy_from_file(struct transfer *t) {
+    off_t start = t->from.offset_address ? t->from.offset : lseek(t->from.fd, 0, SEEK_CUR);
+    if (start < 0 || is(&t->from, S_IFDIR)) return refuse(EINVAL); // such as a terminal
+    bool is_own = is_sandboxs_own(&t->from);
+    size_t done = 0;
+    ssize_t staged, moved;
+    do {
+        size_t size = MIN(t->size - done, PIPE_BYTES);
+        staged = is_own ? stage_by_reference(t, start + done, size) : -1;
+        if (staged <= 0) staged = stage_buffer(t, pread(t->from.fd, t->buffer, size, start + done));
+        moved = deliver(t, staged);
+        done += MAX(moved, 0);
+        if (is(&t->to, S_IFIFO)) t->flags |= SPLICE_F_NONBLOCK; // a pipe is waited for only until it takes something
+    } while (moved > 0 && moved == staged && done < t->size && !t->call->interruption);
+    if (done == 0) return moved;
+    t->from.offset = start + done;
+    if (!t->from.offset_address) lseek(t->from.fd, t->from.offset, SEEK_SET);
+    return done;
+}
+
+// A short count is a right answer, so this takes only the start of the first part that has anything.
+static long copy_from_memory(struct transfer *t) {
+    struct call *call = t->call;
+    size_t word = call->abi->pointer_bytes;
+    if (!is(&t->to, S_IFIFO)) return refuse(EBADF);
+    if (call->args[2] > UIO_MAXIOV) return refuse(EINVAL);
+    uint64_t base = 0, size = 0;
+    for (uint64_t part = 0, at = call->args[1]; part < call->args[2] && size == 0; part++, at += 2 * word)
+        if (!read_caller(call, at, &base, word) || !read_caller(call, at + word, &size, word)) return -1;
+    size = MIN(size, PIPE_BYTES);
+    return read_caller(call, base, t->buffer, size) ? deliver(t, stage_buffer(t, size)) : -1;
+}
+
+static long move_bytes(struct transfer *t) {
+    bool is_splice = t->call->kind == SPLICE, from_pipe = is(&t->from, S_IFIFO), to_pipe = is(&t->to, S_IFIFO);
+    // What is in a pipe is charged already, and any other destination keeps no page.
+    if (is_splice && (from_pipe || !to_pipe))
+        return splice(t->from.fd, offset_of(&t->from), t->to.fd, offset_of(&t->to), t->size, t->flags);
+    if (from_pipe) return refuse(EINVAL);
+    if (t->call->kind != VMSPLICE && !to_pipe && !is(&t->to, S_IFSOCK))
+        return sendfile(t->to.fd, t->from.fd, offset_of(&t->from), t->size);
+
+    if (t->to.offset_address) return refuse(ESPIPE);
+    if (pipe2(t->stage, O_CLOEXEC) < 0 || fcntl(t->stage[1], F_SETFL, O_NONBLOCK) < 0) return -1;
+    if (t->call->kind == VMSPLICE) return copy_from_memory(t);
+    if (t->size == 0) return 0;
+    return is(&t->from, S_IFSOCK) ? copy_from_socket(t) : copy_from_file(t);
+}
+
+static bool open_ends(struct transfer *t) {
+    struct call *call = t->call;
+    uint64_t *args = call->args;
+    if (call->kind == VMSPLICE) {
+        t->flags = args[3];
+        return open_end(call, &t->to, args[0], 0);
+    }
+    if (call->kind == SPLICE) {
+        t->size = args[4];
+        t->flags = args[5];
+        return open_end(call, &t->from, args[0], args[1]) && open_end(call, &t->to, args[2], args[3]);
+    }
+    t->size = args[3];
+    return open_end(call, &t->to, args[0], 0) && open_end(call, &t->from, args[1], args[2]);
+}
+
+static bool return_offset(struct call *call, struct end *end) {
+    return !end->offset_address || write_caller(call, end->offset_address, &end->offset, offset_bytes(call));
+}
+
+long serve_transfer(struct call *call) {
+    struct transfer t = {.call = call, .from.fd = -1, .to.fd = -1, .stage = {-1, -1}};
+    long moved = -1;
+    if (open_ends(&t)) {
+        t.size = MIN(t.size, INT32_MAX & -getpagesize()); // as the kernel does
+        use_capabilities(0);
+        moved = move_bytes(&t);
+    }
+    if (moved > 0 && !(return_offset(call, &t.from) && return_offset(call, &t.to))) moved = -1;
+    int error = errno, fds[] = {t.from.fd, t.to.fd, t.stage[0], t.stage[1]};
+    for (size_t i = 0; i < COUNT(fds); i++) close(fds[i]);
+    if (moved < 0 && error == EPIPE) {
+        use_capabilities(OVER_CALLERS);
+        syscall(SYS_pidfd_send_signal, call->pidfd, SIGPIPE, NULL, 0);
+    }
+    errno = error;
+    return moved;
+}
