@@ -611,3 +611,8 @@ The independent check and the rig of the known issues run `swarmbox init` when t
 | `TestMemoryThatNoCgroupCountsIsLimitedToo`, `TestALeanSandboxIsNotBlamedForItsNeighboursSockets` | Spliced pages are now charged to the sandbox's 32 MiB beside Python itself, where they had 32 MiB apart. So 12 MiB must pass where 24 did, and 32 must fail where 40 did. Unaccepted connections and ICMP are added. | |
 | `TestPagesThatANeighbourPinsAreNotTheProgramsFault` | Now `TestANeighbourCannotPinTheCachedPagesOfAProgram`: the victim and its command must complete, where they had to be `lost`. The cases in which a program tried to get itself `lost` went with that verdict. | |
 | `TestCannotGainPrivileges`, `TestCannotReachOtherProcesses`, `root.py` | `ptrace`, `process_vm_readv`, `name_to_handle_at` and raw ICMP are allowed, as under Docker. The tests now require that tracing a helper, `open_by_handle_at` and other raw sockets are refused. | |
+## Slow deaths
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| `TestAVerdictDoesNotWaitForASlowDeath` | It froze a killed process and wanted a result, which came after 26 s. That is a death which only the host delays, and its result must now wait. So a process spins on the sandbox's CPU account meanwhile, which makes the death costly. No assertion has changed. `TestAVerdictOutwaitsAnyHost` is new. | |

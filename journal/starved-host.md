@@ -50,3 +50,9 @@ That works only where the kernel groups sessions. No run above renewed late, so 
 ## What remains
 
 Idle workers cost CPU whatever they refuse: 200 of them used 0.6 of a core, a quarter of it on the guard's looks at idle sandboxes. A host that has less left than that cannot keep its promises.
+
+## Deaths
+
+A result waited at most 26 s for its killed processes, and 6.4 s if the sandbox had had 300, since the init measured a death's cost by each process's clock, and one that has gone takes its clock along.
+Now the worker reads the sandbox's cgroup, which misses nothing, and tells the init to stop waiting only once the deaths have used 0.2 s. A death that costs less is waited for without a limit.
+Always waiting would be simpler, but a program can make its death take minutes, and would so escape its verdict by a caller's timeout.

@@ -50,9 +50,9 @@ func ClockDrift(over time.Duration) time.Duration { return over / (LostWithin / 
 
 // A result waits for its sandbox's killed processes to die, and /run_code waits for the result.
 const (
-	// DeathWait is the longest wait for deaths that a busy host holds up.
+	// DeathWait is what a cancellation allows for deaths that a busy host holds up. Their results wait for as long as they take.
 	DeathWait = 4 * ShortDeathWait
-	// ShortDeathWait is the longest wait that a program can cause by itself.
+	// ShortDeathWait is the longest wait where no cgroup shows whether the program causes it.
 	ShortDeathWait = 6400 * time.Millisecond
 	// RunCodeGrace is how long /run_code stays silent beyond a request's timeouts.
 	RunCodeGrace = 8 * time.Second

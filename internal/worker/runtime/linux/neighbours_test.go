@@ -3,6 +3,7 @@ package linux_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -87,7 +88,7 @@ func TestADebtOfCPUIsNotLeftToTheNextSandbox(t *testing.T) {
 	h.Output(next)
 }
 
-// A frozen process stands for one that the kernel takes minutes to clear away.
+// A frozen process, with another that spins on its account, stands for one that the kernel takes minutes to clear away.
 func TestAVerdictDoesNotWaitForASlowDeath(t *testing.T) {
 	_, set := newFreezer(t)
 	h, mark := enclose(t, linux.Config{}), marker()
@@ -98,9 +99,14 @@ func TestAVerdictDoesNotWaitForASlowDeath(t *testing.T) {
 	program := awaitSleepers(t, mark, 1)[0]
 	set("cgroup.procs", program)
 	set("freezer.state", "FROZEN")
+	spinner := exec.CommandContext(t.Context(), "sh", "-c", "while :; do :; done")
+	require.NoError(t, spinner.Start())
+	require.NoError(t, os.WriteFile(cgroupOf(program, "cpuacct")+"/cgroup.procs", fmt.Append(nil, spinner.Process.Pid), 0))
 	s.Kill()
 
 	result := s.Verdict()
+	require.NoError(t, spinner.Process.Kill())
+	require.Error(t, spinner.Wait())
 	runtimetest.RequireEnding(t, result, apiv1.Reason_killed, runtime.KilledExitCode)
 	require.Equal(t, [2]string{"printed\n", "written\n"}, [2]string{string(result.Stdout), string(result.Files[0].Content)})
 	_, err := s.ReadFile(t.Context(), "out")
@@ -129,6 +135,21 @@ func TestAVerdictWaitsForADeathThatTheHostHoldsUp(t *testing.T) {
 	defer thaw.Stop()
 	runtimetest.RequireEnding(t, s.Verdict(), apiv1.Reason_killed, runtime.KilledExitCode)
 	require.Empty(t, sleepers(mark), "it has a result and is alive")
+}
+
+// A sandbox that has had many processes used to be given up on soonest.
+func TestAVerdictOutwaitsAnyHost(t *testing.T) {
+	_, set := newFreezer(t)
+	mark := marker()
+	s := enclose(t, linux.Config{}).Begin(runtimetest.Shell("for i in $(seq 310); do (:); done; exec sleep " + mark))
+	t.Cleanup(func() { set("freezer.state", "THAWED") })
+	set("cgroup.procs", awaitSleepers(t, mark, 1)[0])
+	set("freezer.state", "FROZEN")
+	s.Kill()
+
+	thaw := time.AfterFunc(timing.ShortDeathWait+2*time.Second, func() { set("freezer.state", "THAWED") })
+	runtimetest.RequireEnding(t, s.Verdict(), apiv1.Reason_killed, runtime.KilledExitCode)
+	require.False(t, thaw.Stop(), "it had a result while it was alive")
 }
 
 // The death goes on until the test takes its cause away, so it does not matter how late the test looks.

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
-	"github.com/swarmbox/swarmbox/internal/timing"
 	"github.com/swarmbox/swarmbox/internal/worker/egress"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -200,8 +199,6 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	q.number(int64(spec.MemoryMib) << 20 / scratchFraction)
 	q.number(int64(spec.CpuMillis))
 	q.number(int64(spec.MaxResultBytes))
-	q.number(timing.DeathWait.Milliseconds())
-	q.number(timing.ShortDeathWait.Milliseconds())
 	if spec.WritableRoot && p.container == nil {
 		q.number(writableRoot)
 		q.text(p.berth.cgroups.berthName())
@@ -408,6 +405,7 @@ func blameMemory(reason apiv1.Reason, exitCode int32) apiv1.Reason {
 func (p *process) readResult() (*apiv1.Result, error) {
 	var files []*apiv1.File
 	var unread []*apiv1.UnreadFile
+	var death slowDeathWatch
 	var lateFailure *failure // of a start that was slow, or else of the init, which then sends no ending
 	isIndex := func(n int64) bool { return n >= 0 && n < int64(len(p.outputFiles)) }
 	for {
@@ -432,9 +430,7 @@ func (p *process) readResult() (*apiv1.Result, error) {
 		case f.kind == frameWantsBroker:
 			p.enclosure.users.Go(func() { p.provideBroker(f.value) })
 		case f.kind == frameSlowToDie:
-			_, _ = p.vouch() // so that calls hear of a loss, and not of an end
-			p.end(runtime.ErrEnded)
-			p.berth.forgiveDebt() // a process that is throttled cannot begin to die
+			p.noteSlowDeath(&death, f.file)
 		case f.kind == frameEnded:
 			result, err := parseEnding(f.body)
 			if err != nil {

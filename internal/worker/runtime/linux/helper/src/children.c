@@ -4,8 +4,8 @@
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 
-// A lean sandbox has no /proc, so processes are found by trying each pid. This many take a few milliseconds.
-enum { MAX_PIDS_TRIED = 1 << 15 };
+// The kernel gives out lower pids only once, so they are in order of birth.
+enum { ORDERED_PIDS = 300 };
 
 // Returns the pid of a child that has exited, or 0, and leaves it to be reaped.
 static pid_t find_exited(struct children *children, idtype_t which, pid_t pid) {
@@ -54,11 +54,14 @@ bool await_child(int wait_ms) {
            read(child_signals, &signal, sizeof signal) > 0;
 }
 
-bool await_no_live_children(int64_t until_us) {
+bool await_no_live_children(int64_t until_us, int stop) {
     while (has_live_children()) {
         int64_t left_ms = (until_us - now_us(CLOCK_MONOTONIC)) / 1000;
         if (left_ms <= 0) return false;
-        await_child(left_ms);
+        struct pollfd events[] = {{child_signals, POLLIN, 0}, {stop, POLLIN, 0}};
+        poll(events, COUNT(events), left_ms);
+        if (events[1].revents) break;
+        await_child(0);
     }
     return true;
 }
@@ -77,33 +80,17 @@ struct usage children_usage(struct children *children) {
     return (struct usage){cpu_us(&reaped) + cpu_us(&first), MAX(reaped.ru_maxrss, first.ru_maxrss)};
 }
 
-// Counts the processes that were there at the last call too, so the first call returns 0.
-int64_t cpu_since_last_look_us(pid_t last_pid) {
-    static int64_t seen_us[MAX_PIDS_TRIED]; // by pid; a page that is not touched takes no memory
-    int64_t since_us = 0;
-    for (pid_t pid = 2; pid < MIN(last_pid, MAX_PIDS_TRIED); pid++) {
-        clockid_t clock;
-        struct timespec used;
-        if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &used) != 0) continue;
-        int64_t used_us = used.tv_sec * 1000000 + used.tv_nsec / 1000;
-        if (seen_us[pid] > 0) since_us += used_us - seen_us[pid];
-        seen_us[pid] = used_us;
-    }
-    return since_us;
-}
-
 // kill(-1) walks every process of the host, and holds up every fork and exit meanwhile. So a sandbox
 // that has had few processes has them killed one by one, parents first, until no more have been born.
-// Returns the last pid that was given out.
-pid_t kill_every_process(void) {
+void kill_every_process(void) {
     for (volatile pid_t pid = 2;; pid++) {
         pid_t next = vfork(); // only to see its pid
         if (next == 0) _exit(0);
         if (next < 0 || next >= ORDERED_PIDS) {
             kill(-1, SIGKILL);
-            return next < 0 ? MAX_PIDS_TRIED : next;
+            return;
         }
-        if (next == pid) return next;
+        if (next == pid) return;
         for (; pid < next; pid++) kill(pid, SIGKILL);
     }
 }

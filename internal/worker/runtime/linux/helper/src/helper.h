@@ -310,13 +310,10 @@ bool first_child_has_exited(struct children *);
 bool has_live_children(void);
 bool await_child(int wait_ms); // false if none has ended within the time
 void reap_in_background(struct children *);
-bool await_no_live_children(int64_t until_us); // false if some are alive at that time
+bool await_no_live_children(int64_t until_us, int stop); // true if none is, or stop is readable, by that time
 // What the kernel has counted for the first child and those that have been reaped.
 struct usage { int64_t cpu_us, peak_kib; } children_usage(struct children *);
-int64_t cpu_since_last_look_us(pid_t last_pid);
-// The kernel gives out lower pids only once, so they are in order of birth.
-enum { ORDERED_PIDS = 300 };
-pid_t kill_every_process(void);
+void kill_every_process(void);
 
 // ---- program.c: running something as the sandbox's user, and watching it ----
 

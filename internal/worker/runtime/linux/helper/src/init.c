@@ -4,21 +4,19 @@
 // capabilities, so the program can neither starve nor kill it.
 #include "helper.h"
 #include <linux/openat2.h>
+#include <sys/eventfd.h>
 
 enum { WRITABLE_ROOT = -1 };
 // Most sandboxes die with their program's process group within this time, which saves looking for
 // other processes.
 enum { PROMPT_DEATH_MS = 25 };
-// Slower deaths are looked at after 0.2 s, 0.4 s and so on: thousands of inits that polled would leave
-// their programs no CPU to die on.
-enum { FIRST_LOOK_MS = 200 };
-// An ordinary death takes about a millisecond of CPU.
-enum { COSTLY_DEATH_US = 200 * 1000 };
+// Slower deaths are reported after 0.2 s, and then ever less often: thousands of inits that polled would
+// leave their programs no CPU to die on.
+enum { FIRST_LOOK_MS = 200, LONGEST_LOOK_MS = 3200 };
 
 static struct iovec kept[2]; // stdout and stderr
 static size_t budget_bytes; // what is left of the result's limit
 static bool truncated;
-static int death_wait_ms, short_death_wait_ms; // from internal/timing
 
 static size_t spend(size_t bytes) {
     if (bytes > budget_bytes) {
@@ -82,25 +80,25 @@ static void obey_for_sandbox(struct program *program, struct order order) {
     channel = own;
 }
 
-// A killed process runs no more of its code, but it holds its files and locks until it has had a CPU to
-// die on. So the result waits for deaths that a busy host holds up. It does not wait for those that use
-// much CPU, since a program can make them take as long as it likes.
-static void await_deaths(pid_t last_pid) {
-    int64_t began_us = now_us(CLOCK_MONOTONIC), cost_us = 0;
-    // A sandbox that has had many processes can hide what its death costs.
-    int last_look_ms = last_pid < ORDERED_PIDS ? death_wait_ms : short_death_wait_ms;
-    for (int look_ms = FIRST_LOOK_MS; look_ms <= last_look_ms && cost_us < COSTLY_DEATH_US; look_ms *= 2) {
-        if (await_no_live_children(began_us + look_ms * 1000)) return;
-        send_frame(FRAME_SLOW_TO_DIE, 0, NULL, 0);
-        cost_us += cpu_since_last_look_us(last_pid);
+// The result waits until every process has died, or the worker finds that their deaths are costly: see ../../deaths.go.
+static void await_deaths(void) {
+    int stop_waiting = -1;
+    for (int look_ms = FIRST_LOOK_MS, waited_ms = 0;; look_ms = MIN(waited_ms, LONGEST_LOOK_MS)) {
+        if (await_no_live_children(now_us(CLOCK_MONOTONIC) + look_ms * 1000, stop_waiting)) break;
+        waited_ms = MIN(waited_ms + look_ms, LONGEST_LOOK_MS);
+        if (stop_waiting < 0) stop_waiting = eventfd(0, EFD_CLOEXEC);
+        send_parts(FRAME_SLOW_TO_DIE, 0, NULL, 0, stop_waiting);
     }
+    close(stop_waiting);
 }
 
 static void kill_sandbox(struct program *program) {
     signal_program(program, SIGKILL);
     drain_visitors();
     if (!first_child_has_exited(&program->children)) await_child(PROMPT_DEATH_MS);
-    if (has_live_children()) await_deaths(kill_every_process());
+    if (!has_live_children()) return;
+    kill_every_process();
+    await_deaths();
 }
 
 // Whatever held a pipe's lock lets go when it is killed.
@@ -161,8 +159,6 @@ void run_init(void) {
     sandbox.scratch_bytes = take_number(&request);
     sandbox.cpu_millis = take_number(&request);
     budget_bytes = take_number(&request);
-    death_wait_ms = take_number(&request);
-    short_death_wait_ms = take_number(&request);
     enter_root(&request);
 
     struct request output_files = request;
