@@ -75,7 +75,7 @@ func namesIn(path string) []string {
 		return nil
 	}
 	defer dir.Close()
-	names, _ := dir.Readdirnames(-1)
+	names, _ := dir.Readdirnames(maxDescriptorsRead + 1) // a process may have a million
 	return names
 }
 

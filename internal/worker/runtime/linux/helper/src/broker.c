@@ -1,19 +1,46 @@
 // A broker serves one program and its descendants. It runs in the sandbox's cgroups, so its memory and CPU are the
-// sandbox's. Each call has a thread, since it may block. The first thread takes the calls, and passes on interruptions.
+// sandbox's. A call may block, so one thread more than there are calls waits for the next. The first thread passes on interruptions.
 #include "broker.h"
 #include <sys/ioctl.h>
 
-enum { LOOK_MS = 10, IDLE_MS = 2000 };
+enum { LOOK_MS = 10, IDLE_US = 2000 * 1000 };
 // A signal for a whole process may be about to go to another of its threads, but not for this many looks.
 enum { LOOKS_FOR_ANY_THREAD = 10 };
 // The kernel turns this errno into EINTR or a restart, as the signal's handler asks.
 enum { ERESTARTSYS = 512 };
 #define INTERRUPT SIGUSR1
+// Since Linux 6.6, this has a caller and its broker hand each other the CPU.
+#define SET_LISTENER_FLAGS SECCOMP_IOW(4, __u64)
+enum { SYNC_WAKE_UP = 1 };
 
-static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
-static struct call *calls; // those that have a thread
+struct server {
+    pthread_t thread;
+    struct call *call; // NULL while it waits for one
+    int looks_with_signal;
+    struct server *next;
+};
+
+static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER; // for these, and what is in each server
+static struct server *servers;
+static int waiting_servers;
+static int64_t busy_at_us;
+
+static bool is_idle(void) { return now_us(CLOCK_MONOTONIC) - busy_at_us > IDLE_US; }
+
+static bool take_call(struct call *call) {
+    struct seccomp_notif notice = {0};
+    if (ioctl(LISTENER_FD, SECCOMP_IOCTL_NOTIF_RECV, &notice) < 0) return false;
+    const struct abi *abi = abi_of(notice.data.arch);
+    *call = (struct call){.id = notice.id, .thread = notice.pid, .abi = abi, .kind = abi->name_call(notice.data.nr)};
+    for (size_t i = 0; i < COUNT(call->args); i++)
+        call->args[i] = abi == &native_abi ? notice.data.args[i] : (uint32_t)notice.data.args[i];
+    use_capabilities(OVER_CALLERS);
+    call->error = open_caller(call) ? 0 : errno;
+    return true;
+}
 
 static long carry_out(struct call *call) {
+    if ((errno = call->error)) return -1;
     switch (call->kind) {
     case RAW_SOCKET:
         return serve_socket(call);
@@ -26,83 +53,77 @@ static long carry_out(struct call *call) {
     }
 }
 
-static void answer(struct call *call, long result) {
+static void answer(struct call *call) {
+    long result = carry_out(call);
     int error = errno == EINTR && call->interruption ? call->interruption : errno;
     struct seccomp_notif_resp response = {.id = call->id, .val = MAX(result, 0), .error = result < 0 ? -error : 0};
     if (call->goes_to_kernel) response.flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE;
     (void)TEMP_FAILURE_RETRY(ioctl(LISTENER_FD, SECCOMP_IOCTL_NOTIF_SEND, &response)); // the caller may have been killed
 }
 
-static void forget(struct call *call) {
-    close_caller(call);
-    free(call);
+static void *serve(void *argument);
+
+// This fails in a sandbox that has all the threads that it may. Calls then wait for each other.
+static void add_server(void) {
+    struct server *server = calloc(1, sizeof *server);
+    if (!server || !try_thread(&server->thread, serve, server)) return free(server);
+    pthread_detach(server->thread);
+    server->next = servers;
+    servers = server;
+    waiting_servers++;
 }
 
 static void *serve(void *argument) {
-    struct call *call = argument;
-    answer(call, carry_out(call));
-    pthread_mutex_lock(&lock);
-    struct call **link = &calls;
-    while (*link != call) link = &(*link)->next;
-    *link = call->next;
+    struct server *self = argument, **link = &servers;
+    for (struct call call;; pthread_mutex_unlock(&lock)) {
+        bool has_call = take_call(&call);
+        pthread_mutex_lock(&lock);
+        if (!has_call && is_idle()) break;
+        if (!has_call) continue;
+        self->call = &call;
+        self->looks_with_signal = 0;
+        if (--waiting_servers == 0) add_server();
+        pthread_mutex_unlock(&lock);
+        answer(&call);
+        pthread_mutex_lock(&lock);
+        close_caller(&call);
+        self->call = NULL;
+        waiting_servers++;
+        busy_at_us = now_us(CLOCK_MONOTONIC);
+    }
+    while (*link != self) link = &(*link)->next;
+    *link = self->next;
+    waiting_servers--;
     pthread_mutex_unlock(&lock);
-    forget(call);
+    free(self);
     return NULL;
 }
 
-static bool start_serving(struct call *call) {
-    pthread_mutex_lock(&lock);
-    bool has_thread = try_thread(&call->server, serve, call);
-    if (has_thread) {
-        pthread_detach(call->server);
-        call->next = calls;
-        calls = call;
-    }
-    pthread_mutex_unlock(&lock);
-    return has_thread;
-}
-
-static void take_call(void) {
-    struct seccomp_notif notice = {0};
-    struct call *call = calloc(1, sizeof *call);
-    if (!call || ioctl(LISTENER_FD, SECCOMP_IOCTL_NOTIF_RECV, &notice) < 0) return free(call);
-    call->id = notice.id;
-    call->thread = notice.pid;
-    call->abi = abi_of(notice.data.arch);
-    call->kind = call->abi->name_call(notice.data.nr);
-    for (size_t i = 0; i < COUNT(call->args); i++)
-        call->args[i] = call->abi == &native_abi ? notice.data.args[i] : (uint32_t)notice.data.args[i];
-    bool is_open = open_caller(call);
-    if (is_open && start_serving(call)) return;
-    // A sandbox that has all the threads that it may is served one call at a time.
-    answer(call, is_open ? carry_out(call) : -1);
-    forget(call);
-    use_capabilities(OVER_CALLERS);
-}
-
 // Returns the errno with which a call that blocks is to end, or 0. Only a kill wakes a caller, so we look for its signals.
-static int interruption_of(struct call *call) {
+static int interruption_of(struct server *server) {
+    struct call *call = server->call;
     if (!caller_waits(call)) return EINTR;
     uint64_t heard = ~status_field(call->status, "\nSigBlk:", 16);
     if (status_field(call->status, "\nSigPnd:", 16) & heard) return ERESTARTSYS;
     bool is_pending = status_field(call->status, "\nShdPnd:", 16) & heard;
     if (is_pending && status_field(call->status, "\nThreads:", 10) == 1) return ERESTARTSYS;
-    call->looks_with_signal = is_pending ? call->looks_with_signal + 1 : 0;
-    return call->looks_with_signal > LOOKS_FOR_ANY_THREAD ? EINTR : 0;
+    server->looks_with_signal = is_pending ? server->looks_with_signal + 1 : 0;
+    return server->looks_with_signal > LOOKS_FOR_ANY_THREAD ? EINTR : 0;
 }
 
-// Returns whether any call is in progress.
-static bool pass_on_interruptions(void) {
-    static int64_t next_look_us;
+// Returns false once the broker has been idle for long enough, and its servers have ended.
+static bool look_after_servers(void) {
     pthread_mutex_lock(&lock);
-    bool is_busy = calls, is_due = now_us(CLOCK_MONOTONIC) >= next_look_us;
-    for (struct call *call = calls; is_due && call; call = call->next) {
-        if (!call->interruption) call->interruption = interruption_of(call);
-        if (call->interruption) pthread_kill(call->server, INTERRUPT);
+    for (struct server *server = servers; server; server = server->next) {
+        struct call *call = server->call;
+        if (call) busy_at_us = now_us(CLOCK_MONOTONIC);
+        if (call && !call->interruption) call->interruption = interruption_of(server);
+        if (call ? call->interruption : is_idle()) pthread_kill(server->thread, INTERRUPT);
     }
+    if (waiting_servers == 0 && !is_idle()) add_server();
+    bool has_servers = servers;
     pthread_mutex_unlock(&lock);
-    if (is_due) next_look_us = now_us(CLOCK_MONOTONIC) + LOOK_MS * 1000;
-    return is_busy;
+    return has_servers;
 }
 
 static void do_nothing(int signal) { (void)signal; }
@@ -114,19 +135,21 @@ void run_broker(struct request *unused) {
     // If the sandbox runs out of memory, the kernel takes every other process first.
     try_setting(PROC_FD, "self/oom_score_adj", "0");
     become_broker();
-    use_capabilities(OVER_CALLERS);
+    ioctl(LISTENER_FD, SET_LISTENER_FLAGS, SYNC_WAKE_UP);
     sigset_t interrupt;
     sigemptyset(&interrupt);
     sigaddset(&interrupt, INTERRUPT);
     sigaction(INTERRUPT, &(struct sigaction){.sa_handler = do_nothing}, NULL);
     sigprocmask(SIG_UNBLOCK, &interrupt, NULL);
+    busy_at_us = now_us(CLOCK_MONOTONIC);
     for (;;) {
-        bool is_busy = pass_on_interruptions();
-        struct pollfd listener = {LISTENER_FD, POLLIN, 0};
-        poll(&listener, 1, is_busy ? LOOK_MS : IDLE_MS);
-        if (listener.revents & POLLIN)
-            take_call();
-        else if (listener.revents & POLLHUP || !is_busy)
-            return;
+        bool has_servers = look_after_servers();
+        struct pollfd listener = {LISTENER_FD, has_servers ? 0 : POLLIN, 0};
+        poll(&listener, 1, LOOK_MS);
+        if (listener.revents & POLLHUP || (!has_servers && !listener.revents)) return;
+        struct call call;
+        if (has_servers || !take_call(&call)) continue;
+        answer(&call); // with no thread to spare, and so with nobody to interrupt it
+        close_caller(&call);
     }
 }

@@ -19,12 +19,9 @@ struct call {
     pid_t thread, process;
     // These name the caller even if its pid is used again.
     int status, memory, pidfd;
+    int error;                // why those could not be opened, or 0
     _Atomic int interruption; // the errno that the call is to end with, if it has done nothing yet
     bool goes_to_kernel;
-    // The rest is broker.c's.
-    pthread_t server;
-    int looks_with_signal;
-    struct call *next;
 };
 
 // ---- caller.c. Each fails with errno set. ----

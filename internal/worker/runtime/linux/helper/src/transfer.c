@@ -23,7 +23,7 @@ struct transfer {
     size_t size;
     unsigned flags;
     int stage[2]; // a pipe of ours, from which the kernel takes what the destination has room for
-    char buffer[PIPE_BYTES];
+    char *buffer; // of PIPE_BYTES
 };
 
 static bool is(struct end *end, mode_t type) { return (end->file.stx_mode & S_IFMT) == type; }
@@ -145,7 +145,8 @@ static bool return_offset(struct call *call, struct end *end) {
 }
 
 long serve_transfer(struct call *call) {
-    struct transfer t = {.call = call, .from.fd = -1, .to.fd = -1, .stage = {-1, -1}};
+    char buffer[PIPE_BYTES];
+    struct transfer t = {.call = call, .buffer = buffer, .from.fd = -1, .to.fd = -1, .stage = {-1, -1}};
     long moved = -1;
     if (open_ends(&t)) {
         t.size = MIN(t.size, INT32_MAX & -getpagesize()); // as the kernel does
