@@ -106,6 +106,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [cluster-map.md](cluster-map.md) | The cluster's map, and why only `swarmbox init` founds a cell |
 | [broker.md](broker.md) | `sendfile`, 32-bit sockets and tracers, by seccomp notification |
 | [baseline.md](baseline.md) | The commit that later versions are measured against |
+| [tombstones.md](tombstones.md) | A result is stored however long its worker was away; what a very old backup may tell the feeds |
 | [unreadable-results.md](unreadable-results.md) | An error of the store never makes a result lost: the cursor owes it |
 | [proxy.md](proxy.md) | E2B's API and `/run_code` move to the trainer's machine, which ends with the proxy |
 | [stalls.md](stalls.md) | Capacity is what the host has, and waiting for a neighbour's CPU or disk extends a timeout |

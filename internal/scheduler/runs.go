@@ -47,16 +47,7 @@ func (s *Scheduler) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	totals := map[string]*apiv1.Counts{}
-	for _, cell := range cells {
-		for _, run := range cell.Runs {
-			sum := totals[run.Name]
-			totals[run.Name] = &apiv1.Counts{
-				Running: sum.GetRunning() + run.Counts.GetRunning(), Exited: sum.GetExited() + run.Counts.GetExited(),
-				Lost: sum.GetLost() + run.Counts.GetLost(), Stored: sum.GetStored() + run.Counts.GetStored(),
-			}
-		}
-	}
+	totals := sumRuns(cells)
 	resp := &apiv1.ListRunsResponse{}
 	for _, cell := range cells {
 		if resp.KeysKeptS == nil || cell.GetKeysKeptS() < resp.GetKeysKeptS() {
@@ -66,14 +57,45 @@ func (s *Scheduler) ListRuns(ctx context.Context, req *apiv1.ListRunsRequest) (*
 	if slices.ContainsFunc(cells, (*apiv1.ListRunsResponse).GetStale) {
 		resp.Stale = new(true)
 	}
+	if slices.ContainsFunc(cells, (*apiv1.ListRunsResponse).GetIncomplete) {
+		resp.Incomplete = new(true)
+	}
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		if len(resp.Runs) == int(limit) {
 			resp.Cursor = &resp.Runs[limit-1].Name
 			break
 		}
-		resp.Runs = append(resp.Runs, &apiv1.Run{Name: name, Counts: totals[name]})
+		resp.Runs = append(resp.Runs, totals[name])
 	}
 	return resp, nil
+}
+
+// sumRuns gives no counts for a run of which some cell may have dropped its own.
+func sumRuns(cells []*apiv1.ListRunsResponse) map[string]*apiv1.Run {
+	totals, incomplete := map[string]*apiv1.Run{}, 0
+	countedIn, uncounted := map[string]int{}, map[string]bool{} // the first counts only cells that are incomplete
+	for _, cell := range cells {
+		if cell.GetIncomplete() {
+			incomplete++
+		}
+		for _, run := range cell.Runs {
+			sum := totals[run.Name].GetCounts()
+			totals[run.Name] = &apiv1.Run{Name: run.Name, Counts: &apiv1.Counts{
+				Running: sum.GetRunning() + run.Counts.GetRunning() + run.GetRunning(), Exited: sum.GetExited() + run.Counts.GetExited(),
+				Lost: sum.GetLost() + run.Counts.GetLost(), Stored: sum.GetStored() + run.Counts.GetStored(),
+			}}
+			uncounted[run.Name] = uncounted[run.Name] || run.Counts == nil
+			if cell.GetIncomplete() {
+				countedIn[run.Name]++
+			}
+		}
+	}
+	for name, run := range totals {
+		if uncounted[name] || countedIn[name] < incomplete {
+			run.Running, run.Counts = &run.Counts.Running, nil
+		}
+	}
+	return totals
 }
 
 // List goes in order of ID, so its cursor is just the last ID.

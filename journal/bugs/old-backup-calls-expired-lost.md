@@ -1,4 +1,4 @@
-# After a repair from a very old disk, sandboxes that had expired are called lost (open)
+# After a repair from a very old disk, sandboxes that had expired are called lost ([mended later](../tombstones.md#a-very-old-backup))
 
 **How it showed.** By reading, and then in `old_backup_calls_expired_lost`. A sandbox is running when a backup is taken, and then exits. If the backup is restored after its result has expired, its feed says `lost`.
 If its worker's incarnation ended over 7 days before, so does its status.

@@ -1,4 +1,4 @@
-# A result that comes after 7 days is not stored (open)
+# A result that comes after 7 days is not stored (mended by [tombstones](../tombstones.md))
 
 **How it shows.** `result_after_seven_days_is_refused`. A worker records a result, and is away for over 7 days. The ledger refuses the result, though promise 7 has no such limit.
 Until 0.4.0 this was only a condition in limits.md.

@@ -130,6 +130,9 @@ func (c Console) Sandboxes(sandboxes []*apiv1.Sandbox) {
 func (c Console) Runs(runs []*apiv1.Run) {
 	table(c, runs, "RUN RUNNING EXITED LOST STORED", func(run *apiv1.Run) []any {
 		n := run.Counts
+		if n == nil {
+			return []any{run.Name, run.GetRunning(), "?", "?", "?"}
+		}
 		return []any{run.Name, n.GetRunning(), n.GetExited(), n.GetLost(), n.GetStored()}
 	})
 }

@@ -8,7 +8,7 @@ import "slices"
 const (
 	// maxLive is several times the workers of the largest machine.
 	maxLive = 2048
-	// Beyond maxEnded, a certificate's oldest incarnations are forgotten before lateResultWindow has passed.
+	// Beyond maxEnded, a certificate's oldest incarnations are forgotten before keptWholeFor has passed.
 	maxEnded = 16 << 10
 	// maxAbsentKinds bounds what Absent says of one certificate's workers.
 	maxAbsentKinds = 16

@@ -10,10 +10,7 @@ import (
 )
 
 const (
-	// lateResultWindow is how long an incarnation is remembered after it ends, with those of its
-	// sandboxes that have no result. Until then its worker can come back and ship what it recorded.
-	lateResultWindow = 7 * 24 * time.Hour
-	maxExpireEvery   = 30 * time.Second
+	maxExpireEvery = 30 * time.Second
 	// maxDrops is the most records, and the most runs, that one entry drops. That takes a few tenths of a second.
 	maxDrops = 64 << 10
 	// noteExpiryAhead gives collectors time to note an expiry before it is due. It is no more than clockS adds to each retention.
@@ -23,7 +20,8 @@ const (
 )
 
 // expire drops all that has outlived its retention, which is what makes memory and disk level off.
-func (s *State) expire() {
+func (s *State) expire(c *ledgerv1.Expire) {
+	s.head.Upgraded = s.head.Upgraded || c.Upgraded
 	s.expireResults(s.keptResults())
 	s.expireSpent()
 	s.expireCancels(s.Retention())
@@ -42,10 +40,15 @@ func (s *State) expireRecordsAndRuns() {
 
 // expireRecords marks all that have expired, drops the first of them, and returns how many it dropped.
 func (s *State) expireRecords() (dropped int) {
-	retention, surplus := s.Retention(), s.surplus()
+	s.noteShipped()
+	retention, surplus, surplusTombstones := s.Retention(), s.surplus(), s.surplusTombstones()
 	for _, number := range s.Incarnations() {
 		inc := s.incarnations[number]
-		forgotten := inc.closed() && (s.age(inc.EndedMs) > max(lateResultWindow, retention) || surplus[inc])
+		old := inc.closed() && s.age(inc.EndedMs) > max(keptWholeFor, retention)
+		forgotten := surplusTombstones[inc] || old && !s.mayHaveResults(inc) || inc.closed() && surplus[inc] && !inc.Tombstone
+		if old && !forgotten && !inc.Tombstone {
+			inc.entomb()
+		}
 		for r := range inc.records.all() {
 			s.expireIfDue(inc, r)
 		}
@@ -57,7 +60,9 @@ func (s *State) expireRecords() (dropped int) {
 			if inc.Earlier && r.expired && r.segment != 0 {
 				inc.Counted = inc.Counted.With(r.seq)
 			}
-			if !forgotten && (!r.expired || s.keyKeptFor(&r) > 0 || resultMayCome || !inc.gone(r.seq)) {
+			if inc.Tombstone {
+				inc.bury(&r)
+			} else if !forgotten && (!r.expired || s.keyKeptFor(&r) > 0 || resultMayCome || !inc.gone(r.seq)) {
 				return false
 			}
 			s.releaseRun(r.run)

@@ -42,6 +42,9 @@ func (r *record) item(incarnation uint32, kind itemKind) item {
 }
 
 func (s *State) appendFeed(incarnation uint32, r *record, kind itemKind) {
+	if (kind == itemLost || kind == itemResultLost) && s.withholds(s.incarnations[incarnation], r) {
+		return
+	}
 	s.noteEra()
 	s.head.FeedHead++
 	s.runsByNumber[r.run].Last = s.head.FeedHead

@@ -75,7 +75,7 @@ func FuzzApply(f *testing.F) {
 				twin, err = Restore(testConfig, s.Checkpoint(), now)
 				require.NoError(t, err)
 			case 2:
-				d := []time.Duration{time.Second, time.Hour, lateResultWindow}[source.Below(3)]
+				d := []time.Duration{time.Second, time.Hour, keptWholeFor}[source.Below(3)]
 				now = now.Add(d)
 				s.head.ClockMs += d.Milliseconds() // as so many small steps would
 				twin.head.ClockMs += d.Milliseconds()
@@ -100,7 +100,7 @@ func FuzzRestore(f *testing.F) {
 		if err != nil {
 			return
 		}
-		for _, at := range []time.Time{now, now.Add(time.Minute), now.Add(2 * lateResultWindow)} {
+		for _, at := range []time.Time{now, now.Add(time.Minute), now.Add(2 * keptWholeFor)} {
 			readAll(s, &protofuzz.Source{}, at)
 			s.head.ClockMs = s.ClockMs(at)
 			s.Apply(&ledgerv1.Batch{ClockMs: s.ClockMs(at), Commands: s.Chores(at, true, 1)}, at)

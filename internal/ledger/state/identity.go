@@ -44,7 +44,9 @@ func (s *State) HasHadWorkers() bool { return s.head.NextIncarnation != s.head.F
 func (s *State) Owners() int {
 	owners := map[string]bool{}
 	for _, inc := range s.incarnations {
-		owners[cmp.Or(inc.Certificate, inc.Worker.GetName())] = true
+		if !inc.Tombstone {
+			owners[cmp.Or(inc.Certificate, inc.Worker.GetName())] = true
+		}
 	}
 	return len(owners)
 }

@@ -113,6 +113,7 @@ func (s *State) noteOf(inc *incarnation, room *noteRoom) *nodev1.Notes_Incarnati
 	if inc.Earlier && s.renewalIsDue(inc) {
 		room.seqs -= s.repeatEarlier(inc, note)
 	}
+	s.noteForgotten(inc, note)
 	room.bytes -= note.SizeVT()
 	for seq := range inc.UnnotedLosses.All() {
 		r := inc.records.get(seq)
@@ -257,7 +258,8 @@ func validNote(note *nodev1.Notes_Incarnation) bool {
 
 func validSets(inc *ledgerv1.Incarnation) bool {
 	return inc.Counted.Valid() && inc.Expired.Valid() && inc.UnnotedLosses.Valid() && inc.UnnotedExpiries.Valid() &&
-		inc.Unexpired.Valid() && inc.Exited.Valid() && inc.UnnotedExits.Valid() && inc.Last.GetStarted().Valid()
+		inc.Unexpired.Valid() && inc.Exited.Valid() && inc.UnnotedExits.Valid() &&
+		inc.Unstored.Valid() && inc.LossesRead.Valid() && inc.Withheld.Valid() && inc.Last.GetStarted().Valid()
 }
 
 // readNotes takes those of an earlier life, in any order.
@@ -278,6 +280,7 @@ func (s *State) readNotes(notes *nodev1.Notes) {
 		}
 		inc.EndNoted = inc.EndNoted || note.Ended
 		s.readExpiries(inc, note)
+		s.readForgotten(inc, note)
 		for seq := range note.Exited.All() {
 			inc.Exited = inc.Exited.WithRecent(seq)
 		}
@@ -325,9 +328,11 @@ func (s *State) readExpiries(inc *incarnation, note *nodev1.Notes_Incarnation) {
 
 func (s *State) readLoss(inc *incarnation, loss *nodev1.Change, guessed bool) {
 	r := s.recordFor(inc, loss)
-	switch {
-	case r == nil:
+	if r == nil {
 		return
+	}
+	s.lossIsNoted(inc, r)
+	switch {
 	case guessed && inc.Recovering: // its result may yet come
 		return
 	case guessed:

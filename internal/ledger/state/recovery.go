@@ -110,7 +110,7 @@ func (s *State) advanceRecovery() {
 	if (!r.Over || len(r.InDoubt) > 0) && (r.Indexed || r.RecentRead) && !s.lastLifeMayRun() {
 		s.closeRecovered()
 	}
-	if r.Over && s.age(r.BeganMs) > lateResultWindow {
+	if r.Over && s.age(r.BeganMs) > keptWholeFor {
 		for _, number := range r.InDoubt {
 			s.closeEarlier(s.incarnations[number], false)
 		}

@@ -95,6 +95,7 @@ func (s *State) store(e *nodev1.CommitRequest_Entry, segment uint32) *record {
 	if inc == nil {
 		return nil
 	}
+	s.unbury(inc, e.Exit)
 	r := s.step(inc, e.Exit) // a result can outrun the publish of its exit
 	if r == nil || r.segment != 0 {
 		return nil

@@ -1,11 +1,13 @@
 package state
 
 import (
+	"slices"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/results/feedindex"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
 // maxIdleRuns bounds the runs that are kept only for their counts. Feeds do not need them.
@@ -28,7 +30,7 @@ func (s *State) runNamed(name string) *run {
 		for s.head.LastRun == 0 || s.runsByNumber[s.head.LastRun] != nil {
 			s.head.LastRun++
 		}
-		s.addRun(&ledgerv1.Run{Number: s.head.LastRun, Name: name, Counts: &apiv1.Counts{}, BeganMs: s.steadyMs()})
+		s.addRun(&ledgerv1.Run{Number: s.head.LastRun, Name: name, Counts: &apiv1.Counts{}, BeganMs: s.steadyMs(), Reopened: s.mayHaveDropped(name)})
 	}
 	return s.runs[name]
 }
@@ -83,6 +85,9 @@ func (s *State) expireRuns() (dropped int) {
 		s.idleRuns.PopMin()
 		if oldest.last > s.head.FeedExpired {
 			s.noteRunLost()
+			if s.head.Upgraded {
+				s.head.RunsDroppedThrough = max(s.head.RunsDroppedThrough, oldest.last)
+			}
 		}
 		r := s.runsByNumber[oldest.number]
 		delete(s.runs, r.Name)
@@ -90,6 +95,18 @@ func (s *State) expireRuns() (dropped int) {
 		s.runNames.Delete(r.Name)
 	}
 	return dropped
+}
+
+// hasDroppedRuns reports whether the feed still has entries of a run whose counts were dropped.
+func (s *State) hasDroppedRuns() bool { return s.head.RunsDroppedThrough > s.head.FeedExpired }
+
+// mayHaveDropped reports whether a run that is not kept may be such a one. It was idle, so its entries are all in index files.
+func (s *State) mayHaveDropped(name string) bool {
+	fingerprint := feedindex.Fingerprint(name)
+	return s.hasDroppedRuns() && slices.ContainsFunc(s.head.IndexFiles, func(file *nodev1.IndexFile) bool {
+		_, found := slices.BinarySearch(file.Runs, fingerprint)
+		return found
+	})
 }
 
 func (s *State) noteRunLost() { s.head.RunLostMs = new(s.steadyMs()) }
@@ -110,12 +127,19 @@ func (s *State) ListRuns(req *apiv1.ListRunsRequest) *apiv1.ListRunsResponse {
 	resp := &apiv1.ListRunsResponse{}
 	add := func(name string) bool {
 		if r := s.runs[name]; r != nil && name != req.Cursor {
-			resp.Runs = append(resp.Runs, &apiv1.Run{Name: name, Counts: r.Counts.CloneVT()})
+			listed := &apiv1.Run{Name: name, Counts: r.Counts.CloneVT()}
+			if r.Reopened {
+				listed.Counts, listed.Running = nil, new(r.Counts.Running)
+			}
+			resp.Runs = append(resp.Runs, listed)
 		}
 		return len(resp.Runs) < int(req.Limit)
 	}
 	if req.WithKeysKept {
 		resp.KeysKeptS = new(s.keysKept(req.Run).Seconds())
+	}
+	if s.hasDroppedRuns() && (req.Run == "" || s.runs[req.Run] == nil && s.mayHaveDropped(req.Run)) {
+		resp.Incomplete = new(true)
 	}
 	if req.Run != "" {
 		add(req.Run)

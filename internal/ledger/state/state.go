@@ -141,6 +141,7 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 			s.retain(c.Retain)
 		case c.Join != nil:
 			s.join(c, now)
+			s.notePrevious(c.Join)
 			s.hearWorker(c.Vouches, now)
 		case c.Publish != nil:
 			s.publish(c, now)
@@ -179,7 +180,7 @@ func (s *State) Apply(batch *ledgerv1.Batch, now time.Time) {
 			s.expireFeed()
 			s.expireRecordsAndRuns()
 		case c.Expire != nil:
-			s.expire()
+			s.expire(c.Expire)
 			s.nextTerm()
 			s.expiredAt = now
 		}
@@ -220,8 +221,8 @@ func (s *State) Chores(now time.Time, leader bool, random uint64) []*ledgerv1.Co
 	if c := s.panelChore(now, random); c != nil {
 		commands = append(commands, c)
 	}
-	if now.Sub(s.expiredAt) >= min(s.Retention()/8, s.ResultRetention()/8, maxExpireEvery) {
-		commands = append(commands, &ledgerv1.Command{Expire: &ledgerv1.Expire{}})
+	if !s.head.Upgraded || now.Sub(s.expiredAt) >= min(s.Retention()/8, s.ResultRetention()/8, maxExpireEvery) {
+		commands = append(commands, &ledgerv1.Command{Expire: &ledgerv1.Expire{Upgraded: true}})
 	}
 	if s.head.MoreToExpire {
 		commands = append(commands, &ledgerv1.Command{ExpireMore: true})

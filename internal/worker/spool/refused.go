@@ -54,7 +54,7 @@ func (s *Spool) setAside(shipments []*nodev1.Shipment, refused []uint32) error {
 		}
 	}
 	slog.Error("the ledger does not know the incarnations that recorded some results as this worker's, so they are in no feed: "+
-		"this disk may have been away for over 7 days. They are offered again after each join", "incarnations", refused, "kept_in", dir)
+		"this disk may be an old copy. They are offered again after each join", "incarnations", refused, "kept_in", dir)
 	return errors.Join(log.Sync(), log.Close())
 }
 

@@ -3107,9 +3107,12 @@ func (x *ListRunsRequest) GetWithKeysKept() bool {
 }
 
 type Run struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Counts        *Counts                `protobuf:"bytes,2,opt,name=counts,proto3" json:"counts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Left out if a cell may have dropped some, because it has over 100,000 idle runs.
+	Counts *Counts `protobuf:"bytes,2,opt,name=counts,proto3" json:"counts,omitempty"`
+	// Given in place of the counts, since this one is always known.
+	Running       *uint64 `protobuf:"varint,420,opt,name=running,proto3,oneof" json:"running,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3158,9 +3161,18 @@ func (x *Run) GetCounts() *Counts {
 	return nil
 }
 
+func (x *Run) GetRunning() uint64 {
+	if x != nil && x.Running != nil {
+		return *x.Running
+	}
+	return 0
+}
+
 type ListRunsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Runs  []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	// Left out unless a cell has dropped idle runs that might have been listed. Their feeds are whole.
+	Incomplete *bool  `protobuf:"varint,420,opt,name=incomplete,proto3,oneof" json:"incomplete,omitempty"`
+	Runs       []*Run `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
 	// For at least this long, each key that has a result in the run's feed still finds its sandbox. So a client that resumes
 	// can send its keys without reading the feed first. It is 0 if some may have expired, or if the run's counts may have been dropped.
 	KeysKeptS *float64 `protobuf:"fixed64,20,opt,name=keys_kept_s,json=keysKeptS,proto3,oneof" json:"keys_kept_s,omitempty"`
@@ -3200,6 +3212,13 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
 	return file_api_v1_api_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *ListRunsResponse) GetIncomplete() bool {
+	if x != nil && x.Incomplete != nil {
+		return *x.Incomplete
+	}
+	return false
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -4722,16 +4741,23 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12$\n" +
-	"\x0ewith_keys_kept\x18\x14 \x01(\bR\fwithKeysKept\"F\n" +
+	"\x0ewith_keys_kept\x18\x14 \x01(\bR\fwithKeysKept\"r\n" +
 	"\x03Run\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
-	"\x06counts\x18\x02 \x01(\v2\x13.swarmbox.v1.CountsR\x06counts\"\xba\x01\n" +
+	"\x06counts\x18\x02 \x01(\v2\x13.swarmbox.v1.CountsR\x06counts\x12\x1e\n" +
+	"\arunning\x18\xa4\x03 \x01(\x04H\x00R\arunning\x88\x01\x01B\n" +
+	"\n" +
+	"\b_running\"\xef\x01\n" +
 	"\x10ListRunsResponse\x12$\n" +
+	"\n" +
+	"incomplete\x18\xa4\x03 \x01(\bH\x00R\n" +
+	"incomplete\x88\x01\x01\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.swarmbox.v1.RunR\x04runs\x12#\n" +
-	"\vkeys_kept_s\x18\x14 \x01(\x01H\x00R\tkeysKeptS\x88\x01\x01\x12\x19\n" +
+	"\vkeys_kept_s\x18\x14 \x01(\x01H\x01R\tkeysKeptS\x88\x01\x01\x12\x19\n" +
 	"\x05stale\x18\n" +
-	" \x01(\bH\x01R\x05stale\x88\x01\x01\x12\x1b\n" +
-	"\x06cursor\x18\x02 \x01(\tH\x02R\x06cursor\x88\x01\x01B\x0e\n" +
+	" \x01(\bH\x02R\x05stale\x88\x01\x01\x12\x1b\n" +
+	"\x06cursor\x18\x02 \x01(\tH\x03R\x06cursor\x88\x01\x01B\r\n" +
+	"\v_incompleteB\x0e\n" +
 	"\f_keys_kept_sB\b\n" +
 	"\x06_staleB\t\n" +
 	"\a_cursor\"\xa8\x01\n" +
@@ -5074,6 +5100,7 @@ func file_api_v1_api_proto_init() {
 	file_api_v1_api_proto_msgTypes[8].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[11].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[37].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[38].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}

@@ -920,7 +920,9 @@ func (x *Reseat) GetClosing() bool {
 }
 
 type Expire struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sets Header.upgraded.
+	Upgraded      bool `protobuf:"varint,420,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -953,6 +955,13 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
 	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Expire) GetUpgraded() bool {
+	if x != nil {
+		return x.Upgraded
+	}
+	return false
 }
 
 type Checkpoint struct {
@@ -1071,8 +1080,13 @@ type Header struct {
 	NextIncarnation  uint32 `protobuf:"varint,4,opt,name=next_incarnation,json=nextIncarnation,proto3" json:"next_incarnation,omitempty"`
 	LastRun          uint32 `protobuf:"varint,5,opt,name=last_run,json=lastRun,proto3" json:"last_run,omitempty"`
 	// When a run that may have had results in the feed was last dropped, or lost in a repair.
-	RunLostMs *int64      `protobuf:"varint,90,opt,name=run_lost_ms,json=runLostMs,proto3,oneof" json:"run_lost_ms,omitempty"`
-	Counts    *v11.Counts `protobuf:"bytes,6,opt,name=counts,proto3" json:"counts,omitempty"`
+	RunLostMs *int64 `protobuf:"varint,90,opt,name=run_lost_ms,json=runLostMs,proto3,oneof" json:"run_lost_ms,omitempty"`
+	// The last position of the feed that a run has whose counts were dropped before it had expired.
+	RunsDroppedThrough uint64 `protobuf:"varint,421,opt,name=runs_dropped_through,json=runsDroppedThrough,proto3" json:"runs_dropped_through,omitempty"`
+	// The log has passed its entries from 0.4.0. Those must replay by that version's rules, or replicas would differ by when they
+	// had made their checkpoints. That version left no tombstones, withheld no losses, and did not mark reopened runs.
+	Upgraded bool        `protobuf:"varint,420,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
+	Counts   *v11.Counts `protobuf:"bytes,6,opt,name=counts,proto3" json:"counts,omitempty"`
 	// Exits that were published, and whose results are neither stored nor given up on.
 	Backlog uint64    `protobuf:"varint,7,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	Panel   *v1.Panel `protobuf:"bytes,8,opt,name=panel,proto3" json:"panel,omitempty"`
@@ -1307,6 +1321,20 @@ func (x *Header) GetRunLostMs() int64 {
 		return *x.RunLostMs
 	}
 	return 0
+}
+
+func (x *Header) GetRunsDroppedThrough() uint64 {
+	if x != nil {
+		return x.RunsDroppedThrough
+	}
+	return 0
+}
+
+func (x *Header) GetUpgraded() bool {
+	if x != nil {
+		return x.Upgraded
+	}
+	return false
 }
 
 func (x *Header) GetCounts() *v11.Counts {
@@ -2008,6 +2036,16 @@ type Incarnation struct {
 	// When notes that name it were last committed, and whether any say that it has ended.
 	NotedMs  *int64 `protobuf:"varint,107,opt,name=noted_ms,json=notedMs,proto3,oneof" json:"noted_ms,omitempty"`
 	EndNoted bool   `protobuf:"varint,108,opt,name=end_noted,json=endNoted,proto3" json:"end_noted,omitempty"`
+	// The incarnation that had its disk before it, if that is certain.
+	Previous uint32 `protobuf:"varint,420,opt,name=previous,proto3" json:"previous,omitempty"`
+	// A later one on its disk has had none of its results left to ship.
+	Shipped bool `protobuf:"varint,421,opt,name=shipped,proto3" json:"shipped,omitempty"`
+	// It ended long ago, and is kept only in case results come. These sandboxes had records, and have had no result.
+	Tombstone bool       `protobuf:"varint,422,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	Unstored  *v1.SeqSet `protobuf:"bytes,423,opt,name=unstored,proto3" json:"unstored,omitempty"`
+	// For one of an earlier life: the losses that notes have, and the expired ones that are kept out of the feed for want of a note.
+	LossesRead *v1.SeqSet `protobuf:"bytes,424,opt,name=losses_read,json=lossesRead,proto3" json:"losses_read,omitempty"`
+	Withheld   *v1.SeqSet `protobuf:"bytes,425,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	// How many run cancellations there had been when it joined.
 	CancelsBefore uint64 `protobuf:"varint,109,opt,name=cancels_before,json=cancelsBefore,proto3" json:"cancels_before,omitempty"`
 	// Its worker joined with a witness's map, which is an earlier life's or was made from one.
@@ -2256,6 +2294,48 @@ func (x *Incarnation) GetEndNoted() bool {
 		return x.EndNoted
 	}
 	return false
+}
+
+func (x *Incarnation) GetPrevious() uint32 {
+	if x != nil {
+		return x.Previous
+	}
+	return 0
+}
+
+func (x *Incarnation) GetShipped() bool {
+	if x != nil {
+		return x.Shipped
+	}
+	return false
+}
+
+func (x *Incarnation) GetTombstone() bool {
+	if x != nil {
+		return x.Tombstone
+	}
+	return false
+}
+
+func (x *Incarnation) GetUnstored() *v1.SeqSet {
+	if x != nil {
+		return x.Unstored
+	}
+	return nil
+}
+
+func (x *Incarnation) GetLossesRead() *v1.SeqSet {
+	if x != nil {
+		return x.LossesRead
+	}
+	return nil
+}
+
+func (x *Incarnation) GetWithheld() *v1.SeqSet {
+	if x != nil {
+		return x.Withheld
+	}
+	return nil
 }
 
 func (x *Incarnation) GetCancelsBefore() uint64 {
@@ -2519,7 +2599,9 @@ type Run struct {
 	// The position of its last entry in the feed.
 	Last uint64 `protobuf:"varint,7,opt,name=last,proto3" json:"last,omitempty"`
 	// How many of its sandboxes read result_lost because the store has spoiled their results.
-	Damaged       uint64 `protobuf:"varint,70,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	Damaged uint64 `protobuf:"varint,70,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// Its earlier counts may have been dropped.
+	Reopened      bool `protobuf:"varint,420,opt,name=reopened,proto3" json:"reopened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2601,6 +2683,13 @@ func (x *Run) GetDamaged() uint64 {
 		return x.Damaged
 	}
 	return 0
+}
+
+func (x *Run) GetReopened() bool {
+	if x != nil {
+		return x.Reopened
+	}
+	return false
 }
 
 var File_ledger_v1_ledger_proto protoreflect.FileDescriptor
@@ -2693,15 +2782,16 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06Reseat\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12,\n" +
 	"\x05seats\x18\x02 \x03(\v2\x16.swarmbox.node.v1.SeatR\x05seats\x12\x18\n" +
-	"\aclosing\x18\x03 \x01(\bR\aclosing\"\x14\n" +
-	"\x06ExpireJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x83\x02\n" +
+	"\aclosing\x18\x03 \x01(\bR\aclosing\"1\n" +
+	"\x06Expire\x12\x1b\n" +
+	"\bupgraded\x18\xa4\x03 \x01(\bR\bupgradedJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x83\x02\n" +
 	"\n" +
 	"Checkpoint\x122\n" +
 	"\x06header\x18\x01 \x01(\v2\x1a.swarmbox.ledger.v1.HeaderR\x06header\x12M\n" +
 	"\fincarnations\x18\x02 \x03(\v2).swarmbox.ledger.v1.IncarnationCheckpointR\fincarnations\x12+\n" +
 	"\x04runs\x18\x03 \x03(\v2\x17.swarmbox.ledger.v1.RunR\x04runs\x121\n" +
 	"\x06logged\x18\x04 \x03(\v2\x19.swarmbox.node.v1.BindingR\x06logged\x12\x12\n" +
-	"\x04tail\x18\x05 \x01(\fR\x04tail\"\xb8\x0f\n" +
+	"\x04tail\x18\x05 \x01(\fR\x04tail\"\x88\x10\n" +
 	"\x06Header\x12/\n" +
 	"\x03map\x18\xb8\x03 \x01(\v2\x1c.swarmbox.node.v1.ClusterMapR\x03map\x12\x1e\n" +
 	"\n" +
@@ -2734,7 +2824,9 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x11first_incarnation\x18\x03 \x01(\rR\x10firstIncarnation\x12)\n" +
 	"\x10next_incarnation\x18\x04 \x01(\rR\x0fnextIncarnation\x12\x19\n" +
 	"\blast_run\x18\x05 \x01(\rR\alastRun\x12#\n" +
-	"\vrun_lost_ms\x18Z \x01(\x03H\x00R\trunLostMs\x88\x01\x01\x12+\n" +
+	"\vrun_lost_ms\x18Z \x01(\x03H\x00R\trunLostMs\x88\x01\x01\x121\n" +
+	"\x14runs_dropped_through\x18\xa5\x03 \x01(\x04R\x12runsDroppedThrough\x12\x1b\n" +
+	"\bupgraded\x18\xa4\x03 \x01(\bR\bupgraded\x12+\n" +
 	"\x06counts\x18\x06 \x01(\v2\x13.swarmbox.v1.CountsR\x06counts\x12\x18\n" +
 	"\abacklog\x18\a \x01(\x04R\abacklog\x12-\n" +
 	"\x05panel\x18\b \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x129\n" +
@@ -2800,8 +2892,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\rStoredSegment\x12-\n" +
 	"\x04name\x18\x01 \x01(\v2\x19.swarmbox.node.v1.SegmentR\x04name\x12\x1c\n" +
 	"\tcollector\x18\x02 \x01(\tR\tcollector\x12\x18\n" +
-	"\arevived\x18\x04 \x01(\bR\arevivedJ\x04\b\x03\x10\x04\"\xbb\n" +
-	"\n" +
+	"\arevived\x18\x04 \x01(\bR\arevivedJ\x04\b\x03\x10\x04\"\xbc\f\n" +
 	"\vIncarnation\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x1d\n" +
 	"\n" +
@@ -2837,7 +2928,14 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x10unnoted_expiries\x18j \x01(\v2\x18.swarmbox.node.v1.SeqSetR\x0funnotedExpiries\x12=\n" +
 	"\runnoted_exits\x18o \x01(\v2\x18.swarmbox.node.v1.SeqSetR\funnotedExits\x12\x1e\n" +
 	"\bnoted_ms\x18k \x01(\x03H\x00R\anotedMs\x88\x01\x01\x12\x1b\n" +
-	"\tend_noted\x18l \x01(\bR\bendNoted\x12%\n" +
+	"\tend_noted\x18l \x01(\bR\bendNoted\x12\x1b\n" +
+	"\bprevious\x18\xa4\x03 \x01(\rR\bprevious\x12\x19\n" +
+	"\ashipped\x18\xa5\x03 \x01(\bR\ashipped\x12\x1d\n" +
+	"\ttombstone\x18\xa6\x03 \x01(\bR\ttombstone\x125\n" +
+	"\bunstored\x18\xa7\x03 \x01(\v2\x18.swarmbox.node.v1.SeqSetR\bunstored\x12:\n" +
+	"\vlosses_read\x18\xa8\x03 \x01(\v2\x18.swarmbox.node.v1.SeqSetR\n" +
+	"lossesRead\x125\n" +
+	"\bwithheld\x18\xa9\x03 \x01(\v2\x18.swarmbox.node.v1.SeqSetR\bwithheld\x12%\n" +
 	"\x0ecancels_before\x18m \x01(\x04R\rcancelsBefore\x12&\n" +
 	"\x0fhas_earlier_map\x18? \x01(\bR\rhasEarlierMap\x127\n" +
 	"\n" +
@@ -2862,7 +2960,7 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\".\n" +
 	"\bAdoption\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\tR\x03run\"\xcd\x01\n" +
+	"\x03run\x18\x02 \x01(\tR\x03run\"\xea\x01\n" +
 	"\x03Run\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
@@ -2870,7 +2968,8 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\arecords\x18\x04 \x01(\x04R\arecords\x12\x19\n" +
 	"\bbegan_ms\x18Z \x01(\x03R\abeganMs\x12\x12\n" +
 	"\x04last\x18\a \x01(\x04R\x04last\x12\x18\n" +
-	"\adamaged\x18F \x01(\x04R\adamagedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aB7Z5github.com/swarmbox/swarmbox/proto/ledger/v1;ledgerv1b\x06proto3"
+	"\adamaged\x18F \x01(\x04R\adamaged\x12\x1b\n" +
+	"\breopened\x18\xa4\x03 \x01(\bR\breopenedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aB7Z5github.com/swarmbox/swarmbox/proto/ledger/v1;ledgerv1b\x06proto3"
 
 var (
 	file_ledger_v1_ledger_proto_rawDescOnce sync.Once
@@ -2989,17 +3088,20 @@ var file_ledger_v1_ledger_proto_depIdxs = []int32{
 	44, // 53: swarmbox.ledger.v1.Incarnation.unnoted_losses:type_name -> swarmbox.node.v1.SeqSet
 	44, // 54: swarmbox.ledger.v1.Incarnation.unnoted_expiries:type_name -> swarmbox.node.v1.SeqSet
 	44, // 55: swarmbox.ledger.v1.Incarnation.unnoted_exits:type_name -> swarmbox.node.v1.SeqSet
-	41, // 56: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
-	26, // 57: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
-	20, // 58: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
-	27, // 59: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
-	24, // 60: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
-	40, // 61: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	44, // 56: swarmbox.ledger.v1.Incarnation.unstored:type_name -> swarmbox.node.v1.SeqSet
+	44, // 57: swarmbox.ledger.v1.Incarnation.losses_read:type_name -> swarmbox.node.v1.SeqSet
+	44, // 58: swarmbox.ledger.v1.Incarnation.withheld:type_name -> swarmbox.node.v1.SeqSet
+	41, // 59: swarmbox.ledger.v1.Incarnation.last_panel:type_name -> swarmbox.node.v1.Panel
+	26, // 60: swarmbox.ledger.v1.Labels.labels:type_name -> swarmbox.ledger.v1.Labels.LabelsEntry
+	20, // 61: swarmbox.ledger.v1.IncarnationCheckpoint.incarnation:type_name -> swarmbox.ledger.v1.Incarnation
+	27, // 62: swarmbox.ledger.v1.IncarnationCheckpoint.labels:type_name -> swarmbox.ledger.v1.IncarnationCheckpoint.LabelsEntry
+	24, // 63: swarmbox.ledger.v1.IncarnationCheckpoint.adoptions:type_name -> swarmbox.ledger.v1.Adoption
+	40, // 64: swarmbox.ledger.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_ledger_v1_ledger_proto_init() }

@@ -5840,9 +5840,14 @@ type Notes_Incarnation struct {
 	// It has ended, and these notes or earlier ones have all of its losses so far.
 	Ended bool `protobuf:"varint,8,opt,name=ended,proto3" json:"ended,omitempty"`
 	// Sandboxes that have read exited, in case their results cannot be found.
-	Exited        *SeqSet `protobuf:"bytes,9,opt,name=exited,proto3" json:"exited,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Exited *SeqSet `protobuf:"bytes,9,opt,name=exited,proto3" json:"exited,omitempty"`
+	// Its worker has since had none of its results left to ship.
+	Shipped bool `protobuf:"varint,420,opt,name=shipped,proto3" json:"shipped,omitempty"`
+	// So many incarnations just before and after it have been forgotten, and all of their sandboxes have expired.
+	ForgottenBefore uint32 `protobuf:"varint,421,opt,name=forgotten_before,json=forgottenBefore,proto3" json:"forgotten_before,omitempty"`
+	ForgottenAfter  uint32 `protobuf:"varint,422,opt,name=forgotten_after,json=forgottenAfter,proto3" json:"forgotten_after,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Notes_Incarnation) Reset() {
@@ -5943,6 +5948,27 @@ func (x *Notes_Incarnation) GetExited() *SeqSet {
 		return x.Exited
 	}
 	return nil
+}
+
+func (x *Notes_Incarnation) GetShipped() bool {
+	if x != nil {
+		return x.Shipped
+	}
+	return false
+}
+
+func (x *Notes_Incarnation) GetForgottenBefore() uint32 {
+	if x != nil {
+		return x.ForgottenBefore
+	}
+	return 0
+}
+
+func (x *Notes_Incarnation) GetForgottenAfter() uint32 {
+	if x != nil {
+		return x.ForgottenAfter
+	}
+	return 0
 }
 
 type CommitRequest_Entry struct {
@@ -6425,12 +6451,12 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\bR\x05index\x12\x16\n" +
 	"\x06folder\x18\x04 \x01(\x06R\x06folder\x12\x14\n" +
-	"\x05notes\x18d \x01(\bR\x05notes\"\xfb\x04\n" +
+	"\x05notes\x18d \x01(\bR\x05notes\"\xec\x05\n" +
 	"\x05Notes\x12G\n" +
 	"\fincarnations\x18\x01 \x03(\v2#.swarmbox.node.v1.Notes.IncarnationR\fincarnations\x12-\n" +
 	"\x05panel\x18\x02 \x01(\v2\x17.swarmbox.node.v1.PanelR\x05panel\x12!\n" +
 	"\fretention_ms\x18\x03 \x01(\x03R\vretentionMs\x12@\n" +
-	"\x0elatest_dropped\x18\x04 \x03(\v2\x19.swarmbox.node.v1.SegmentR\rlatestDropped\x1a\x94\x03\n" +
+	"\x0elatest_dropped\x18\x04 \x03(\v2\x19.swarmbox.node.v1.SegmentR\rlatestDropped\x1a\x85\x04\n" +
 	"\vIncarnation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x16\n" +
@@ -6442,7 +6468,10 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\tunexpired\x18\n" +
 	" \x01(\v2\x18.swarmbox.node.v1.SeqSetR\tunexpired\x12\x14\n" +
 	"\x05ended\x18\b \x01(\bR\x05ended\x120\n" +
-	"\x06exited\x18\t \x01(\v2\x18.swarmbox.node.v1.SeqSetR\x06exited\"2\n" +
+	"\x06exited\x18\t \x01(\v2\x18.swarmbox.node.v1.SeqSetR\x06exited\x12\x19\n" +
+	"\ashipped\x18\xa4\x03 \x01(\bR\ashipped\x12*\n" +
+	"\x10forgotten_before\x18\xa5\x03 \x01(\rR\x0fforgottenBefore\x12(\n" +
+	"\x0fforgotten_after\x18\xa6\x03 \x01(\rR\x0eforgottenAfter\"2\n" +
 	"\x06SeqSet\x12\x14\n" +
 	"\x05words\x18\x01 \x03(\x04R\x05words\x12\x12\n" +
 	"\x04bits\x18\x02 \x03(\x06R\x04bits\"A\n" +

@@ -643,24 +643,28 @@ class ListRunsRequest(_message.Message):
     def __init__(self, run: _Optional[str] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ..., with_keys_kept: bool = ...) -> None: ...
 
 class Run(_message.Message):
-    __slots__ = ("name", "counts")
+    __slots__ = ("name", "counts", "running")
     NAME_FIELD_NUMBER: _ClassVar[int]
     COUNTS_FIELD_NUMBER: _ClassVar[int]
+    RUNNING_FIELD_NUMBER: _ClassVar[int]
     name: str
     counts: Counts
-    def __init__(self, name: _Optional[str] = ..., counts: _Optional[_Union[Counts, _Mapping]] = ...) -> None: ...
+    running: int
+    def __init__(self, name: _Optional[str] = ..., counts: _Optional[_Union[Counts, _Mapping]] = ..., running: _Optional[int] = ...) -> None: ...
 
 class ListRunsResponse(_message.Message):
-    __slots__ = ("runs", "keys_kept_s", "stale", "cursor")
+    __slots__ = ("incomplete", "runs", "keys_kept_s", "stale", "cursor")
+    INCOMPLETE_FIELD_NUMBER: _ClassVar[int]
     RUNS_FIELD_NUMBER: _ClassVar[int]
     KEYS_KEPT_S_FIELD_NUMBER: _ClassVar[int]
     STALE_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    incomplete: bool
     runs: _containers.RepeatedCompositeFieldContainer[Run]
     keys_kept_s: float
     stale: bool
     cursor: str
-    def __init__(self, runs: _Optional[_Iterable[_Union[Run, _Mapping]]] = ..., keys_kept_s: _Optional[float] = ..., stale: bool = ..., cursor: _Optional[str] = ...) -> None: ...
+    def __init__(self, incomplete: bool = ..., runs: _Optional[_Iterable[_Union[Run, _Mapping]]] = ..., keys_kept_s: _Optional[float] = ..., stale: bool = ..., cursor: _Optional[str] = ...) -> None: ...
 
 class ListRequest(_message.Message):
     __slots__ = ("run", "state", "limit", "cursor", "label", "with_lag")
