@@ -52,3 +52,8 @@ On a disk that serves many requests at once this overestimates.
 
 `RLIMIT_NPROC` counts by uid, so a stranger's processes failed a sandbox's forks. A `pids` cgroup does not. The default of 4,096 is reserved in full, so that a fork bomb never meets a limit of the host's.
 Under a `pids` limit it shrinks to one slot's share, and at least the old 512, so it costs no slot that a worker had before.
+
+## The host's totals
+
+`fs.file-max` and `tcp_mem` cannot be promised as processes are: a sandbox's memory could hold millions of open files, and `tcp_mem` is under a tenth of the host's.
+Open files are charged to their cgroups, so a worker lifts that limit, as systemd does. It refuses creates near either limit, and doubts a failure while one is used up.

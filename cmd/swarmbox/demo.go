@@ -38,7 +38,7 @@ func runDemo(ctx context.Context, count int, out io.Writer) error {
 	defer os.RemoveAll(dir)
 	fmt.Fprintln(out, "Starting 4 workers, 2 schedulers, 3 ledger nodes and 2 collectors, each its own process.")
 	plan := cluster.Plan{Cells: 1, Schedulers: 2, Workers: []cluster.Workers{{Count: 4, Slots: 64}}}
-	local, err := startLocal(ctx, cluster.Config{Plan: plan, Dir: dir, AllowUntraced: true}, out)
+	local, err := startLocal(ctx, cluster.Config{Plan: plan, Dir: dir, AllowUntraced: true, AllowNoLimits: true}, out)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -51,6 +52,7 @@ left out keeps its last value. Workers can be added then, but not cells or ledge
 	flags.StringArrayVar(&config.Roots, "root", nil, "a root filesystem that creates may ask for, as NAME=DIR (repeatable)")
 	flags.StringSliceVar(&config.PermitNetwork, "permit-network", nil, permitNetworkHelp)
 	flags.DurationVar(&config.Retention, "retention", 0, "how long a key and a status outlive their sandbox (default 15m)")
+	flags.BoolVar(&config.AllowNoLimits, "allow-no-limits", false, "where this user cannot make cgroups, run sandboxes with no limit on memory or CPU")
 	flags.BoolVar(&config.AllowUntraced, "allow-untraced", false, allowUntracedHelp)
 	flags.BoolVar(&config.TLS, "tls", false, "make credentials in DIR/credentials, and require them on every port")
 	e2bBaseImage := flags.String("e2b-base-image", "", e2bBaseImageHelp)
@@ -124,7 +126,10 @@ func startLocal(ctx context.Context, config cluster.Config, notes io.Writer) (_ 
 		for _, missing := range linux.Unenforced() {
 			fmt.Fprintln(notes, "not enforced without root:", missing)
 		}
-		config.AllowNoLimits = linux.NeedsAllowNoLimits()
+		if linux.NeedsAllowNoLimits() && !config.AllowNoLimits {
+			return nil, errors.New("this user cannot make cgroups, so a program over its memory_mib would read completed: run as root, " +
+				"or under `systemd-run --user --scope -p Delegate=yes`, or accept that with --allow-no-limits")
+		}
 	}
 	config.StillWaiting = func(reason error) { fmt.Fprintln(notes, "still waiting:", reason) }
 	c, err := cluster.New(config)

@@ -192,6 +192,8 @@ func (d *Desk) ClosedBecause(c Conditions) string {
 		return "its host is still clearing up after a restart"
 	case c.StartsFailing:
 		return "its host has just failed a start"
+	case c.Supplies.Exhausted != "":
+		return c.Supplies.Exhausted
 	case c.DiskFailing:
 		return "its disk is full or failing"
 	case c.SpoolBytes+d.resultBytes >= d.cfg.SpoolBytes:

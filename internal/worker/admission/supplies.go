@@ -11,14 +11,16 @@ type Supplies struct {
 	MemoryMiB   int64
 	Descriptors int64 // the worker's
 	Processes   int64
+	// Exhausted is a refusal, if the host is running out of something that cannot be promised.
+	Exhausted string
 }
 
 func (s Supplies) plus(other Supplies) Supplies {
-	return Supplies{s.CPUMillis + other.CPUMillis, s.DiskMiB + other.DiskMiB, s.MemoryMiB + other.MemoryMiB, s.Descriptors + other.Descriptors, s.Processes + other.Processes}
+	return Supplies{s.CPUMillis + other.CPUMillis, s.DiskMiB + other.DiskMiB, s.MemoryMiB + other.MemoryMiB, s.Descriptors + other.Descriptors, s.Processes + other.Processes, ""}
 }
 
 func (s Supplies) minus(other Supplies) Supplies {
-	return Supplies{s.CPUMillis - other.CPUMillis, s.DiskMiB - other.DiskMiB, s.MemoryMiB - other.MemoryMiB, s.Descriptors - other.Descriptors, s.Processes - other.Processes}
+	return Supplies{s.CPUMillis - other.CPUMillis, s.DiskMiB - other.DiskMiB, s.MemoryMiB - other.MemoryMiB, s.Descriptors - other.Descriptors, s.Processes - other.Processes, ""}
 }
 
 func (d *Desk) needs(spec *sandbox.Spec) Supplies {

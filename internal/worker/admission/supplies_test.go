@@ -18,6 +18,7 @@ func TestAWorkerPromisesNoMoreThanItsHostHas(t *testing.T) {
 	}{
 		"disk":                    {Supplies{DiskMiB: 29, Descriptors: 100, Processes: 100}, 0, 2},
 		"a disk that holds none":  {Supplies{DiskMiB: 9, Descriptors: 100, Processes: 100}, 0, 0},
+		"a total of the host's":   {Supplies{DiskMiB: 100, Descriptors: 100, Processes: 100, Exhausted: "files"}, 0, 0},
 		"descriptors":             {Supplies{DiskMiB: 100, Descriptors: 39, Processes: 100}, 0, 3},
 		"processes":               {Supplies{DiskMiB: 100, Descriptors: 100, Processes: 49}, 0, 4},
 		"the operator's own word": {Supplies{DiskMiB: 9, Descriptors: 100, Processes: 100}, 50, 5},

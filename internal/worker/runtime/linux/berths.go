@@ -1,6 +1,7 @@
 package linux
 
 import (
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -8,9 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxLeftoverFraction bounds the memory that a cgroup may still be charged with when it is used
-// again. What is left is usually nothing but cached pages of the root, which make way when needed.
-const maxLeftoverFraction = 16
+// A cgroup that is used again may still be charged with this fraction of its limit. That is usually cached pages of the
+// root, which make way when needed. Of what does not, it may have the smaller fraction, or stuckBytes if that is more.
+const maxLeftoverFraction, maxStuckFraction, stuckBytes = 16, 256, 1 << 20
 
 // A berth is a uid and, unless this user cannot have any, cgroups.
 type berth struct {
@@ -19,6 +20,7 @@ type berth struct {
 	cgroups *cgroups
 	used    bool
 	alarms  memoryAlarms
+	peak    *os.File // under v2, which has no alarms: see resetPeak
 	// Its last sandbox may have run out of memory, or left a debt. A fence has no time to look.
 	unchecked     bool
 	refusedFork   atomic.Bool // its pids cgroup has counted one
@@ -46,7 +48,7 @@ func (b *berth) prepare(l limits) error {
 	if b.limits == (limits{}) {
 		b.throttles, b.leftoverBytes = 0, 0
 		b.refusedFork.Store(false)
-		b.alarms.stop()
+		b.closeFiles()
 		if err := b.cgroups.renew(); err != nil {
 			return err
 		}
@@ -77,7 +79,20 @@ func (b *berth) fitFor(l limits) bool {
 	}
 	used, err := b.cgroups.memoryUsedBytes()
 	b.leftoverBytes = used
-	return err == nil && used <= l.memoryBytes/maxLeftoverFraction
+	if err != nil || used > l.memoryBytes/maxLeftoverFraction {
+		return false
+	}
+	allowed := max(l.memoryBytes/maxStuckFraction, stuckBytes)
+	return used <= allowed || b.cgroups.stuckBytes() <= allowed
+}
+
+// stuckBytes is what the kernel may be unable to reclaim from a cgroup. Under v1 that is taken to be all of the kernel's own.
+func (c *cgroups) stuckBytes() int64 {
+	if c.v2 {
+		return c.sumMemoryStat(map[string]int64{"anon": 1, "shmem": 1, "sock": 1, "unevictable": 1, "kernel": 1, "slab_reclaimable": -1})
+	}
+	kernel, _ := readNumber(c.memoryDir()+"/memory.kmem.usage_in_bytes", "") // absent if that is not counted
+	return kernel + c.sumMemoryStat(map[string]int64{"rss": 1, "shmem": 1, "unevictable": 1})
 }
 
 func (b *berth) limit(l limits) error {

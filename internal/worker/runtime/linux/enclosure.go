@@ -58,10 +58,10 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 	if err != nil {
 		return nil, err
 	}
-	e.measureProcesses()
+	e.measureKernelLimits()
 	e.measureDisk()
 	e.warnOfProcessLimit()
-	e.users.Go(func() { keepMeasuring(e.broken, e.measureProcesses) })
+	e.users.Go(func() { keepMeasuring(e.broken, e.measureKernelLimits) })
 	e.users.Go(func() { keepMeasuring(e.broken, e.measureVolumes) })
 	go keepMeasuring(e.broken, e.measureDisk)
 	e.users.Go(func() { e.awake.run(e.broken) })

@@ -3,6 +3,7 @@ package linux
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -21,6 +22,8 @@ const (
 	wantedPidMax = 1 << 22
 	// wantedTerminals is the kernel's largest, which gives 32,000 sandboxes all that each may have.
 	wantedTerminals = 1 << 20
+	// wantedFiles is the kernel's largest, and what systemd sets. Each open file is charged to its sandbox's memory.
+	wantedFiles = math.MaxInt64
 	// dyingTime is how long processes that have been killed may take to go.
 	dyingTime = 10 * time.Second
 )
@@ -38,7 +41,7 @@ func openHost() (string, error) {
 	if !info.IsDir() || info.Mode().Perm() != 0o700 || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
 		return "", fmt.Errorf("%s must be a directory that only this user can use", dir)
 	}
-	for limit, wanted := range map[string]int64{"/proc/sys/kernel/pid_max": wantedPidMax, "/proc/sys/kernel/pty/max": wantedTerminals} {
+	for limit, wanted := range map[string]int64{"/proc/sys/kernel/pid_max": wantedPidMax, "/proc/sys/kernel/pty/max": wantedTerminals, "/proc/sys/fs/file-max": wantedFiles} {
 		if now, err := readNumber(limit, ""); err == nil && now < wanted && os.Geteuid() == 0 {
 			_ = writeValue(limit, wanted) // if this is refused, fewer fit
 		}

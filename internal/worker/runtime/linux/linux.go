@@ -88,6 +88,7 @@ type linuxRuntime struct {
 	oomLog     *oomLog
 	rootDirs   rootDirs
 
+	totals           hostTotals
 	spareFiles       spareFiles
 	lingeringFiles   atomic.Int64 // of the connections of sandboxes that have ended
 	diskMiB          atomic.Int64
@@ -255,7 +256,7 @@ func prepareForSlots(slots int) (spareFiles, error) {
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		return 0, err
 	}
-	needed := slots + berthsFor(slots) + reservedFiles // a channel for each sandbox, and an alarm for each berth
+	needed := slots + berthsFor(slots) + reservedFiles // a channel for each sandbox, and an alarm or a peak for each berth
 	if limit.Cur < uint64(needed) {
 		return 0, fmt.Errorf("%d slots need %d open files, and the limit is %d: raise ulimit -n", slots, needed, limit.Cur)
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -120,4 +122,15 @@ func (a *memoryAlarms) counts() (own, above int64) {
 	all := a.berth.count()
 	above = a.dock.count() - a.dockBefore
 	return all - above, above
+}
+
+// sumMemoryStat adds up lines of memory.stat, each with its sign.
+func (c *cgroups) sumMemoryStat(signs map[string]int64) (bytes int64) {
+	stat, _ := readAll(c.memoryDir() + "/memory.stat")
+	for line := range strings.Lines(string(stat)) {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+		size, _ := strconv.ParseInt(value, 10, 64)
+		bytes += signs[name] * size
+	}
+	return bytes
 }

@@ -123,7 +123,7 @@ func (p *berthPool) forget() {
 	for _, berths := range p.free {
 		for _, b := range berths {
 			b.spoil()
-			b.alarms.stop()
+			b.closeFiles()
 		}
 	}
 	clear(p.free)

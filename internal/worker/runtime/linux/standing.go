@@ -112,11 +112,12 @@ func (p *process) examineLocked() {
 
 // delays count the times that the host has kept a sandbox waiting for long.
 type delays struct {
-	pauses  int64         // of the worker, through which all its traffic passes
-	stalls  int64         // of its disks
-	overdue time.Duration // of their requests
-	at      time.Duration // on the awake clock
-	stopped time.Duration // by a program of the host; it is 0 at the sandbox's start
+	pauses      int64         // of the worker, through which all its traffic passes
+	stalls      int64         // of its disks
+	overdue     time.Duration // of their requests
+	exhaustions int64         // of the host's totals
+	at          time.Duration // on the awake clock
+	stopped     time.Duration // by a program of the host; it is 0 at the sandbox's start
 }
 
 // A slow disk may be why a program timed out if it has taken so much of its time, and at least this fraction.
@@ -138,6 +139,7 @@ func (p *process) hostFailedStart(failed *failure) bool {
 
 func (p *process) delays() (d delays) {
 	d.pauses, d.at = p.enclosure.awake.longPauses(), p.enclosure.awake.now()
+	d.exhaustions = p.enclosure.totals.exhaustions.Load()
 	if p.container != nil {
 		d.stalls = p.container.disk.stalls.Load() + p.container.image.stalls.Load()
 		d.overdue = time.Duration(p.container.disk.overdue.Load() + p.container.image.overdue.Load())
@@ -153,13 +155,18 @@ func (p *process) delaysBeforeCommand() delays {
 	return d
 }
 
-// doubtLocked loses a sandbox whose program or command has timed out, if a delay that counted against its timeout may be why.
+// doubtLocked loses a sandbox whose program or command has failed, if a shortage, or a delay that counted against its timeout, may be why.
 func (p *process) doubtLocked(result *apiv1.Result, before delays) {
 	stopsCounted := p.noteFreezesLocked(result, before)
-	if p.standing.settled || result.Reason != apiv1.Reason_timeout {
-		return
+	var why error
+	switch {
+	case p.standing.settled:
+	case result.ExitCode != 0 && result.Reason != apiv1.Reason_killed && p.enclosure.totals.exhaustedSince(before.exhaustions):
+		why = errors.New("its host ran out of open files, or of memory for TCP")
+	case result.Reason == apiv1.Reason_timeout:
+		why = p.excuse(stopsCounted, before)
 	}
-	if why := p.excuse(stopsCounted, before); why != nil {
+	if why != nil {
 		p.logLoss(why)
 		p.loseLocked(why)
 	}

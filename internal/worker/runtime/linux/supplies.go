@@ -63,6 +63,7 @@ func (r *linuxRuntime) Supplies() admission.Supplies {
 		MemoryMiB:   r.memoryMiB,
 		Descriptors: r.spareFiles.sandboxes() - r.lingeringFiles.Load(),
 		Processes:   r.processLimit.Load() - ownProcesses,
+		Exhausted:   r.totals.refusal(),
 	}
 }
 
@@ -89,6 +90,7 @@ func (r *linuxRuntime) findSupplies(config Config) (err error) {
 	if !scratch.reserves { // or else the free room shows what others have promised
 		r.sources.Disk = r.source(fmt.Sprint(dir.Dev))
 	}
+	r.totals.proc = "/proc"
 	r.host.Row = r.dock.number
 	r.host.Promises, err = mapShared[admission.Promises](filepath.Join(r.hostDir, "promises-2")) // 0.4.0 has another layout
 	return err
@@ -109,7 +111,9 @@ func identify(path string) string {
 	return fmt.Sprint(stat.Dev, ":", stat.Ino)
 }
 
-func (e *enclosure) measureProcesses() {
+// measureKernelLimits reads only what cannot hang.
+func (e *enclosure) measureKernelLimits() {
+	e.totals.measure()
 	e.forks.locate()
 	limit, cgroup := e.forks.limit()
 	sources := e.sources

@@ -1,7 +1,10 @@
 package linux
 
 import (
+	"os"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
@@ -23,11 +26,33 @@ func (b *berth) beginUsage() (before usageBefore) {
 	}
 	before.cpu, _ = c.cpuUsed() // if this fails, so will the last reading
 	before.leftoverBytes = b.leftoverBytes
-	// Under v2 a reset needs Linux 6.12, and a descriptor for each sandbox.
-	if c.v2 || writeValue(c.memoryDir()+"/memory.max_usage_in_bytes", 0) != nil {
-		before.peakBytes, _ = c.peakBytes()
+	if b.resetPeak() != nil {
+		before.peakBytes, _ = b.peakBytes()
 	}
 	return before
+}
+
+// resetPeak needs Linux 6.12 under v2, where it holds only for reads through the same descriptor.
+func (b *berth) resetPeak() (err error) {
+	if !b.cgroups.v2 {
+		return writeValue(b.cgroups.memoryDir()+"/memory.max_usage_in_bytes", 0)
+	}
+	if b.peak == nil {
+		fd, err := openRaw(b.cgroups.memoryDir()+"/memory.peak", unix.O_RDWR)
+		if err != nil {
+			return err
+		}
+		b.peak = os.NewFile(uintptr(fd), "memory.peak")
+	}
+	_, err = b.peak.WriteAt([]byte("reset"), 0)
+	return err
+}
+
+// closeFiles is called before the berth's cgroups are replaced or forgotten.
+func (b *berth) closeFiles() {
+	b.alarms.stop()
+	b.peak.Close()
+	b.peak = nil
 }
 
 // completeUsage is called when the sandbox has ended, and before its berth is given back.
@@ -41,7 +66,7 @@ func (p *process) completeUsage(usage *apiv1.Usage) {
 	if used, err := c.cpuUsed(); err == nil {
 		usage.CpuS = (used - before.cpu).Seconds()
 	}
-	if peak, err := c.peakBytes(); err == nil && peak > before.peakBytes {
+	if peak, err := p.berth.peakBytes(); err == nil && peak > before.peakBytes {
 		usage.PeakMemoryMib = mib(max(peak-before.leftoverBytes, 0))
 	}
 }
@@ -57,7 +82,11 @@ func (c *cgroups) cpuUsed() (time.Duration, error) {
 	return time.Duration(ns), err
 }
 
-func (c *cgroups) peakBytes() (int64, error) {
+func (b *berth) peakBytes() (bytes int64, err error) {
+	c := b.cgroups
+	if b.peak != nil && scanAfter(b.peak, "", &bytes) {
+		return bytes, nil
+	}
 	if c.v2 {
 		return readNumber(c.memoryDir()+"/memory.peak", "") // since Linux 5.19
 	}

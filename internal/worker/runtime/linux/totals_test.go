@@ -1,0 +1,53 @@
+package linux
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAHostNearItsTotalsIsClosedAndOneAtThemIsDoubted(t *testing.T) {
+	h := fakeHost{t, t.TempDir()}
+	totals := &hostTotals{proc: h.dir}
+	totals.measure()
+	require.Empty(t, totals.refusal(), "what cannot be read is no shortage")
+
+	h.write("sys/net/ipv4/tcp_mem", "500\t700\t1000")
+	use := func(files, pages int) {
+		h.write("sys/fs/file-nr", fmt.Sprint(files, "\t0\t1000"))
+		h.write("net/sockstat", fmt.Sprintf("sockets: used 9\nTCP: inuse 2 orphan 0 tw 0 alloc 2 mem %d\nUDP: inuse 0 mem 0", pages))
+		totals.measure()
+	}
+	use(800, 800)
+	require.Empty(t, totals.refusal())
+	use(900, 0)
+	require.Contains(t, totals.refusal(), "file-max")
+	use(0, 900)
+	require.Contains(t, totals.refusal(), "tcp_mem")
+	require.False(t, totals.exhaustedSince(0))
+	use(1000, 0)
+	use(0, 0)
+	require.True(t, totals.exhaustedSince(0))
+	require.False(t, totals.exhaustedSince(totals.exhaustions.Load()))
+}
+
+func TestACgroupIsUsedAgainOnlyIfWhatIsLeftCanBeReclaimed(t *testing.T) {
+	const mib = 1 << 20
+	for name, test := range map[string]struct {
+		stat   string
+		kernel int
+		fit    bool
+	}{
+		"cached files":    {fmt.Sprint("cache ", 20*mib, "\ninactive_file ", 20*mib), 0, true},
+		"shared memory":   {fmt.Sprint("cache ", 20*mib, "\nshmem ", 20*mib), 0, false},
+		"kernel's memory": {"cache 0", 20 * mib, false},
+	} {
+		h := fakeHost{t, t.TempDir()}
+		h.write("memory.usage_in_bytes", 20*mib)
+		h.write("memory.kmem.usage_in_bytes", test.kernel)
+		h.write("memory.stat", test.stat)
+		b := &berth{cgroups: &cgroups{dirs: []string{h.dir}}}
+		require.Equal(t, test.fit, b.fitFor(limits{memoryBytes: 512 * mib}), name)
+	}
+}
