@@ -91,7 +91,7 @@ print(flush=True), sys.stdin.read()`
 
 	s := h.Begin(&sandbox.Spec{Command: []string{"sleep", mark}, MaxProcesses: 20})
 	_, uids, _ := strings.Cut(procFile(awaitSleepers(t, mark, 1)[0], "status"), "Uid:")
-	stranger := exec.Command("python3", "-c", threads, strings.Fields(uids)[0])
+	stranger := exec.Command("python3", "-B", "-c", threads, strings.Fields(uids)[0])
 	stranger.Stderr = os.Stderr
 	stdin, err := stranger.StdinPipe()
 	require.NoError(t, err)
