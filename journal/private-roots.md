@@ -37,7 +37,7 @@ A first version of the test changed a file 5 ms after the start, and found that.
 
 A read of an event makes a descriptor, and the kernel drops the event if it cannot. So a worker that was short of descriptors lost its sandboxes, until it counted its spare ones first.
 
-A writable root is not watched, since a file that the sandbox has copied up looks the same as one that the host has replaced.
+In a writable root, a file that the sandbox has copied up looks the same as one that the host has replaced. So there the time is read from the host's file of that name.
 
 ## Measurements
 

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 	"unsafe"
@@ -19,7 +21,7 @@ import (
 
 // The host can change a root while sandboxes run in it, as an upgrade of its packages does. A sandbox is lost if it opens
 // or closes a file or directory that has changed since it began. Changes to anything else leave it alone.
-// The kernel reports each open and each last close in a view, and the file's time of change tells the rest.
+// The kernel reports each open and each last close in a root, and the file's time of change tells the rest.
 // That time moves in the kernel's ticks, so a change in a sandbox's first few milliseconds counts as one before it.
 
 var (
@@ -37,13 +39,15 @@ const (
 	eventBytes         = int(unsafe.Sizeof(unix.FanotifyEventMetadata{}))
 )
 
-// rootChanges follows the views of one enclosure.
+// rootChanges follows the roots of one enclosure.
 type rootChanges struct {
 	mu    sync.Mutex
 	opens *os.File // a fanotify group; nil if there are no views
 	// latest has, for each mount's ID, the latest time of change of what was opened there. An ID is used again, but
 	// what it had before is older than its new sandbox.
 	latest map[int32]int64
+	// writable has the overlays of each root's writable form.
+	writable []map[string]string
 	// missedAt is when an event was last lost, and missed is why.
 	missedAt int64
 	missed   error
@@ -58,6 +62,13 @@ type rootWatch struct {
 func (w *rootWatch) takeMounts(body []byte) {
 	for id := range slices.Chunk(body[:len(body)&^3], 4) {
 		w.mounts = append(w.mounts, int32(binary.NativeEndian.Uint32(id)))
+	}
+}
+
+func (c *rootChanges) begin(opens *os.File, roots []*root) {
+	c.opens, c.latest = opens, map[int32]int64{}
+	for _, r := range roots {
+		c.writable = append(c.writable, r.writable.overlays())
 	}
 }
 
@@ -132,15 +143,62 @@ func spareDescriptors(open uintptr, limit int) (count int) {
 func (c *rootChanges) note(fd int) {
 	defer unix.Close(fd)
 	var status unix.Statx_t
-	if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_CTIME|unix.STATX_MNT_ID, &status); err != nil {
+	if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_CTIME|unix.STATX_NLINK|unix.STATX_MNT_ID, &status); err != nil {
 		c.miss(err)
 		return
 	}
-	changedNs, id := time.Unix(status.Ctime.Sec, int64(status.Ctime.Nsec)).UnixNano(), int32(status.Mnt_id)
-	// A time in the future is from a clock that was wrong.
-	if changedNs > c.latest[id] && changedNs <= time.Now().UnixNano() {
-		c.latest[id] = changedNs
+	id, changedNs := int32(status.Mnt_id), time.Unix(status.Ctime.Sec, int64(status.Ctime.Nsec)).UnixNano()
+	if changedNs <= c.latest[id] {
+		return
 	}
+	if isWritable(fd) {
+		changedNs = c.changedOnHost(fd, status.Nlink == 0)
+	}
+	if changedNs <= time.Now().UnixNano() { // a time in the future is from a clock that was wrong
+		c.latest[id] = max(c.latest[id], changedNs)
+	}
+}
+
+func isWritable(fd int) bool {
+	var mount unix.Statfs_t
+	return unix.Fstatfs(fd, &mount) == nil && mount.Flags&unix.ST_RDONLY == 0
+}
+
+// changedOnHost is for a file of a writable root, whose own time may be that of the sandbox's write. It looks at each file of the host
+// that could be beneath it. The file's name begins at the sandbox's root, or at its overlay once the sandbox has gone.
+func (c *rootChanges) changedOnHost(fd int, isRemoved bool) (latestNs int64) {
+	name, err := os.Readlink(fmt.Sprint("/proc/self/fd/", fd))
+	if err != nil { // it is longer than any path of the host
+		return 0
+	}
+	if isRemoved { // by the host, if that has changed its directory
+		name = path.Dir(name)
+	}
+	for _, overlays := range c.writable {
+		for at, dir := range overlays {
+			for _, rest := range slices.Compact([]string{name, strings.TrimPrefix(name, at)}) {
+				latestNs = max(latestNs, changedAt(dir, rest))
+			}
+		}
+	}
+	return latestNs
+}
+
+// changedAt is 0 for anything but a file or a directory. It follows no link, since the sandbox has chosen the name.
+func changedAt(dir, name string) int64 {
+	var status unix.Stat_t
+	err := unix.Stat(dir, &status)
+	for part := range strings.FieldsFuncSeq(name, func(r rune) bool { return r == '/' }) {
+		if err != nil || status.Mode&unix.S_IFMT != unix.S_IFDIR {
+			return 0
+		}
+		dir += "/" + part
+		err = unix.Lstat(dir, &status)
+	}
+	if kind := status.Mode & unix.S_IFMT; err != nil || kind != unix.S_IFDIR && kind != unix.S_IFREG {
+		return 0
+	}
+	return status.Ctim.Nano()
 }
 
 func (c *rootChanges) miss(why error) { c.missedAt, c.missed = time.Now().UnixNano(), why }

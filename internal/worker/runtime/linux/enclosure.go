@@ -153,7 +153,7 @@ func (e *enclosure) setUp() error {
 	}
 	q.views(roots, e.dock.firstUID)
 	ready, err := e.spawner.call(q)
-	e.changes.opens, e.changes.latest = ready.file, map[int32]int64{}
+	e.changes.begin(ready.file, roots)
 	if err == nil && ready.file == nil && roots[0].view != nil {
 		err = errNoDescriptor
 	}

@@ -79,7 +79,7 @@ func (r *root) makeDefaultPrivate(workerDir string) error {
 			r.template.steps[i].kind = stepCopy
 			continue
 		}
-		at := strings.TrimPrefix(s.path, "root")
+		at := s.at()
 		r.view.overlay(at, at)
 		if err := r.view.addMountsUnder(s.argument, at, at); err != nil {
 			return err
@@ -106,7 +106,7 @@ func (r *root) makeNamedPrivate(workerDir, dir string) error {
 		if s.kind != stepBind {
 			continue
 		}
-		at := strings.TrimPrefix(s.path, "root")
+		at := s.at()
 		r.template.steps[i] = step{stepText, s.path, ""} // only a mount point is left
 		if isDirectory(s.argument) {
 			r.template.steps[i].kind = stepDirectory

@@ -73,6 +73,12 @@ func TestANamedRootKeepsItsMountsAndItsWaysToTheHost(t *testing.T) {
 		"cat /data/file /etc/a,b:c/file; head -n1 /data/fifo; grep -c ' /etc/s ' /proc/self/mounts; ! touch /data/new")))
 }
 
+func TestASandboxsOwnChangesToItsRootLoseNothing(t *testing.T) {
+	t.Parallel()
+	h := enclose(t, linux.Config{Roots: map[string]string{"tiny": tinyRoot(t)}})
+	h.Output(inRoot("tiny", true, "sleep 0.03; echo own >> /top; mkdir /new; ls / /new; exec 9< /top; rm /top /etc/deep/file; ls /etc/deep; cat <&9"))
+}
+
 func TestOnlyAChangeThatASandboxMeetsLosesIt(t *testing.T) {
 	needRoot(t)
 	t.Parallel()
@@ -91,21 +97,23 @@ func TestOnlyAChangeThatASandboxMeetsLosesIt(t *testing.T) {
 		"written while it is open":   {"exec 9< /etc/deep/file", "cat <&9", overwrite},
 		"its directory is listed":    {":", "ls /etc/deep", os.Remove},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			dir := tinyRoot(t)
-			h := enclose(t, linux.Config{Roots: map[string]string{"tiny": dir}})
-			const wait = "; touch ready; until [ -e go ]; do sleep 0.05; done; "
-			reader, bystander := h.Begin(inRoot("tiny", false, c.before+wait+c.after)), h.Begin(inRoot("tiny", false, ":"+wait+"cat /top"))
-			awaitFile(t, reader, "ready")
-			time.Sleep(30 * time.Millisecond) // files' times move in ticks of up to 10 ms
-			require.NoError(t, c.change(dir+"/etc/deep/file"))
-			for _, s := range []*runtimetest.Sandbox{reader, bystander} {
-				_ = s.WriteFile(t.Context(), &apiv1.File{Path: "go"}) // it may end before the answer
-			}
-			require.Nil(t, reader.Wait(), "it has a result")
-			runtimetest.RequireEnding(t, bystander.Wait(), apiv1.Reason_completed, 0)
-			h.Output(inRoot("tiny", false, "ls /etc/deep; cat /etc/deep/file; true"))
-		})
+		for _, writable := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", writable: ", writable), func(t *testing.T) {
+				t.Parallel()
+				dir := tinyRoot(t)
+				h := enclose(t, linux.Config{Roots: map[string]string{"tiny": dir}})
+				const wait = "; touch ready; until [ -e go ]; do sleep 0.05; done; "
+				reader, bystander := h.Begin(inRoot("tiny", writable, c.before+wait+c.after)), h.Begin(inRoot("tiny", writable, ":"+wait+"cat /top"))
+				awaitFile(t, reader, "ready")
+				time.Sleep(30 * time.Millisecond) // files' times move in ticks of up to 10 ms
+				require.NoError(t, c.change(dir+"/etc/deep/file"))
+				for _, s := range []*runtimetest.Sandbox{reader, bystander} {
+					_ = s.WriteFile(t.Context(), &apiv1.File{Path: "go"}) // it may end before the answer
+				}
+				require.Nil(t, reader.Wait(), "it has a result")
+				runtimetest.RequireEnding(t, bystander.Wait(), apiv1.Reason_completed, 0)
+				h.Output(inRoot("tiny", writable, "ls /etc/deep; cat /etc/deep/file; true"))
+			})
+		}
 	}
 }

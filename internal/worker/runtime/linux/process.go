@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -203,6 +204,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 		q.number(writableRoot)
 		q.text(p.berth.cgroups.berthName())
 		q.recipe(root.writable)
+		q.texts(slices.Sorted(maps.Keys(root.writable.overlays())))
 	} else {
 		q.number(int64(root.number))
 		q.text(p.berth.cgroups.berthName())

@@ -172,6 +172,20 @@ func (r *recipe) addDevices() {
 	}
 }
 
+// overlays has the host's directory for each path at which the recipe mounts an overlay.
+func (r recipe) overlays() map[string]string {
+	found := map[string]string{}
+	for _, s := range r.steps {
+		if s.kind == stepOverlay {
+			found[s.at()] = s.argument
+		}
+	}
+	return found
+}
+
+// at is the step's path as a sandbox sees it.
+func (s step) at() string { return path.Join("/", strings.TrimPrefix(s.path, "root")) }
+
 func (q *request) recipe(r recipe) {
 	q.text(r.stage)
 	for _, s := range r.steps {

@@ -224,6 +224,7 @@ int prepare_views(struct request *setup); // returns the fanotify group that wat
 // Returns where it is, or NULL if sandboxes share the template itself.
 const char *mount_view(int root);
 void enter_view(const char *view);
+void watch_writable_root(struct request *);
 void close_views(void);
 void cover_root(const char *new_root);
 

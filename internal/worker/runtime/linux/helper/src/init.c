@@ -44,7 +44,10 @@ static void enter_root(struct request *request) {
     if (root != WRITABLE_ROOT) enter_template(root);
     close_templates();
     must(unshare(CLONE_NEWNS | CLONE_NEWUTS | (lean ? 0 : CLONE_NEWIPC)), "make namespaces");
-    if (root == WRITABLE_ROOT) build_root(request, true);
+    if (root == WRITABLE_ROOT) {
+        build_root(request, true);
+        watch_writable_root(request);
+    }
     attach_sys();
     if (take_number(request)) {
         enter_container(request, root);

@@ -91,6 +91,16 @@ const char *mount_view(int root) {
     return view->steps[0].target;
 }
 
+void watch_writable_root(struct request *request) {
+    int count = take_number(request);
+    int32_t watched[count];
+    for (int i = 0; i < count; i++) {
+        const char *path = take_string(request);
+        if (views) watched[i] = watch(path);
+    }
+    if (views) send_frame(FRAME_WATCHED_MOUNTS, 0, watched, sizeof watched);
+}
+
 void enter_view(const char *view) {
     must(chdir(view), view);
     must(mount_on("sys", "/sys", NULL, MS_MOVE, NULL), "move /sys");
