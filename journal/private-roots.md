@@ -37,6 +37,9 @@ A first version of the test changed a file 5 ms after the start, and found that.
 
 A read of an event makes a descriptor, and the kernel drops the event if it cannot. So a worker that was short of descriptors lost its sandboxes, until it counted its spare ones first.
 
+The first version had no bound on the queue, so one sandbox that read a whole root could have kept its neighbours' verdicts waiting. Losing all at an overflow would let a program escape its verdict.
+So after an overflow the worker sweeps the root's directories, which it remembers, and loses only sandboxes that began before one of those changed. A sweep of files too would be ten times the work.
+
 In a writable root, a file that the sandbox has copied up looks the same as one that the host has replaced. So there the time is read from the host's file of that name.
 
 ## Measurements

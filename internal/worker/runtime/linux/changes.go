@@ -1,7 +1,6 @@
 package linux
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -24,13 +23,8 @@ import (
 // The kernel reports each open and each last close in a root, and the file's time of change tells the rest.
 // That time moves in the kernel's ticks, so a change in a sandbox's first few milliseconds counts as one before it.
 
-var (
-	errRootChanged = errors.New("a file of its root changed on the host while it ran")
-	errCannotTell  = errors.New("its worker cannot tell whether its root has changed")
-)
-
 const (
-	// readOpensEvery bounds the kernel's queue, in which a process's events for one file are merged.
+	// readOpensEvery keeps room in the kernel's queue, whose bound is fs.fanotify.max_queued_events: 16,384 by default.
 	readOpensEvery = 200 * time.Millisecond
 	// opensPerRead bounds the descriptors that a read makes.
 	opensPerRead = 16
@@ -48,15 +42,22 @@ type rootChanges struct {
 	latest map[int32]int64
 	// writable has the overlays of each root's writable form.
 	writable []map[string]string
-	// missedAt is when an event was last lost, and missed is why.
-	missedAt int64
-	missed   error
+	// missedNs is when an event was last found to be missing.
+	missedNs int64
 }
 
 // A rootWatch is one sandbox's part of a rootChanges.
 type rootWatch struct {
-	beganNs int64
+	root    *root
 	mounts  []int32
+	beganNs int64
+	// sweptNs is the rootChanges' missedNs when the root was last swept for this sandbox.
+	sweptNs int64
+}
+
+func newRootWatch(r *root) rootWatch {
+	now := time.Now().UnixNano()
+	return rootWatch{root: r, beganNs: now, sweptNs: now}
 }
 
 func (w *rootWatch) takeMounts(body []byte) {
@@ -81,24 +82,36 @@ func (c *rootChanges) run(ctx context.Context) {
 }
 
 // check fails if a change can have reached a sandbox.
-func (c *rootChanges) check(w rootWatch) error {
+func (c *rootChanges) check(w *rootWatch) error {
 	if len(w.mounts) == 0 {
 		return nil
 	}
+	latestNs, missedNs, err := c.latestIn(w.mounts)
+	if err == nil && latestNs < w.beganNs && missedNs > w.sweptNs {
+		latestNs, err = w.root.sweep.latestChange(w.root.writable.overlays(), missedNs)
+		w.sweptNs = missedNs
+	}
+	switch {
+	case err != nil:
+		return fmt.Errorf("its worker cannot tell whether its root has changed: %w", err)
+	case latestNs >= w.beganNs:
+		return errors.New("its root changed on the host while it ran")
+	}
+	return nil
+}
+
+func (c *rootChanges) latestIn(mounts []int32) (latestNs, missedNs int64, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for began := time.Now(); !c.readOpens(); time.Sleep(readOpensEvery) {
 		if time.Since(began) > descriptorPatience {
-			return fmt.Errorf("%w: %w", errCannotTell, unix.EMFILE)
+			return 0, 0, unix.EMFILE
 		}
 	}
-	if c.missedAt >= w.beganNs {
-		return fmt.Errorf("%w: %w", errCannotTell, c.missed)
+	for _, id := range mounts {
+		latestNs = max(latestNs, c.latest[id])
 	}
-	if slices.ContainsFunc(w.mounts, func(id int32) bool { return c.latest[id] >= w.beganNs }) {
-		return errRootChanged
-	}
-	return nil
+	return latestNs, c.missedNs, nil
 }
 
 // readOpens reads only what is queued now, so that no sandbox can keep it going. It fails if the worker has no descriptor to spare.
@@ -112,10 +125,10 @@ func (c *rootChanges) readOpens() (done bool) {
 		for left > 0 && room > 0 {
 			// An event whose file cannot be opened is dropped, and that is reported only if it is the first of a read.
 			want := min(left, room)
-			size, err := unix.Read(int(group), unsafe.Slice((*byte)(unsafe.Pointer(&events)), want*eventBytes))
+			size, _ := unix.Read(int(group), unsafe.Slice((*byte)(unsafe.Pointer(&events)), want*eventBytes))
 			got := max(size, 0) / eventBytes
 			if got < want {
-				c.miss(cmp.Or(err, errors.New("an event was dropped")))
+				c.miss()
 				left--
 			}
 			for _, event := range events[:got] {
@@ -141,10 +154,14 @@ func spareDescriptors(open uintptr, limit int) (count int) {
 }
 
 func (c *rootChanges) note(fd int) {
+	if fd == unix.FAN_NOFD { // the queue has overflowed
+		c.miss()
+		return
+	}
 	defer unix.Close(fd)
 	var status unix.Statx_t
 	if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_CTIME|unix.STATX_NLINK|unix.STATX_MNT_ID, &status); err != nil {
-		c.miss(err)
+		c.miss()
 		return
 	}
 	id, changedNs := int32(status.Mnt_id), time.Unix(status.Ctime.Sec, int64(status.Ctime.Nsec)).UnixNano()
@@ -201,4 +218,4 @@ func changedAt(dir, name string) int64 {
 	return status.Ctim.Nano()
 }
 
-func (c *rootChanges) miss(why error) { c.missedAt, c.missed = time.Now().UnixNano(), why }
+func (c *rootChanges) miss() { c.missedNs = time.Now().UnixNano() }

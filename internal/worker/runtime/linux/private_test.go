@@ -79,6 +79,37 @@ func TestASandboxsOwnChangesToItsRootLoseNothing(t *testing.T) {
 	h.Output(inRoot("tiny", true, "sleep 0.03; echo own >> /top; mkdir /new; ls / /new; exec 9< /top; rm /top /etc/deep/file; ls /etc/deep; cat <&9"))
 }
 
+// The worker is kept from reading, so that the kernel's queue overflows and drops the reader's last open.
+func TestAFloodOfOpensHidesNoChangeAndLosesNothingElse(t *testing.T) {
+	needRoot(t)
+	if !inOwnProcess(t) {
+		return
+	}
+	dir := tinyRoot(t)
+	require.NoError(t, os.Mkdir(dir+"/many", 0o755))
+	for i := range 1000 {
+		require.NoError(t, os.WriteFile(fmt.Sprint(dir, "/many/", i), nil, 0o644))
+	}
+	h := enclose(t, linux.Config{Slots: 1, Roots: map[string]string{"tiny": dir}})
+	fifo, err := os.OpenFile(dir+"/fifo", os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer fifo.Close()
+	for _, changes := range []bool{false, true} {
+		time.Sleep(30 * time.Millisecond)
+		s := h.Begin(inRoot("tiny", false, "read go < /fifo; for i in $(seq 20); do (cat /many/*); done; cat /etc/deep/file; sleep 1"))
+		time.Sleep(30 * time.Millisecond)
+		if changes {
+			require.NoError(t, os.Rename(dir+"/top", dir+"/etc/deep/file"))
+		}
+		restore := leaveDescriptors(t, 0)
+		_, err = fifo.WriteString("go\n")
+		time.Sleep(time.Second)
+		restore()
+		require.NoError(t, err)
+		require.Equal(t, changes, s.Wait() == nil)
+	}
+}
+
 func TestOnlyAChangeThatASandboxMeetsLosesIt(t *testing.T) {
 	needRoot(t)
 	t.Parallel()

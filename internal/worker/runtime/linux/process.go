@@ -230,7 +230,7 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	if e.fenced() { // the wait at the gate may have been long
 		return runtime.ErrFenced
 	}
-	p.root.beganNs = time.Now().UnixNano()
+	p.root = newRootWatch(root)
 	p.init, err = e.spawner.branch(orderBranch, 0)
 	if err != nil {
 		return err

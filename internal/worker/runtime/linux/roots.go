@@ -21,6 +21,7 @@ const stageName = "stage"
 type root struct {
 	number             int // among the spawner's templates
 	template, writable recipe
+	sweep              sweep
 	view               view // nil where sandboxes share the template itself
 }
 

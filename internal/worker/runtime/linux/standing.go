@@ -99,7 +99,7 @@ func (p *process) examineLocked() {
 		err = p.berth.checkForks(p.maxProcesses)
 	}
 	if err == nil {
-		err = p.enclosure.changes.check(p.root)
+		err = p.enclosure.changes.check(&p.root)
 	}
 	if err == nil && p.enclosure.forks.anySince(s.refusedForks) {
 		err = errHostRefusedFork

@@ -22,7 +22,7 @@ static int opens = -1; // a fanotify group
 static void watch_opens(uid_t owner) {
     must(prctl(PR_SET_SECUREBITS, SECBIT_NO_SETUID_FIXUP), "keep capabilities");
     must(syscall(SYS_setresuid, -1, owner, -1), "setresuid");
-    opens = must(fanotify_init(FAN_CLOEXEC | FAN_NONBLOCK | FAN_UNLIMITED_QUEUE | FAN_UNLIMITED_MARKS,
+    opens = must(fanotify_init(FAN_CLOEXEC | FAN_NONBLOCK | FAN_UNLIMITED_MARKS,
                                O_RDONLY | O_CLOEXEC | O_NONBLOCK),
                  "watch roots for changes, which needs fanotify");
     must(syscall(SYS_setresuid, -1, 0, -1), "setresuid");
