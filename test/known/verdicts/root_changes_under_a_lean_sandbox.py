@@ -16,10 +16,11 @@ cluster = small_cluster()
 root = cluster.dir / "root"
 (root / "bin").mkdir(parents=True)
 shutil.copy("/usr/bin/busybox", root / "bin/sh")
+(root / "bin/sleep").symlink_to("sh")
 (root / "version").write_text("1")
 cluster.worker.flags += ["--root", f"r={root}"] + ([] if CONTROL else ["--lean"])
 cluster.up()
-script = 'read a </version; sleep 2; read b </version; [ "$a" = "$b" ]'
+script = 'read a </version; /bin/sleep 2; read b </version; [ "$a" = "$b" ]'
 box = cluster.api.create_running(root="r", command=["/bin/sh", "-c", script])
 time.sleep(0.5)
 (root / "version").write_text("2")
