@@ -28,6 +28,8 @@ const (
 	readOpensEvery = 200 * time.Millisecond
 	// opensPerRead bounds the descriptors that a read makes.
 	opensPerRead = 16
+	// maxLastCloses bounds the descriptors that are held to be closed in the background.
+	maxLastCloses = 64
 	// descriptorPatience is how long a verdict waits for the worker to have one.
 	descriptorPatience = 5 * time.Second
 	eventBytes         = int(unsafe.Sizeof(unix.FanotifyEventMetadata{}))
@@ -42,6 +44,9 @@ type rootChanges struct {
 	latest map[int32]int64
 	// writable has the overlays of each root's writable form.
 	writable []map[string]string
+	// held has one descriptor for each mount during a read, and closing has a token for each of those until it is closed.
+	held    map[int32]int
+	closing chan struct{}
 	// missedNs is when an event was last found to be missing.
 	missedNs int64
 }
@@ -67,7 +72,7 @@ func (w *rootWatch) takeMounts(body []byte) {
 }
 
 func (c *rootChanges) begin(opens *os.File, roots []*root) {
-	c.opens, c.latest = opens, map[int32]int64{}
+	c.opens, c.latest, c.held, c.closing = opens, map[int32]int64{}, map[int32]int{}, make(chan struct{}, maxLastCloses)
 	for _, r := range roots {
 		c.writable = append(c.writable, r.writable.overlays())
 	}
@@ -116,6 +121,7 @@ func (c *rootChanges) latestIn(mounts []int32) (latestNs, missedNs int64, err er
 
 // readOpens reads only what is queued now, so that no sandbox can keep it going. It fails if the worker has no descriptor to spare.
 func (c *rootChanges) readOpens() (done bool) {
+	defer c.closeHeld()
 	raw, _ := c.opens.SyscallConn() // fails only for nil
 	_ = raw.Control(func(group uintptr) {
 		var events [opensPerRead]unix.FanotifyEventMetadata
@@ -158,13 +164,14 @@ func (c *rootChanges) note(fd int) {
 		c.miss()
 		return
 	}
-	defer unix.Close(fd)
 	var status unix.Statx_t
 	if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH, unix.STATX_CTIME|unix.STATX_NLINK|unix.STATX_MNT_ID, &status); err != nil {
+		unix.Close(fd)
 		c.miss()
 		return
 	}
 	id, changedNs := int32(status.Mnt_id), time.Unix(status.Ctime.Sec, int64(status.Ctime.Nsec)).UnixNano()
+	defer c.release(id, fd)
 	if changedNs <= c.latest[id] {
 		return
 	}
@@ -174,6 +181,30 @@ func (c *rootChanges) note(fd int) {
 	if changedNs <= time.Now().UnixNano() { // a time in the future is from a clock that was wrong
 		c.latest[id] = max(c.latest[id], changedNs)
 	}
+}
+
+// release closes an event's descriptor. If its sandbox has gone, the last close on a mount takes the overlay apart, which
+// waits for the kernel's other CPUs. Other verdicts must not wait for that, so one descriptor of each mount is closed apart.
+func (c *rootChanges) release(id int32, fd int) {
+	if _, isHeld := c.held[id]; !isHeld {
+		select {
+		case c.closing <- struct{}{}:
+			c.held[id] = fd
+			return
+		default:
+		}
+	}
+	unix.Close(fd)
+}
+
+func (c *rootChanges) closeHeld() {
+	for _, fd := range c.held {
+		go func() {
+			unix.Close(fd)
+			<-c.closing
+		}()
+	}
+	clear(c.held)
 }
 
 func isWritable(fd int) bool {
