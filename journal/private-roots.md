@@ -42,6 +42,18 @@ So after an overflow the worker sweeps the root's directories, which it remember
 
 In a writable root, a file that the sandbox has copied up looks the same as one that the host has replaced. So there the time is read from the host's file of that name.
 
+## Still open: the inode numbers of a writable root
+
+An image's mend needs inodes that are 2,048 apart, and a host's are not. These were worked out by reading overlayfs, and none was built.
+
+| | why not yet |
+|---|---|
+| `xino=off` | Directories then lose their numbers when they are evicted, which made `tar -x` fail. |
+| The upper layer on the root's filesystem | It would have no quota. |
+| An EROFS of the root's metadata, over the root as a data-only layer | It needs a walk of the root before the first start, and is wrong about any file that changes afterwards. |
+| A FUSE mirror of the root, with each number times 2,048 | Mapping its owners needs Linux 6.12. Either every look-up is a round trip, or a change of the root gives `ESTALE`. |
+| Convert the root into an image | It would work, and would end changes under a sandbox too. It copies gigabytes for each host, so it should wait for layers that a host's workers share. |
+
 ## Measurements
 
 Not yet taken.

@@ -583,6 +583,7 @@ No seed, deadline, load or rule has changed. [test-time.md](test-time.md) has th
 | `TestAChmodOfACachedImageLosesNothingAndHidesNothing` | It wanted `lost` after damage to a file that the sandbox had already read. It now wants the right bytes, which the kernel still has. `TestSilentDamageLosesItsReaderAndIsFetchedAgain` wants `lost` for the same damage to a file not yet read. | |
 | `worker/images/mounted_test.go` | Deleted with the scrub and the rule on times that it tested. `TestNoDamagedByteIsPassedOn` and `test/images/damage_test.go` take its place. | |
 | `TestAnyRefusalOfAPasswordWithdrawsItsImage` | Its realm is on the registry's own host, since another is now refused. | |
+| `leaveDescriptors`, in the runtime's tests | It takes the lowest of three counts, 20 ms apart. The worker now holds a few descriptors for a moment, five times a second, and one count could leave more free than a test asked for. | |
 ## Signals from the host, and pauses of the worker
 
 | test | change | a non-author's verdict |

@@ -329,14 +329,20 @@ func inOwnProcess(t *testing.T) bool {
 func leaveDescriptors(t *testing.T, count int) (restore func()) {
 	var usual syscall.Rlimit
 	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual))
-	limit := 0
-	for ; ; limit++ {
-		if _, err := unix.FcntlInt(uintptr(limit), unix.F_GETFD, 0); err != nil {
-			count--
+	limitNow := func() (limit int) {
+		for left := count; ; limit++ {
+			if _, err := unix.FcntlInt(uintptr(limit), unix.F_GETFD, 0); err != nil {
+				left--
+			}
+			if left < 0 {
+				return limit
+			}
 		}
-		if count < 0 {
-			break
-		}
+	}
+	limit := limitNow()
+	for range 2 { // the worker holds some for a moment whenever it looks at its roots
+		time.Sleep(pollInterval)
+		limit = min(limit, limitNow())
 	}
 	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: uint64(limit), Max: usual.Max}))
 	return func() { _ = syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual) }

@@ -96,7 +96,7 @@ func TestAFloodOfOpensHidesNoChangeAndLosesNothingElse(t *testing.T) {
 	defer fifo.Close()
 	for _, changes := range []bool{false, true} {
 		time.Sleep(30 * time.Millisecond)
-		s := h.Begin(inRoot("tiny", false, "read go < /fifo; for i in $(seq 20); do (cat /many/*); done; cat /etc/deep/file; sleep 1"))
+		s := h.Begin(inRoot("tiny", false, "read go < /fifo; for i in $(seq 20); do (for f in /many/*; do : < $f; done); done; : < /etc/deep/file; sleep 1"))
 		time.Sleep(30 * time.Millisecond)
 		if changes {
 			require.NoError(t, os.Rename(dir+"/top", dir+"/etc/deep/file"))
