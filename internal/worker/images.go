@@ -30,9 +30,6 @@ func (w *worker) openImages(peers *rpc.Peers) (*images.Cache, error) {
 
 // useImage keeps a box's image mounted until the box is released, or says why it cannot.
 func (w *worker) useImage(b *box) (err error) {
-	if err := w.runtime.CheckImages(); err != nil {
-		return fmt.Errorf("it cannot run images: %w", err)
-	}
 	if b.image == nil {
 		return fmt.Errorf("it was not told what %s stands for", b.spec.Image)
 	}

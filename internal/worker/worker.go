@@ -132,14 +132,15 @@ func Run(ctx context.Context, cfg Config) error {
 	defer w.spool.Close()
 
 	w.pauses.Least, w.pauses.CatchUp = timing.NoticedPause, exitsHeardWithin
-	w.info = &nodev1.WorkerInfo{
-		Name: cfg.Name, Address: cmp.Or(cfg.Advertise, cfg.Listener.Addr().String()), Boot: rand.Uint64(), Host: cfg.Host,
-		Capacity: cfg.Capacity.Proto(), Roots: w.runtime.Roots(), Runtime: w.runtime.Name(), PreferredWitness: cfg.PreferredWitness,
-		Pid: uint32(os.Getpid()), Images: w.runtime.CheckImages() == nil, Lean: cfg.Lean, LargestDiskMib: w.largestDiskMiB(),
+	kind := sandbox.Kind{
+		Capacity: cfg.Capacity, Roots: w.runtime.Roots(), Runtime: w.runtime.Name(),
+		Features: sandbox.FeaturesOf(w.runtime.CheckImages() == nil, cfg.Lean), LargestDiskMiB: w.largestDiskMiB(),
 	}
+	w.info = kind.Info()
+	w.info.Name, w.info.Address, w.info.Host = cfg.Name, cmp.Or(cfg.Advertise, cfg.Listener.Addr().String()), cfg.Host
+	w.info.Boot, w.info.Pid, w.info.PreferredWitness = rand.Uint64(), uint32(os.Getpid()), cfg.PreferredWitness
 	w.desk = admission.New(admission.Config{
-		Cell: uint32(cfg.Cell), Capacity: cfg.Capacity, SpoolBytes: cfg.SpoolBytes, ScratchMiB: cfg.ScratchMiB,
-		Needs: w.runtime.Needs, Roots: w.runtime.Roots(), Host: w.runtime.Host(), Lean: cfg.Lean,
+		Cell: uint32(cfg.Cell), Kind: kind, SpoolBytes: cfg.SpoolBytes, ScratchMiB: cfg.ScratchMiB, Needs: w.runtime.Needs, Host: w.runtime.Host(),
 	})
 	keys, err := witness.Open(wal.OS, filepath.Join(cfg.Dir, "witness"), cfg.Name, w.info.Boot)
 	if err != nil {

@@ -114,7 +114,7 @@ func (h *host) runWorker(p *process) {
 	w := &worker{process: p, host: h, ledger: p.ledgers[h.cell.number], claimant: claim.NewClaimant(p.ledgers, peers)}
 	w.info = &nodev1.WorkerInfo{Name: h.name, Host: h.name, Address: h.address, Boot: p.random.Uint64(), Capacity: capacity.Proto()}
 	w.desk = admission.New(admission.Config{
-		Cell: h.cell.number, Capacity: capacity, SpoolBytes: 1, Host: admission.Host{Starts: new(admission.Starts), Cores: 1, Boot: p.clock()},
+		Cell: h.cell.number, Kind: sandbox.Kind{Capacity: capacity}, SpoolBytes: 1, Host: admission.Host{Starts: new(admission.Starts), Cores: 1, Boot: p.clock()},
 	})
 	h.disk.Delay = h.fsyncDelay
 	if w.openDisk(mountedDisk{h.disk, p.env}) != nil {

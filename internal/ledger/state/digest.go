@@ -42,8 +42,7 @@ func (s *State) Absent() (kinds []*nodev1.WorkerInfo) {
 			if inc.Certificate != "" && byCertificate[inc.Certificate] == maxAbsentKinds {
 				continue
 			}
-			kind := &nodev1.WorkerInfo{Capacity: inc.Worker.Capacity, Roots: inc.Worker.Roots, Runtime: inc.Worker.Runtime, Images: inc.Worker.Images, Lean: inc.Worker.Lean}
-			kind.LargestDiskMib = inc.Worker.LargestDiskMib
+			kind := new(sandbox.KindOf(inc.Worker)).Info()
 			encoded, _ := kind.MarshalVT() // it cannot fail
 			if !seen[string(encoded)] {
 				kind.Certificate = inc.Certificate

@@ -33,7 +33,7 @@ func (s *Search) Offers(now time.Time, specs []*sandbox.Spec) iter.Seq2[int, *Of
 		var noRoom *sandbox.Spec // the last spec that found no worker; specs like it are not searched for again
 		for i := 0; i < len(specs); {
 			var offer *Offer
-			if noRoom == nil || needOf(specs[i]) != needOf(noRoom) {
+			if noRoom == nil || sandbox.NeedOf(specs[i]) != sandbox.NeedOf(noRoom) {
 				offer = s.next(now, specs[i:])
 			}
 			if !yield(i, offer) {
@@ -176,5 +176,5 @@ func (c *cell) probe(now time.Time, s *Search, specs []*sandbox.Spec) *Offer {
 		}
 		c.connect(w)
 	}
-	return c.take(w, specs, w.capacity, maxOfferSpecs)
+	return c.take(w, specs, w.Capacity, maxOfferSpecs)
 }

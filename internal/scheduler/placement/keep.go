@@ -63,7 +63,7 @@ type hole struct {
 func (c *cell) holesFor(shape sandbox.Resources, enough int) (holes []hole) {
 	roomy := 0
 	for _, w := range c.workers {
-		if w.kept.Slots == 0 && w.capacity.Fits(shape) {
+		if w.kept.Slots == 0 && w.Capacity.Fits(shape) {
 			holes = append(holes, hole{w, shapesIn(c.published(w), shape)})
 			roomy += min(1, int(holes[len(holes)-1].shapes/2))
 		}

@@ -161,7 +161,7 @@ func TestProbesAreBoundedAndSandboxesEarnMore(t *testing.T) {
 
 	c := v.cells[0]
 	fresh := &nodev1.PlaceResponse{Placements: slices.Repeat([]*nodev1.Placement{{Fresh: true}}, 11)}
-	c.take(c.workers[0], slices.Repeat([]*sandbox.Spec{small}, 11), c.workers[0].capacity, 11).Answered(now, fresh)
+	c.take(c.workers[0], slices.Repeat([]*sandbox.Spec{small}, 11), c.workers[0].Capacity, 11).Answered(now, fresh)
 	require.NotNil(t, probe())
 	require.Nil(t, probe())
 }
@@ -211,13 +211,13 @@ func TestSchedulersThatStartBeforeTheFleetDoNotAllHoldItsFirstWorkers(t *testing
 func TestALeanWorkerIsOfferedNothingThatNeedsANetwork(t *testing.T) {
 	online := &sandbox.Spec{CpuMillis: 1000, MemoryMib: 512, AllowNetwork: []string{"example.com:443"}}
 	mixed := digestOf(70, 1)
-	mixed.Joined[0].Lean = true
+	mixed.Joined[0].Features = new(uint64(0))
 	v := viewOf(t, mixed)
-	require.False(t, v.Search(0).next(now, []*sandbox.Spec{online}).worker.lean)
+	require.NotZero(t, v.Search(0).next(now, []*sandbox.Spec{online}).worker.Features)
 	require.Nil(t, v.CannotRefuse(now, online))
 
 	allLean := digestOf(70)
-	allLean.Joined[0].Lean = true
+	allLean.Joined[0].Features = new(uint64(0))
 	v = viewOf(t, allLean)
 	require.Equal(t, apiv1.Error_bad_request, v.CannotRefuse(now, online).Code)
 	specs := []*sandbox.Spec{online, small, online}
@@ -234,7 +234,7 @@ func TestAQuotaGoesOnlyToADiskThatCouldHoldIt(t *testing.T) {
 	fleet := func(disks ...uint32) *View {
 		digest := digestOf(slices.Repeat([]uint32{70}, len(disks))...)
 		for i, disk := range disks {
-			digest.Joined[i].Images, digest.Joined[i].LargestDiskMib = true, disk
+			digest.Joined[i].Features, digest.Joined[i].LargestDiskMib = new(uint64(sandbox.Images)), disk
 		}
 		return viewOf(t, digest)
 	}
@@ -250,12 +250,12 @@ func TestAQuotaGoesOnlyToADiskThatCouldHoldIt(t *testing.T) {
 	}
 
 	bounded := digestOf(70) // by --scratch-mib
-	bounded.Joined[0].Images, bounded.Joined[0].LargestDiskMib = true, 1000
+	bounded.Joined[0].Features, bounded.Joined[0].LargestDiskMib = new(uint64(sandbox.Images)), 1000
 	require.Equal(t, apiv1.Error_bad_request, viewOf(t, bounded).CannotRefuse(now, quota(0)).Code)
 
 	mixed := fleet(1000, 5000, 2000)
 	for range 20 {
-		require.EqualValues(t, 5000, mixed.Search(0).next(now, []*sandbox.Spec{quota(0)}).worker.largestDiskMiB)
+		require.EqualValues(t, 5000, mixed.Search(0).next(now, []*sandbox.Spec{quota(0)}).worker.LargestDiskMiB)
 	}
 }
 

@@ -29,7 +29,7 @@ func newModel(schedulers, cells, workersPerCell int) *model {
 		for cell := range cells {
 			digest := digestOf(slices.Repeat([]uint32{70}, workersPerCell)...)
 			for _, info := range digest.Joined {
-				info.Name, info.Images = fmt.Sprint(cell, info.Name), true
+				info.Name, info.Features = fmt.Sprint(cell, info.Name), new(uint64(sandbox.Images))
 				m.free[info.Name] = 70
 			}
 			v.Update(now, uint32(cell), digest, true)

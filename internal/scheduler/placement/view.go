@@ -7,7 +7,6 @@
 package placement
 
 import (
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -169,17 +168,7 @@ func (v *View) CannotRefuse(now time.Time, spec *sandbox.Spec) *apiv1.Error {
 	if largest := v.largestDiskFor(spec); largest > 0 {
 		return sandbox.BadRequest("no worker's disk could hold a disk_mib of %d; the largest that fits is %d", sandbox.DiskRequestMiB(spec), largest)
 	}
-	also := ""
-	if spec.Root != "" {
-		also = " and the root " + spec.Root
-	}
-	if spec.Image != "" {
-		also += fmt.Sprintf(" and can run images with a disk_mib of %d", sandbox.DiskRequestMiB(spec))
-	}
-	if len(spec.AllowNetwork) > 0 {
-		also += " and a network for its sandboxes, which lean workers lack"
-	}
-	return sandbox.BadRequest("no worker has %d cpu_millis and %d memory_mib%s, even when it is empty", sandbox.CPURequestMillis(spec), spec.MemoryMib, also)
+	return sandbox.BadRequest("no worker has %v, even when it is empty", sandbox.NeedOf(spec))
 }
 
 // current reports whether every cell has been heard from lately. Even then, a worker may have just joined unseen.
@@ -223,11 +212,11 @@ func (v *View) Describe(now time.Time, number uint32, withWorkers bool, seats []
 	var workers []*apiv1.Fleet_Worker
 	var capacity, free sandbox.Resources
 	for _, w := range c.workers {
-		capacity, free = capacity.Plus(w.capacity), free.Plus(c.published(w))
+		capacity, free = capacity.Plus(w.Capacity), free.Plus(c.published(w))
 		if withWorkers {
 			workers = append(workers, &apiv1.Fleet_Worker{
-				Name: w.name, Cell: number, Address: w.address, Roots: w.roots, Runtime: w.runtime,
-				Capacity: w.capacity.Proto(), Free: c.published(w).Proto(), Pid: w.pid,
+				Name: w.name, Cell: number, Address: w.address, Roots: w.Roots, Runtime: w.Runtime,
+				Capacity: w.Capacity.Proto(), Free: c.published(w).Proto(), Pid: w.pid,
 				Witness: slices.ContainsFunc(seats, func(seat *nodev1.Seat) bool { return seat.Boot == w.boot && seat.Name == w.name }),
 			})
 		}

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -71,13 +70,8 @@ type worker struct {
 
 // A kind is what like workers have in common.
 type kind struct {
-	capacity       sandbox.Resources
-	roots          []string
-	runtime        string
-	images         bool
-	lean           bool
-	largestDiskMiB uint32
-	workers        int // how many are of this kind now
+	sandbox.Kind
+	workers int // how many are of this kind now
 }
 
 func (v *View) newWorker(info *nodev1.WorkerInfo) *worker {
@@ -139,43 +133,27 @@ func (w *worker) trust(now time.Time) float64 {
 }
 
 func (v *View) kindOf(info *nodev1.WorkerInfo) *kind {
-	capacity, largestDiskMiB := sandbox.ResourcesOf(info.Capacity), cmp.Or(info.LargestDiskMib, sandbox.MaxDiskMiB)
+	its := sandbox.KindOf(info)
 	for _, k := range v.kinds[info.Certificate] {
-		if k.capacity == capacity && slices.Equal(k.roots, info.Roots) && k.runtime == info.Runtime && k.images == info.Images && k.lean == info.Lean &&
-			k.largestDiskMiB == largestDiskMiB {
+		if k.Equal(&its) {
 			return k
 		}
 	}
-	k := &kind{capacity: capacity, roots: info.Roots, runtime: info.Runtime, images: info.Images, lean: info.Lean, largestDiskMiB: largestDiskMiB}
+	k := &kind{Kind: its}
 	v.kinds[info.Certificate] = append(v.kinds[info.Certificate], k)
 	return k
 }
 
-// A need is all that a spec asks of its worker.
-type need struct {
-	shape       sandbox.Resources
-	root, image string
-	network     bool
-	diskMiB     uint32
-}
-
-func needOf(spec *sandbox.Spec) need {
-	return need{sandbox.Shape(spec), spec.Root, spec.Image, len(spec.AllowNetwork) > 0, sandbox.DiskRequestMiB(spec)}
-}
-
-func (k *kind) suits(spec *sandbox.Spec) bool {
-	n := needOf(spec)
-	return k.capacity.Fits(n.shape) && (n.root == "" || slices.Contains(k.roots, n.root)) && (n.image == "" || k.images && k.largestDiskMiB >= n.diskMiB) && !(n.network && k.lean)
-}
+func (k *kind) suits(spec *sandbox.Spec) bool { return k.Lacks(sandbox.NeedOf(spec)) == "" }
 
 // largestDiskFor is the largest request for disk with which some worker could run a spec, or 0 if none could.
 func (v *View) largestDiskFor(spec *sandbox.Spec) (largestMiB uint32) {
-	modest := spec.CloneVT()
-	modest.DiskRequestMib = sandbox.MinDiskMiB
+	modest := sandbox.NeedOf(spec)
+	modest.DiskMiB = sandbox.MinDiskMiB
 	for _, kinds := range v.kinds {
 		for _, k := range kinds {
-			if k.suits(modest) {
-				largestMiB = max(largestMiB, k.largestDiskMiB)
+			if k.Lacks(modest) == "" {
+				largestMiB = max(largestMiB, k.LargestDiskMiB)
 			}
 		}
 	}

@@ -8,7 +8,6 @@ package admission
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
@@ -23,18 +22,15 @@ const stuckAfter = time.Second
 
 // Config is what does not change in a worker's life.
 type Config struct {
-	Cell     uint32
-	Capacity sandbox.Resources
+	Cell uint32
+	sandbox.Kind
 	// SpoolBytes bounds unshipped results, together with the most that live sandboxes could return.
 	SpoolBytes int64
 	// ScratchMiB, if not 0, bounds the sum of their scratch disks in place of Supplies.DiskMiB.
 	ScratchMiB int64
 	// Needs returns the most that a sandbox can draw. If it is nil, that is nothing.
 	Needs func(*sandbox.Spec) Supplies
-	Roots []string
 	Host  Host
-	// Lean says that its sandboxes can have no network.
-	Lean bool
 }
 
 // Conditions are how the rest of the worker stands at one moment.
@@ -119,13 +115,15 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 		if !req.Void {
 			d.wanted.note(shape, d.cfg.Capacity, c.Now)
 		}
-		refusal := closed
+		refusal, lacks := closed, d.cfg.Lacks(sandbox.NeedOf(spec))
 		var fetching *apiv1.Error
 		switch free := d.cfg.Capacity.Minus(d.used); {
 		case closed != "":
 		case req.Void:
 			tickets[i] = newTicket(c, d.cfg.Cell)
 			tickets[i].Void = true
+		case lacks != "":
+			refusal = lacks
 		case !free.Fits(shape):
 			refusal = "it is full"
 			if free.Plus(others).Fits(shape) {
@@ -135,10 +133,6 @@ func (d *Desk) Admit(c Conditions, req *nodev1.PlaceRequest, claimsStuck bool) (
 			refusal = "its spool is full"
 		case shortage != "":
 			refusal = shortage
-		case spec.Root != "" && !slices.Contains(d.cfg.Roots, spec.Root):
-			refusal = "it does not have that root"
-		case len(spec.AllowNetwork) > 0 && d.cfg.Lean:
-			refusal = "its sandboxes are lean, and have no network"
 		case starts <= 0:
 			refusal, resp.Behind = "its host has too many starts waiting", nodev1.PlaceResponse_STARTS
 		default:

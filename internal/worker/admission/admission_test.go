@@ -23,7 +23,7 @@ var boot = time.Unix(1e9, 0)
 
 func newWorker(starts *Starts) *worker {
 	capacity := sandbox.Resources{Slots: 1000, CPUMillis: 1000, MemoryMiB: 1000}
-	w := &worker{Desk: New(Config{Capacity: capacity, SpoolBytes: 1, Host: Host{Starts: starts, Cores: 1, Boot: boot}})}
+	w := &worker{Desk: New(Config{Kind: sandbox.Kind{Capacity: capacity, Features: sandbox.Images | sandbox.Network}, SpoolBytes: 1, Host: Host{Starts: starts, Cores: 1, Boot: boot}})}
 	w.Now, w.Lease = boot, lease.New("w", &nodev1.JoinResponse{})
 	w.Lease.Acknowledged(&nodev1.PublishResponse{Renewed: true, Number: w.Lease.Next(boot).Number}, boot)
 	return w
@@ -105,7 +105,7 @@ func TestOnlyALiveWorkersStuckStartsGoOnCounting(t *testing.T) {
 
 func TestALeanWorkerRefusesWhatNeedsANetwork(t *testing.T) {
 	w := newWorker(new(Starts))
-	w.cfg.Lean = true
+	w.cfg.Features = 0
 	tickets, resp := w.Admit(w.Conditions, &nodev1.PlaceRequest{Specs: []*sandbox.Spec{{AllowNetwork: []string{"example.com:443"}}, {}}}, false)
 	require.Contains(t, resp.Placements[0].Refusal, "no network")
 	require.NotNil(t, tickets[1])

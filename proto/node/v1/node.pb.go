@@ -1448,14 +1448,14 @@ type WorkerInfo struct {
 	// Set by the ledger.
 	Incarnation uint32 `protobuf:"varint,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Pid         uint32 `protobuf:"varint,10,opt,name=pid,proto3" json:"pid,omitempty"`
-	// Its runtime can run images.
-	Images bool `protobuf:"varint,30,opt,name=images,proto3" json:"images,omitempty"`
-	// The largest disk_mib that it could ever give, or 0 if it could give any.
+	// The bits of sandbox.Features.
+	Features *uint64 `protobuf:"varint,11,opt,name=features,proto3,oneof" json:"features,omitempty"`
+	// The largest request for disk that it could ever grant, or 0 if it could grant any.
 	LargestDiskMib uint32 `protobuf:"varint,81,opt,name=largest_disk_mib,json=largestDiskMib,proto3" json:"largest_disk_mib,omitempty"`
-	// Its whole disk is smaller than the default disk_mib. It takes specs that name none all the same, and loses them if it fills.
+	// Logs of 0.4.0 have these in place of features.
+	Images   bool `protobuf:"varint,30,opt,name=images,proto3" json:"images,omitempty"`
+	Lean     bool `protobuf:"varint,80,opt,name=lean,proto3" json:"lean,omitempty"`
 	TinyDisk bool `protobuf:"varint,82,opt,name=tiny_disk,json=tinyDisk,proto3" json:"tiny_disk,omitempty"`
-	// Its sandboxes are lean, so it cannot run one with allow_network.
-	Lean bool `protobuf:"varint,80,opt,name=lean,proto3" json:"lean,omitempty"`
 	// Set by the ledger: the name on its certificate, if the cluster has credentials.
 	Certificate   string `protobuf:"bytes,100,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1562,11 +1562,11 @@ func (x *WorkerInfo) GetPid() uint32 {
 	return 0
 }
 
-func (x *WorkerInfo) GetImages() bool {
-	if x != nil {
-		return x.Images
+func (x *WorkerInfo) GetFeatures() uint64 {
+	if x != nil && x.Features != nil {
+		return *x.Features
 	}
-	return false
+	return 0
 }
 
 func (x *WorkerInfo) GetLargestDiskMib() uint32 {
@@ -1576,9 +1576,9 @@ func (x *WorkerInfo) GetLargestDiskMib() uint32 {
 	return 0
 }
 
-func (x *WorkerInfo) GetTinyDisk() bool {
+func (x *WorkerInfo) GetImages() bool {
 	if x != nil {
-		return x.TinyDisk
+		return x.Images
 	}
 	return false
 }
@@ -1586,6 +1586,13 @@ func (x *WorkerInfo) GetTinyDisk() bool {
 func (x *WorkerInfo) GetLean() bool {
 	if x != nil {
 		return x.Lean
+	}
+	return false
+}
+
+func (x *WorkerInfo) GetTinyDisk() bool {
+	if x != nil {
+		return x.TinyDisk
 	}
 	return false
 }
@@ -6234,7 +6241,7 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x12\n" +
 	"\x04life\x18\x05 \x01(\x06R\x04life\x12\x19\n" +
 	"\awritten\x18\xa0\x01 \x01(\x03R\awritten\x12#\n" +
-	"\rwhole_of_boot\x18\xc8\x01 \x01(\x06R\vwholeOfBoot\"\xbc\x03\n" +
+	"\rwhole_of_boot\x18\xc8\x01 \x01(\x06R\vwholeOfBoot\"\xea\x03\n" +
 	"\n" +
 	"WorkerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -6247,12 +6254,14 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\aruntime\x18\b \x01(\tR\aruntime\x12 \n" +
 	"\vincarnation\x18\t \x01(\rR\vincarnation\x12\x10\n" +
 	"\x03pid\x18\n" +
-	" \x01(\rR\x03pid\x12\x16\n" +
-	"\x06images\x18\x1e \x01(\bR\x06images\x12(\n" +
-	"\x10largest_disk_mib\x18Q \x01(\rR\x0elargestDiskMib\x12\x1b\n" +
-	"\ttiny_disk\x18R \x01(\bR\btinyDisk\x12\x12\n" +
-	"\x04lean\x18P \x01(\bR\x04lean\x12 \n" +
-	"\vcertificate\x18d \x01(\tR\vcertificate\"\xc9\x02\n" +
+	" \x01(\rR\x03pid\x12\x1f\n" +
+	"\bfeatures\x18\v \x01(\x04H\x00R\bfeatures\x88\x01\x01\x12(\n" +
+	"\x10largest_disk_mib\x18Q \x01(\rR\x0elargestDiskMib\x12\x16\n" +
+	"\x06images\x18\x1e \x01(\bR\x06images\x12\x12\n" +
+	"\x04lean\x18P \x01(\bR\x04lean\x12\x1b\n" +
+	"\ttiny_disk\x18R \x01(\bR\btinyDisk\x12 \n" +
+	"\vcertificate\x18d \x01(\tR\vcertificateB\v\n" +
+	"\t_features\"\xc9\x02\n" +
 	"\vJoinRequest\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12\x1a\n" +
@@ -7032,6 +7041,7 @@ func file_node_v1_node_proto_init() {
 		return
 	}
 	file_node_v1_map_proto_init()
+	file_node_v1_node_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

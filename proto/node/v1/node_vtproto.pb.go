@@ -457,10 +457,10 @@ func (m *WorkerInfo) CloneVT() *WorkerInfo {
 	r.Runtime = m.Runtime
 	r.Incarnation = m.Incarnation
 	r.Pid = m.Pid
-	r.Images = m.Images
 	r.LargestDiskMib = m.LargestDiskMib
-	r.TinyDisk = m.TinyDisk
+	r.Images = m.Images
 	r.Lean = m.Lean
+	r.TinyDisk = m.TinyDisk
 	r.Certificate = m.Certificate
 	if rhs := m.Capacity; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Resources }); ok {
@@ -473,6 +473,10 @@ func (m *WorkerInfo) CloneVT() *WorkerInfo {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Roots = tmpContainer
+	}
+	if rhs := m.Features; rhs != nil {
+		tmpVal := *rhs
+		r.Features = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -3343,6 +3347,11 @@ func (m *WorkerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.Features != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Features))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Pid != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pid))
@@ -8547,6 +8556,9 @@ func (m *WorkerInfo) SizeVT() (n int) {
 	if m.Pid != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pid))
 	}
+	if m.Features != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Features))
+	}
 	if m.Images {
 		n += 3
 	}
@@ -13278,6 +13290,26 @@ func (m *WorkerInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Features", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Features = &v
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Images", wireType)
@@ -27586,6 +27618,26 @@ func (m *WorkerInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Features", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Features = &v
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Images", wireType)

@@ -40,7 +40,7 @@ func (c *cell) addWorker(size int) {
 	h, name := c.hosts[len(c.world.workers)%len(c.hosts)], fmt.Sprint(len(c.world.workers))
 	w := &worker{claimant: h.newClaimant(), host: h, cell: c, published: &nodev1.PublishRequest{}}
 	w.info = &nodev1.WorkerInfo{Name: name, Address: name, Host: fmt.Sprint(h.number), Capacity: sized(size).Proto()}
-	w.desk = admission.New(admission.Config{Cell: c.number, Capacity: sized(size), SpoolBytes: 1, Host: h.starts})
+	w.desk = admission.New(admission.Config{Cell: c.number, Kind: sandbox.Kind{Capacity: sized(size)}, SpoolBytes: 1, Host: h.starts})
 	w.lease, w.workers[name] = lease.New(name, &nodev1.JoinResponse{}), w
 	w.after(time.Duration(w.random.Int64N(int64(time.Second))), func() {
 		w.after(h.joinAt-w.now, func() {
