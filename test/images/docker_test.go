@@ -63,6 +63,7 @@ import os, struct
 os.setxattr("server", "security.capability", struct.pack("5I", 0x02000001, 1 << 10 | 1 << 13, 0, 0, 0))'`)
 		require.Equal(t, "started\n", s.as("agent", `./server started`))
 		require.Equal(t, "named\n", s.sh(`printf named >/proc/$$/comm; cat /proc/$$/comm`))
+		s.sh(`mkfifo /dev/log`)
 		// Its session's priority is its own, and nothing of the host's can be written.
 		s.sh(`test ! -e /proc/1/autogroup || test "$(cat /proc/1/autogroup)" != "$(cat /proc/self/autogroup)"`)
 		require.Empty(t, s.sh(`find /proc /sys \( -path '/proc/[0-9]*' -o -path /proc/pressure -o -name ns_last_pid \) -prune -o -type f -writable -print 2>/dev/null || true`))

@@ -15,12 +15,15 @@ import (
 // brokerRetry is the wait of a sandbox that has all the processes that it may.
 const brokerRetry = 100 * time.Millisecond
 
+// errVisitorVanished is no failure of the host's: a sandbox that ends kills its visitors.
+var errVisitorVanished = errors.New("the visitor has gone")
+
 // provideBroker answers an init that has a program waiting on one of its listeners. Without a broker the program
 // would hang, and be blamed, so the sandbox is lost if the host has none.
 func (p *process) provideBroker(listener int64) {
 	p.wasDialled.Store(true) // it too waits for a worker that is paused
 	err := p.startBroker(listener)
-	for errors.Is(err, unix.EAGAIN) && ctxtime.Sleep(p.live, brokerRetry) {
+	for (errors.Is(err, unix.EAGAIN) || err == errVisitorVanished) && ctxtime.Sleep(p.live, brokerRetry) {
 		err = p.startBroker(listener)
 	}
 	if err != nil && p.live.Err() == nil && !p.enclosure.fenced() {
@@ -45,8 +48,8 @@ func (p *process) startBroker(listener int64) error {
 	}
 	defer visitor.Close()
 	_, err = visitor.call(q)
-	if _, failed := errors.AsType[*failure](err); failed {
-		return err
+	if _, failed := errors.AsType[*failure](err); err != nil && !failed {
+		return errVisitorVanished
 	}
-	return p.explain(err)
+	return err
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/runtime"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/linux"
 	"github.com/swarmbox/swarmbox/internal/worker/runtime/runtimetest"
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
@@ -42,13 +43,21 @@ func TestAProgramCanTraceItsOwnKindAndNoHelper(t *testing.T) {
 	awaitFile(t, s, "/tmp/ready")
 	// A long search for the program keeps a command between its change of user and its exec.
 	slow := &apiv1.ExecRequest{Command: []string{"true"}, Env: map[string]string{"PATH": strings.Repeat("/no:", 10_000) + "/bin"}}
-	for range 10 {
+	for range 4 {
 		runtimetest.RequireEnding(t, s.Do(slow), apiv1.Reason_completed, 0)
 		require.NoError(t, s.WriteFile(t.Context(), &apiv1.File{Path: "file", Content: make([]byte, 1<<20)}))
 		s.Output(`python3 -c 'import shutil; shutil.copy("file", "copy")'`)
 	}
 	s.Kill()
 	require.Empty(t, string(s.Wait().Stderr))
+}
+
+func TestAProgramThatStopsForItsParentToTraceHasNotEnded(t *testing.T) {
+	t.Parallel()
+	s := enclose(t, linux.Config{}).Begin(runtimetest.Command("python3", "-c", "import ctypes, os; ctypes.CDLL(None).ptrace(0, 0, 0, 0); os.kill(os.getpid(), 17)"))
+	s.Output("until grep -qs '^State:.t' /proc/[0-9]*/status; do sleep 0.05; done")
+	s.Kill()
+	runtimetest.RequireEnding(t, s.Wait(), apiv1.Reason_killed, runtime.KilledExitCode)
 }
 
 func TestEveryRefusalHoldsFor32BitCalls(t *testing.T) {

@@ -1,8 +1,7 @@
 # What passes under Docker's defaults, in a sandbox that has a network. Argument: an address that it has not named.
-import resource, struct
+import struct
 
 assert socket.getaddrinfo("localhost", 80, socket.AF_INET, flags=socket.AI_ADDRCONFIG)
-assert "eth0" in dict(map(reversed, socket.if_nameindex()))
 kinds = [socket.SOCK_DGRAM] + [socket.SOCK_RAW] * (os.getuid() == 0)
 ECHO = struct.pack("!BBHHH", 8, 0, 0xF7FF, 0, 0)
 for kind in kinds:

@@ -1,5 +1,5 @@
 # A program can trace its own kind, and never a helper. Argument: for how many seconds to try new processes.
-TRACEME, PEEK, DETACH, SETOPTIONS, SEIZE, AT_EXIT = 0, 2, 17, 0x4200, 0x4206, 0x40
+DETACH, SEIZE, AT_EXIT = 17, 0x4206, 0x40
 
 
 def ptrace(request, pid, address=0, data=0):
@@ -22,17 +22,6 @@ assert os.waitpid(traced, 0)[1] >> 16 == 6  # PTRACE_EVENT_EXIT
 ptrace(DETACH, traced)
 assert os.waitpid(traced, 0)[1] == 0
 os.kill(bystander, 9), os.wait()
-
-# A stop that is reported to its helper is not its end.
-if (child := os.fork()) == 0:
-    if os.fork():
-        os._exit(0)
-    while os.getppid() == child:
-        time.sleep(0.01)
-    ptrace(TRACEME, 0)
-    os.kill(os.getpid(), signal.SIGCHLD)
-    os._exit(0)
-os.wait()
 
 open("/tmp/ready", "w")
 until, first = time.monotonic() + float(sys.argv[1]), os.getpid() + 1

@@ -84,3 +84,6 @@ assert os.waitpid(child, 0)[1] == signal.SIGPIPE
 # The broker reads with no more rights than the program. Only a tracer is shown where a process's stack is.
 os.sendfile(into, os.open("/proc/1/stat", os.O_RDONLY), 0, 4096)
 assert os.read(out, 4096).split()[27] == b"0"
+os.sendfile(into, os.open("/proc/self/cgroup", os.O_RDONLY), 0, 4096)
+assert os.read(out, 4096).decode() == read("/proc/self/cgroup")
+os._exit(0)  # two threads are still blocked

@@ -134,6 +134,7 @@ void run_broker(struct request *unused) {
     channel = -1;
     // If the sandbox runs out of memory, the kernel takes every other process first.
     try_setting(PROC_FD, "self/oom_score_adj", "0");
+    must(unshare(CLONE_NEWCGROUP), "make a cgroup namespace"); // /proc shows cgroups as its reader sees them
     become_broker();
     ioctl(LISTENER_FD, SET_LISTENER_FLAGS, SYNC_WAKE_UP);
     sigset_t interrupt;

@@ -73,7 +73,7 @@ static void mount_overlay(int image, int scratch, const char *directory) {
     must(mount_on(ROOT, "overlay", "overlay", MS_NODEV, options), "mount an overlay");
 }
 
-// /dev belongs to the host's root, so the container can change nothing in it but shm, which is in memory.
+// /dev is in memory. The container's root may add to it, as syslog does, but the devices belong to the host's root.
 static void make_devices(void) {
     static const struct {
         const char *name;
@@ -89,6 +89,7 @@ static void make_devices(void) {
         must(mknod(devices[i].name, S_IFCHR | 0666, makedev(devices[i].major, devices[i].minor)),
              "make a device");
     for (size_t i = 0; i < COUNT(links); i++) must(symlink(links[i][1], links[i][0]), links[i][0]);
+    must(chown(".", sandbox.uid, sandbox.uid), "/dev");
     must(mkdir("shm", 01777), "/dev/shm");
     must(mkdir("pts", 0755), "/dev/pts");
 }

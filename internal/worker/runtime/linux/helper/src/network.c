@@ -2,7 +2,6 @@
 // there. A namespace is the dearest part of a sandbox to make, so an unused one is used again.
 #include "helper.h"
 #include <linux/mount.h>
-#include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <netinet/in.h>
 #include <sys/ioctl.h>
@@ -13,7 +12,6 @@ enum { SOCKET_BUFFER_BYTES = 64 << 10, MAX_WAITING_CONNECTIONS = 128, CONNECT_SE
 
 // The C library takes a machine whose only address is 127.0.0.1 to have no IPv4, and AI_ADDRCONFIG then finds no name.
 #define SECOND_LOOPBACK_ADDRESS (INADDR_LOOPBACK + 1)
-#define DUMMY_ADDRESS 0xc0000008 // 192.0.0.8, which RFC 7600 sets aside for a machine that has no other
 
 int mount_private_proc(void) {
     int context = syscall(SYS_fsopen, "proc", FSOPEN_CLOEXEC);
@@ -42,33 +40,11 @@ static void permit_everyone(void) {
     close(proc);
 }
 
-static int set_address(int fd, const char *interface, int request, in_addr_t address) {
-    struct ifreq setting = {0};
-    snprintf(setting.ifr_name, sizeof setting.ifr_name, "%s", interface);
-    memcpy(&setting.ifr_addr, &(struct sockaddr_in){AF_INET, 0, {htonl(address)}, {0}}, sizeof(struct sockaddr_in));
-    return ioctl(fd, request, &setting);
-}
-
-// A browser takes a machine with only loopback to be offline. Both ends of this link are inside, and no route leads to it.
-// A kernel without veth leaves the sandbox as it was.
-static void look_online(void) {
-    struct {
-        struct nlmsghdr header;
-        struct ifinfomsg link;
-        struct { struct rtattr is; char text[8]; } name;
-        struct { struct rtattr is, kind; char text[8]; } info;
-    } pair = {{sizeof pair, RTM_NEWLINK, NLM_F_REQUEST | NLM_F_CREATE, 0, 0},
-              {.ifi_flags = IFF_UP, .ifi_change = IFF_UP},
-              {{sizeof pair.name, IFLA_IFNAME}, "eth0"},
-              {{sizeof pair.info, IFLA_LINKINFO}, {sizeof pair.info - sizeof pair.info.is, IFLA_INFO_KIND}, "veth"}};
-    int links = must(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), "socket");
-    must(write(links, &pair, sizeof pair), "add an interface");
-    close(links);
-    int fd = must(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket");
-    ioctl(fd, SIOCSIFFLAGS, &(struct ifreq){.ifr_name = "veth0", .ifr_flags = IFF_UP});
-    set_address(fd, "eth0", SIOCSIFADDR, DUMMY_ADDRESS);
-    set_address(fd, "eth0", SIOCSIFNETMASK, INADDR_BROADCAST);
-    close(fd);
+static void add_loopback_address(int fd, int number, in_addr_t address) {
+    struct ifreq alias = {0};
+    snprintf(alias.ifr_name, sizeof alias.ifr_name, "lo:%hu", number);
+    memcpy(&alias.ifr_addr, &(struct sockaddr_in){AF_INET, 0, {address}, {0}}, sizeof(struct sockaddr_in));
+    must(ioctl(fd, SIOCSIFADDR, &alias), "add an address to loopback");
 }
 
 // Enters the pooled namespace, or a new one if that is -1, and returns its descriptor.
@@ -81,7 +57,7 @@ int enter_network(int pooled) {
     int fd = must(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket");
     must(ioctl(fd, SIOCSIFFLAGS, &(struct ifreq){.ifr_name = "lo", .ifr_flags = IFF_UP}),
          "start loopback");
-    must(set_address(fd, "lo:ipv4", SIOCSIFADDR, SECOND_LOOPBACK_ADDRESS), "add an address to loopback");
+    add_loopback_address(fd, 0, htonl(SECOND_LOOPBACK_ADDRESS));
     close(fd);
     permit_everyone();
     return must(open("/proc/self/ns/net", O_RDONLY | O_CLOEXEC), "open the network namespace");
@@ -94,22 +70,15 @@ static int make_socket(int family, int type) {
     return fd;
 }
 
-static void add_loopback_address(int fd, int number, struct sockaddr_in address) {
-    char alias[IFNAMSIZ];
-    snprintf(alias, sizeof alias, "lo:%hu", number);
-    must(set_address(fd, alias, SIOCSIFADDR, ntohl(address.sin_addr.s_addr)), "add an address to loopback");
-}
-
 int send_listeners(struct request *request) {
     int count = take_number(request);
-    if (count > 0) look_online();
     for (int i = 0; i < count; i++) {
         bool is_tcp = take_number(request), is_new_address = take_number(request);
         struct sockaddr_in address = {.sin_family = AF_INET};
         address.sin_addr.s_addr = htonl(take_number(request));
         address.sin_port = htons(take_number(request));
         int fd = must(make_socket(AF_INET, is_tcp ? SOCK_STREAM : SOCK_DGRAM), "socket");
-        if (is_new_address) add_loopback_address(fd, i, address);
+        if (is_new_address) add_loopback_address(fd, 1 + i, address.sin_addr.s_addr);
         must(bind(fd, (struct sockaddr *)&address, sizeof address), "bind");
         if (is_tcp) must(listen(fd, MAX_WAITING_CONNECTIONS), "listen");
         send_parts(FRAME_LISTENER, i, NULL, 0, fd);

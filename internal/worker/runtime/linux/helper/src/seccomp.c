@@ -30,10 +30,24 @@ static int install(enum filter filter, struct filter_options options, unsigned f
     }
     *end++ = (struct sock_filter)REFUSE(ENOSYS);
     return must(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, flags, &(struct sock_fprog){end - program, program}),
-                "install the seccomp filter");
+                filter == SEAL ? "install a seccomp listener, which needs Linux 5.19, and a host that has put none on the worker"
+                               : "install the seccomp filter");
+}
+
+// A host on which no broker could work must stop the worker, and not fail its programs. A child tries, and tells the worker.
+static void check_for_brokers(void) {
+    char scope = '0';
+    int yama = open("/proc/sys/kernel/yama/ptrace_scope", O_RDONLY | O_CLOEXEC);
+    errno = EPERM;
+    if (yama >= 0 && read(yama, &scope, 1) == 1 && scope == '3') fail("reach into programs: lower kernel.yama.ptrace_scope");
+    close(yama);
+    pid_t child = must(fork(), "fork");
+    if (child == 0) _exit(install_seal() < 0);
+    waitpid(child, NULL, 0);
 }
 
 void install_filter(bool may_dump_core) {
+    check_for_brokers();
     struct filter_options options = {.may_dump_core = may_dump_core};
     if (lean) install(LEAN_FILTER, options, 0);
     install(MAIN_FILTER, options, 0);

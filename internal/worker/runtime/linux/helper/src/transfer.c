@@ -77,7 +77,7 @@ static long copy_from_socket(struct transfer *t) {
 
 static long copy_from_file(struct transfer *t) {
     off_t start = t->from.offset_address ? t->from.offset : lseek(t->from.fd, 0, SEEK_CUR);
-    if (start < 0 || is(&t->from, S_IFDIR)) return refuse(EINVAL); // such as a terminal
+    if (start < 0 || !(is(&t->from, S_IFREG) || is(&t->from, S_IFCHR))) return refuse(EINVAL); // such as a terminal
     bool is_own = is_sandboxs_own(&t->from);
     size_t done = 0;
     ssize_t staged, moved;
