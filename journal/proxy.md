@@ -44,3 +44,20 @@ A pipe for stdin beside the terminal would be exact, but `tty` and `stty` would 
 ## Other users on loopback
 
 One exact `sock_diag` look-up for each connection gives the caller's uid, in 65 to 78 µs on a busy machine. The trap: a socket that has been closed reads as root's, so one with no inode is refused.
+
+## Under faults
+
+For 60 s, on a machine with a load over 100, 12 threads called `/run_code` with verl's timeout and 10 used E2B's SDK, with timeouts of 3 s. Of three schedulers and five workers, one of each was killed, and others were stopped for 1.5 to 5 s.
+
+| | |
+|---|---|
+| `/run_code` | 722 of 722 right |
+| E2B's commands, each of which counts its own runs | 387 right, 17 `SandboxException`, none wrong |
+| commands that really overran | 64 `TimeoutException`, 4 `SandboxException` |
+
+E2B's own tests give 223 of 320, as they did on the scheduler.
+
+## Wrong guesses
+
+- `up` first relayed raw connections through Go's reverse proxy, which turned a reset into an orderly end. It now splices them.
+- The worker's clock seemed to cover every freeze. It runs on while the host stops only a sandbox, so `elapsed_s` is now 0 whenever a timeout would not be scored.
