@@ -27,7 +27,7 @@ const (
 	publishedRefresh = 10 * time.Second
 	// everyEarlierMapWait is how long a life's first witness waits for all the maps of earlier lives, before it makes do with some.
 	everyEarlierMapWait = 10 * time.Second
-	// disksWait is how long a witness that has only disks to go by waits for the last of them, and for what is yet to be published.
+	// disksWait is how long a witness that has only old disks to go by waits for what is yet to be published.
 	disksWait = timing.StatusLag
 )
 
@@ -192,7 +192,7 @@ func (c *catchUp) copySources(ctx context.Context, panel *nodev1.Panel, merge *w
 	}
 	sources := merge.Sources()
 	offers := make(chan offer, len(sources))
-	req, askedAt := merge.Request(), c.keeper.env.Now()
+	req := merge.Request()
 	for _, seat := range sources {
 		conn := c.connect(targetOf(panel, seat))
 		c.keeper.env.Go(func() {
@@ -208,10 +208,7 @@ func (c *catchUp) copySources(ctx context.Context, panel *nodev1.Panel, merge *w
 	var others []offer
 	offered := witness.NewMerge(panel) // only of the headers, since the disks may be large and not yet enough
 	for range sources {
-		o, err := env.ReceiveBy(ctx, c.keeper.env, offers, c.lastCall(offered, askedAt))
-		if errors.Is(err, env.ErrDeadline) {
-			break
-		}
+		o, err := env.Receive(ctx, c.keeper.env, offers)
 		switch {
 		case err != nil:
 			return
@@ -224,7 +221,6 @@ func (c *catchUp) copySources(ctx context.Context, panel *nodev1.Panel, merge *w
 		default:
 			offered.Finish(o.header)
 			others = append(others, o)
-			c.noteIfEnough(offered)
 		}
 	}
 	if c.mayGoOn(offered) {
@@ -234,29 +230,15 @@ func (c *catchUp) copySources(ctx context.Context, panel *nodev1.Panel, merge *w
 	}
 }
 
-// lastCall returns when to stop waiting for a silent source, or zero to wait until its call fails. A try that begins
-// as disksWait ends gives it a moment. A later one gives it a whole call, since it may have come back meanwhile.
-func (c *catchUp) lastCall(offered *witness.Merge, askedAt time.Time) time.Time {
-	left := c.enoughSince.Add(disksWait).Sub(askedAt)
-	if !offered.Complete() || left < -2*retryAfter {
-		return time.Time{}
-	}
-	return askedAt.Add(max(left, retryAfter))
-}
-
-func (c *catchUp) noteIfEnough(merge *witness.Merge) {
+func (c *catchUp) mayGoOn(merge *witness.Merge) bool {
 	if merge.Complete() && c.enoughSince.IsZero() {
 		c.enoughSince = c.keeper.env.Now()
 	}
-}
-
-func (c *catchUp) mayGoOn(merge *witness.Merge) bool {
-	c.noteIfEnough(merge)
 	return merge.Complete() && (!merge.WorthWaiting() || c.keeper.env.Since(c.enoughSince) >= disksWait)
 }
 
 func (c *catchUp) readPublished(ctx context.Context, panel *nodev1.Panel, merge *witness.Merge) error {
-	for cell := range uint32(len(c.keeper.claimant.ledgers)) {
+	for cell := range uint32(len(c.keeper.ledgers)) {
 		err := c.readLedger(ctx, cell, &nodev1.BindingsRequest{Published: true, Home: panel.Cell}, merge.AddPublished)
 		if err != nil {
 			return err
@@ -268,7 +250,7 @@ func (c *catchUp) readPublished(ctx context.Context, panel *nodev1.Panel, merge 
 // readLedger tries each replica in turn. A replica that fails partway may have given some bindings,
 // which are as true as the rest.
 func (c *catchUp) readLedger(ctx context.Context, cell uint32, req *nodev1.BindingsRequest, add func([]*nodev1.Binding)) (err error) {
-	ledger := c.keeper.claimant.ledgers[cell]
+	ledger := c.keeper.ledgers[cell]
 	began, timeout := c.keeper.env.Now(), max(firstChunkTimeout, c.ledgerTimeout)
 	for _, replica := range ledger.ByPreference() {
 		err = openChunks(ctx, c, timeout, replica.Bindings, req).each(add)

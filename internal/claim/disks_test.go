@@ -50,7 +50,7 @@ func (d *diskCopy) RecvMsg(m any) error {
 	return nil
 }
 
-func TestTheWaitForAThirdDiskBeginsWhenTwoAreBack(t *testing.T) {
+func TestTwoDisksWaitForTheThirdHoweverLongItIsAway(t *testing.T) {
 	for _, thirdIsAway := range []time.Duration{disksWait - time.Second, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			k := &Keeper{claimant: &Claimant{}, witness: &witness.Witness{}, logger: slog.New(slog.DiscardHandler)}
@@ -64,8 +64,8 @@ func TestTheWaitForAThirdDiskBeginsWhenTwoAreBack(t *testing.T) {
 				_, err := c.findBase(t.Context(), panel)
 				return err
 			}))
-			require.GreaterOrEqual(t, time.Since(c.began), min(thirdIsAway, retryAfter+disksWait))
-			require.LessOrEqual(t, time.Since(c.began), min(thirdIsAway, 3*retryAfter+disksWait))
+			require.GreaterOrEqual(t, time.Since(c.began), thirdIsAway)
+			require.LessOrEqual(t, time.Since(c.began), thirdIsAway+2*retryAfter)
 		})
 	}
 }

@@ -16,7 +16,8 @@
 // Any change of seats is a new epoch, which has no fast path until every seat has settled. To
 // settle, a witness gets the map of the last fast epoch (the base), if it lacks it, and lays the
 // logged winners over it. Once the fast path is open, the ledger refuses the votes that came before.
-// If every witness of the base has restarted, the map is merged from their disks. Unless one is known to be whole, what the cells have published is added.
+// If every witness of the base has restarted, the map is merged from their disks. Unless one is known to be whole, that
+// takes all of them, and what the cells have published is added.
 //
 // Time passes in terms, which close nothing. A ballot is good in its own term and the next. A
 // witness that finds a candidate expired says so in its votes, and nobody proposes it on those. Two

@@ -35,6 +35,7 @@ type Keeper struct {
 	witness  *witness.Witness
 	relay    *round.Relay // guarded by the claimant
 	claimant *Claimant
+	ledgers  ledgerclient.Cells
 	env      env.Env
 	cell     uint32
 	logger   *slog.Logger
@@ -51,9 +52,10 @@ type Keeper struct {
 	settled, handedOver atomic.Pointer[nodev1.Panel]
 }
 
-// NewKeeper returns a keeper that calls news when it has something to publish.
-func NewKeeper(w *witness.Witness, claimant *Claimant, cell uint32, logger *slog.Logger, news func()) *Keeper {
-	k := &Keeper{witness: w, claimant: claimant, env: claimant.env, cell: cell, logger: logger, news: news, changed: make(chan struct{}, 1)}
+// NewKeeper returns a keeper that calls news when it has something to publish. Its audits and catch-ups are large, so
+// ledgers should not be the clients that renew the lease.
+func NewKeeper(w *witness.Witness, claimant *Claimant, ledgers ledgerclient.Cells, cell uint32, logger *slog.Logger, news func()) *Keeper {
+	k := &Keeper{witness: w, claimant: claimant, ledgers: ledgers, env: claimant.env, cell: cell, logger: logger, news: news, changed: make(chan struct{}, 1)}
 	k.relay = round.NewRelay(claimant.machine, w.Boot(), func(req *nodev1.ClaimRequest) *nodev1.ClaimResponse { return w.Claim(req, k.env.Now()) })
 	claimant.keeper = k
 	return k
@@ -239,7 +241,7 @@ func (k *Keeper) handOver(ctx context.Context, panel *nodev1.Panel) error {
 	for chunk := range k.witness.Copy(&nodev1.CopyRequest{Life: panel.Life}) {
 		// A closing epoch has no fast path for a late request to contradict, so any term will do.
 		req := &nodev1.DecideRequest{Life: panel.Life, Epoch: panel.Epoch, Term: math.MaxInt32, Candidates: chunk.Bindings}
-		resp, err := ledgerclient.Call(ctx, k.claimant.ledgers[k.cell], nodev1.LedgerClient.Decide, req)
+		resp, err := ledgerclient.Call(ctx, k.ledgers[k.cell], nodev1.LedgerClient.Decide, req)
 		if err != nil {
 			return err
 		}
@@ -251,7 +253,7 @@ func (k *Keeper) handOver(ctx context.Context, panel *nodev1.Panel) error {
 }
 
 func (k *Keeper) audit(ctx context.Context) {
-	auditor := k.claimant.ledgers.Auditor(auditTimeout)
+	auditor := k.ledgers.Auditor(auditTimeout)
 	k.followLives(ctx, auditor)
 	next := k.witness.Due(k.env.Now())
 	for audit := next(); audit != nil; audit = next() {
@@ -265,7 +267,7 @@ func (k *Keeper) audit(ctx context.Context) {
 // followLives has a cell's sandboxes audited again when it begins a new life, which may not know those that the last one did.
 func (k *Keeper) followLives(ctx context.Context, auditor *ledgerclient.Auditor) {
 	if k.lives == nil {
-		k.lives = make([]uint64, len(k.claimant.ledgers))
+		k.lives = make([]uint64, len(k.ledgers))
 	}
 	if k.env.Since(k.livesAt) < followLivesEvery && !slices.Contains(k.lives, 0) {
 		return
@@ -288,7 +290,7 @@ func (k *Keeper) sweep(ctx context.Context, settledIn *nodev1.Panel) {
 		k.witness.Sweep(panel, func(req *nodev1.DecideRequest) *nodev1.DecideResponse {
 			ctx, cancel := k.env.WithTimeout(ctx, auditTimeout)
 			defer cancel()
-			resp, _ := ledgerclient.Call(ctx, k.claimant.ledgers[k.cell], nodev1.LedgerClient.Decide, req)
+			resp, _ := ledgerclient.Call(ctx, k.ledgers[k.cell], nodev1.LedgerClient.Decide, req)
 			return resp
 		})
 	}

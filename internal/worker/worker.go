@@ -163,7 +163,9 @@ func Run(ctx context.Context, cfg Config) error {
 	defer bulkLedgers.Close()
 	w.bulkLedger = bulkLedgers[cfg.Cell]
 	w.ledger, w.claimant = ledgers[cfg.Cell], claim.NewClaimant(ledgers, peers)
-	w.keeper = claim.NewKeeper(keys, w.claimant, uint32(cfg.Cell), cfg.Logger, w.tell)
+	witnessLedgers := ledgerclient.New(cfg.Network, cfg.Ledgers)
+	defer witnessLedgers.Close()
+	w.keeper = claim.NewKeeper(keys, w.claimant, witnessLedgers, uint32(cfg.Cell), cfg.Logger, w.tell)
 	w.keeper.BeforeRelay = w.letVotesGoFirst
 	return w.serve(ctx)
 }

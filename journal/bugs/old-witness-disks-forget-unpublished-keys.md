@@ -18,3 +18,6 @@ Those two disks, the ledger and the workers are then exactly as they would be ha
 Waiting for the third would stop a cell whenever one of three dead witnesses stays away, and telling the ledger of each vote would put it on the creation path.
 
 **A non-author** undid [a part of this mend](restarted-witnesses-wait-for-other-cell.md), and ran the earlier reproductions of old disks, which pass. A list now gives a sandbox that is slow to start, as `accepted`.
+
+**Later.** Two disks now wait for the third, unless a watermark proves one whole or one has settled in a later epoch. After a power loss that leaves one witness gone, the cell takes no key until the retention has passed or an operator accepts the loss.
+Sparing that wait once every live worker has published looked promising, but the dead witnesses are workers too, so it would never apply. What is left is three disks that all lack the key, with its worker dead as well: nothing holds the key then.

@@ -106,7 +106,7 @@ func TestAnOldDiskDoesNotBringBackAKeysEarlierSandbox(t *testing.T) {
 	sweep(panel, 2, 4, &nodev1.Binding{}, ws[0])
 	require.EqualValues(t, 2, vote(t, inTerm(panel, 4), 2, ws...).Winner(0).Id.Seq)
 
-	ws = []*Witness{open(t, old, 10), open(t, disks[1].PowerLoss(), 11)}
+	ws = []*Witness{open(t, old, 10), open(t, disks[1].PowerLoss(), 11), open(t, waltest.NewDisk(1), 22)}
 	next := panelOf(3, panel, ws...)
 	settle(t, ws[0], next, nil, ws...)
 	require.EqualValues(t, 2, proposal(vote(t, next, 0, ws[0])).Id.Seq)

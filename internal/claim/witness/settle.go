@@ -14,7 +14,8 @@ import (
 var ErrOvertaken = errors.New("a later epoch has begun")
 
 // A Merge gathers the map of a panel's base epoch. One live witness is enough. Failing that it takes
-// two disks, since any one may be old, and every source's if both are known to be.
+// two disks, since any one may be old. Unless one is proved to have every vote it takes every source's, since a disk that was
+// copied after its witness's last publish looks just like the original.
 type Merge struct {
 	panel     *nodev1.Panel
 	held      map[sandbox.Key]entry
@@ -23,6 +24,8 @@ type Merge struct {
 	live      bool
 	// whole is set if a disk has every vote of one of the base's witnesses.
 	whole bool
+	// resettled is set if a disk has settled in a later epoch, for which its witness had the whole map.
+	resettled bool
 	// The names of those that have answered, of those whose disks are useful, and of those whose disks are not known to be old.
 	answered, disks, current map[string]bool
 }
@@ -121,7 +124,8 @@ func (m *Merge) Finish(header *nodev1.CopyChunk) {
 		return s.Name == header.Name && s.Boot == header.WholeOfBoot && s.Boot != 0
 	})
 	old := slices.ContainsFunc(m.panel.Sources, func(s *nodev1.Seat) bool { return s.Name == header.Name && header.Written < s.Written })
-	if !old || header.Stamp > m.panel.Base { // it has settled since, perhaps on another disk
+	m.resettled = m.resettled || header.Stamp > m.panel.Base
+	if !old || header.Stamp > m.panel.Base { // it may have settled on another disk
 		m.current[header.Name] = true
 	}
 }
@@ -132,14 +136,11 @@ func (m *Merge) allAnswered() bool {
 
 // Complete reports whether it has enough to go on with.
 func (m *Merge) Complete() bool {
-	return m.live || len(m.disks) >= min(2, len(m.panel.Sources)) && (len(m.current) > 0 || m.allAnswered())
+	return m.live || len(m.disks) >= min(2, len(m.panel.Sources)) && (m.whole || m.resettled || m.allAnswered())
 }
 
-// WorthWaiting reports whether a missing disk, or a worker that has yet to publish, may know of a key that the copies lack.
-// A disk that was copied after its witness's last publish is not known to be old.
-func (m *Merge) WorthWaiting() bool {
-	return m.FromDisks() && (!m.allAnswered() || len(m.current) == 0)
-}
+// WorthWaiting reports whether every disk is known to be old, so that a worker which has yet to publish may know of a key that they lack.
+func (m *Merge) WorthWaiting() bool { return m.FromDisks() && len(m.current) == 0 }
 
 // Has reports whether the witness needs no Merge in order to settle in this panel.
 func (w *Witness) Has(panel *nodev1.Panel) bool {

@@ -44,7 +44,7 @@ func TestAPublishedSandboxWinsOverWhatOldDisksHold(t *testing.T) {
 		vote(t, panel, 5, ws...)
 		a, b := open(t, disks[0].PowerLoss(), 10), open(t, disks[1].PowerLoss(), 11)
 		next := panelOf(3, panel, a, b)
-		m := merge(next, a, b)
+		m := merge(next, a, b, open(t, waltest.NewDisk(1), 22))
 		require.True(t, m.Complete() && m.FromDisks())
 		for _, seq := range published {
 			m.AddPublished([]*nodev1.Binding{candidate(seq)})
@@ -82,13 +82,13 @@ func TestASandboxThatARepairBroughtBackWinsOnlyIfSomeMapHoldsIt(t *testing.T) {
 	}
 }
 
-func TestTwoDisksThatAreKnownToBeOldAreNotEnough(t *testing.T) {
+func TestTwoDisksThatMayBeOldAreNotEnough(t *testing.T) {
 	ws, disks, panel := seatThree(t)
 	a, b := open(t, disks[0].PowerLoss(), 10), open(t, disks[1].PowerLoss(), 11)
 	vote(t, panel, 5, ws...)
 	c := open(t, disks[2].PowerLoss(), 12)
 	next := panelOf(3, panel, a, b, c)
-	require.True(t, merge(next, a, b).WorthWaiting(), "they may be old")
+	require.False(t, merge(next, a, b).Complete(), "they may have been copied after their last publish")
 	require.False(t, merge(next, a, b, c).WorthWaiting())
 
 	for i, w := range ws {
@@ -96,7 +96,7 @@ func TestTwoDisksThatAreKnownToBeOldAreNotEnough(t *testing.T) {
 		next.Sources[i].Written = int64(durable)
 	}
 	require.False(t, merge(next, a, b).Complete())
-	require.True(t, merge(next, a, c).Complete())
+	require.False(t, merge(next, a, c).Complete())
 	empty := merge(next, a, b, open(t, waltest.NewDisk(1), 22))
 	require.True(t, empty.Complete() && empty.WorthWaiting(), "only the workers can know the key")
 

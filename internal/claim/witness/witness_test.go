@@ -155,7 +155,7 @@ func TestALoggedWinnerOutlivesTheOnlyWitnessThatHeldIt(t *testing.T) {
 	require.EqualValues(t, 2, vote(t, fast(next), 3, ws[:2]...).Winner(0).Id.Seq)
 }
 
-func TestAfterAPowerLossItTakesTwoDisks(t *testing.T) {
+func TestAfterAPowerLossItTakesEveryDiskUntilOneHasSettled(t *testing.T) {
 	ws, disks, old := seatThree(t)
 	require.NotNil(t, vote(t, old, 1, ws...).Winner(0))
 	for i, disk := range disks {
@@ -165,6 +165,10 @@ func TestAfterAPowerLossItTakesTwoDisks(t *testing.T) {
 	blank := open(t, waltest.NewDisk(9), 19)
 	next := panelOf(3, old, ws...)
 	require.False(t, merge(next, ws[0], ws[0], blank).Complete())
+	require.False(t, merge(next, ws[0], ws[1]).Complete())
+	settle(t, ws[0], next, nil, ws...)
+	ws[0] = open(t, disks[0].PowerLoss(), 20)
+	next = panelOf(4, old, ws...)
 	for _, w := range ws {
 		settle(t, w, next, nil, ws[0], ws[1])
 	}

@@ -261,7 +261,7 @@ func (w *world) muteThenRestore() {
 	})
 }
 
-// restoreTwoWitnesses has the third back within 4 s. If it stayed away, disks that were copied a moment ago could forget keys.
+// restoreTwoWitnesses has the third back within 4 s.
 func (w *world) restoreTwoWitnesses(panel *nodev1.Panel) {
 	seated := slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool {
 		return h.worker() == nil || h.backup == nil || !round.Seated(panel, h.worker().info.Boot)

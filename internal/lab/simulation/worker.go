@@ -122,7 +122,7 @@ func (h *host) runWorker(p *process) {
 		h.schedule(time.Second, h.start)
 		return
 	}
-	w.keeper = claim.NewKeeper(w.witness, w.claimant, h.cell.number, w.logger(), w.tell)
+	w.keeper = claim.NewKeeper(w.witness, w.claimant, p.ledgers, h.cell.number, w.logger(), w.tell)
 	p.serves = w
 	p.Go(func() { w.keeper.Run(forever) })
 	p.Go(func() {
