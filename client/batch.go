@@ -90,8 +90,10 @@ func (b *batch) attempt(ctx context.Context, s *scheduler, timeout time.Duration
 
 	err := s.watch(ctx, 0, timeout+timeToSend(b.bytes), func(ctx context.Context) error {
 		defer s.watchCreate(ctx, record.Sent)()
+		req.Date = s.clock.date(b.bytes)
 		return b.send(ctx, s, req, take)
 	})
+	s.clock.learn(err)
 	if len(req.Requests) > 1 && apiv1.ErrorOf(err).GetCode() == apiv1.Error_bad_request {
 		b.split(open)
 		return acceptedAny, nil

@@ -55,6 +55,7 @@ type scheduler struct {
 	conns  []*grpc.ClientConn
 	url    string
 	pool   *pool
+	clock  clock
 
 	heardAt  time.Time
 	probedAt time.Time // zero unless it is being probed

@@ -68,12 +68,17 @@ func (s *Scheduler) createAll(ctx context.Context, req *apiv1.CreateBatchRequest
 	if len(specs) > sandbox.MaxCreateBatch {
 		return sandbox.BadRequest("a batch may have %d requests, and this has %d", sandbox.MaxCreateBatch, len(specs))
 	}
+	now := time.Now()
+	if err := checkDate(req.Date, now); err != nil {
+		return err
+	}
 	ended := make(chan *create, len(specs))
 	var valid []*dispatch.Create
 	for i, spec := range specs {
 		c := &create{Create: dispatch.Create{Spec: spec, FirstAttempt: spec.FirstAttempt || spec.Key == ""}, index: uint32(i)}
-		spec.FirstAttempt = false // it is not part of what is asked for
-		if err := cmp.Or(sandbox.Normalize(spec), s.cfg.PermitNetwork.Check(spec.AllowNetwork)); err != nil {
+		date := spec.Date
+		spec.FirstAttempt, spec.Date = false, nil // they are not part of what is asked for
+		if err := cmp.Or(checkDate(date, now), sandbox.Normalize(spec), s.cfg.PermitNetwork.Check(spec.AllowNetwork)); err != nil {
 			c.Error = apiv1.ErrorOf(err)
 			ended <- c
 			continue

@@ -24,3 +24,8 @@ The reproduction made its create by hand, with no trainer, so it cannot see this
 **Cost.** In a named run that is over 5 minutes old, each rerun of a job with a key takes one more round trip, and leaves one more `killed` result in the feed. An old run that is resumed pauses its creates once more, for a list and a read of its feed.
 
 **A non-author tried** a retention of 3 s, a full fleet, keys of 512 bytes, 16 labels, a worker's restart and then a resume: each job had one result. *trainers-keys-expire* and *trainers-nodes-fail* passed.
+
+**Later: dated creates.** Each attempt now says when it was sent and for how long it is good: a minute, or a third of the retention if that is less, but at least 5 s. The scheduler refuses it beyond that, on either side of its own clock.
+The date is the client's own time until a refusal gives it the scheduler's. A time that every answer carried was the first plan, but then a client's first create has no date or costs a round trip, and every answer grows.
+A try is also sent only once its announcement reads `exited`, so a worker that dies before publishing it no longer hides it. That costs each rerun in an old run up to a second.
+`test_a_create_that_is_held_up_for_too_long_starts_nothing` and `TestACreateThatIsHeldUpStartsNothing` replace the known issue.

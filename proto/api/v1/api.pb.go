@@ -280,8 +280,10 @@ type Error struct {
 	// Set with unavailable if the store is failing the object that has what was asked for. The results come once it is mended.
 	// All else works, so a reader of a feed should not give up on it as soon as on an outage.
 	ObjectFailing *bool `protobuf:"varint,200,opt,name=object_failing,json=objectFailing,proto3,oneof" json:"object_failing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set with unavailable if a create's date was too far from the scheduler's clock, which read this. Date the retry by it.
+	SchedulerTimeUs *int64 `protobuf:"varint,320,opt,name=scheduler_time_us,json=schedulerTimeUs,proto3,oneof" json:"scheduler_time_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -361,6 +363,13 @@ func (x *Error) GetObjectFailing() bool {
 		return *x.ObjectFailing
 	}
 	return false
+}
+
+func (x *Error) GetSchedulerTimeUs() int64 {
+	if x != nil && x.SchedulerTimeUs != nil {
+		return *x.SchedulerTimeUs
+	}
+	return 0
 }
 
 type File struct {
@@ -479,7 +488,9 @@ type CreateRequest struct {
 	// The disk that is reserved for it, at most disk_mib. Default: disk_mib.
 	DiskRequestMib uint32 `protobuf:"varint,42,opt,name=disk_request_mib,json=diskRequestMib,proto3" json:"disk_request_mib,omitempty"`
 	// How many processes and threads it may have at once.
-	MaxProcesses  uint32 `protobuf:"varint,43,opt,name=max_processes,json=maxProcesses,proto3" json:"max_processes,omitempty"`
+	MaxProcesses uint32 `protobuf:"varint,43,opt,name=max_processes,json=maxProcesses,proto3" json:"max_processes,omitempty"`
+	// Set anew for each attempt. It is not part of what is asked for.
+	Date          *Date `protobuf:"bytes,320,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -694,6 +705,13 @@ func (x *CreateRequest) GetMaxProcesses() uint32 {
 		return x.MaxProcesses
 	}
 	return 0
+}
+
+func (x *CreateRequest) GetDate() *Date {
+	if x != nil {
+		return x.Date
+	}
+	return nil
 }
 
 type RegistryAuth struct {
@@ -1123,7 +1141,9 @@ type CreateBatchRequest struct {
 	Requests []*CreateRequest       `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	// Starts no program. A key that has no sandbox gets one that needs no room and ends at once as killed, so that a create
 	// which was given up on cannot start later. A key that has a sandbox is answered with that, which is left as it is.
-	Void          bool `protobuf:"varint,120,opt,name=void,proto3" json:"void,omitempty"`
+	Void bool `protobuf:"varint,120,opt,name=void,proto3" json:"void,omitempty"`
+	// Dates all the requests.
+	Date          *Date `protobuf:"bytes,320,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1172,6 +1192,68 @@ func (x *CreateBatchRequest) GetVoid() bool {
 	return false
 }
 
+func (x *CreateBatchRequest) GetDate() *Date {
+	if x != nil {
+		return x.Date
+	}
+	return nil
+}
+
+// A Date keeps a create that is held up on its way, as in a proxy, from starting after its key has expired.
+type Date struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Microseconds since 1970, by the scheduler's clock.
+	SentUs int64 `protobuf:"varint,1,opt,name=sent_us,json=sentUs,proto3" json:"sent_us,omitempty"`
+	// The scheduler does nothing for the create, and answers unavailable, unless its clock is within so long of that.
+	GoodForS      float64 `protobuf:"fixed64,2,opt,name=good_for_s,json=goodForS,proto3" json:"good_for_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Date) Reset() {
+	*x = Date{}
+	mi := &file_api_v1_api_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Date) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Date) ProtoMessage() {}
+
+func (x *Date) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_api_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Date.ProtoReflect.Descriptor instead.
+func (*Date) Descriptor() ([]byte, []int) {
+	return file_api_v1_api_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Date) GetSentUs() int64 {
+	if x != nil {
+		return x.SentUs
+	}
+	return 0
+}
+
+func (x *Date) GetGoodForS() float64 {
+	if x != nil {
+		return x.GoodForS
+	}
+	return 0
+}
+
 // Answer holds a sandbox or an error.
 type Answer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1185,7 +1267,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_v1_api_proto_msgTypes[10]
+	mi := &file_api_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1279,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[10]
+	mi := &file_api_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1292,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Answer) GetSandbox() *Sandbox {
@@ -1254,7 +1336,7 @@ type Answers struct {
 
 func (x *Answers) Reset() {
 	*x = Answers{}
-	mi := &file_api_v1_api_proto_msgTypes[11]
+	mi := &file_api_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1348,7 @@ func (x *Answers) String() string {
 func (*Answers) ProtoMessage() {}
 
 func (x *Answers) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[11]
+	mi := &file_api_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1361,7 @@ func (x *Answers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answers.ProtoReflect.Descriptor instead.
 func (*Answers) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Answers) GetAnswers() []*Answer {
@@ -1328,7 +1410,7 @@ type SomeAnswers struct {
 
 func (x *SomeAnswers) Reset() {
 	*x = SomeAnswers{}
-	mi := &file_api_v1_api_proto_msgTypes[12]
+	mi := &file_api_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1422,7 @@ func (x *SomeAnswers) String() string {
 func (*SomeAnswers) ProtoMessage() {}
 
 func (x *SomeAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[12]
+	mi := &file_api_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1435,7 @@ func (x *SomeAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SomeAnswers.ProtoReflect.Descriptor instead.
 func (*SomeAnswers) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SomeAnswers) GetIndexes() []uint32 {
@@ -1379,7 +1461,7 @@ type SandboxRequest struct {
 
 func (x *SandboxRequest) Reset() {
 	*x = SandboxRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[13]
+	mi := &file_api_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1473,7 @@ func (x *SandboxRequest) String() string {
 func (*SandboxRequest) ProtoMessage() {}
 
 func (x *SandboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[13]
+	mi := &file_api_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1486,7 @@ func (x *SandboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SandboxRequest.ProtoReflect.Descriptor instead.
 func (*SandboxRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SandboxRequest) GetId() string {
@@ -1428,7 +1510,7 @@ type GetBatchRequest struct {
 
 func (x *GetBatchRequest) Reset() {
 	*x = GetBatchRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[14]
+	mi := &file_api_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1522,7 @@ func (x *GetBatchRequest) String() string {
 func (*GetBatchRequest) ProtoMessage() {}
 
 func (x *GetBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[14]
+	mi := &file_api_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1535,7 @@ func (x *GetBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatchRequest.ProtoReflect.Descriptor instead.
 func (*GetBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetBatchRequest) GetIds() []string {
@@ -1488,7 +1570,7 @@ type WaitRequest struct {
 
 func (x *WaitRequest) Reset() {
 	*x = WaitRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[15]
+	mi := &file_api_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1582,7 @@ func (x *WaitRequest) String() string {
 func (*WaitRequest) ProtoMessage() {}
 
 func (x *WaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[15]
+	mi := &file_api_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1595,7 @@ func (x *WaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRequest.ProtoReflect.Descriptor instead.
 func (*WaitRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WaitRequest) GetId() string {
@@ -1561,7 +1643,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_v1_api_proto_msgTypes[16]
+	mi := &file_api_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1655,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[16]
+	mi := &file_api_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1668,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Result) GetId() string {
@@ -1725,7 +1807,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_v1_api_proto_msgTypes[17]
+	mi := &file_api_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1819,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[17]
+	mi := &file_api_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1832,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Usage) GetCpuS() float64 {
@@ -1792,7 +1874,7 @@ type UnreadFile struct {
 
 func (x *UnreadFile) Reset() {
 	*x = UnreadFile{}
-	mi := &file_api_v1_api_proto_msgTypes[18]
+	mi := &file_api_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1886,7 @@ func (x *UnreadFile) String() string {
 func (*UnreadFile) ProtoMessage() {}
 
 func (x *UnreadFile) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[18]
+	mi := &file_api_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1899,7 @@ func (x *UnreadFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreadFile.ProtoReflect.Descriptor instead.
 func (*UnreadFile) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UnreadFile) GetPath() string {
@@ -1865,7 +1947,7 @@ type ExecRequest struct {
 
 func (x *ExecRequest) Reset() {
 	*x = ExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[19]
+	mi := &file_api_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1959,7 @@ func (x *ExecRequest) String() string {
 func (*ExecRequest) ProtoMessage() {}
 
 func (x *ExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[19]
+	mi := &file_api_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +1972,7 @@ func (x *ExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
 func (*ExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExecRequest) GetId() string {
@@ -1996,7 +2078,7 @@ type Terminal struct {
 
 func (x *Terminal) Reset() {
 	*x = Terminal{}
-	mi := &file_api_v1_api_proto_msgTypes[20]
+	mi := &file_api_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2090,7 @@ func (x *Terminal) String() string {
 func (*Terminal) ProtoMessage() {}
 
 func (x *Terminal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[20]
+	mi := &file_api_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2103,7 @@ func (x *Terminal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terminal.ProtoReflect.Descriptor instead.
 func (*Terminal) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Terminal) GetRows() uint32 {
@@ -2061,7 +2143,7 @@ type ExecEvent struct {
 
 func (x *ExecEvent) Reset() {
 	*x = ExecEvent{}
-	mi := &file_api_v1_api_proto_msgTypes[21]
+	mi := &file_api_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2155,7 @@ func (x *ExecEvent) String() string {
 func (*ExecEvent) ProtoMessage() {}
 
 func (x *ExecEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[21]
+	mi := &file_api_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2168,7 @@ func (x *ExecEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent.ProtoReflect.Descriptor instead.
 func (*ExecEvent) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ExecEvent) GetStdout() []byte {
@@ -2131,7 +2213,7 @@ type AttachExecRequest struct {
 
 func (x *AttachExecRequest) Reset() {
 	*x = AttachExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[22]
+	mi := &file_api_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2225,7 @@ func (x *AttachExecRequest) String() string {
 func (*AttachExecRequest) ProtoMessage() {}
 
 func (x *AttachExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[22]
+	mi := &file_api_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2238,7 @@ func (x *AttachExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachExecRequest.ProtoReflect.Descriptor instead.
 func (*AttachExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AttachExecRequest) GetId() string {
@@ -2203,7 +2285,7 @@ type CallID struct {
 
 func (x *CallID) Reset() {
 	*x = CallID{}
-	mi := &file_api_v1_api_proto_msgTypes[23]
+	mi := &file_api_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2297,7 @@ func (x *CallID) String() string {
 func (*CallID) ProtoMessage() {}
 
 func (x *CallID) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[23]
+	mi := &file_api_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2310,7 @@ func (x *CallID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallID.ProtoReflect.Descriptor instead.
 func (*CallID) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CallID) GetSession() string {
@@ -2255,7 +2337,7 @@ type AbandonCallRequest struct {
 
 func (x *AbandonCallRequest) Reset() {
 	*x = AbandonCallRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[24]
+	mi := &file_api_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2349,7 @@ func (x *AbandonCallRequest) String() string {
 func (*AbandonCallRequest) ProtoMessage() {}
 
 func (x *AbandonCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[24]
+	mi := &file_api_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2362,7 @@ func (x *AbandonCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCallRequest.ProtoReflect.Descriptor instead.
 func (*AbandonCallRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AbandonCallRequest) GetId() string {
@@ -2320,7 +2402,7 @@ type WriteStdinRequest struct {
 
 func (x *WriteStdinRequest) Reset() {
 	*x = WriteStdinRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[25]
+	mi := &file_api_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2414,7 @@ func (x *WriteStdinRequest) String() string {
 func (*WriteStdinRequest) ProtoMessage() {}
 
 func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[25]
+	mi := &file_api_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2427,7 @@ func (x *WriteStdinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinRequest.ProtoReflect.Descriptor instead.
 func (*WriteStdinRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WriteStdinRequest) GetId() string {
@@ -2409,7 +2491,7 @@ type WriteStdinResponse struct {
 
 func (x *WriteStdinResponse) Reset() {
 	*x = WriteStdinResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[26]
+	mi := &file_api_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2503,7 @@ func (x *WriteStdinResponse) String() string {
 func (*WriteStdinResponse) ProtoMessage() {}
 
 func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[26]
+	mi := &file_api_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2516,7 @@ func (x *WriteStdinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStdinResponse.ProtoReflect.Descriptor instead.
 func (*WriteStdinResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WriteStdinResponse) GetOffset() uint64 {
@@ -2466,7 +2548,7 @@ type SignalExecRequest struct {
 
 func (x *SignalExecRequest) Reset() {
 	*x = SignalExecRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[27]
+	mi := &file_api_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2560,7 @@ func (x *SignalExecRequest) String() string {
 func (*SignalExecRequest) ProtoMessage() {}
 
 func (x *SignalExecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[27]
+	mi := &file_api_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2573,7 @@ func (x *SignalExecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalExecRequest.ProtoReflect.Descriptor instead.
 func (*SignalExecRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SignalExecRequest) GetId() string {
@@ -2534,7 +2616,7 @@ type ResizeTerminalRequest struct {
 
 func (x *ResizeTerminalRequest) Reset() {
 	*x = ResizeTerminalRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[28]
+	mi := &file_api_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2628,7 @@ func (x *ResizeTerminalRequest) String() string {
 func (*ResizeTerminalRequest) ProtoMessage() {}
 
 func (x *ResizeTerminalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[28]
+	mi := &file_api_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2641,7 @@ func (x *ResizeTerminalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeTerminalRequest.ProtoReflect.Descriptor instead.
 func (*ResizeTerminalRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ResizeTerminalRequest) GetId() string {
@@ -2602,7 +2684,7 @@ type SetTimeoutRequest struct {
 
 func (x *SetTimeoutRequest) Reset() {
 	*x = SetTimeoutRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[29]
+	mi := &file_api_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2696,7 @@ func (x *SetTimeoutRequest) String() string {
 func (*SetTimeoutRequest) ProtoMessage() {}
 
 func (x *SetTimeoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[29]
+	mi := &file_api_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2709,7 @@ func (x *SetTimeoutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimeoutRequest.ProtoReflect.Descriptor instead.
 func (*SetTimeoutRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetTimeoutRequest) GetId() string {
@@ -2671,7 +2753,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_api_v1_api_proto_msgTypes[30]
+	mi := &file_api_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2765,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[30]
+	mi := &file_api_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2778,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Details) GetStartedUs() int64 {
@@ -2757,7 +2839,7 @@ type ExecBatchRequest struct {
 
 func (x *ExecBatchRequest) Reset() {
 	*x = ExecBatchRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[31]
+	mi := &file_api_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2769,7 +2851,7 @@ func (x *ExecBatchRequest) String() string {
 func (*ExecBatchRequest) ProtoMessage() {}
 
 func (x *ExecBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[31]
+	mi := &file_api_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2782,7 +2864,7 @@ func (x *ExecBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchRequest.ProtoReflect.Descriptor instead.
 func (*ExecBatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExecBatchRequest) GetRequests() []*ExecRequest {
@@ -2801,7 +2883,7 @@ type ExecBatchEvents struct {
 
 func (x *ExecBatchEvents) Reset() {
 	*x = ExecBatchEvents{}
-	mi := &file_api_v1_api_proto_msgTypes[32]
+	mi := &file_api_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2895,7 @@ func (x *ExecBatchEvents) String() string {
 func (*ExecBatchEvents) ProtoMessage() {}
 
 func (x *ExecBatchEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[32]
+	mi := &file_api_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2908,7 @@ func (x *ExecBatchEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchEvents.ProtoReflect.Descriptor instead.
 func (*ExecBatchEvents) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExecBatchEvents) GetEvents() []*ExecBatchEvents_Item {
@@ -2848,7 +2930,7 @@ type ReadFileRequest struct {
 
 func (x *ReadFileRequest) Reset() {
 	*x = ReadFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[33]
+	mi := &file_api_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +2942,7 @@ func (x *ReadFileRequest) String() string {
 func (*ReadFileRequest) ProtoMessage() {}
 
 func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[33]
+	mi := &file_api_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +2955,7 @@ func (x *ReadFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFileRequest.ProtoReflect.Descriptor instead.
 func (*ReadFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReadFileRequest) GetId() string {
@@ -2910,7 +2992,7 @@ type WriteFileRequest struct {
 
 func (x *WriteFileRequest) Reset() {
 	*x = WriteFileRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[34]
+	mi := &file_api_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +3004,7 @@ func (x *WriteFileRequest) String() string {
 func (*WriteFileRequest) ProtoMessage() {}
 
 func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[34]
+	mi := &file_api_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3017,7 @@ func (x *WriteFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFileRequest.ProtoReflect.Descriptor instead.
 func (*WriteFileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WriteFileRequest) GetId() string {
@@ -2979,7 +3061,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_api_v1_api_proto_msgTypes[35]
+	mi := &file_api_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2991,7 +3073,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[35]
+	mi := &file_api_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3004,7 +3086,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Counts) GetRunning() uint64 {
@@ -3050,7 +3132,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[36]
+	mi := &file_api_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3144,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[36]
+	mi := &file_api_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3157,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListRunsRequest) GetRun() string {
@@ -3119,7 +3201,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_api_v1_api_proto_msgTypes[37]
+	mi := &file_api_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3213,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[37]
+	mi := &file_api_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3226,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Run) GetName() string {
@@ -3186,7 +3268,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3198,7 +3280,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[38]
+	mi := &file_api_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3211,7 +3293,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListRunsResponse) GetIncomplete() bool {
@@ -3267,7 +3349,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[39]
+	mi := &file_api_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3279,7 +3361,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[39]
+	mi := &file_api_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3292,7 +3374,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListRequest) GetRun() string {
@@ -3352,7 +3434,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[40]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3364,7 +3446,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[40]
+	mi := &file_api_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3377,7 +3459,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListResponse) GetSandboxes() []*Sandbox {
@@ -3420,7 +3502,7 @@ type KillRunRequest struct {
 
 func (x *KillRunRequest) Reset() {
 	*x = KillRunRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[41]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3432,7 +3514,7 @@ func (x *KillRunRequest) String() string {
 func (*KillRunRequest) ProtoMessage() {}
 
 func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[41]
+	mi := &file_api_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3445,7 +3527,7 @@ func (x *KillRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillRunRequest.ProtoReflect.Descriptor instead.
 func (*KillRunRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *KillRunRequest) GetRun() string {
@@ -3484,7 +3566,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[42]
+	mi := &file_api_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3496,7 +3578,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[42]
+	mi := &file_api_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3509,7 +3591,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReadFeedRequest) GetRun() string {
@@ -3582,7 +3664,7 @@ type ReadFeedResponse struct {
 
 func (x *ReadFeedResponse) Reset() {
 	*x = ReadFeedResponse{}
-	mi := &file_api_v1_api_proto_msgTypes[43]
+	mi := &file_api_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3594,7 +3676,7 @@ func (x *ReadFeedResponse) String() string {
 func (*ReadFeedResponse) ProtoMessage() {}
 
 func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[43]
+	mi := &file_api_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3607,7 +3689,7 @@ func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
 func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReadFeedResponse) GetResults() []*Result {
@@ -3663,7 +3745,7 @@ type Resources struct {
 
 func (x *Resources) Reset() {
 	*x = Resources{}
-	mi := &file_api_v1_api_proto_msgTypes[44]
+	mi := &file_api_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3675,7 +3757,7 @@ func (x *Resources) String() string {
 func (*Resources) ProtoMessage() {}
 
 func (x *Resources) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[44]
+	mi := &file_api_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3688,7 +3770,7 @@ func (x *Resources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resources.ProtoReflect.Descriptor instead.
 func (*Resources) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Resources) GetSlots() int64 {
@@ -3722,7 +3804,7 @@ type GetFleetRequest struct {
 
 func (x *GetFleetRequest) Reset() {
 	*x = GetFleetRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[45]
+	mi := &file_api_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3734,7 +3816,7 @@ func (x *GetFleetRequest) String() string {
 func (*GetFleetRequest) ProtoMessage() {}
 
 func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[45]
+	mi := &file_api_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3747,7 +3829,7 @@ func (x *GetFleetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFleetRequest.ProtoReflect.Descriptor instead.
 func (*GetFleetRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetFleetRequest) GetCellsOnly() bool {
@@ -3767,7 +3849,7 @@ type Fleet struct {
 
 func (x *Fleet) Reset() {
 	*x = Fleet{}
-	mi := &file_api_v1_api_proto_msgTypes[46]
+	mi := &file_api_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3779,7 +3861,7 @@ func (x *Fleet) String() string {
 func (*Fleet) ProtoMessage() {}
 
 func (x *Fleet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[46]
+	mi := &file_api_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3792,7 +3874,7 @@ func (x *Fleet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet.ProtoReflect.Descriptor instead.
 func (*Fleet) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Fleet) GetCells() []*Fleet_Cell {
@@ -3818,7 +3900,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[47]
+	mi := &file_api_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3830,7 +3912,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[47]
+	mi := &file_api_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3843,7 +3925,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *DrainRequest) GetWorker() string {
@@ -3862,7 +3944,7 @@ type AcceptKeyLossRequest struct {
 
 func (x *AcceptKeyLossRequest) Reset() {
 	*x = AcceptKeyLossRequest{}
-	mi := &file_api_v1_api_proto_msgTypes[48]
+	mi := &file_api_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3874,7 +3956,7 @@ func (x *AcceptKeyLossRequest) String() string {
 func (*AcceptKeyLossRequest) ProtoMessage() {}
 
 func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[48]
+	mi := &file_api_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3887,7 +3969,7 @@ func (x *AcceptKeyLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptKeyLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptKeyLossRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AcceptKeyLossRequest) GetCell() uint32 {
@@ -3910,7 +3992,7 @@ type ExecEvent_Exit struct {
 
 func (x *ExecEvent_Exit) Reset() {
 	*x = ExecEvent_Exit{}
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3922,7 +4004,7 @@ func (x *ExecEvent_Exit) String() string {
 func (*ExecEvent_Exit) ProtoMessage() {}
 
 func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[55]
+	mi := &file_api_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3935,7 +4017,7 @@ func (x *ExecEvent_Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent_Exit.ProtoReflect.Descriptor instead.
 func (*ExecEvent_Exit) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{21, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *ExecEvent_Exit) GetExitCode() int32 {
@@ -3978,7 +4060,7 @@ type ExecEvent_Attached struct {
 
 func (x *ExecEvent_Attached) Reset() {
 	*x = ExecEvent_Attached{}
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3990,7 +4072,7 @@ func (x *ExecEvent_Attached) String() string {
 func (*ExecEvent_Attached) ProtoMessage() {}
 
 func (x *ExecEvent_Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[56]
+	mi := &file_api_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4003,7 +4085,7 @@ func (x *ExecEvent_Attached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecEvent_Attached.ProtoReflect.Descriptor instead.
 func (*ExecEvent_Attached) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{21, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{22, 1}
 }
 
 func (x *ExecEvent_Attached) GetPid() uint32 {
@@ -4037,7 +4119,7 @@ type Details_Command struct {
 
 func (x *Details_Command) Reset() {
 	*x = Details_Command{}
-	mi := &file_api_v1_api_proto_msgTypes[57]
+	mi := &file_api_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4049,7 +4131,7 @@ func (x *Details_Command) String() string {
 func (*Details_Command) ProtoMessage() {}
 
 func (x *Details_Command) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[57]
+	mi := &file_api_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4062,7 +4144,7 @@ func (x *Details_Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details_Command.ProtoReflect.Descriptor instead.
 func (*Details_Command) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{30, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *Details_Command) GetKey() string {
@@ -4119,7 +4201,7 @@ type ExecBatchEvents_Item struct {
 
 func (x *ExecBatchEvents_Item) Reset() {
 	*x = ExecBatchEvents_Item{}
-	mi := &file_api_v1_api_proto_msgTypes[58]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4131,7 +4213,7 @@ func (x *ExecBatchEvents_Item) String() string {
 func (*ExecBatchEvents_Item) ProtoMessage() {}
 
 func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[58]
+	mi := &file_api_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4144,7 +4226,7 @@ func (x *ExecBatchEvents_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecBatchEvents_Item.ProtoReflect.Descriptor instead.
 func (*ExecBatchEvents_Item) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{32, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *ExecBatchEvents_Item) GetIndex() uint32 {
@@ -4187,7 +4269,7 @@ type Fleet_Worker struct {
 
 func (x *Fleet_Worker) Reset() {
 	*x = Fleet_Worker{}
-	mi := &file_api_v1_api_proto_msgTypes[59]
+	mi := &file_api_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4199,7 +4281,7 @@ func (x *Fleet_Worker) String() string {
 func (*Fleet_Worker) ProtoMessage() {}
 
 func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[59]
+	mi := &file_api_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4212,7 +4294,7 @@ func (x *Fleet_Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Worker.ProtoReflect.Descriptor instead.
 func (*Fleet_Worker) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{46, 0}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{47, 0}
 }
 
 func (x *Fleet_Worker) GetName() string {
@@ -4307,7 +4389,7 @@ type Fleet_Cell struct {
 
 func (x *Fleet_Cell) Reset() {
 	*x = Fleet_Cell{}
-	mi := &file_api_v1_api_proto_msgTypes[60]
+	mi := &file_api_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4319,7 +4401,7 @@ func (x *Fleet_Cell) String() string {
 func (*Fleet_Cell) ProtoMessage() {}
 
 func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_api_proto_msgTypes[60]
+	mi := &file_api_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4332,7 +4414,7 @@ func (x *Fleet_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fleet_Cell.ProtoReflect.Descriptor instead.
 func (*Fleet_Cell) Descriptor() ([]byte, []int) {
-	return file_api_v1_api_proto_rawDescGZIP(), []int{46, 1}
+	return file_api_v1_api_proto_rawDescGZIP(), []int{47, 1}
 }
 
 func (x *Fleet_Cell) GetCell() uint32 {
@@ -4445,7 +4527,7 @@ var File_api_v1_api_proto protoreflect.FileDescriptor
 const file_api_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/v1/api.proto\x12\vswarmbox.v1\"\a\n" +
-	"\x05Empty\"\xe8\x03\n" +
+	"\x05Empty\"\xb0\x04\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.swarmbox.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
@@ -4454,7 +4536,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x06cursor\x18\n" +
 	" \x01(\tH\x00R\x06cursor\x88\x01\x01\x12-\n" +
 	"\x05image\x18\x1e \x01(\v2\x12.swarmbox.v1.ImageH\x01R\x05image\x88\x01\x01\x12+\n" +
-	"\x0eobject_failing\x18\xc8\x01 \x01(\bH\x02R\robjectFailing\x88\x01\x01\"\xb4\x01\n" +
+	"\x0eobject_failing\x18\xc8\x01 \x01(\bH\x02R\robjectFailing\x88\x01\x01\x120\n" +
+	"\x11scheduler_time_us\x18\xc0\x02 \x01(\x03H\x03R\x0fschedulerTimeUs\x88\x01\x01\"\xb4\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10code_unspecified\x10\x00\x12\x0f\n" +
 	"\vbad_request\x10\x01\x12\r\n" +
@@ -4470,13 +4553,14 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"B\t\n" +
 	"\a_cursorB\b\n" +
 	"\x06_imageB\x11\n" +
-	"\x0f_object_failing\"T\n" +
+	"\x0f_object_failingB\x14\n" +
+	"\x12_scheduler_time_us\"T\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x1e\n" +
 	"\n" +
 	"executable\x18\x03 \x01(\bR\n" +
-	"executable\"\xec\a\n" +
+	"executable\"\x94\b\n" +
 	"\rCreateRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -4506,7 +4590,8 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\rfirst_attempt\x18( \x01(\bR\ffirstAttempt\x12,\n" +
 	"\x12cpu_request_millis\x18) \x01(\rR\x10cpuRequestMillis\x12(\n" +
 	"\x10disk_request_mib\x18* \x01(\rR\x0ediskRequestMib\x12#\n" +
-	"\rmax_processes\x18+ \x01(\rR\fmaxProcesses\x1a6\n" +
+	"\rmax_processes\x18+ \x01(\rR\fmaxProcesses\x12&\n" +
+	"\x04date\x18\xc0\x02 \x01(\v2\x11.swarmbox.v1.DateR\x04date\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
@@ -4559,10 +4644,15 @@ const file_api_v1_api_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
 	"\n" +
-	"_exit_code\"`\n" +
+	"_exit_code\"\x88\x01\n" +
 	"\x12CreateBatchRequest\x126\n" +
 	"\brequests\x18\x01 \x03(\v2\x1a.swarmbox.v1.CreateRequestR\brequests\x12\x12\n" +
-	"\x04void\x18x \x01(\bR\x04void\"~\n" +
+	"\x04void\x18x \x01(\bR\x04void\x12&\n" +
+	"\x04date\x18\xc0\x02 \x01(\v2\x11.swarmbox.v1.DateR\x04date\"=\n" +
+	"\x04Date\x12\x17\n" +
+	"\asent_us\x18\x01 \x01(\x03R\x06sentUs\x12\x1c\n" +
+	"\n" +
+	"good_for_s\x18\x02 \x01(\x01R\bgoodForS\"~\n" +
 	"\x06Answer\x12.\n" +
 	"\asandbox\x18\x01 \x01(\v2\x14.swarmbox.v1.SandboxR\asandbox\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.swarmbox.v1.ErrorR\x05error\x12\x1a\n" +
@@ -4905,7 +4995,7 @@ func file_api_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_api_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_api_v1_api_proto_goTypes = []any{
 	(State)(0),                    // 0: swarmbox.v1.State
 	(Reason)(0),                   // 1: swarmbox.v1.Reason
@@ -4920,174 +5010,177 @@ var file_api_v1_api_proto_goTypes = []any{
 	(*ImageConfig)(nil),           // 10: swarmbox.v1.ImageConfig
 	(*Sandbox)(nil),               // 11: swarmbox.v1.Sandbox
 	(*CreateBatchRequest)(nil),    // 12: swarmbox.v1.CreateBatchRequest
-	(*Answer)(nil),                // 13: swarmbox.v1.Answer
-	(*Answers)(nil),               // 14: swarmbox.v1.Answers
-	(*SomeAnswers)(nil),           // 15: swarmbox.v1.SomeAnswers
-	(*SandboxRequest)(nil),        // 16: swarmbox.v1.SandboxRequest
-	(*GetBatchRequest)(nil),       // 17: swarmbox.v1.GetBatchRequest
-	(*WaitRequest)(nil),           // 18: swarmbox.v1.WaitRequest
-	(*Result)(nil),                // 19: swarmbox.v1.Result
-	(*Usage)(nil),                 // 20: swarmbox.v1.Usage
-	(*UnreadFile)(nil),            // 21: swarmbox.v1.UnreadFile
-	(*ExecRequest)(nil),           // 22: swarmbox.v1.ExecRequest
-	(*Terminal)(nil),              // 23: swarmbox.v1.Terminal
-	(*ExecEvent)(nil),             // 24: swarmbox.v1.ExecEvent
-	(*AttachExecRequest)(nil),     // 25: swarmbox.v1.AttachExecRequest
-	(*CallID)(nil),                // 26: swarmbox.v1.CallID
-	(*AbandonCallRequest)(nil),    // 27: swarmbox.v1.AbandonCallRequest
-	(*WriteStdinRequest)(nil),     // 28: swarmbox.v1.WriteStdinRequest
-	(*WriteStdinResponse)(nil),    // 29: swarmbox.v1.WriteStdinResponse
-	(*SignalExecRequest)(nil),     // 30: swarmbox.v1.SignalExecRequest
-	(*ResizeTerminalRequest)(nil), // 31: swarmbox.v1.ResizeTerminalRequest
-	(*SetTimeoutRequest)(nil),     // 32: swarmbox.v1.SetTimeoutRequest
-	(*Details)(nil),               // 33: swarmbox.v1.Details
-	(*ExecBatchRequest)(nil),      // 34: swarmbox.v1.ExecBatchRequest
-	(*ExecBatchEvents)(nil),       // 35: swarmbox.v1.ExecBatchEvents
-	(*ReadFileRequest)(nil),       // 36: swarmbox.v1.ReadFileRequest
-	(*WriteFileRequest)(nil),      // 37: swarmbox.v1.WriteFileRequest
-	(*Counts)(nil),                // 38: swarmbox.v1.Counts
-	(*ListRunsRequest)(nil),       // 39: swarmbox.v1.ListRunsRequest
-	(*Run)(nil),                   // 40: swarmbox.v1.Run
-	(*ListRunsResponse)(nil),      // 41: swarmbox.v1.ListRunsResponse
-	(*ListRequest)(nil),           // 42: swarmbox.v1.ListRequest
-	(*ListResponse)(nil),          // 43: swarmbox.v1.ListResponse
-	(*KillRunRequest)(nil),        // 44: swarmbox.v1.KillRunRequest
-	(*ReadFeedRequest)(nil),       // 45: swarmbox.v1.ReadFeedRequest
-	(*ReadFeedResponse)(nil),      // 46: swarmbox.v1.ReadFeedResponse
-	(*Resources)(nil),             // 47: swarmbox.v1.Resources
-	(*GetFleetRequest)(nil),       // 48: swarmbox.v1.GetFleetRequest
-	(*Fleet)(nil),                 // 49: swarmbox.v1.Fleet
-	(*DrainRequest)(nil),          // 50: swarmbox.v1.DrainRequest
-	(*AcceptKeyLossRequest)(nil),  // 51: swarmbox.v1.AcceptKeyLossRequest
-	nil,                           // 52: swarmbox.v1.CreateRequest.EnvEntry
-	nil,                           // 53: swarmbox.v1.CreateRequest.LabelsEntry
-	nil,                           // 54: swarmbox.v1.ImageConfig.EnvEntry
-	nil,                           // 55: swarmbox.v1.Sandbox.LabelsEntry
-	nil,                           // 56: swarmbox.v1.Result.LabelsEntry
-	nil,                           // 57: swarmbox.v1.ExecRequest.EnvEntry
-	(*ExecEvent_Exit)(nil),        // 58: swarmbox.v1.ExecEvent.Exit
-	(*ExecEvent_Attached)(nil),    // 59: swarmbox.v1.ExecEvent.Attached
-	(*Details_Command)(nil),       // 60: swarmbox.v1.Details.Command
-	(*ExecBatchEvents_Item)(nil),  // 61: swarmbox.v1.ExecBatchEvents.Item
-	(*Fleet_Worker)(nil),          // 62: swarmbox.v1.Fleet.Worker
-	(*Fleet_Cell)(nil),            // 63: swarmbox.v1.Fleet.Cell
+	(*Date)(nil),                  // 13: swarmbox.v1.Date
+	(*Answer)(nil),                // 14: swarmbox.v1.Answer
+	(*Answers)(nil),               // 15: swarmbox.v1.Answers
+	(*SomeAnswers)(nil),           // 16: swarmbox.v1.SomeAnswers
+	(*SandboxRequest)(nil),        // 17: swarmbox.v1.SandboxRequest
+	(*GetBatchRequest)(nil),       // 18: swarmbox.v1.GetBatchRequest
+	(*WaitRequest)(nil),           // 19: swarmbox.v1.WaitRequest
+	(*Result)(nil),                // 20: swarmbox.v1.Result
+	(*Usage)(nil),                 // 21: swarmbox.v1.Usage
+	(*UnreadFile)(nil),            // 22: swarmbox.v1.UnreadFile
+	(*ExecRequest)(nil),           // 23: swarmbox.v1.ExecRequest
+	(*Terminal)(nil),              // 24: swarmbox.v1.Terminal
+	(*ExecEvent)(nil),             // 25: swarmbox.v1.ExecEvent
+	(*AttachExecRequest)(nil),     // 26: swarmbox.v1.AttachExecRequest
+	(*CallID)(nil),                // 27: swarmbox.v1.CallID
+	(*AbandonCallRequest)(nil),    // 28: swarmbox.v1.AbandonCallRequest
+	(*WriteStdinRequest)(nil),     // 29: swarmbox.v1.WriteStdinRequest
+	(*WriteStdinResponse)(nil),    // 30: swarmbox.v1.WriteStdinResponse
+	(*SignalExecRequest)(nil),     // 31: swarmbox.v1.SignalExecRequest
+	(*ResizeTerminalRequest)(nil), // 32: swarmbox.v1.ResizeTerminalRequest
+	(*SetTimeoutRequest)(nil),     // 33: swarmbox.v1.SetTimeoutRequest
+	(*Details)(nil),               // 34: swarmbox.v1.Details
+	(*ExecBatchRequest)(nil),      // 35: swarmbox.v1.ExecBatchRequest
+	(*ExecBatchEvents)(nil),       // 36: swarmbox.v1.ExecBatchEvents
+	(*ReadFileRequest)(nil),       // 37: swarmbox.v1.ReadFileRequest
+	(*WriteFileRequest)(nil),      // 38: swarmbox.v1.WriteFileRequest
+	(*Counts)(nil),                // 39: swarmbox.v1.Counts
+	(*ListRunsRequest)(nil),       // 40: swarmbox.v1.ListRunsRequest
+	(*Run)(nil),                   // 41: swarmbox.v1.Run
+	(*ListRunsResponse)(nil),      // 42: swarmbox.v1.ListRunsResponse
+	(*ListRequest)(nil),           // 43: swarmbox.v1.ListRequest
+	(*ListResponse)(nil),          // 44: swarmbox.v1.ListResponse
+	(*KillRunRequest)(nil),        // 45: swarmbox.v1.KillRunRequest
+	(*ReadFeedRequest)(nil),       // 46: swarmbox.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),      // 47: swarmbox.v1.ReadFeedResponse
+	(*Resources)(nil),             // 48: swarmbox.v1.Resources
+	(*GetFleetRequest)(nil),       // 49: swarmbox.v1.GetFleetRequest
+	(*Fleet)(nil),                 // 50: swarmbox.v1.Fleet
+	(*DrainRequest)(nil),          // 51: swarmbox.v1.DrainRequest
+	(*AcceptKeyLossRequest)(nil),  // 52: swarmbox.v1.AcceptKeyLossRequest
+	nil,                           // 53: swarmbox.v1.CreateRequest.EnvEntry
+	nil,                           // 54: swarmbox.v1.CreateRequest.LabelsEntry
+	nil,                           // 55: swarmbox.v1.ImageConfig.EnvEntry
+	nil,                           // 56: swarmbox.v1.Sandbox.LabelsEntry
+	nil,                           // 57: swarmbox.v1.Result.LabelsEntry
+	nil,                           // 58: swarmbox.v1.ExecRequest.EnvEntry
+	(*ExecEvent_Exit)(nil),        // 59: swarmbox.v1.ExecEvent.Exit
+	(*ExecEvent_Attached)(nil),    // 60: swarmbox.v1.ExecEvent.Attached
+	(*Details_Command)(nil),       // 61: swarmbox.v1.Details.Command
+	(*ExecBatchEvents_Item)(nil),  // 62: swarmbox.v1.ExecBatchEvents.Item
+	(*Fleet_Worker)(nil),          // 63: swarmbox.v1.Fleet.Worker
+	(*Fleet_Cell)(nil),            // 64: swarmbox.v1.Fleet.Cell
 }
 var file_api_v1_api_proto_depIdxs = []int32{
 	2,  // 0: swarmbox.v1.Error.code:type_name -> swarmbox.v1.Error.Code
 	9,  // 1: swarmbox.v1.Error.image:type_name -> swarmbox.v1.Image
-	52, // 2: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
+	53, // 2: swarmbox.v1.CreateRequest.env:type_name -> swarmbox.v1.CreateRequest.EnvEntry
 	5,  // 3: swarmbox.v1.CreateRequest.files:type_name -> swarmbox.v1.File
-	53, // 4: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
+	54, // 4: swarmbox.v1.CreateRequest.labels:type_name -> swarmbox.v1.CreateRequest.LabelsEntry
 	7,  // 5: swarmbox.v1.CreateRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	7,  // 6: swarmbox.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
-	10, // 7: swarmbox.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
-	54, // 8: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
-	0,  // 9: swarmbox.v1.Sandbox.state:type_name -> swarmbox.v1.State
-	1,  // 10: swarmbox.v1.Sandbox.reason:type_name -> swarmbox.v1.Reason
-	55, // 11: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
-	6,  // 12: swarmbox.v1.CreateBatchRequest.requests:type_name -> swarmbox.v1.CreateRequest
-	11, // 13: swarmbox.v1.Answer.sandbox:type_name -> swarmbox.v1.Sandbox
-	4,  // 14: swarmbox.v1.Answer.error:type_name -> swarmbox.v1.Error
-	13, // 15: swarmbox.v1.Answers.answers:type_name -> swarmbox.v1.Answer
-	13, // 16: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
-	1,  // 17: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
-	5,  // 18: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
-	56, // 19: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
-	21, // 20: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
-	20, // 21: swarmbox.v1.Result.usage:type_name -> swarmbox.v1.Usage
-	57, // 22: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
-	23, // 23: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
-	26, // 24: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
-	58, // 25: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
-	59, // 26: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
-	26, // 27: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
-	26, // 28: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
-	26, // 29: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
-	23, // 30: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
-	26, // 31: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
-	26, // 32: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
-	60, // 33: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
-	22, // 34: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
-	61, // 35: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
-	5,  // 36: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
-	26, // 37: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
-	38, // 38: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
-	40, // 39: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
-	0,  // 40: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
-	11, // 41: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
-	19, // 42: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
-	63, // 43: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
-	62, // 44: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
-	1,  // 45: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
-	20, // 46: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
-	24, // 47: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
-	4,  // 48: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
-	47, // 49: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
-	47, // 50: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
-	47, // 51: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
-	47, // 52: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
-	38, // 53: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
-	6,  // 54: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
-	12, // 55: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
-	12, // 56: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
-	16, // 57: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
-	17, // 58: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
-	18, // 59: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
-	16, // 60: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
-	18, // 61: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
-	22, // 62: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
-	25, // 63: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	28, // 64: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	30, // 65: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	31, // 66: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	34, // 67: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
-	36, // 68: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	37, // 69: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	16, // 70: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	32, // 71: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	27, // 72: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	39, // 73: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	42, // 74: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
-	44, // 75: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
-	45, // 76: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
-	45, // 77: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
-	8,  // 78: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
-	48, // 79: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
-	50, // 80: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
-	51, // 81: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
-	11, // 82: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
-	14, // 83: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
-	15, // 84: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
-	11, // 85: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
-	14, // 86: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
-	11, // 87: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
-	11, // 88: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
-	19, // 89: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
-	24, // 90: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
-	24, // 91: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	29, // 92: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	3,  // 93: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
-	3,  // 94: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	35, // 95: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
-	5,  // 96: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
-	3,  // 97: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
-	33, // 98: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
-	33, // 99: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
-	3,  // 100: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
-	41, // 101: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	43, // 102: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
-	3,  // 103: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.Empty
-	46, // 104: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
-	46, // 105: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
-	9,  // 106: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
-	49, // 107: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
-	3,  // 108: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
-	3,  // 109: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	82, // [82:110] is the sub-list for method output_type
-	54, // [54:82] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	13, // 6: swarmbox.v1.CreateRequest.date:type_name -> swarmbox.v1.Date
+	7,  // 7: swarmbox.v1.PrepareImageRequest.registry_auth:type_name -> swarmbox.v1.RegistryAuth
+	10, // 8: swarmbox.v1.Image.config:type_name -> swarmbox.v1.ImageConfig
+	55, // 9: swarmbox.v1.ImageConfig.env:type_name -> swarmbox.v1.ImageConfig.EnvEntry
+	0,  // 10: swarmbox.v1.Sandbox.state:type_name -> swarmbox.v1.State
+	1,  // 11: swarmbox.v1.Sandbox.reason:type_name -> swarmbox.v1.Reason
+	56, // 12: swarmbox.v1.Sandbox.labels:type_name -> swarmbox.v1.Sandbox.LabelsEntry
+	6,  // 13: swarmbox.v1.CreateBatchRequest.requests:type_name -> swarmbox.v1.CreateRequest
+	13, // 14: swarmbox.v1.CreateBatchRequest.date:type_name -> swarmbox.v1.Date
+	11, // 15: swarmbox.v1.Answer.sandbox:type_name -> swarmbox.v1.Sandbox
+	4,  // 16: swarmbox.v1.Answer.error:type_name -> swarmbox.v1.Error
+	14, // 17: swarmbox.v1.Answers.answers:type_name -> swarmbox.v1.Answer
+	14, // 18: swarmbox.v1.SomeAnswers.answers:type_name -> swarmbox.v1.Answer
+	1,  // 19: swarmbox.v1.Result.reason:type_name -> swarmbox.v1.Reason
+	5,  // 20: swarmbox.v1.Result.files:type_name -> swarmbox.v1.File
+	57, // 21: swarmbox.v1.Result.labels:type_name -> swarmbox.v1.Result.LabelsEntry
+	22, // 22: swarmbox.v1.Result.unread_files:type_name -> swarmbox.v1.UnreadFile
+	21, // 23: swarmbox.v1.Result.usage:type_name -> swarmbox.v1.Usage
+	58, // 24: swarmbox.v1.ExecRequest.env:type_name -> swarmbox.v1.ExecRequest.EnvEntry
+	24, // 25: swarmbox.v1.ExecRequest.terminal:type_name -> swarmbox.v1.Terminal
+	27, // 26: swarmbox.v1.ExecRequest.call:type_name -> swarmbox.v1.CallID
+	59, // 27: swarmbox.v1.ExecEvent.exit:type_name -> swarmbox.v1.ExecEvent.Exit
+	60, // 28: swarmbox.v1.ExecEvent.attached:type_name -> swarmbox.v1.ExecEvent.Attached
+	27, // 29: swarmbox.v1.AbandonCallRequest.call:type_name -> swarmbox.v1.CallID
+	27, // 30: swarmbox.v1.WriteStdinRequest.call:type_name -> swarmbox.v1.CallID
+	27, // 31: swarmbox.v1.SignalExecRequest.call:type_name -> swarmbox.v1.CallID
+	24, // 32: swarmbox.v1.ResizeTerminalRequest.terminal:type_name -> swarmbox.v1.Terminal
+	27, // 33: swarmbox.v1.ResizeTerminalRequest.call:type_name -> swarmbox.v1.CallID
+	27, // 34: swarmbox.v1.SetTimeoutRequest.call:type_name -> swarmbox.v1.CallID
+	61, // 35: swarmbox.v1.Details.commands:type_name -> swarmbox.v1.Details.Command
+	23, // 36: swarmbox.v1.ExecBatchRequest.requests:type_name -> swarmbox.v1.ExecRequest
+	62, // 37: swarmbox.v1.ExecBatchEvents.events:type_name -> swarmbox.v1.ExecBatchEvents.Item
+	5,  // 38: swarmbox.v1.WriteFileRequest.file:type_name -> swarmbox.v1.File
+	27, // 39: swarmbox.v1.WriteFileRequest.call:type_name -> swarmbox.v1.CallID
+	39, // 40: swarmbox.v1.Run.counts:type_name -> swarmbox.v1.Counts
+	41, // 41: swarmbox.v1.ListRunsResponse.runs:type_name -> swarmbox.v1.Run
+	0,  // 42: swarmbox.v1.ListRequest.state:type_name -> swarmbox.v1.State
+	11, // 43: swarmbox.v1.ListResponse.sandboxes:type_name -> swarmbox.v1.Sandbox
+	20, // 44: swarmbox.v1.ReadFeedResponse.results:type_name -> swarmbox.v1.Result
+	64, // 45: swarmbox.v1.Fleet.cells:type_name -> swarmbox.v1.Fleet.Cell
+	63, // 46: swarmbox.v1.Fleet.workers:type_name -> swarmbox.v1.Fleet.Worker
+	1,  // 47: swarmbox.v1.ExecEvent.Exit.reason:type_name -> swarmbox.v1.Reason
+	21, // 48: swarmbox.v1.ExecEvent.Exit.usage:type_name -> swarmbox.v1.Usage
+	25, // 49: swarmbox.v1.ExecBatchEvents.Item.event:type_name -> swarmbox.v1.ExecEvent
+	4,  // 50: swarmbox.v1.ExecBatchEvents.Item.error:type_name -> swarmbox.v1.Error
+	48, // 51: swarmbox.v1.Fleet.Worker.capacity:type_name -> swarmbox.v1.Resources
+	48, // 52: swarmbox.v1.Fleet.Worker.free:type_name -> swarmbox.v1.Resources
+	48, // 53: swarmbox.v1.Fleet.Cell.capacity:type_name -> swarmbox.v1.Resources
+	48, // 54: swarmbox.v1.Fleet.Cell.free:type_name -> swarmbox.v1.Resources
+	39, // 55: swarmbox.v1.Fleet.Cell.counts:type_name -> swarmbox.v1.Counts
+	6,  // 56: swarmbox.v1.Swarmbox.Create:input_type -> swarmbox.v1.CreateRequest
+	12, // 57: swarmbox.v1.Swarmbox.CreateBatch:input_type -> swarmbox.v1.CreateBatchRequest
+	12, // 58: swarmbox.v1.Swarmbox.CreateStream:input_type -> swarmbox.v1.CreateBatchRequest
+	17, // 59: swarmbox.v1.Swarmbox.Get:input_type -> swarmbox.v1.SandboxRequest
+	18, // 60: swarmbox.v1.Swarmbox.GetBatch:input_type -> swarmbox.v1.GetBatchRequest
+	19, // 61: swarmbox.v1.Swarmbox.Wait:input_type -> swarmbox.v1.WaitRequest
+	17, // 62: swarmbox.v1.Swarmbox.Kill:input_type -> swarmbox.v1.SandboxRequest
+	19, // 63: swarmbox.v1.Swarmbox.GetResult:input_type -> swarmbox.v1.WaitRequest
+	23, // 64: swarmbox.v1.Swarmbox.Exec:input_type -> swarmbox.v1.ExecRequest
+	26, // 65: swarmbox.v1.Swarmbox.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	29, // 66: swarmbox.v1.Swarmbox.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	31, // 67: swarmbox.v1.Swarmbox.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	32, // 68: swarmbox.v1.Swarmbox.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	35, // 69: swarmbox.v1.Swarmbox.ExecBatch:input_type -> swarmbox.v1.ExecBatchRequest
+	37, // 70: swarmbox.v1.Swarmbox.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	38, // 71: swarmbox.v1.Swarmbox.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	17, // 72: swarmbox.v1.Swarmbox.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	33, // 73: swarmbox.v1.Swarmbox.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	28, // 74: swarmbox.v1.Swarmbox.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	40, // 75: swarmbox.v1.Swarmbox.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	43, // 76: swarmbox.v1.Swarmbox.List:input_type -> swarmbox.v1.ListRequest
+	45, // 77: swarmbox.v1.Swarmbox.KillRun:input_type -> swarmbox.v1.KillRunRequest
+	46, // 78: swarmbox.v1.Swarmbox.ReadFeed:input_type -> swarmbox.v1.ReadFeedRequest
+	46, // 79: swarmbox.v1.Swarmbox.ReadFeedStream:input_type -> swarmbox.v1.ReadFeedRequest
+	8,  // 80: swarmbox.v1.Swarmbox.PrepareImage:input_type -> swarmbox.v1.PrepareImageRequest
+	49, // 81: swarmbox.v1.Swarmbox.GetFleet:input_type -> swarmbox.v1.GetFleetRequest
+	51, // 82: swarmbox.v1.Swarmbox.Drain:input_type -> swarmbox.v1.DrainRequest
+	52, // 83: swarmbox.v1.Swarmbox.AcceptKeyLoss:input_type -> swarmbox.v1.AcceptKeyLossRequest
+	11, // 84: swarmbox.v1.Swarmbox.Create:output_type -> swarmbox.v1.Sandbox
+	15, // 85: swarmbox.v1.Swarmbox.CreateBatch:output_type -> swarmbox.v1.Answers
+	16, // 86: swarmbox.v1.Swarmbox.CreateStream:output_type -> swarmbox.v1.SomeAnswers
+	11, // 87: swarmbox.v1.Swarmbox.Get:output_type -> swarmbox.v1.Sandbox
+	15, // 88: swarmbox.v1.Swarmbox.GetBatch:output_type -> swarmbox.v1.Answers
+	11, // 89: swarmbox.v1.Swarmbox.Wait:output_type -> swarmbox.v1.Sandbox
+	11, // 90: swarmbox.v1.Swarmbox.Kill:output_type -> swarmbox.v1.Sandbox
+	20, // 91: swarmbox.v1.Swarmbox.GetResult:output_type -> swarmbox.v1.Result
+	25, // 92: swarmbox.v1.Swarmbox.Exec:output_type -> swarmbox.v1.ExecEvent
+	25, // 93: swarmbox.v1.Swarmbox.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	30, // 94: swarmbox.v1.Swarmbox.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	3,  // 95: swarmbox.v1.Swarmbox.SignalExec:output_type -> swarmbox.v1.Empty
+	3,  // 96: swarmbox.v1.Swarmbox.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	36, // 97: swarmbox.v1.Swarmbox.ExecBatch:output_type -> swarmbox.v1.ExecBatchEvents
+	5,  // 98: swarmbox.v1.Swarmbox.ReadFile:output_type -> swarmbox.v1.File
+	3,  // 99: swarmbox.v1.Swarmbox.WriteFile:output_type -> swarmbox.v1.Empty
+	34, // 100: swarmbox.v1.Swarmbox.Inspect:output_type -> swarmbox.v1.Details
+	34, // 101: swarmbox.v1.Swarmbox.SetTimeout:output_type -> swarmbox.v1.Details
+	3,  // 102: swarmbox.v1.Swarmbox.AbandonCall:output_type -> swarmbox.v1.Empty
+	42, // 103: swarmbox.v1.Swarmbox.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	44, // 104: swarmbox.v1.Swarmbox.List:output_type -> swarmbox.v1.ListResponse
+	3,  // 105: swarmbox.v1.Swarmbox.KillRun:output_type -> swarmbox.v1.Empty
+	47, // 106: swarmbox.v1.Swarmbox.ReadFeed:output_type -> swarmbox.v1.ReadFeedResponse
+	47, // 107: swarmbox.v1.Swarmbox.ReadFeedStream:output_type -> swarmbox.v1.ReadFeedResponse
+	9,  // 108: swarmbox.v1.Swarmbox.PrepareImage:output_type -> swarmbox.v1.Image
+	50, // 109: swarmbox.v1.Swarmbox.GetFleet:output_type -> swarmbox.v1.Fleet
+	3,  // 110: swarmbox.v1.Swarmbox.Drain:output_type -> swarmbox.v1.Empty
+	3,  // 111: swarmbox.v1.Swarmbox.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	84, // [84:112] is the sub-list for method output_type
+	56, // [56:84] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_api_proto_init() }
@@ -5098,18 +5191,18 @@ func file_api_v1_api_proto_init() {
 	file_api_v1_api_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[5].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[8].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[11].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[37].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[12].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[26].OneofWrappers = []any{}
 	file_api_v1_api_proto_msgTypes[38].OneofWrappers = []any{}
-	file_api_v1_api_proto_msgTypes[40].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
+	file_api_v1_api_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_api_proto_rawDesc), len(file_api_v1_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   61,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -288,3 +288,64 @@ async def test_a_later_try_that_arrives_after_its_trainer_has_died_is_the_resume
             late = await client._transport.call("Create", b"".join(second_try.pieces()), pb.Sandbox)
             assert late.id == resumed
             assert run._state._tries_good_until < math.inf, "a try may yet come after this list"
+
+
+@pytest.mark.anyio
+async def test_a_create_that_is_held_up_for_too_long_starts_nothing(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("swarmbox._driver.CREATE_GOOD_FOR_S", 0.5)
+    async with (
+        proxy_to(cluster.urls[0]) as proxy,
+        swarmbox.AsyncClient(proxy.url) as dying,
+        swarmbox.AsyncClient(cluster.urls) as client,
+    ):
+        proxy.marker, proxy.repeats = b"600.75", True
+        run = dying.run("held-for-long")
+        job = Job(["sleep", "600.75"], key="k")
+        await run.submit([job])
+        await proxy.holding.wait()
+        run._driver.stop()
+        await asyncio.sleep(0.6)
+        await proxy.release()
+        free = run._maker.make(Job(["true"], key="k"))
+        await client._transport.call("Create", b"".join(free.pieces()), pb.Sandbox)  # no conflict
+
+
+@pytest.mark.parametrize("wrong_by_s", [-3600, 3600])
+def test_a_trainer_whose_clock_is_wrong_still_runs_its_jobs(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, wrong_by_s: int
+) -> None:
+    monkeypatch.setattr(
+        "swarmbox._scheduler._now_us", lambda: int((time.time() + wrong_by_s) * 1e6)
+    )
+    with swarmbox.Client(cluster.urls) as client, client.run() as run:
+        run.submit([Job(["true"])])
+        assert [type(outcome) for outcome in run.results()] == [Result]
+    with swarmbox.Client(cluster.urls) as client, client.start() as box:
+        assert box.id
+
+
+@pytest.mark.anyio
+async def test_a_try_is_not_sent_until_an_announcement_of_it_is_published(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The worker of the first announcement seems to have died with it."""
+    call = Transport.call
+    asked: list[str] = []
+
+    async def call_old_run(transport: Transport, method: str, request: Any, *args: Any) -> Any:
+        if method == "ListRuns":
+            return pb.ListRunsResponse(runs=[pb.Run(name="unlisted")], keys_kept_s=0)
+        if method == "GetBatch":
+            asked.extend(request.ids)
+            if request.ids[0] == asked[0]:
+                return pb.Answers(answers=[pb.Answer(sandbox=pb.Sandbox(state=pb.accepted))])
+        return await call(transport, method, request, *args)
+
+    monkeypatch.setattr(Transport, "call", call_old_run)
+    monkeypatch.setattr("swarmbox._driver._PUBLISHED_WITHIN_S", 1.0)
+    async with swarmbox.AsyncClient(cluster.urls) as client, client.run("unlisted") as run:
+        await run._add([run._maker.make(Job(["sleep", "600"], key="k")).as_try("k", 1)])
+        await run.flush()
+        assert len(set(asked)) > 1

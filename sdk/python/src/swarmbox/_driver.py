@@ -10,7 +10,7 @@ from ._errors import Expired, ObjectFailing, SwarmboxError, Unavailable
 from ._offers import Batch
 from ._proto import api_pb2 as pb
 from ._request import labelled_try
-from ._scheduler import Manner, Scheduler
+from ._scheduler import CREATE_GOOD_FOR_S, Manner, Scheduler
 from ._state import RunState, trusted_until
 from ._transport import Transport, reading
 from ._types import TRY_LABEL
@@ -34,6 +34,10 @@ _LIST_LAG_S = 5.0  # the most, unless a list is stale
 _LEAST_GOOD_S = 5.0
 _RELIST_S = 0.25
 _LIST_LIMIT = 10_000  # the platform's
+_PUBLISHED_WITHIN_S, _PUBLISH_PAUSE_S = 2 * _LIST_LAG_S, 0.1
+_UNLISTED = pb.Error(
+    code=pb.Error.unavailable, retryable=True, message="a try's announcement was not published"
+)
 
 
 class Driver:
@@ -126,14 +130,18 @@ class Driver:
         transport, state = self._transport, self._state
         how = Manner(bulk=len(batch.encoded) >= _BULK_BYTES)
         scheduler = transport.pool.pick()
+        date = scheduler.date(min(max(state.key_trusted_s, _LEAST_GOOD_S), CREATE_GOOD_FOR_S))
+        encoded = batch.encoded + pb.CreateBatchRequest(date=date).SerializeToString()
         try:
             with (
                 transport.pool.creating(scheduler) as accepted,
-                scheduler.stream("CreateStream", batch.encoded, pb.SomeAnswers, how) as stream,
+                scheduler.stream("CreateStream", encoded, pb.SomeAnswers, how) as stream,
             ):
                 while batch.unanswered and (some := await stream.read()):
                     if any(answer.HasField("sandbox") for answer in some.answers):
                         accepted()
+                    if batch.announces:
+                        await self._await_listed(some)
                     state.on_answers(batch, some, time.monotonic())
                     self.step()
         except SwarmboxError as error:
@@ -142,6 +150,20 @@ class Driver:
             state.on_batch_ended(batch, None, time.monotonic())
         if not batch.any_failed:
             transport.budget.succeeded()
+
+    async def _await_listed(self, announcements: pb.SomeAnswers) -> None:
+        """Fail each that its worker does not publish, since it would be in no list."""
+        unlisted = {a.sandbox.id: a for a in announcements.answers if a.HasField("sandbox")}
+        give_up_at = time.monotonic() + _PUBLISHED_WITHIN_S
+        while unlisted and time.monotonic() < give_up_at:
+            await asyncio.sleep(_PUBLISH_PAUSE_S)
+            request = pb.GetBatchRequest(ids=unlisted)
+            statuses = await self._transport.call("GetBatch", request, pb.Answers)
+            for sandbox_id, status in zip(request.ids, statuses.answers, strict=True):
+                if status.sandbox.state == pb.exited:
+                    del unlisted[sandbox_id]
+        for answer in unlisted.values():
+            answer.CopyFrom(pb.Answer(error=_UNLISTED))
 
     async def _get_token(self) -> None:
         await asyncio.sleep(max(self._state.offers.paused_until - time.monotonic(), 0))

@@ -121,7 +121,7 @@ def from_answer(error: pb.Error) -> SwarmboxError:
 
 
 def from_grpc(error: grpc.aio.AioRpcError) -> SwarmboxError:
-    if sent := _sent_error(error):
+    if sent := sent_error(error):
         return from_answer(sent)
     kind = _BY_GRPC_CODE.get(error.code(), Unavailable)
     if kind is Refused:
@@ -134,7 +134,7 @@ def from_scheduler(error: grpc.aio.AioRpcError) -> bool:
     return _DETAILS in (error.trailing_metadata() or ())
 
 
-def _sent_error(error: grpc.aio.AioRpcError) -> pb.Error | None:
+def sent_error(error: grpc.aio.AioRpcError) -> pb.Error | None:
     """Unpack a google.rpc.Status, whose field 3 holds ours. That spares us a dependency."""
     if not from_scheduler(error):
         return None

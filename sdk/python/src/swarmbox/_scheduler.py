@@ -11,12 +11,20 @@ from typing import Any, Generic, NamedTuple, Protocol, TypeVar
 import grpc
 from google.protobuf.message import Message
 
-from ._errors import SchedulerDown, SwarmboxError, Unavailable, from_grpc, from_scheduler
+from ._errors import (
+    SchedulerDown,
+    SwarmboxError,
+    Unavailable,
+    from_grpc,
+    from_scheduler,
+    sent_error,
+)
 from ._proto import api_pb2 as pb
 
 Reply = TypeVar("Reply", bound=Message)
 
 CALL_TIMEOUT_S = 10.0
+CREATE_GOOD_FOR_S = 60.0
 # A call is overdue after this long, plus two round trips. That makes its scheduler a suspect.
 _OVERDUE_AFTER_S = 0.03
 # A call that goes on waiting, rightly or not, makes it a suspect this often.
@@ -85,6 +93,7 @@ class Scheduler:
         self.heard_at = -math.inf
         self.workers_silent = False
         """What it said when it was last pinged."""
+        self._clock_ahead_us = 0  # until it refuses a date
         self._judge = judge
         token = credentials.token
         self._metadata = (("authorization", f"Bearer {token}"),) if token else ()
@@ -108,6 +117,10 @@ class Scheduler:
     ) -> "Stream[Reply]":
         stub: Any = self._channel_for(how).unary_stream(_SERVICE + method, None, reply.FromString)
         return Stream(self, stub(request, metadata=self._metadata), how)
+
+    def date(self, good_for_s: float = CREATE_GOOD_FOR_S) -> pb.Date:
+        """Return the date of a create that is about to be sent."""
+        return pb.Date(sent_us=_now_us() + self._clock_ahead_us, good_for_s=good_for_s)
 
     async def ping(self, timeout_s: float) -> Unavailable | None:
         """Ask something trivial. Return None if a scheduler answers, even to reject our token."""
@@ -194,7 +207,9 @@ class Scheduler:
         return self._bulk if how.bulk else self._quick
 
     def _failure(self, error: grpc.aio.AioRpcError) -> SwarmboxError:
-        failure = from_grpc(error)
+        failure, sent = from_grpc(error), sent_error(error)
+        if sent and sent.scheduler_time_us:
+            self._clock_ahead_us = sent.scheduler_time_us - _now_us()
         if from_scheduler(error) or not isinstance(failure, Unavailable):
             return failure
         if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
@@ -222,6 +237,10 @@ class Scheduler:
 
         if self._graces[call] < math.inf:
             asyncio.get_running_loop().call_later(self._graces[call], release)
+
+
+def _now_us() -> int:
+    return time.time_ns() // 1000
 
 
 def _channel(

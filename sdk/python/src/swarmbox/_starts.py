@@ -42,7 +42,8 @@ class Starts:
 
         async def attempt(scheduler: Scheduler) -> pb.Sandbox:
             nonlocal unrefused
-            encoded, request.first_attempt = b"".join(request.pieces()), False
+            date = pb.CreateRequest(date=scheduler.date()).SerializeToString()
+            encoded, request.first_attempt = b"".join((*request.pieces(), date)), False
             unrefused += 1
             try:
                 with transport.pool.creating(scheduler) as accepted:

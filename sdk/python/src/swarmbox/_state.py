@@ -10,6 +10,7 @@ cluster keeps IDs and keys, so before acting on an old ID or key, read the feed 
 A job's later try can be held up, and arrive after this trainer has died and the next has listed the
 run. While the run is young, the job's earlier keys lead that trainer to the same try. In an older
 run they may have expired, so a later try is first announced, by a void that has its label.
+Every create is dated, so it cannot start once its announcement may have expired too.
 """
 
 import copy

@@ -39,7 +39,7 @@ class Empty(_message.Message):
     def __init__(self) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ("code", "message", "retryable", "retry_after_s", "cursor", "image", "object_failing")
+    __slots__ = ("code", "message", "retryable", "retry_after_s", "cursor", "image", "object_failing", "scheduler_time_us")
     class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         code_unspecified: _ClassVar[Error.Code]
@@ -71,6 +71,7 @@ class Error(_message.Message):
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     IMAGE_FIELD_NUMBER: _ClassVar[int]
     OBJECT_FAILING_FIELD_NUMBER: _ClassVar[int]
+    SCHEDULER_TIME_US_FIELD_NUMBER: _ClassVar[int]
     code: Error.Code
     message: str
     retryable: bool
@@ -78,7 +79,8 @@ class Error(_message.Message):
     cursor: str
     image: Image
     object_failing: bool
-    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., message: _Optional[str] = ..., retryable: bool = ..., retry_after_s: _Optional[float] = ..., cursor: _Optional[str] = ..., image: _Optional[_Union[Image, _Mapping]] = ..., object_failing: bool = ...) -> None: ...
+    scheduler_time_us: int
+    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., message: _Optional[str] = ..., retryable: bool = ..., retry_after_s: _Optional[float] = ..., cursor: _Optional[str] = ..., image: _Optional[_Union[Image, _Mapping]] = ..., object_failing: bool = ..., scheduler_time_us: _Optional[int] = ...) -> None: ...
 
 class File(_message.Message):
     __slots__ = ("path", "content", "executable")
@@ -91,7 +93,7 @@ class File(_message.Message):
     def __init__(self, path: _Optional[str] = ..., content: _Optional[bytes] = ..., executable: bool = ...) -> None: ...
 
 class CreateRequest(_message.Message):
-    __slots__ = ("run", "key", "command", "env", "stdin", "files", "output_files", "cpu_millis", "memory_mib", "labels", "timeout_s", "max_result_bytes", "root", "writable_root", "tag", "idle", "allow_network", "image", "registry_auth", "user", "disk_mib", "pinned_image", "first_attempt", "cpu_request_millis", "disk_request_mib", "max_processes")
+    __slots__ = ("run", "key", "command", "env", "stdin", "files", "output_files", "cpu_millis", "memory_mib", "labels", "timeout_s", "max_result_bytes", "root", "writable_root", "tag", "idle", "allow_network", "image", "registry_auth", "user", "disk_mib", "pinned_image", "first_attempt", "cpu_request_millis", "disk_request_mib", "max_processes", "date")
     class EnvEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -132,6 +134,7 @@ class CreateRequest(_message.Message):
     CPU_REQUEST_MILLIS_FIELD_NUMBER: _ClassVar[int]
     DISK_REQUEST_MIB_FIELD_NUMBER: _ClassVar[int]
     MAX_PROCESSES_FIELD_NUMBER: _ClassVar[int]
+    DATE_FIELD_NUMBER: _ClassVar[int]
     run: str
     key: str
     command: _containers.RepeatedScalarFieldContainer[str]
@@ -158,7 +161,8 @@ class CreateRequest(_message.Message):
     cpu_request_millis: int
     disk_request_mib: int
     max_processes: int
-    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., output_files: _Optional[_Iterable[str]] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ..., timeout_s: _Optional[float] = ..., max_result_bytes: _Optional[int] = ..., root: _Optional[str] = ..., writable_root: bool = ..., tag: _Optional[bytes] = ..., idle: bool = ..., allow_network: _Optional[_Iterable[str]] = ..., image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ..., user: _Optional[str] = ..., disk_mib: _Optional[int] = ..., pinned_image: _Optional[bytes] = ..., first_attempt: bool = ..., cpu_request_millis: _Optional[int] = ..., disk_request_mib: _Optional[int] = ..., max_processes: _Optional[int] = ...) -> None: ...
+    date: Date
+    def __init__(self, run: _Optional[str] = ..., key: _Optional[str] = ..., command: _Optional[_Iterable[str]] = ..., env: _Optional[_Mapping[str, str]] = ..., stdin: _Optional[bytes] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., output_files: _Optional[_Iterable[str]] = ..., cpu_millis: _Optional[int] = ..., memory_mib: _Optional[int] = ..., labels: _Optional[_Mapping[str, str]] = ..., timeout_s: _Optional[float] = ..., max_result_bytes: _Optional[int] = ..., root: _Optional[str] = ..., writable_root: bool = ..., tag: _Optional[bytes] = ..., idle: bool = ..., allow_network: _Optional[_Iterable[str]] = ..., image: _Optional[str] = ..., registry_auth: _Optional[_Union[RegistryAuth, _Mapping]] = ..., user: _Optional[str] = ..., disk_mib: _Optional[int] = ..., pinned_image: _Optional[bytes] = ..., first_attempt: bool = ..., cpu_request_millis: _Optional[int] = ..., disk_request_mib: _Optional[int] = ..., max_processes: _Optional[int] = ..., date: _Optional[_Union[Date, _Mapping]] = ...) -> None: ...
 
 class RegistryAuth(_message.Message):
     __slots__ = ("username", "password")
@@ -251,12 +255,22 @@ class Sandbox(_message.Message):
     def __init__(self, id: _Optional[str] = ..., worker: _Optional[str] = ..., state: _Optional[_Union[State, str]] = ..., stale: bool = ..., run: _Optional[str] = ..., exit_code: _Optional[int] = ..., reason: _Optional[_Union[Reason, str]] = ..., result_stored: bool = ..., result_lost: bool = ..., labels: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class CreateBatchRequest(_message.Message):
-    __slots__ = ("requests", "void")
+    __slots__ = ("requests", "void", "date")
     REQUESTS_FIELD_NUMBER: _ClassVar[int]
     VOID_FIELD_NUMBER: _ClassVar[int]
+    DATE_FIELD_NUMBER: _ClassVar[int]
     requests: _containers.RepeatedCompositeFieldContainer[CreateRequest]
     void: bool
-    def __init__(self, requests: _Optional[_Iterable[_Union[CreateRequest, _Mapping]]] = ..., void: bool = ...) -> None: ...
+    date: Date
+    def __init__(self, requests: _Optional[_Iterable[_Union[CreateRequest, _Mapping]]] = ..., void: bool = ..., date: _Optional[_Union[Date, _Mapping]] = ...) -> None: ...
+
+class Date(_message.Message):
+    __slots__ = ("sent_us", "good_for_s")
+    SENT_US_FIELD_NUMBER: _ClassVar[int]
+    GOOD_FOR_S_FIELD_NUMBER: _ClassVar[int]
+    sent_us: int
+    good_for_s: float
+    def __init__(self, sent_us: _Optional[int] = ..., good_for_s: _Optional[float] = ...) -> None: ...
 
 class Answer(_message.Message):
     __slots__ = ("sandbox", "error", "attempts")
