@@ -62,12 +62,15 @@ func (s *Scheduler) statuses(ctx context.Context, texts []string, patience time.
 			req.Ids = append(req.Ids, ids[i])
 		}
 		resp, err := s.cellStatuses(ctx, cell, req, patience)
-		for j, i := range indexes {
-			if err == nil {
+		if err == nil {
+			for j, i := range indexes {
 				statuses[i] = resp.Statuses[j]
-			} else {
-				statuses[i] = &nodev1.Status{Error: apiv1.ErrorOf(err)}
 			}
+			return
+		}
+		lost := s.askWorkers(ctx, req.Ids)
+		for _, i := range indexes {
+			statuses[i] = cmp.Or(lost[sandbox.IDOf(ids[i]).String()], &nodev1.Status{Error: apiv1.ErrorOf(err)})
 		}
 	})
 	return statuses

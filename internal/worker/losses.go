@@ -7,6 +7,9 @@ import (
 
 	"github.com/swarmbox/swarmbox/internal/async/ctxtime"
 	"github.com/swarmbox/swarmbox/internal/ledger/ledgerclient"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	"github.com/swarmbox/swarmbox/internal/worker/lease"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -22,6 +25,8 @@ const (
 type loss struct {
 	life    uint64
 	binding *nodev1.Binding
+	labels  map[string]string
+	lease   *lease.Lease
 }
 
 func (w *worker) noteLoss(inc *incarnation, b *box) {
@@ -29,8 +34,25 @@ func (w *worker) noteLoss(inc *incarnation, b *box) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if inc.ctx.Err() != nil || !inc.lease.Accepting(time.Now()) { // or else its host lost it, and a publish will say so
-		w.losses = append(w.losses, loss{inc.life, binding})
+		w.losses = append(w.losses, loss{inc.life, binding, b.labels, inc.lease})
 	}
+}
+
+// Fenced lets sandboxes read lost on time while their ledger has no quorum.
+func (w *worker) Fenced(_ context.Context, req *nodev1.StatusRequest) (*nodev1.StatusResponse, error) {
+	lost := map[sandbox.ID]*apiv1.Sandbox{}
+	w.mu.Lock()
+	for _, l := range w.losses {
+		if l.lease.Overdue(time.Now()) {
+			lost[sandbox.IDOf(l.binding.Id)] = &apiv1.Sandbox{Run: l.binding.Run, Labels: l.labels}
+		}
+	}
+	w.mu.Unlock()
+	resp := &nodev1.StatusResponse{}
+	for _, id := range req.Ids {
+		resp.Statuses = append(resp.Statuses, &nodev1.Status{Sandbox: lost[sandbox.IDOf(id)]})
+	}
+	return resp, nil
 }
 
 // unreportedLosses returns some of those that an incarnation's life has yet to be told of. It is called with mu held.

@@ -279,6 +279,10 @@ func (l *Lease) ExtensionRequest(heardClockMs int64) *nodev1.PublishRequest {
 	return &nodev1.PublishRequest{Incarnation: l.incarnation, Name: l.name, Echo: l.echo, HeardClockMs: heardClockMs}
 }
 
+// Overdue reports whether all that was published is too old for any ledger to give out. A ledger dates that by the last
+// answer that the worker heard.
+func (l *Lease) Overdue(now time.Time) bool { return now.Sub(l.answeredAt) >= timing.LostWithin }
+
 // Describe says how long ago the latest publishes were sent and answered, which shows whether the worker or its ledger was late.
 func (l *Lease) Describe(now time.Time) string {
 	var ages []time.Duration

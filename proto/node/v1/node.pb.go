@@ -6646,10 +6646,11 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"S\n" +
 	"\vImageRecord\x12-\n" +
 	"\x05image\x18\x01 \x01(\v2\x17.swarmbox.node.v1.ImageR\x05image\x12\x15\n" +
-	"\x06used_s\x18\x02 \x01(\x03R\x05usedS2\x88\b\n" +
+	"\x06used_s\x18\x02 \x01(\x03R\x05usedS2\xd5\b\n" +
 	"\x06Worker\x12J\n" +
 	"\x05Place\x12\x1e.swarmbox.node.v1.PlaceRequest\x1a\x1f.swarmbox.node.v1.PlaceResponse0\x01\x127\n" +
-	"\x04Kill\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x12.swarmbox.v1.Empty\x12:\n" +
+	"\x04Kill\x12\x1b.swarmbox.v1.SandboxRequest\x1a\x12.swarmbox.v1.Empty\x12K\n" +
+	"\x06Fenced\x12\x1f.swarmbox.node.v1.StatusRequest\x1a .swarmbox.node.v1.StatusResponse\x12:\n" +
 	"\x04Exec\x12\x18.swarmbox.v1.ExecRequest\x1a\x16.swarmbox.v1.ExecEvent0\x01\x12F\n" +
 	"\n" +
 	"AttachExec\x12\x1e.swarmbox.v1.AttachExecRequest\x1a\x16.swarmbox.v1.ExecEvent0\x01\x12M\n" +
@@ -6930,106 +6931,108 @@ var file_node_v1_node_proto_depIdxs = []int32{
 	48,  // 96: swarmbox.node.v1.FeedResponse.Chunk.copies:type_name -> swarmbox.node.v1.Extent
 	4,   // 97: swarmbox.node.v1.Worker.Place:input_type -> swarmbox.node.v1.PlaceRequest
 	88,  // 98: swarmbox.node.v1.Worker.Kill:input_type -> swarmbox.v1.SandboxRequest
-	89,  // 99: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
-	90,  // 100: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
-	91,  // 101: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
-	92,  // 102: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
-	93,  // 103: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
-	94,  // 104: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
-	88,  // 105: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
-	95,  // 106: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
-	96,  // 107: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
-	97,  // 108: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
-	7,   // 109: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
-	98,  // 110: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
-	69,  // 111: swarmbox.node.v1.Worker.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	12,  // 112: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
-	15,  // 113: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
-	17,  // 114: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
-	20,  // 115: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
-	23,  // 116: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
-	23,  // 117: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
-	99,  // 118: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
-	25,  // 119: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
-	27,  // 120: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
-	30,  // 121: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
-	100, // 122: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
-	99,  // 123: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
-	33,  // 124: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
-	34,  // 125: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
-	36,  // 126: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
-	37,  // 127: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
-	39,  // 128: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
-	99,  // 129: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
-	99,  // 130: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
-	101, // 131: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
-	53,  // 132: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
-	55,  // 133: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
-	57,  // 134: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
-	58,  // 135: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
-	61,  // 136: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
-	52,  // 137: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
-	46,  // 138: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
-	47,  // 139: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
-	99,  // 140: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
-	41,  // 141: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
-	48,  // 142: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
-	50,  // 143: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
-	64,  // 144: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
-	66,  // 145: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
-	69,  // 146: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
-	6,   // 147: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
-	99,  // 148: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
-	102, // 149: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
-	102, // 150: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
-	103, // 151: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
-	99,  // 152: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
-	99,  // 153: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
-	99,  // 154: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
-	104, // 155: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
-	104, // 156: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
-	8,   // 157: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
-	99,  // 158: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
-	7,   // 159: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
-	99,  // 160: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
-	49,  // 161: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	14,  // 162: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
-	16,  // 163: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
-	18,  // 164: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
-	21,  // 165: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
-	24,  // 166: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
-	99,  // 167: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
-	32,  // 168: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
-	26,  // 169: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
-	29,  // 170: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
-	31,  // 171: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
-	105, // 172: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
-	32,  // 173: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
-	99,  // 174: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
-	35,  // 175: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
-	18,  // 176: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
-	38,  // 177: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
-	99,  // 178: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
-	99,  // 179: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
-	106, // 180: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
-	99,  // 181: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
-	54,  // 182: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
-	56,  // 183: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
-	60,  // 184: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
-	60,  // 185: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
-	99,  // 186: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
-	99,  // 187: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
-	46,  // 188: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
-	46,  // 189: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
-	44,  // 190: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
-	42,  // 191: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
-	49,  // 192: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
-	51,  // 193: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
-	65,  // 194: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
-	67,  // 195: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
-	49,  // 196: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
-	147, // [147:197] is the sub-list for method output_type
-	97,  // [97:147] is the sub-list for method input_type
+	27,  // 99: swarmbox.node.v1.Worker.Fenced:input_type -> swarmbox.node.v1.StatusRequest
+	89,  // 100: swarmbox.node.v1.Worker.Exec:input_type -> swarmbox.v1.ExecRequest
+	90,  // 101: swarmbox.node.v1.Worker.AttachExec:input_type -> swarmbox.v1.AttachExecRequest
+	91,  // 102: swarmbox.node.v1.Worker.WriteStdin:input_type -> swarmbox.v1.WriteStdinRequest
+	92,  // 103: swarmbox.node.v1.Worker.SignalExec:input_type -> swarmbox.v1.SignalExecRequest
+	93,  // 104: swarmbox.node.v1.Worker.ResizeTerminal:input_type -> swarmbox.v1.ResizeTerminalRequest
+	94,  // 105: swarmbox.node.v1.Worker.AbandonCall:input_type -> swarmbox.v1.AbandonCallRequest
+	88,  // 106: swarmbox.node.v1.Worker.Inspect:input_type -> swarmbox.v1.SandboxRequest
+	95,  // 107: swarmbox.node.v1.Worker.SetTimeout:input_type -> swarmbox.v1.SetTimeoutRequest
+	96,  // 108: swarmbox.node.v1.Worker.ReadFile:input_type -> swarmbox.v1.ReadFileRequest
+	97,  // 109: swarmbox.node.v1.Worker.WriteFile:input_type -> swarmbox.v1.WriteFileRequest
+	7,   // 110: swarmbox.node.v1.Worker.Dial:input_type -> swarmbox.node.v1.Traffic
+	98,  // 111: swarmbox.node.v1.Worker.Drain:input_type -> swarmbox.v1.DrainRequest
+	69,  // 112: swarmbox.node.v1.Worker.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	12,  // 113: swarmbox.node.v1.Witness.Relay:input_type -> swarmbox.node.v1.RelayRequest
+	15,  // 114: swarmbox.node.v1.Witness.Claim:input_type -> swarmbox.node.v1.ClaimRequest
+	17,  // 115: swarmbox.node.v1.Witness.Copy:input_type -> swarmbox.node.v1.CopyRequest
+	20,  // 116: swarmbox.node.v1.Ledger.Join:input_type -> swarmbox.node.v1.JoinRequest
+	23,  // 117: swarmbox.node.v1.Ledger.Publish:input_type -> swarmbox.node.v1.PublishRequest
+	23,  // 118: swarmbox.node.v1.Ledger.Extend:input_type -> swarmbox.node.v1.PublishRequest
+	99,  // 119: swarmbox.node.v1.Ledger.Clock:input_type -> swarmbox.v1.Empty
+	25,  // 120: swarmbox.node.v1.Ledger.Watch:input_type -> swarmbox.node.v1.WatchRequest
+	27,  // 121: swarmbox.node.v1.Ledger.Status:input_type -> swarmbox.node.v1.StatusRequest
+	30,  // 122: swarmbox.node.v1.Ledger.List:input_type -> swarmbox.node.v1.ListRequest
+	100, // 123: swarmbox.node.v1.Ledger.ListRuns:input_type -> swarmbox.v1.ListRunsRequest
+	99,  // 124: swarmbox.node.v1.Ledger.Now:input_type -> swarmbox.v1.Empty
+	33,  // 125: swarmbox.node.v1.Ledger.CancelRun:input_type -> swarmbox.node.v1.CancelRunRequest
+	34,  // 126: swarmbox.node.v1.Ledger.Decide:input_type -> swarmbox.node.v1.DecideRequest
+	36,  // 127: swarmbox.node.v1.Ledger.Bindings:input_type -> swarmbox.node.v1.BindingsRequest
+	37,  // 128: swarmbox.node.v1.Ledger.Audit:input_type -> swarmbox.node.v1.AuditRequest
+	39,  // 129: swarmbox.node.v1.Ledger.Adopt:input_type -> swarmbox.node.v1.AdoptRequest
+	99,  // 130: swarmbox.node.v1.Ledger.AcceptKeyLoss:input_type -> swarmbox.v1.Empty
+	99,  // 131: swarmbox.node.v1.Ledger.Describe:input_type -> swarmbox.v1.Empty
+	101, // 132: swarmbox.node.v1.Ledger.Found:input_type -> swarmbox.node.v1.FoundRequest
+	53,  // 133: swarmbox.node.v1.Ledger.Announce:input_type -> swarmbox.node.v1.AnnounceRequest
+	55,  // 134: swarmbox.node.v1.Ledger.Commit:input_type -> swarmbox.node.v1.CommitRequest
+	57,  // 135: swarmbox.node.v1.Ledger.Feed:input_type -> swarmbox.node.v1.FeedRequest
+	58,  // 136: swarmbox.node.v1.Ledger.Tail:input_type -> swarmbox.node.v1.TailRequest
+	61,  // 137: swarmbox.node.v1.Ledger.File:input_type -> swarmbox.node.v1.IndexFile
+	52,  // 138: swarmbox.node.v1.Ledger.NoteDamage:input_type -> swarmbox.node.v1.Damage
+	46,  // 139: swarmbox.node.v1.Ledger.Garbage:input_type -> swarmbox.node.v1.Segments
+	47,  // 140: swarmbox.node.v1.Ledger.Reindex:input_type -> swarmbox.node.v1.ReindexRequest
+	99,  // 141: swarmbox.node.v1.Ledger.DueNotes:input_type -> swarmbox.v1.Empty
+	41,  // 142: swarmbox.node.v1.Collector.Ship:input_type -> swarmbox.node.v1.ShipRequest
+	48,  // 143: swarmbox.node.v1.Collector.Read:input_type -> swarmbox.node.v1.Extent
+	50,  // 144: swarmbox.node.v1.Collector.Recall:input_type -> swarmbox.node.v1.RecallRequest
+	64,  // 145: swarmbox.node.v1.Collector.PrepareImage:input_type -> swarmbox.node.v1.PrepareImageRequest
+	66,  // 146: swarmbox.node.v1.Collector.FindImage:input_type -> swarmbox.node.v1.FindImageRequest
+	69,  // 147: swarmbox.node.v1.Collector.ReadImage:input_type -> swarmbox.node.v1.ReadImageRequest
+	6,   // 148: swarmbox.node.v1.Worker.Place:output_type -> swarmbox.node.v1.PlaceResponse
+	99,  // 149: swarmbox.node.v1.Worker.Kill:output_type -> swarmbox.v1.Empty
+	29,  // 150: swarmbox.node.v1.Worker.Fenced:output_type -> swarmbox.node.v1.StatusResponse
+	102, // 151: swarmbox.node.v1.Worker.Exec:output_type -> swarmbox.v1.ExecEvent
+	102, // 152: swarmbox.node.v1.Worker.AttachExec:output_type -> swarmbox.v1.ExecEvent
+	103, // 153: swarmbox.node.v1.Worker.WriteStdin:output_type -> swarmbox.v1.WriteStdinResponse
+	99,  // 154: swarmbox.node.v1.Worker.SignalExec:output_type -> swarmbox.v1.Empty
+	99,  // 155: swarmbox.node.v1.Worker.ResizeTerminal:output_type -> swarmbox.v1.Empty
+	99,  // 156: swarmbox.node.v1.Worker.AbandonCall:output_type -> swarmbox.v1.Empty
+	104, // 157: swarmbox.node.v1.Worker.Inspect:output_type -> swarmbox.v1.Details
+	104, // 158: swarmbox.node.v1.Worker.SetTimeout:output_type -> swarmbox.v1.Details
+	8,   // 159: swarmbox.node.v1.Worker.ReadFile:output_type -> swarmbox.node.v1.FilePiece
+	99,  // 160: swarmbox.node.v1.Worker.WriteFile:output_type -> swarmbox.v1.Empty
+	7,   // 161: swarmbox.node.v1.Worker.Dial:output_type -> swarmbox.node.v1.Traffic
+	99,  // 162: swarmbox.node.v1.Worker.Drain:output_type -> swarmbox.v1.Empty
+	49,  // 163: swarmbox.node.v1.Worker.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	14,  // 164: swarmbox.node.v1.Witness.Relay:output_type -> swarmbox.node.v1.RelayResponse
+	16,  // 165: swarmbox.node.v1.Witness.Claim:output_type -> swarmbox.node.v1.ClaimResponse
+	18,  // 166: swarmbox.node.v1.Witness.Copy:output_type -> swarmbox.node.v1.CopyChunk
+	21,  // 167: swarmbox.node.v1.Ledger.Join:output_type -> swarmbox.node.v1.JoinResponse
+	24,  // 168: swarmbox.node.v1.Ledger.Publish:output_type -> swarmbox.node.v1.PublishResponse
+	99,  // 169: swarmbox.node.v1.Ledger.Extend:output_type -> swarmbox.v1.Empty
+	32,  // 170: swarmbox.node.v1.Ledger.Clock:output_type -> swarmbox.node.v1.Moment
+	26,  // 171: swarmbox.node.v1.Ledger.Watch:output_type -> swarmbox.node.v1.Digest
+	29,  // 172: swarmbox.node.v1.Ledger.Status:output_type -> swarmbox.node.v1.StatusResponse
+	31,  // 173: swarmbox.node.v1.Ledger.List:output_type -> swarmbox.node.v1.ListResponse
+	105, // 174: swarmbox.node.v1.Ledger.ListRuns:output_type -> swarmbox.v1.ListRunsResponse
+	32,  // 175: swarmbox.node.v1.Ledger.Now:output_type -> swarmbox.node.v1.Moment
+	99,  // 176: swarmbox.node.v1.Ledger.CancelRun:output_type -> swarmbox.v1.Empty
+	35,  // 177: swarmbox.node.v1.Ledger.Decide:output_type -> swarmbox.node.v1.DecideResponse
+	18,  // 178: swarmbox.node.v1.Ledger.Bindings:output_type -> swarmbox.node.v1.CopyChunk
+	38,  // 179: swarmbox.node.v1.Ledger.Audit:output_type -> swarmbox.node.v1.AuditResponse
+	99,  // 180: swarmbox.node.v1.Ledger.Adopt:output_type -> swarmbox.v1.Empty
+	99,  // 181: swarmbox.node.v1.Ledger.AcceptKeyLoss:output_type -> swarmbox.v1.Empty
+	106, // 182: swarmbox.node.v1.Ledger.Describe:output_type -> swarmbox.node.v1.CellDescription
+	99,  // 183: swarmbox.node.v1.Ledger.Found:output_type -> swarmbox.v1.Empty
+	54,  // 184: swarmbox.node.v1.Ledger.Announce:output_type -> swarmbox.node.v1.AnnounceResponse
+	56,  // 185: swarmbox.node.v1.Ledger.Commit:output_type -> swarmbox.node.v1.CommitResponse
+	60,  // 186: swarmbox.node.v1.Ledger.Feed:output_type -> swarmbox.node.v1.FeedResponse
+	60,  // 187: swarmbox.node.v1.Ledger.Tail:output_type -> swarmbox.node.v1.FeedResponse
+	99,  // 188: swarmbox.node.v1.Ledger.File:output_type -> swarmbox.v1.Empty
+	99,  // 189: swarmbox.node.v1.Ledger.NoteDamage:output_type -> swarmbox.v1.Empty
+	46,  // 190: swarmbox.node.v1.Ledger.Garbage:output_type -> swarmbox.node.v1.Segments
+	46,  // 191: swarmbox.node.v1.Ledger.Reindex:output_type -> swarmbox.node.v1.Segments
+	44,  // 192: swarmbox.node.v1.Ledger.DueNotes:output_type -> swarmbox.node.v1.Notes
+	42,  // 193: swarmbox.node.v1.Collector.Ship:output_type -> swarmbox.node.v1.ShipResponse
+	49,  // 194: swarmbox.node.v1.Collector.Read:output_type -> swarmbox.node.v1.ReadResponse
+	51,  // 195: swarmbox.node.v1.Collector.Recall:output_type -> swarmbox.node.v1.RecallResponse
+	65,  // 196: swarmbox.node.v1.Collector.PrepareImage:output_type -> swarmbox.node.v1.PrepareImageResponse
+	67,  // 197: swarmbox.node.v1.Collector.FindImage:output_type -> swarmbox.node.v1.FindImageResponse
+	49,  // 198: swarmbox.node.v1.Collector.ReadImage:output_type -> swarmbox.node.v1.ReadResponse
+	148, // [148:199] is the sub-list for method output_type
+	97,  // [97:148] is the sub-list for method input_type
 	97,  // [97:97] is the sub-list for extension type_name
 	97,  // [97:97] is the sub-list for extension extendee
 	0,   // [0:97] is the sub-list for field type_name

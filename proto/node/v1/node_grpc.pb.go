@@ -24,6 +24,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Worker_Place_FullMethodName          = "/swarmbox.node.v1.Worker/Place"
 	Worker_Kill_FullMethodName           = "/swarmbox.node.v1.Worker/Kill"
+	Worker_Fenced_FullMethodName         = "/swarmbox.node.v1.Worker/Fenced"
 	Worker_Exec_FullMethodName           = "/swarmbox.node.v1.Worker/Exec"
 	Worker_AttachExec_FullMethodName     = "/swarmbox.node.v1.Worker/AttachExec"
 	Worker_WriteStdin_FullMethodName     = "/swarmbox.node.v1.Worker/WriteStdin"
@@ -47,6 +48,9 @@ type WorkerClient interface {
 	// witnesses are slow, the worker first says what it knows so far, which shows that it is alive.
 	Place(ctx context.Context, in *PlaceRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[PlaceResponse], error)
 	Kill(ctx context.Context, in *v1.SandboxRequest, opts ...grpc.CallOption) (*v1.Empty, error)
+	// Fenced is asked when the ledger gives no answer. A status has a sandbox only if the fence killed that, so long ago
+	// that no ledger can still call it live.
+	Fenced(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
 	Exec(ctx context.Context, in *v1.ExecRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[v1.ExecEvent], error)
 	AttachExec(ctx context.Context, in *v1.AttachExecRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[v1.ExecEvent], error)
 	WriteStdin(ctx context.Context, in *v1.WriteStdinRequest, opts ...grpc.CallOption) (*v1.WriteStdinResponse, error)
@@ -95,6 +99,16 @@ func (c *workerClient) Kill(ctx context.Context, in *v1.SandboxRequest, opts ...
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(v1.Empty)
 	err := c.cc.Invoke(ctx, Worker_Kill_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *workerClient) Fenced(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StatusResponse)
+	err := c.cc.Invoke(ctx, Worker_Fenced_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -278,6 +292,9 @@ type WorkerServer interface {
 	// witnesses are slow, the worker first says what it knows so far, which shows that it is alive.
 	Place(*PlaceRequest, grpc.ServerStreamingServer[PlaceResponse]) error
 	Kill(context.Context, *v1.SandboxRequest) (*v1.Empty, error)
+	// Fenced is asked when the ledger gives no answer. A status has a sandbox only if the fence killed that, so long ago
+	// that no ledger can still call it live.
+	Fenced(context.Context, *StatusRequest) (*StatusResponse, error)
 	Exec(*v1.ExecRequest, grpc.ServerStreamingServer[v1.ExecEvent]) error
 	AttachExec(*v1.AttachExecRequest, grpc.ServerStreamingServer[v1.ExecEvent]) error
 	WriteStdin(context.Context, *v1.WriteStdinRequest) (*v1.WriteStdinResponse, error)
@@ -308,6 +325,9 @@ func (UnimplementedWorkerServer) Place(*PlaceRequest, grpc.ServerStreamingServer
 }
 func (UnimplementedWorkerServer) Kill(context.Context, *v1.SandboxRequest) (*v1.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Kill not implemented")
+}
+func (UnimplementedWorkerServer) Fenced(context.Context, *StatusRequest) (*StatusResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Fenced not implemented")
 }
 func (UnimplementedWorkerServer) Exec(*v1.ExecRequest, grpc.ServerStreamingServer[v1.ExecEvent]) error {
 	return status.Error(codes.Unimplemented, "method Exec not implemented")
@@ -394,6 +414,24 @@ func _Worker_Kill_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(WorkerServer).Kill(ctx, req.(*v1.SandboxRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Worker_Fenced_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StatusRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(WorkerServer).Fenced(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Worker_Fenced_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(WorkerServer).Fenced(ctx, req.(*StatusRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -603,6 +641,10 @@ var Worker_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Kill",
 			Handler:    _Worker_Kill_Handler,
+		},
+		{
+			MethodName: "Fenced",
+			Handler:    _Worker_Fenced_Handler,
 		},
 		{
 			MethodName: "WriteStdin",

@@ -1,10 +1,9 @@
-# Known issue (Ledgers): While a ledger has no quorum, its statuses get 503. So its sandboxes are killed on time, but read `lost` only once it
-# is back, and up to about 12 s later.
+# Known issue (Ledgers): While a ledger has no quorum, only a worker can say that its sandboxes are lost. If it is down or cut off too, their
+# statuses get 503 until the ledger is back, and for up to about 12 s more. Lists and feeds wait for the ledger in any case.
 
-"""While a ledger has no quorum, nothing says that its cell's sandboxes are lost.
+"""While a ledger has no quorum and its workers are down, nothing says that their sandboxes are lost.
 
-Trigger: two ledger nodes of three are killed, so no worker can publish. The control kills the
-workers in their place.
+Trigger: two ledger nodes of three are killed, and so are the workers. The control spares the workers.
 
 Promise 6: "The system reports them lost within 15 seconds".
 """
@@ -16,7 +15,7 @@ from rig import CONTROL, verdict
 
 cluster = start_cell()
 live = start_sleepers(cluster.api, 10)
-cluster.kill(*(cluster.of("worker") if CONTROL else cluster.of("ledger")[:2]))
+cluster.kill(*cluster.of("ledger")[:2], *([] if CONTROL else cluster.of("worker")))
 time.sleep(15)
 states = set(cluster.api.states(live))
 verdict(states != {"lost"}, f"15 s after their workers last published, the sandboxes read {states}")

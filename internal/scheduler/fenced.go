@@ -1,0 +1,57 @@
+package scheduler
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/swarmbox/swarmbox/internal/rpc"
+	"github.com/swarmbox/swarmbox/internal/sandbox"
+	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
+	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
+)
+
+const (
+	askFencedWithin = time.Second
+	maxFencedAtOnce = 64
+)
+
+// askWorkers is for sandboxes whose ledger gives no answer. It returns, by ID, those that their workers say were fenced.
+func (s *Scheduler) askWorkers(ctx context.Context, ids []*nodev1.ID) map[string]*nodev1.Status {
+	byWorker := map[rpc.Target][]*nodev1.ID{}
+	for _, id := range ids {
+		if name, address := s.view.Owner(sandbox.IDOf(id)); address != "" {
+			worker := rpc.Target{Address: address, Cell: id.Cell, Worker: name}
+			byWorker[worker] = append(byWorker[worker], id)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, askFencedWithin)
+	defer cancel()
+	var calls errgroup.Group
+	calls.SetLimit(maxFencedAtOnce)
+	var mu sync.Mutex
+	lost := map[string]*nodev1.Status{}
+	for worker, own := range byWorker {
+		if ctx.Err() != nil {
+			break
+		}
+		calls.Go(func() error {
+			resp, _ := nodev1.NewWorkerClient(s.peers.Conn(worker)).Fenced(ctx, &nodev1.StatusRequest{Ids: own})
+			mu.Lock()
+			defer mu.Unlock()
+			for i, status := range resp.GetStatuses() {
+				if i < len(own) && status.Sandbox != nil { // a worker speaks only for its own, and only of their loss
+					id := sandbox.IDOf(own[i]).String()
+					lost[id] = &nodev1.Status{Sandbox: &apiv1.Sandbox{
+						Id: id, Worker: worker.Worker, State: apiv1.State_lost, Run: status.Sandbox.Run, Labels: status.Sandbox.Labels,
+					}}
+				}
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait() // a worker that fails leaves its sandboxes unknown
+	return lost
+}
