@@ -12,7 +12,7 @@ import (
 // Digest returns the cell's capacity, with every worker listed as joined.
 func (s *State) Digest() *nodev1.Digest {
 	d := &nodev1.Digest{Panel: s.head.Panel, Map: s.head.Map, Counts: s.head.Counts.CloneVT(), Backlog: s.head.Backlog, KeyTrouble: s.keyTrouble()}
-	serving := slices.DeleteFunc(slices.Clone(s.live), (*incarnation).GetRetired)
+	serving := s.serving()
 	free := make([]*apiv1.Resources, len(serving))
 	for i, inc := range serving {
 		d.Joined = append(d.Joined, inc.Worker)

@@ -140,14 +140,16 @@ func (s *State) Vouches(req *nodev1.JoinRequest) bool {
 	if s.Joined(req) != nil { // it has yet to hear the answer, so nothing can have come after
 		return true
 	}
-	isLive := slices.ContainsFunc(s.live, func(inc *incarnation) bool { return inc.Worker.Name == req.Worker.GetName() })
-	return s.Signed(req.Receipt) && (isLive || len(s.live) == 0)
+	serving := s.serving()
+	isLive := slices.ContainsFunc(serving, func(inc *incarnation) bool { return inc.Worker.Name == req.Worker.GetName() })
+	return s.Signed(req.Receipt) && (isLive || len(serving) == 0)
 }
 
 // AwaitsEarlierWorker reports whether the log has live incarnations from before this replica started, and none has been heard since.
 // They may have started sandboxes of which neither this log nor the store knows.
 func (s *State) AwaitsEarlierWorker() bool {
-	return !s.HasCaughtUp() || !s.heardEarlierWorker && len(s.live) > 0 && s.PredatesReplica(s.live[0].number())
+	isEarlier := func(inc *incarnation) bool { return !inc.Retired && s.PredatesReplica(inc.number()) }
+	return !s.HasCaughtUp() || !s.heardEarlierWorker && slices.ContainsFunc(s.live, isEarlier)
 }
 
 // EarlierWorkersAreGone reports whether it has waited so long for them that an operator should be asked.

@@ -150,6 +150,11 @@ func (s *State) retire(inc *incarnation, now time.Time) {
 	inc.suspect(now)
 }
 
+// serving returns the live incarnations that are not retired.
+func (s *State) serving() []*incarnation {
+	return slices.DeleteFunc(slices.Clone(s.live), (*incarnation).GetRetired)
+}
+
 // end closes all of an incarnation's sandboxes, and tells their feeds.
 func (s *State) end(inc *incarnation) {
 	inc.Ended, inc.EndedMs = true, s.steadyMs()

@@ -197,3 +197,11 @@ func TestTheVerdictsAndJoinsOfALogOf040EndAnIncarnationAtOnce(t *testing.T) {
 		require.Equal(t, []string{"result lost 1", "lost 2"}, c.feed())
 	}
 }
+
+func TestARestartedLedgerDoesNotWaitForAWorkerThatSaidGoodbye(t *testing.T) {
+	c, w := joinWith(change(1, apiv1.State_running))
+	w.next.Leaving = true
+	w.publish()
+	c.restore(t)
+	require.False(t, c.AwaitsEarlierWorker())
+}
