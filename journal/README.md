@@ -107,6 +107,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [broker.md](broker.md) | `sendfile`, 32-bit sockets and tracers, by seccomp notification |
 | [baseline.md](baseline.md) | The commit that later versions are measured against |
 | [tombstones.md](tombstones.md) | A result is stored however long its worker was away; what a very old backup may tell the feeds |
+| [marks.md](marks.md) | A mark proves that its segment is in the cell's store; no segment is deleted before its expiry is noted |
 | [unreadable-results.md](unreadable-results.md) | An error of the store never makes a result lost: the cursor owes it |
 | [proxy.md](proxy.md) | E2B's API and `/run_code` move to the trainer's machine, which ends with the proxy |
 | [stalls.md](stalls.md) | Capacity is what the host has, and waiting for a neighbour's CPU or disk extends a timeout |

@@ -618,3 +618,7 @@ The independent check and the rig of the known issues run `swarmbox init` when t
 |---|---|---|
 | `TestAVerdictDoesNotWaitForASlowDeath` | It froze a killed process and wanted a result, which came after 26 s. That is a death which only the host delays, and its result must now wait. So a process spins on the sandbox's CPU account meanwhile, which makes the death costly. No assertion has changed. `TestAVerdictOutwaitsAnyHost` is new. | |
 - Five tests of `claim` and `claim/witness` expected two unproved disks to be enough after 5 s. Three now require the wait for the third, and two are given an empty third disk.
+
+## The independent check's S3 server can copy
+
+Collectors now [ask for a copy](marks.md), for which it used to write an empty object. No fault or rule changed.

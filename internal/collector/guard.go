@@ -125,9 +125,7 @@ func (g *guardedStore) readBack(ctx context.Context, name string) error {
 	read := func() error {
 		err := g.Store.Get(ctx, g.folder, name, 0, make([]byte, 1))
 		if isShort(err) {
-			g.strayedAt.Store(new(time.Now()))
-			g.trusted.Store(false)
-			return cmp.Or(g.check(ctx), err)
+			return g.strayed(ctx, err)
 		}
 		return err
 	}
@@ -135,6 +133,13 @@ func (g *guardedStore) readBack(ctx context.Context, name string) error {
 		return askOften(read)
 	}
 	return read()
+}
+
+// strayed is called when a write has gone to another store. It returns the error that says most.
+func (g *guardedStore) strayed(ctx context.Context, err error) error {
+	g.strayedAt.Store(new(time.Now()))
+	g.trusted.Store(false)
+	return cmp.Or(g.check(ctx), err)
 }
 
 // Get says that an object is short only if it was so between two checks. Bytes that are there need no check, since names are random.

@@ -116,8 +116,12 @@ func (s *changingStore) Find(ctx context.Context, folder, prefix string) ([]stri
 	return s.now().Find(ctx, folder, prefix)
 }
 
+func (s *changingStore) Mark(ctx context.Context, folder, mark, anchor string, marked []string) error {
+	return s.now().Mark(ctx, folder, mark, anchor, marked)
+}
+
 func TestAStoreThatChangesUnderACollectorGetsNoCommit(t *testing.T) {
-	for why, changesBack := range map[string]bool{"not the cell's store": false, "back": true} {
+	for why, changesBack := range map[string]bool{"not the cell's store": false, "led to another store": true} {
 		t.Run(why, func(t *testing.T) {
 			c := newCell(t)
 			other, _ := otherStore(t)

@@ -50,7 +50,7 @@ func (c *collector) putNotes(ctx context.Context, notes *nodev1.Notes) (stored b
 		return false, err
 	}
 	id := &nodev1.Segment{BornMs: clockMs, Nonce: rand.Uint64(), Notes: true, Folder: folder}
-	if err := c.putSmall(segment.Name(id), segment.PackNotes(notes)); err != nil {
+	if err := c.putSegment(ctx, id, segment.PackNotes(notes), false); err != nil {
 		return false, err
 	}
 	resp, err := c.sendCommit(ctx, &nodev1.CommitRequest{Segment: id, Notes: notes})

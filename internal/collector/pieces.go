@@ -24,15 +24,12 @@ func stemOf(name string) string { return name[:strings.LastIndex(name, ".")+1] }
 
 func pieceOf(name string, number int64) string { return fmt.Sprint(stemOf(name), piecePrefix, number) }
 
-// putPieces writes the first piece last, so that whoever finds it finds the rest.
-func (c *collector) putPieces(ctx context.Context, name string, data []byte) error {
-	pieces := slices.Collect(slices.Chunk(data, pieceBytes))
-	for i, piece := range pieces[1:] {
-		if err := c.put(ctx, pieceOf(name, int64(i+1)), piece); err != nil {
-			return err
-		}
+func splitInPieces(name string, data []byte) (names []string, pieces [][]byte) {
+	names, pieces = []string{name}, slices.Collect(slices.Chunk(data, pieceBytes))
+	for i := range pieces[1:] {
+		names = append(names, pieceOf(name, int64(i+1)))
 	}
-	return c.put(ctx, name, pieces[0])
+	return names, pieces
 }
 
 // get returns as much of an object's range as there is.

@@ -147,27 +147,37 @@ func TestALedgersNotesAreStoredAndAreTheFirstThingThatANewLifeIsGiven(t *testing
 	require.Len(t, commits()[3].Entries, 1)
 }
 
-// A fullStore takes no writes.
-type fullStore struct{ store.Store }
+// A fullStore takes no writes, unless its ballast has gone and that makes room.
+type fullStore struct {
+	store.Store
+	ballastHelps bool
+}
 
-func (fullStore) Put(context.Context, string, string, []byte) error { return syscall.ENOSPC }
+func (s fullStore) Put(ctx context.Context, folder, name string, data []byte) error {
+	if found, _ := s.Find(ctx, folder, ballastName); len(found) > 0 || !s.ballastHelps {
+		return syscall.ENOSPC
+	}
+	return s.Store.Put(ctx, folder, name, data)
+}
 
-func TestAnExpiryIsNotedBeforeItsSegmentIsDeletedUnlessTheStoreIsFull(t *testing.T) {
-	for _, full := range []bool{false, true} {
-		t.Run(fmt.Sprint(full), func(t *testing.T) {
+func TestNoSegmentIsDeletedBeforeItsExpiryIsNoted(t *testing.T) {
+	for _, ballastHelps := range []bool{false, true} {
+		t.Run(fmt.Sprint(ballastHelps), func(t *testing.T) {
 			c, scratched := newCell(t), &scratchedStore{}
 			collector := reindexerOf(t, c, scratched)
 			collector.latest = c.announcement(t)
-			if full {
-				scratched.Store = fullStore{c.objects}
-			}
-			c.windowShut.Store(true)
-			c.dueNotes.Store(&nodev1.Notes{LatestDropped: []*nodev1.Segment{{Folder: 0xdef}}})
 			_, err := collector.sweep()
 			require.NoError(t, err)
-			require.Empty(t, c.stored())
+			require.FileExists(t, filepath.Join(c.dir, "cell-0", ballastName))
+
+			scratched.Store = fullStore{c.objects, ballastHelps}
+			c.windowShut.Store(true)
+			c.dueNotes.Store(&nodev1.Notes{LatestDropped: []*nodev1.Segment{{Folder: 0xdef}}})
+			_, err = collector.sweep()
+			require.Equal(t, ballastHelps, err == nil, err)
+			require.Equal(t, ballastHelps, len(c.stored()) == 0)
 			notes, _ := filepath.Glob(filepath.Join(c.dir, "cell-0", "*.notes"))
-			require.Equal(t, full, len(notes) == 0)
+			require.Equal(t, ballastHelps, len(notes) == 1)
 		})
 	}
 }

@@ -107,6 +107,8 @@ func (s *slowStore) Get(ctx context.Context, _, _ string, _ int64, into []byte) 
 	return s.move(ctx, len(into))
 }
 
+func (*slowStore) Mark(context.Context, string, string, string, []string) error { return nil }
+
 func TestASlowStoreIsWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := readerOf(t, &slowStore{})

@@ -5,12 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/async/env"
 	"github.com/swarmbox/swarmbox/internal/async/progress"
+	"github.com/swarmbox/swarmbox/internal/process/metrics"
 	"github.com/swarmbox/swarmbox/internal/results/segment"
+	"github.com/swarmbox/swarmbox/internal/store"
 	nodev1 "github.com/swarmbox/swarmbox/proto/node/v1"
 )
 
@@ -34,22 +38,49 @@ func ownerOf(name string) (*nodev1.Segment, bool) {
 	if suffix := name[len(stem):]; suffix != markSuffix && !strings.HasPrefix(suffix, piecePrefix) {
 		return nil, false
 	}
-	return segment.ParseName(stem + "segment")
+	if id, ok := segment.ParseName(stem + "segment"); ok {
+		return id, true
+	}
+	return nil, false
 }
 
-// putSegment stores a segment or an index file, and then its mark.
-func (c *collector) putSegment(ctx context.Context, id *nodev1.Segment, data []byte, inPieces bool) error {
+// putSegment stores a segment, an index file or notes, and then their mark. It returns nil only if they are in the cell's store.
+func (c *collector) putSegment(ctx context.Context, id *nodev1.Segment, data []byte, inPieces bool) (err error) {
 	ctx, cancel := progress.Watch(ctx, env.Env{}, putTimeout)
 	defer cancel()
-	put, name := c.put, segment.Name(id)
+	defer func(began time.Time) { metrics.Store.Wrote(len(data), began, err) }(time.Now())
+	names, pieces := []string{segment.Name(id)}, [][]byte{data}
 	if inPieces {
-		put = c.putPieces
+		names, pieces = splitInPieces(names[0], data)
 	}
-	err := put(ctx, name, data)
-	if err == nil {
-		err = c.store.Put(ctx, c.folder(), markOf(name), []byte("\n"))
+	for i, name := range slices.Backward(names) { // whoever finds the first piece finds the rest
+		if err := c.store.Store.Put(ctx, c.folder(), name, pieces[i]); err != nil {
+			return progress.Explain(ctx, err)
+		}
 	}
-	return progress.Explain(ctx, err)
+	return progress.Explain(ctx, c.store.mark(ctx, names))
+}
+
+// mark writes the mark of a segment's objects, and makes sure that they are beside the cell's ID.
+func (g *guardedStore) mark(ctx context.Context, names []string) error {
+	mark := markOf(names[0])
+	err := g.Store.Mark(ctx, g.folder, mark, idPrefix+g.cellID(), names)
+	switch {
+	case err == nil || ctx.Err() != nil:
+		return err
+	case errors.Is(err, store.ErrApart):
+		return g.strayed(ctx, err)
+	}
+	// The ID's object may be damaged, or the server unable to copy, and neither must stop the cell. Reading back is the next best proof.
+	if err := g.Put(ctx, g.folder, mark, []byte("\n")); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := g.readBack(ctx, name); err != nil {
+			return fmt.Errorf("reading %s back: %w", name, err)
+		}
+	}
+	return nil
 }
 
 // confirmShort is for an extent of which the store has just given only so many bytes. It returns nil if the next byte is lost.

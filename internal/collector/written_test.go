@@ -2,6 +2,7 @@ package collector
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -82,6 +83,43 @@ func (b *balancer) Find(ctx context.Context, folder, prefix string) ([]string, e
 	return b.next().Find(ctx, folder, prefix)
 }
 
+func (b *balancer) Mark(ctx context.Context, folder, mark, anchor string, marked []string) error {
+	return b.next().Mark(ctx, folder, mark, anchor, marked)
+}
+
+// A routerByName sends the calls for objects of one kind to a second store.
+type routerByName struct {
+	store.Store
+	other  store.Store
+	suffix string
+}
+
+func (r routerByName) to(name string) store.Store {
+	if strings.HasSuffix(name, r.suffix) {
+		return r.other
+	}
+	return r.Store
+}
+
+func (r routerByName) Put(ctx context.Context, folder, name string, data []byte) error {
+	return r.to(name).Put(ctx, folder, name, data)
+}
+
+func (r routerByName) Get(ctx context.Context, folder, name string, offset int64, into []byte) error {
+	return r.to(name).Get(ctx, folder, name, offset, into)
+}
+
+func TestASegmentIsConfirmedOnlyInTheCellsStore(t *testing.T) {
+	c := newCell(t)
+	c.start(t).await(true).kill()
+	other, _ := otherStore(t)
+	for suffix, id := range map[string]*nodev1.Segment{".segment": {Nonce: 1}, ".piece-1": {Nonce: 2}, ".index": {Nonce: 3, Index: true}, ".notes": {Nonce: 4, Notes: true}} {
+		writer := readerOf(t, routerByName{c.objects, other, suffix})
+		writer.latest.CellId = c.id()
+		require.ErrorIs(t, writer.putSegment(t.Context(), id, make([]byte, 2*pieceBytes), true), store.ErrApart, suffix)
+	}
+}
+
 func TestABalancerBetweenTwoStoresMakesNothingReadAsLost(t *testing.T) {
 	c := newCell(t)
 	require.NoError(t, c.start(t).await(true).ship("a"))
@@ -145,6 +183,11 @@ func (s *strayingStore) Get(_ context.Context, _, name string, _ int64, _ []byte
 	return nil
 }
 
+func (*strayingStore) Mark(context.Context, string, string, string, []string) error {
+	return errors.ErrUnsupported
+}
+
+// Its store cannot copy, so reading back is all that is left.
 func TestABalancerThatHasShownItselfGetsNoSegmentConfirmed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &strayingStore{random: rand.New(rand.NewPCG(1, 1)), strays: true, isIn: map[string]int{}}

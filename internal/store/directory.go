@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -43,6 +44,37 @@ func (d directory) Put(ctx context.Context, folder, name string, data []byte) er
 		return err
 	}
 	return wal.OS.SyncDir(d.path(folder))
+}
+
+// Mark goes through one descriptor of the folder, which no change of mounts can move.
+func (d directory) Mark(_ context.Context, folder, mark, anchor string, marked []string) error {
+	root, err := os.OpenRoot(d.path(folder))
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	for _, name := range append([]string{anchor}, marked...) {
+		_, err := root.Lstat(name)
+		if errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w, which lacks %s", ErrApart, name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	f, err := root.OpenFile(mark, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteString("\n")
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	dir, err := root.Open(".")
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func (d directory) Get(ctx context.Context, folder, name string, offset int64, into []byte) error {

@@ -9,8 +9,8 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"os"
 	"path"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -27,6 +27,8 @@ const (
 	idleConnections = 64
 	// unsentBytes bounds what waits in the kernel, so that a body is read about as fast as the store takes it.
 	unsentBytes = 64 << 10
+	// maxTries gets past the refusals that are normal while S3 scales, in about a second. After that, workers and readers retry.
+	maxTries = 4
 	// These are for a caller that has no limit of its own.
 	dialTimeout, answerTimeout = 30 * time.Second, 10 * time.Minute
 )
@@ -50,7 +52,10 @@ func openS3(u *url.URL) (Store, error) {
 		return nil, fmt.Errorf("the store %q must be s3://BUCKET, with any credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", u.Redacted())
 	}
 	providers := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
-	if !query.Has("endpoint") {
+	onAWS, region := !query.Has("endpoint"), cmp.Or(query.Get("region"), configuredRegion())
+	if !onAWS {
+		region = cmp.Or(region, "us-east-1") // AWS is asked for its bucket's, which other servers may not answer
+	} else {
 		query.Set("endpoint", "https://s3.amazonaws.com")
 		providers = append(providers, &credentials.IAM{})
 	}
@@ -66,11 +71,11 @@ func openS3(u *url.URL) (Store, error) {
 	transport.MaxIdleConnsPerHost, transport.ResponseHeaderTimeout = idleConnections, answerTimeout
 	transport.DialContext = (&net.Dialer{Timeout: dialTimeout, Control: limitUnsent}).DialContext
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
-		Creds:      credentials.NewChainCredentials(providers),
+		Creds:      credentials.New(&chain{providers: providers, required: onAWS}),
 		Secure:     secure,
 		Transport:  transport,
-		Region:     cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"), "us-east-1"),
-		MaxRetries: 1, // workers and readers retry, and would rather know at once
+		Region:     region,
+		MaxRetries: maxTries,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("the store's endpoint: %w", err)
@@ -92,12 +97,39 @@ func (*s3) MakeFolder(context.Context, string) error { return nil }
 func (s *s3) Put(ctx context.Context, folder, name string, data []byte) error {
 	// The server checks a CRC-32C, which costs a small part of what signing the body would.
 	sum := minio.ChecksumCRC32C
-	_, err := s.client.PutObject(ctx, s.bucket, s.key(folder, name), progress.Reader(ctx, bytes.NewReader(data)), int64(len(data)), "", "",
+	whole := bytes.NewReader(data)
+	body := struct { // only a body that can seek is sent again
+		io.Reader
+		io.Seeker
+	}{progress.Reader(ctx, whole), whole}
+	_, err := s.client.PutObject(ctx, s.bucket, s.key(folder, name), body, int64(len(data)), "", "",
 		minio.PutObjectOptions{
 			DisableContentSha256: true,
 			UserMetadata:         map[string]string{sum.Key(): sum.ChecksumBytes(data).Encoded()},
 		})
 	return err
+}
+
+// Mark has the server copy the anchor, which only a store that has it can do. One listing then shows the rest beside that copy.
+func (s *s3) Mark(ctx context.Context, folder, mark, anchor string, marked []string) error {
+	_, err := s.client.CopyObject(ctx, s.bucket, s.key(folder, anchor), s.bucket, s.key(folder, mark), nil, minio.CopySrcOptions{}, minio.PutObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return fmt.Errorf("%w, which lacks %s", ErrApart, anchor)
+	}
+	if err != nil {
+		return err
+	}
+	progress.Note(ctx)
+	found, err := s.Find(ctx, folder, mark[:strings.LastIndex(mark, ".")+1])
+	if err != nil {
+		return err
+	}
+	for _, name := range append([]string{mark}, marked...) {
+		if !slices.Contains(found, name) {
+			return fmt.Errorf("%w, which lacks %s", ErrApart, name)
+		}
+	}
+	return nil
 }
 
 func (s *s3) Get(ctx context.Context, folder, name string, offset int64, into []byte) error {

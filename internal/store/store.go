@@ -24,6 +24,9 @@ type Store interface {
 	MakeFolder(ctx context.Context, folder string) error
 	// Put returns once the object is durable. If it fails, part of the object may exist.
 	Put(ctx context.Context, folder, name string, data []byte) error
+	// Mark writes the object mark, durably. It returns nil only if one and the same store has the mark, the anchor and each of
+	// the marked, although its address may lead to several. The marked must share the mark's name up to its last dot.
+	Mark(ctx context.Context, folder, mark, anchor string, marked []string) error
 	// Get fills into with the object's bytes from an offset on. If the object is missing or
 	// ends too soon, the error is a Short.
 	Get(ctx context.Context, folder, name string, offset int64, into []byte) error
@@ -34,6 +37,9 @@ type Store interface {
 	// Delete removes an object if it exists.
 	Delete(ctx context.Context, folder, name string) error
 }
+
+// ErrApart is what Mark returns if it has reached a store that lacks one of its objects.
+var ErrApart = errors.New("the store's address has led to another store")
 
 // Short is how many of the wanted bytes a store has. A store that has vanished may have none.
 type Short int

@@ -79,6 +79,14 @@ func testContract(t *testing.T, s store.Store) {
 		require.ElementsMatch(t, want, found, where)
 	}
 
+	require.ErrorIs(t, s.Mark(ctx, "ab", "x.mark", "missing", nil), store.ErrApart)
+	require.Equal(t, store.Short(0), s.Get(ctx, "ab", "x.mark", 0, got))
+	require.ErrorIs(t, s.Mark(ctx, "ab", "x.mark", "small-1", []string{"x.data"}), store.ErrApart)
+	require.NoError(t, s.Put(ctx, "ab", "x.data", []byte("x")))
+	require.NoError(t, s.Mark(ctx, "ab", "x.mark", "small-1", []string{"x.data"}))
+	require.NoError(t, s.Delete(ctx, "ab", "small-1"))
+	require.NoError(t, s.Get(ctx, "ab", "x.mark", 0, got[:1]))
+
 	require.NoError(t, s.Delete(ctx, "a", "large"))
 	require.NoError(t, s.Delete(ctx, "a", "large"))
 	require.Empty(t, list(t, s, "a"))
