@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The kernel limits processes by uid, so no two sandboxes of a kernel may have the same one. The host's IDs are
+// The kernel keeps some quotas by uid, so no two sandboxes of a kernel may have the same one. The host's IDs are
 // shared out in ranges: one for each worker's berths, and one for each berth that has had a container.
 
 const (
