@@ -487,7 +487,7 @@ type CreateRequest struct {
 	CpuRequestMillis uint32 `protobuf:"varint,41,opt,name=cpu_request_millis,json=cpuRequestMillis,proto3" json:"cpu_request_millis,omitempty"`
 	// The disk that is reserved for it, at most disk_mib. Default: disk_mib.
 	DiskRequestMib uint32 `protobuf:"varint,42,opt,name=disk_request_mib,json=diskRequestMib,proto3" json:"disk_request_mib,omitempty"`
-	// How many processes and threads it may have at once.
+	// How many processes and threads it may have at once, up to 32768. Default: 4096, or as few as 512 on a host that is short of them.
 	MaxProcesses uint32 `protobuf:"varint,43,opt,name=max_processes,json=maxProcesses,proto3" json:"max_processes,omitempty"`
 	// Set anew for each attempt. It is not part of what is asked for.
 	Date          *Date `protobuf:"bytes,320,opt,name=date,proto3" json:"date,omitempty"`
