@@ -28,7 +28,10 @@ _RUN = "harbor"
 _ALLOWED_PORTS = 80, 443
 _MAX_DOWNLOAD_BYTES = 1 << 30
 _MAX_OUTPUT_BYTES = 16 << 20
+# For a task that names no limit, and so has the whole host under Docker.
 _MEMORY_WITH_NO_LIMIT_MIB = 2048
+_CPU_WITH_NO_LIMIT_MILLIS, _CPU_REQUEST_MILLIS = 4000, 1000
+_DISK_WITH_NO_LIMIT_MIB, _DISK_REQUEST_MIB = 64 << 10, 4 << 10
 # GNU tar exits with 1 for these, and with 2 if it failed. Other tars fail with 1.
 _TAR_SAW_A_CHANGE = re.compile(rb"changed as we read it|removed before we read it|File shrank by")
 
@@ -101,6 +104,10 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
             timeout_s=self._sandbox_timeout_s,
             allow_network=self._destinations(),
         )
+        if not job.cpu_millis:
+            job.cpu_millis, job.cpu_request_millis = _CPU_WITH_NO_LIMIT_MILLIS, _CPU_REQUEST_MILLIS
+        if not job.disk_mib:
+            job.disk_mib, job.disk_request_mib = _DISK_WITH_NO_LIMIT_MIB, _DISK_REQUEST_MIB
         client = await self._undo.enter_async_context(AsyncClient())
         sandbox = await client.start(job, run=_RUN, progress=False)
         self._started = await self._undo.enter_async_context(sandbox)
