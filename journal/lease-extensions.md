@@ -33,6 +33,9 @@ The suspicion's age is logged each second, with the silence, so restarts do not 
 passed 32 million states with no error, and ran out of its 4 GB. The simulation hangs ledgers' disks for up to 40 s, alone, when no worker may be fenced, and among all its other faults.
 *ledger-disks-all-hang* now loses 0 of 596.
 
+The burst on shared 8 MiB/s disks was run once, with both mends, on a busy machine. It fenced nobody, and lost none of 1,200 long sandboxes. The least lease left at a renewal was 4.4 s, the longest logged fsync 2.7 s,
+and a quiet run's results were up to 40 s late. Neither mend was run by itself there.
+
 ## What it costs
 
 - Nothing while publishes are answered within a second. Otherwise one more small call a second from each worker to each replica, and those share barriers.

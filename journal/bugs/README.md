@@ -118,7 +118,7 @@ One file for each bug that 0.4.0 mends: how it showed, its cause, the mend, its 
 | [new-life-refuses-spooled-results](new-life-refuses-spooled-results.md) | A new life refused the results in workers' spools |
 | [new-life-strands-stored-results](new-life-strands-stored-results.md) | A new life stranded stored results, and then deleted them |
 | [new-life-turns-exited-into-lost](new-life-turns-exited-into-lost.md) | A new life turned `exited` into `lost` |
-| [no-quorum-delays-lost](no-quorum-delays-lost.md) | Without a quorum, nothing reads `lost` (open) |
+| [no-quorum-delays-lost](no-quorum-delays-lost.md) | Without a quorum, nothing reads `lost` (partly open) |
 | [old-backup-calls-expired-lost](old-backup-calls-expired-lost.md) | After a repair from a very old disk, sandboxes that had expired are called lost (open) |
 | [old-copy-of-store](old-copy-of-store.md) | An old copy of a store, or a balancer, made results read `result_lost` |
 | [two-lives-from-one-disk](two-lives-from-one-disk.md) | The disks of one repair came back after another, and nothing showed it (partly open) |

@@ -1,4 +1,4 @@
-# Without a quorum, nothing reads `lost` (open)
+# Without a quorum, nothing reads `lost` (partly open)
 
 **How it shows.** `no_quorum_delays_lost`. With two of a cell's three ledger nodes down, its workers kill their sandboxes within 10 s. After 15 s those sandboxes get 503, where promise 6 says `lost`.
 Until 0.4.0 this was only a condition in limits.md.
