@@ -14,7 +14,7 @@ Only a store that has the ID can copy it. So a listing that shows the mark is th
 
 **Cost.** Three requests for a segment, where there were five: a put, a copy and a listing. S3 charges for a listing as for a put, so that is three such requests where there were two. Notes are two objects each. I did not time it.
 
-**Left.** If the copy fails for another reason than a missing ID, the collector writes a plain mark and reads the segment back, as before. A damaged `id-` object, or a server that cannot copy, must not stop a cell.
+**Left.** If the copy fails for another reason than a missing ID, the collector writes a plain mark, lists both, and reads the segment back. A balancer gets past that only if all four go astray and the check of the ID does not. A damaged `id-` object, or a server that cannot copy, must not stop a cell.
 An old copy of the store has the ID, and cannot be told from the store.
 
 ## No segment is deleted before its expiry is noted

@@ -71,11 +71,18 @@ func (g *guardedStore) mark(ctx context.Context, names []string) error {
 	case errors.Is(err, store.ErrApart):
 		return g.strayed(ctx, err)
 	}
-	// The ID's object may be damaged, or the server unable to copy, and neither must stop the cell. Reading back is the next best proof.
+	// The ID's object may be damaged, or the server unable to copy, and neither must stop the cell. A listing and a read-back are the next best proof.
 	if err := g.Put(ctx, g.folder, mark, []byte("\n")); err != nil {
 		return err
 	}
+	found, err := g.Find(ctx, g.folder, stemOf(mark))
+	if err != nil {
+		return err
+	}
 	for _, name := range names {
+		if !slices.Contains(found, name) || !slices.Contains(found, mark) {
+			return g.strayed(ctx, store.ErrApart)
+		}
 		if err := g.readBack(ctx, name); err != nil {
 			return fmt.Errorf("reading %s back: %w", name, err)
 		}

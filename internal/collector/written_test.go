@@ -109,14 +109,23 @@ func (r routerByName) Get(ctx context.Context, folder, name string, offset int64
 	return r.to(name).Get(ctx, folder, name, offset, into)
 }
 
+type cannotCopy struct{ store.Store }
+
+func (cannotCopy) Mark(context.Context, string, string, string, []string) error {
+	return errors.ErrUnsupported
+}
+
 func TestASegmentIsConfirmedOnlyInTheCellsStore(t *testing.T) {
 	c := newCell(t)
 	c.start(t).await(true).kill()
 	other, _ := otherStore(t)
 	for suffix, id := range map[string]*nodev1.Segment{".segment": {Nonce: 1}, ".piece-1": {Nonce: 2}, ".index": {Nonce: 3, Index: true}, ".notes": {Nonce: 4, Notes: true}} {
-		writer := readerOf(t, routerByName{c.objects, other, suffix})
-		writer.latest.CellId = c.id()
-		require.ErrorIs(t, writer.putSegment(t.Context(), id, make([]byte, 2*pieceBytes), true), store.ErrApart, suffix)
+		router := routerByName{c.objects, other, suffix}
+		for _, objects := range []store.Store{router, cannotCopy{router}} {
+			writer := readerOf(t, objects)
+			writer.latest.CellId = c.id()
+			require.ErrorIs(t, writer.putSegment(t.Context(), id, make([]byte, 2*pieceBytes), true), store.ErrApart, suffix)
+		}
 	}
 }
 
@@ -183,15 +192,22 @@ func (s *strayingStore) Get(_ context.Context, _, name string, _ int64, _ []byte
 	return nil
 }
 
-func (*strayingStore) Mark(context.Context, string, string, string, []string) error {
-	return errors.ErrUnsupported
+func (s *strayingStore) Find(_ context.Context, _, prefix string) (names []string, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	asked := s.next()
+	for name, in := range s.isIn {
+		if in == asked && strings.HasPrefix(name, prefix) {
+			names = append(names, name)
+		}
+	}
+	return names, nil
 }
 
-// Its store cannot copy, so reading back is all that is left.
 func TestABalancerThatHasShownItselfGetsNoSegmentConfirmed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &strayingStore{random: rand.New(rand.NewPCG(1, 1)), strays: true, isIn: map[string]int{}}
-		writer, shown := readerOf(t, s), false
+		writer, shown := readerOf(t, cannotCopy{s}), false
 		for nonce := range uint64(500) {
 			id := &nodev1.Segment{Nonce: nonce}
 			err := writer.putSegment(t.Context(), id, []byte("x"), false)
