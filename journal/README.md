@@ -105,6 +105,7 @@ Each describes the code as it was then; [the docs](../docs/architecture.md) desc
 | [sandbox-sees-its-size.md](sandbox-sees-its-size.md) | `/sys` with the fewest mounts, and the variables for thread pools |
 | [cluster-map.md](cluster-map.md) | The cluster's map, and why only `swarmbox init` founds a cell |
 | [broker.md](broker.md) | `sendfile`, 32-bit sockets and tracers, by seccomp notification |
+| [losses-that-were-not-noted.md](losses-that-were-not-noted.md) | What a repair says of a sandbox whose end the store had no note of |
 | [baseline.md](baseline.md) | The commit that later versions are measured against |
 | [tombstones.md](tombstones.md) | A result is stored however long its worker was away; what a very old backup may tell the feeds |
 | [marks.md](marks.md) | A mark proves that its segment is in the cell's store; no segment is deleted before its expiry is noted |

@@ -622,3 +622,8 @@ The independent check and the rig of the known issues run `swarmbox init` when t
 ## The independent check's S3 server can copy
 
 Collectors now [ask for a copy](marks.md), for which it used to write an empty object. No fault or rule changed.
+
+## A sandbox whose ledger's disks and worker's disk are both lost
+
+It [now gets 503](losses-that-were-not-noted.md#the-other-way-round) where it read `lost`. The independent judge allows that 503 if the worker's disk was lost during the repair and no result of the sandbox was stored.
+In return it no longer allows a sandbox that read `exited` to read `lost` after a repair.

@@ -71,6 +71,7 @@ func (l *ledger) Publish(ctx context.Context, req *nodev1.PublishRequest) (*node
 	}
 	resp := peek(l, func(s *state.State) *nodev1.PublishResponse { return s.Published(req) })
 	resp.Collectors, resp.Receipt = l.collectors.list(), receipt
+	resp.Suspects = peek(l, func(s *state.State) []uint32 { return s.SuspectsFor(req.Incarnation) })
 	resp.FeatureLevel = peek(l, (*state.State).Map).GetFeatureLevel()
 	if leader, ok := l.log.Leader(); ok {
 		resp.Leader = l.cfg.Ledgers[l.cfg.Cell][leader]

@@ -44,6 +44,7 @@ type disk struct {
 	// cellID is empty until the worker has first joined. Only the goroutine that joins uses it.
 	cellID string
 
+	suspects      *suspects
 	latestReceipt atomic.Pointer[[]byte]
 	savingReceipt atomic.Bool
 }
@@ -56,7 +57,7 @@ func openDisk(cfg Config) (*disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &disk{dir: cfg.Dir, identity: identity}
+	d := &disk{dir: cfg.Dir, identity: identity, suspects: openSuspects(cfg.Dir)}
 	d.latestReceipt.Store(new([]byte))
 	if err := d.lock(fmt.Sprintf("worker %s in cell %d of %d", cfg.Name, cfg.Cell, len(cfg.Ledgers))); err != nil {
 		d.close()

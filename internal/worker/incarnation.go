@@ -101,7 +101,7 @@ func (w *worker) live(ctx context.Context) error {
 // join returns nothing if ctx ends first.
 func (w *worker) join(ctx context.Context, previous uint32, mayLive bool) (*nodev1.JoinResponse, error) {
 	req := &nodev1.JoinRequest{Worker: w.info, Nonce: rand.Uint64(), Previous: previous, PreviousMayLive: mayLive, CellId: w.disk.cellID, Receipt: w.disk.receipt()}
-	req.Secret = w.secret
+	req.Secret, req.Suspects, req.NewDirectory = w.secret, w.disk.suspects.list(), w.disk.cellID == ""
 	w.keeper.Introduce(req)
 	for {
 		tryCtx, cancel := context.WithTimeout(ctx, joinTimeout)
@@ -306,6 +306,7 @@ func (w *worker) hear(inc *incarnation, a answer) error {
 		return errFenced
 	}
 	w.disk.keepReceipt(a.resp.Receipt)
+	w.disk.suspects.keep(a.resp.Suspects)
 	w.cancelRuns(inc, a.resp.CancelledRuns)
 	w.ledger.Follow(a.resp.Leader)
 	w.bulkLedger.Follow(a.resp.Leader)

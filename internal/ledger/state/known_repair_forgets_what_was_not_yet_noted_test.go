@@ -1,8 +1,7 @@
 //go:build known
 
-// Known issue (Repairs): If a ledger's disks are lost before its collectors have copied a sandbox's end to the store, which takes about a
-// second or until the store is back, its status can change. One that read `lost` reads `exited` if its result came late, and one that read
-// `exited` reads `lost` if its result is gone too.
+// Known issue (Repairs): A sandbox that read `lost` can read `exited` after a repair. That takes a result that comes late, the loss of the ledger's
+// disks before the store has a note of the verdict, and a cell in which no witness heard of the worker's silence and came back, such as a cell of one worker.
 
 package state
 
@@ -14,7 +13,7 @@ import (
 	ledgerv1 "github.com/swarmbox/swarmbox/proto/ledger/v1"
 )
 
-// A sandbox reads lost while the store is down, so no notes say so. Its ledger's disks are lost, and then its result comes late.
+// A sandbox reads lost while the store is down, so no notes say so. Its worker is the only witness. Its ledger's disks are lost, and then its result comes late.
 func TestBugALossOutlivesARepairThoughItWasNeverNoted(t *testing.T) {
 	old := newCell()
 	w := old.join("a")

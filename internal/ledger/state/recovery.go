@@ -16,7 +16,7 @@ import (
 //  2. Collectors index the store again (notes.go, reindex.go), and workers hand in their spools and the sandboxes that they lost.
 //  3. Only then does it call anything lost. Until then an earlier incarnation is recovering, and its sandboxes get 503.
 //     One that has notes does not wait for the old segments, which can take hours.
-//  4. If a worker stays away, or part of the store cannot be read, the incarnations that this bears on are in doubt. Their
+//  4. If a worker stays away or has lost its disk, or part of the store cannot be read, the incarnations that this bears on are in doubt. Their
 //     sandboxes reach their feeds as lost, so that no reader waits for ever. But they may have read exited, so they still get 503.
 //
 // Every step follows from the log alone, so all replicas take it together, and a restart goes on from where it was.
@@ -29,13 +29,15 @@ const (
 	absentWorkerWait = deafWitnessGrace
 	// listsWaitForNews bounds the wait for a worker that says it has more news. Lists then leave its earlier sandboxes out, and say stale.
 	listsWaitForNews = 2 * absentWorkerWait
+	// maxNewDirectories bounds the header. Beyond it, any worker's directory may be new.
+	maxNewDirectories = 16 << 10
 )
 
 // beginRecovery is called when a life begins that is not the cell's first.
 func (s *State) beginRecovery() {
 	s.noteRunLost()
 	last := s.head.Recovery // notes that this log has had are not read again
-	s.head.Recovery = &ledgerv1.Recovery{BeganMs: s.steadyMs(), NotedPanels: last.GetNotedPanels(), NotedRetentionMs: last.GetNotedRetentionMs()}
+	s.head.Recovery = &ledgerv1.Recovery{BeganMs: s.steadyMs(), NotedPanels: last.GetNotedPanels(), NotedRetentionMs: last.GetNotedRetentionMs(), Suspects: last.GetSuspects()}
 	s.readPanel(s.panelToNote())
 	for _, number := range s.Incarnations() {
 		inc := s.incarnations[number]
@@ -89,10 +91,30 @@ func (s *State) hearOfLastLife(inc *incarnation, req *nodev1.JoinRequest) {
 		return
 	}
 	s.recall(req.Previous, req.Worker.Name)
+	s.hearSuspects(req.Suspects)
+	s.hearDirectory(req)
 	inc.HasEarlierMap = req.HasMap && s.head.Panel.Inherits()
 	if s.awaitsFirstPanel() && len(req.LastPanel.GetSeats()) > 0 && req.LastPanel.Life != s.Life() {
 		inc.LastPanel = req.LastPanel
 	}
+}
+
+// hearDirectory notes whether a worker has the spool of its earlier incarnations. Without it, an exit that was read and never
+// noted has left no trace, and looks like a loss.
+func (s *State) hearDirectory(req *nodev1.JoinRequest) {
+	r, previous := s.head.Recovery, s.incarnations[req.Previous]
+	switch i, known := slices.BinarySearch(r.NewDirectories, req.Worker.Name); {
+	case req.NewDirectory && !known && len(r.NewDirectories) < maxNewDirectories:
+		r.NewDirectories = slices.Insert(r.NewDirectories, i, req.Worker.Name)
+	case known && previous != nil && previous.Earlier: // its old directory is back
+		r.NewDirectories = slices.Delete(r.NewDirectories, i, i+1)
+	}
+}
+
+func (s *State) hasNewDirectory(worker string) bool {
+	r := s.head.Recovery
+	_, found := slices.BinarySearch(r.NewDirectories, worker)
+	return found || len(r.NewDirectories) == maxNewDirectories
 }
 
 // advanceRecovery takes whatever steps have become possible. It follows each entry of the log.
@@ -156,7 +178,7 @@ func (s *State) closeRecovered() {
 	}
 	sure := func(inc *incarnation) bool {
 		news, back := hasNews[inc.Worker.Name]
-		return s.hasReadAllOf(inc) && !news && (back || inc.EndNoted)
+		return s.hasReadAllOf(inc) && !news && (back && !s.hasNewDirectory(inc.Worker.Name) || inc.EndNoted)
 	}
 	r.InDoubt = slices.DeleteFunc(r.InDoubt, func(number uint32) bool {
 		inc := s.incarnations[number]
@@ -199,7 +221,7 @@ func (s *State) awaitsNews(fate nodev1.AuditResponse_Fate, inc *incarnation, seq
 		return false
 	case inc == nil || inc.Earlier && !recovery.NotesRead:
 		return true
-	case r == nil && (inc.mayHaveExited(seq) || inc.leftNoTrace()) || r != nil && r.guessed:
+	case r == nil && (inc.mayHaveExited(seq) || inc.leftNoTrace()) || r != nil && (r.guessed || s.mayHaveReadLost(inc, r)):
 		return true
 	case r != nil && r.segment != 0 && r.state() >= apiv1.State_exited:
 		return false

@@ -1500,8 +1500,12 @@ func (x *Header) GetSpentMs() int64 {
 
 // Recovery is how far a new life has got with learning what the earlier ones knew.
 type Recovery struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	BeganMs int64                  `protobuf:"varint,1,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The incarnations that witnesses say were suspects in an earlier life, in order.
+	Suspects []uint32 `protobuf:"varint,440,rep,packed,name=suspects,proto3" json:"suspects,omitempty"`
+	// The workers that have joined this life with new directories, in order.
+	NewDirectories []string `protobuf:"bytes,441,rep,name=new_directories,json=newDirectories,proto3" json:"new_directories,omitempty"`
+	BeganMs        int64    `protobuf:"varint,1,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`
 	// The latest panel of each earlier life that is known from its notes, or from this log.
 	NotedPanels []*v1.Panel `protobuf:"bytes,200,rep,name=noted_panels,json=notedPanels,proto3" json:"noted_panels,omitempty"`
 	// All of the last witnesses have published in this life, and since when.
@@ -1554,6 +1558,20 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
 	return file_ledger_v1_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Recovery) GetSuspects() []uint32 {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
+}
+
+func (x *Recovery) GetNewDirectories() []string {
+	if x != nil {
+		return x.NewDirectories
+	}
+	return nil
 }
 
 func (x *Recovery) GetBeganMs() int64 {
@@ -2853,8 +2871,10 @@ const file_ledger_v1_ledger_proto_rawDesc = "" +
 	"\brecovery\x18< \x01(\v2\x1c.swarmbox.ledger.v1.RecoveryR\brecovery\x12/\n" +
 	"\x05spent\x18= \x03(\v2\x19.swarmbox.node.v1.SegmentR\x05spent\x12\x19\n" +
 	"\bspent_ms\x18> \x01(\x03R\aspentMsB\x0e\n" +
-	"\f_run_lost_msJ\x04\b9\x10:J\x04\b*\x10+\"\xaf\x03\n" +
-	"\bRecovery\x12\x19\n" +
+	"\f_run_lost_msJ\x04\b9\x10:J\x04\b*\x10+\"\xf6\x03\n" +
+	"\bRecovery\x12\x1b\n" +
+	"\bsuspects\x18\xb8\x03 \x03(\rR\bsuspects\x12(\n" +
+	"\x0fnew_directories\x18\xb9\x03 \x03(\tR\x0enewDirectories\x12\x19\n" +
 	"\bbegan_ms\x18\x01 \x01(\x03R\abeganMs\x12;\n" +
 	"\fnoted_panels\x18\xc8\x01 \x03(\v2\x17.swarmbox.node.v1.PanelR\vnotedPanels\x12%\n" +
 	"\x0ewitnesses_back\x18\x03 \x01(\bR\rwitnessesBack\x12*\n" +

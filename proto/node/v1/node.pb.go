@@ -1605,8 +1605,12 @@ func (x *WorkerInfo) GetCertificate() string {
 }
 
 type JoinRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Worker *WorkerInfo            `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest that it was told to keep.
+	Suspects []uint32 `protobuf:"varint,440,rep,packed,name=suspects,proto3" json:"suspects,omitempty"`
+	// Its directory has never joined, so any results that an earlier worker of its name had are gone.
+	NewDirectory bool        `protobuf:"varint,441,opt,name=new_directory,json=newDirectory,proto3" json:"new_directory,omitempty"`
+	Worker       *WorkerInfo `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	// Makes a repeated request return the same incarnation.
 	Nonce uint64 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The last incarnation that the worker's directory names. Its sandboxes are dead, unless previous_may_live is set.
@@ -1655,6 +1659,20 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
 	return file_node_v1_node_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *JoinRequest) GetSuspects() []uint32 {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
+}
+
+func (x *JoinRequest) GetNewDirectory() bool {
+	if x != nil {
+		return x.NewDirectory
+	}
+	return false
 }
 
 func (x *JoinRequest) GetWorker() *WorkerInfo {
@@ -2214,7 +2232,9 @@ type PublishResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in the map.
 	FeatureLevel uint32 `protobuf:"varint,440,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
-	Receipt      []byte `protobuf:"bytes,50,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// For a witness to keep: the incarnations that may have been given up, and whose ends the store has no note of.
+	Suspects []uint32 `protobuf:"varint,441,rep,packed,name=suspects,proto3" json:"suspects,omitempty"`
+	Receipt  []byte   `protobuf:"bytes,50,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// The incarnation has ended. The worker must kill what it has, and join again.
 	Ended bool `protobuf:"varint,1,opt,name=ended,proto3" json:"ended,omitempty"`
 	// The publish that this answers.
@@ -2279,6 +2299,13 @@ func (x *PublishResponse) GetFeatureLevel() uint32 {
 		return x.FeatureLevel
 	}
 	return 0
+}
+
+func (x *PublishResponse) GetSuspects() []uint32 {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
 }
 
 func (x *PublishResponse) GetReceipt() []byte {
@@ -6261,8 +6288,10 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\x04lean\x18P \x01(\bR\x04lean\x12\x1b\n" +
 	"\ttiny_disk\x18R \x01(\bR\btinyDisk\x12 \n" +
 	"\vcertificate\x18d \x01(\tR\vcertificateB\v\n" +
-	"\t_features\"\xc9\x02\n" +
-	"\vJoinRequest\x124\n" +
+	"\t_features\"\x8c\x03\n" +
+	"\vJoinRequest\x12\x1b\n" +
+	"\bsuspects\x18\xb8\x03 \x03(\rR\bsuspects\x12$\n" +
+	"\rnew_directory\x18\xb9\x03 \x01(\bR\fnewDirectory\x124\n" +
 	"\x06worker\x18\x01 \x01(\v2\x1c.swarmbox.node.v1.WorkerInfoR\x06worker\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bprevious\x18\x05 \x01(\rR\bprevious\x12*\n" +
@@ -6327,9 +6356,10 @@ const file_node_v1_node_proto_rawDesc = "" +
 	"\acancels\x18\x0e \x01(\x04R\acancels\x12!\n" +
 	"\fkilling_runs\x18\x16 \x03(\aR\vkillingRuns\x12.\n" +
 	"\x06wanted\x18\x10 \x03(\v2\x16.swarmbox.v1.ResourcesR\x06wanted\x12!\n" +
-	"\fearlier_news\x18< \x01(\bR\vearlierNewsJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\x82\x04\n" +
+	"\fearlier_news\x18< \x01(\bR\vearlierNewsJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10J\x04\b\x14\x10\x15\"\x9f\x04\n" +
 	"\x0fPublishResponse\x12$\n" +
-	"\rfeature_level\x18\xb8\x03 \x01(\rR\ffeatureLevel\x12\x18\n" +
+	"\rfeature_level\x18\xb8\x03 \x01(\rR\ffeatureLevel\x12\x1b\n" +
+	"\bsuspects\x18\xb9\x03 \x03(\rR\bsuspects\x12\x18\n" +
 	"\areceipt\x182 \x01(\fR\areceipt\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\bR\x05ended\x12\x16\n" +
 	"\x06number\x18\f \x01(\x04R\x06number\x12\x18\n" +
