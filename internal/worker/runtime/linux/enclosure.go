@@ -65,7 +65,7 @@ func (r *linuxRuntime) Enclose(deadline time.Time) (runtime.Enclosure, error) {
 	e.users.Go(func() { keepMeasuring(e.broken, e.measureVolumes) })
 	go keepMeasuring(e.broken, e.measureDisk)
 	e.users.Go(func() { e.awake.run(e.broken) })
-	e.users.Go(func() { e.guard.run(e.broken) })
+	e.users.Go(func() { e.guard.run(e.broken, r.berths.cgroups) })
 	e.users.Go(func() { e.changes.run(e.broken) })
 	e.users.Go(e.keepSpares)
 	e.users.Go(e.favourLateRenewals)

@@ -39,6 +39,7 @@ type watched struct {
 	busyAt       time.Time
 	// Its live processes' CPU at busyAt and at the last count, and how long that count took.
 	seen, counted, cost time.Duration
+	allUsed             time.Duration // by all of the worker's sandboxes, at the last look
 }
 
 func (g *guard) add(p *process) {
@@ -57,14 +58,21 @@ func (g *guard) takeAdded() (added []*watched) {
 	return added
 }
 
-func (g *guard) run(ctx context.Context) {
+func (g *guard) run(ctx context.Context, all *cgroups) {
+	meter := openCPUMeter(all)
+	defer meter.Close()
 	var busy, idle []*watched
 	for tick := idleTick; ctxtime.Sleep(ctx, tick); {
 		idle = slices.DeleteFunc(idle, (*watched).hasEnded)
+		allUsed, known := meter.used()
 		turn := min(idlePerTick, len(idle))
+		if turn > 0 && known && allUsed-idle[0].allUsed < countAfter { // none has woken, and a starved host has no CPU for looks
+			turn = 0
+		}
 		due := slices.Concat(busy, g.takeAdded(), idle[:turn])
 		busy, idle, tick = nil, idle[turn:], idleTick
 		for _, w := range slices.DeleteFunc(due, (*watched).hasEnded) {
+			w.allUsed = allUsed
 			if w.look(ctx) {
 				busy, tick = append(busy, w), busyTick
 			} else {
