@@ -79,10 +79,14 @@ func TestASlowHostTakesNoBurstEvenAsALastResort(t *testing.T) {
 	}
 	few := other.take(at, 500, true)
 	require.Len(t, few, startsPerSlowCore+2)
+	for ; other.Now.Before(boot.Add(4 * time.Second)); other.Now = other.Now.Add(tick) {
+		other.Report(other.Conditions, &nodev1.PublishRequest{})
+		require.Empty(t, one.take(other.Now.Sub(boot), 500, true), "it has finished nothing since")
+	}
 	for _, ticket := range few {
 		other.Started(other.Now, ticket)
 	}
-	require.Len(t, other.take(6*time.Second, 500, false), startsPerCore, "it has recovered")
+	require.Len(t, other.take(7200*time.Millisecond, 500, false), startsPerCore, "it has recovered")
 }
 
 func TestAStalledHostIsNotEvenALastResort(t *testing.T) {

@@ -29,6 +29,7 @@ type Starts struct {
 	waiting [ticks]counter // by when they began
 	done    [ticks]counter // by when they ended
 	late    [ticks]counter // those of done that took over lateAfter
+	slowAt  atomic.Int64   // the last tick in which the host was known to be slow
 }
 
 // A Host is one worker's handle on its host's starts and promises.
@@ -62,8 +63,9 @@ func (h Host) done(now time.Time, took time.Duration) {
 // last lateAfter.
 func (h Host) Allows(now time.Time) (more int64, late bool) {
 	var recent, overdue, done, allDone, allLate, lateTicks int64
-	for age, last := int64(0), h.tickAt(now); age < ticks; age++ {
-		n := last - age
+	thisTick := h.tickAt(now)
+	for age := range int64(ticks) {
+		n := thisTick - age
 		waiting := h.Starts.waiting[n%ticks].of(n)
 		endedLate := h.Starts.late[n%ticks].of(n)
 		allDone, allLate, lateTicks = allDone+h.Starts.done[n%ticks].of(n), allLate+endedLate, lateTicks+min(endedLate, 1)
@@ -73,10 +75,15 @@ func (h Host) Allows(now time.Time) (more int64, late bool) {
 			overdue += waiting
 		}
 	}
+	// A host that only stalls is not slow: it finishes nothing for a while, and then all at once. One that has been slow
+	// stays so until it has caught up, even if it finishes nothing.
+	remembered := thisTick-h.Starts.slowAt.Load() < ticks
+	if lateTicks >= slowTicks && h.isSlow(allLate, allDone) || remembered && (overdue+allLate)*slowFraction > allDone {
+		h.Starts.slowAt.Store(thisTick)
+		remembered = true
+	}
 	window := int64(startsPerCore*h.Cores) + done
-	// The first test sees a host become slow, and the second remembers it. A host that only stalls passes both: it
-	// finishes nothing for a while, and then all at once.
-	if h.isSlow(min(overdue, done), done) || lateTicks >= slowTicks && h.isSlow(allLate, allDone) {
+	if remembered || h.isSlow(min(overdue, done), done) {
 		window = int64(startsPerSlowCore*h.Cores) + done/2
 	}
 	return window - recent - overdue, overdue > done
