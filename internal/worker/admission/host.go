@@ -62,36 +62,55 @@ func (h Host) done(now time.Time, took time.Duration) {
 // Allows returns how many more starts may wait. late says that more starts have waited over lateAfter than finished in the
 // last lateAfter.
 func (h Host) Allows(now time.Time) (more int64, late bool) {
-	var recent, overdue, done, allDone, allLate, lateTicks int64
-	thisTick := h.tickAt(now)
-	for age := range int64(ticks) {
-		n := thisTick - age
-		waiting := h.Starts.waiting[n%ticks].of(n)
-		endedLate := h.Starts.late[n%ticks].of(n)
-		allDone, allLate, lateTicks = allDone+h.Starts.done[n%ticks].of(n), allLate+endedLate, lateTicks+min(endedLate, 1)
-		if age <= int64(lateAfter/tick) {
-			recent, done = recent+waiting, allDone
-		} else {
-			overdue += waiting
-		}
+	c := h.count(now)
+	window := int64(startsPerCore*h.Cores) + c.done
+	if h.isSlow(now, c) {
+		window = int64(startsPerSlowCore*h.Cores) + c.done/2
 	}
-	// A host that only stalls is not slow: it finishes nothing for a while, and then all at once. One that has been slow
-	// stays so until it has caught up, even if it finishes nothing.
-	remembered := thisTick-h.Starts.slowAt.Load() < ticks
-	if lateTicks >= slowTicks && h.isSlow(allLate, allDone) || remembered && (overdue+allLate)*slowFraction > allDone {
-		h.Starts.slowAt.Store(thisTick)
-		remembered = true
-	}
-	window := int64(startsPerCore*h.Cores) + done
-	if remembered || h.isSlow(min(overdue, done), done) {
-		window = int64(startsPerSlowCore*h.Cores) + done/2
-	}
-	return window - recent - overdue, overdue > done
+	return window - c.waiting, c.overdue > c.done
 }
 
-// isSlow passes over a few late starts, which may have causes of their own.
-func (h Host) isSlow(late, done int64) bool {
-	return late > int64(startsPerSlowCore*h.Cores) && late*slowFraction > done
+// A census sums a host's counters.
+type census struct {
+	waiting, lagging, overdue int64 // all that wait, those that have for over a tick, and those that have for over lateAfter
+	justDone, done            int64 // in the last tick, and in the last lateAfter
+	allDone, allLate          int64 // in all the ticks that are kept
+	lateTicks                 int64 // in which any ended late
+}
+
+func (h Host) count(now time.Time) (c census) {
+	for age, last := int64(0), h.tickAt(now); age < ticks; age++ {
+		n := last - age
+		waiting, late := h.Starts.waiting[n%ticks].of(n), h.Starts.late[n%ticks].of(n)
+		c.waiting, c.allDone = c.waiting+waiting, c.allDone+h.Starts.done[n%ticks].of(n)
+		c.allLate, c.lateTicks = c.allLate+late, c.lateTicks+min(late, 1)
+		if age <= 1 {
+			c.justDone = c.allDone
+		} else {
+			c.lagging += waiting
+		}
+		if age <= int64(lateAfter/tick) {
+			c.done = c.allDone
+		} else {
+			c.overdue += waiting
+		}
+	}
+	return c
+}
+
+// isSlow is true of a host that finishes starts, but falls behind with them. One that only stalls finishes nothing for a while,
+// and then all at once. But one that has been slow for long stays so until it has caught up, whatever it finishes.
+func (h Host) isSlow(now time.Time, c census) bool {
+	// A few late starts may have causes of their own.
+	many := func(late, done int64) bool {
+		return late > int64(startsPerSlowCore*h.Cores) && late*slowFraction > done
+	}
+	wasSlow := h.tickAt(now)-h.Starts.slowAt.Load() < ticks
+	if c.lateTicks >= slowTicks && many(c.allLate, c.allDone) || wasSlow && (c.overdue+c.allLate)*slowFraction > c.allDone {
+		h.Starts.slowAt.Store(h.tickAt(now))
+		return true
+	}
+	return wasSlow || c.justDone > 0 && many(c.lagging, c.done)
 }
 
 // Idle reports whether no start is waiting, and none has ended for idleAfter.

@@ -37,9 +37,9 @@ const workerShares, mostShares = 1024, 1 << 18
 //
 // Beside a few workers they weigh no more than one does on each CPU, however many spin. Beside hundreds, that would leave
 // them no CPU to start or die on whenever the host is short of it. So they weigh as a fraction of the workers, up to a
-// bound that still leaves any one worker a ninth of a CPU. See journal/starved-host.md.
+// bound that still leaves any one worker a seventeenth of a CPU. See journal/starved-host.md.
 func sandboxShares(workers, cpus int, sessionsGrouped bool) int {
-	const workersPerShare, mostPerCPU = 4, 8
+	const workersPerShare, mostPerCPU = 2, 16
 	least := cpus // each of a worker's threads has its own shares
 	if sessionsGrouped {
 		least = 1
