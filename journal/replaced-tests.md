@@ -627,3 +627,9 @@ Collectors now [ask for a copy](marks.md), for which it used to write an empty o
 
 It [now gets 503](losses-that-were-not-noted.md#the-other-way-round) where it read `lost`. The independent judge allows that 503 if the worker's disk was lost during the repair and no result of the sandbox was stored.
 In return it no longer allows a sandbox that read `exited` to read `lost` after a repair.
+
+## A stalled spawner
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| `TestAWorkerThatCannotStartIsLeftAloneUntilItCan` | It waited for one create to be accepted by the stalled worker, which was the known issue, and wanted none after that. Now none may be accepted there at all. | |

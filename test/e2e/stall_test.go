@@ -8,7 +8,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,8 +35,6 @@ func TestAWorkerThatCannotStartIsLeftAloneUntilItCan(t *testing.T) {
 
 	signal(syscall.SIGSTOP)
 	defer signal(syscall.SIGCONT)
-	within(t, patience, "a start to stall", landsOnSick)
-	time.Sleep(time.Second)
 	for range 30 {
 		require.False(t, landsOnSick())
 	}
