@@ -21,7 +21,7 @@ TCP counts the bytes for each connection all the same, as it does under Docker. 
 The broker writes offsets through `/proc/PID/mem`, opened while the caller is known to wait. With `process_vm_writev`, a reused pid could have aimed that write at a helper.
 
 `WAIT_KILLABLE_RECV` keeps a signal from restarting a call that has been carried out. It also means that only a kill wakes the caller, so the broker looks for pending signals every 10 ms and ends the call for them.
-A stop, or a debugger's attach, waits until the call returns. From memory of the kernel's history, versions before 6.17 without the stable fix have a narrow race in that flag. It was not tried on one.
+A stop, or a debugger's attach, waits until the call returns. From memory of the kernel's history, versions before 6.17 without the stable fix have a narrow race in that flag. The test with 1,000 signals a second did not meet it on Debian's 6.1.
 
 ## Tracers in a ring
 
@@ -38,3 +38,18 @@ strace needs the option. So the broker grants it only to a process that is not t
 - glibc finds no IPv4 name with `AI_ADDRCONFIG` if 127.0.0.1 is the only address, so loopback has 127.0.0.2 too. A veth pair inside the namespace was built, so that browsers would look online, and removed:
   by reading, a socket bound to it makes an ARP entry for each address that it tries, in a table of 1,024 for the whole host.
 - `ulimit -c 0` used to send dumps to a host's crash handler. There, a new limit is now ignored.
+
+## Costs
+
+The machine's load was over 200, so these are rough. A whole start could not be told from the noise (three turns: 9.3, 7.1 and 7.9 ms of CPU before, 8.1, 7.2 and 7.4 after). The first two rows are the tenth percentile under strace.
+
+| | before | after |
+|---|---|---|
+| installing the seal, at each start and command | 130 µs | 215 µs |
+| a socket pair and an epoll, at each start | | 70 µs |
+| a program's first `sendfile`, which starts a broker | 0.3 ms | 3.6 ms, and once 127 ms |
+| each further small `sendfile` | 5 µs | 85 µs; 1,100 µs in a first version that made a thread for each call |
+| large ones into a Unix socket | 5,000 to 6,400 MiB/s | 1,200 to 1,500 by reference, 1,000 copied |
+| 64 MiB through a proxy in Go, which splices | not timed | 0.7 s |
+
+nginx, Python, Go (64-bit and 32-bit) and Java moved exact bytes on a running cluster. The tests of this page also passed on Linux 6.1 under cgroup v2. BusyBox's `cat` uses `sendfile`, so it starts a broker.

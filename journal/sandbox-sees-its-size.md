@@ -16,4 +16,6 @@ the worker's is mounted in the template, at no cost to a start, and covered with
 `OMP_NUM_THREADS` reaches OpenBLAS, MKL, NumExpr, PyTorch and `nproc`. Their own variables are left unset, since they would overrule a caller who sets only that one.
 `PYTHON_CPU_COUNT` is left unset too: `Pool(cpu_count() - 1)` would then raise in a sandbox of one CPU, and passes under Docker.
 
+**Cost.** About 85 µs to clone and attach each cgroup, under strace on a busy machine. Under v1 with four hierarchies, a start took 9.3, 7.1 and 7.9 ms of CPU with the clones, and 9.3, 6.8 and 7.6 ms without.
+
 **Tests.** `TestASandboxSeesItsOwnSizeAndNoOther` and `TestThreadPoolsAreSizedUnlessTheCreateDoesThat`.
