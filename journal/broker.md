@@ -32,7 +32,7 @@ strace needs the option. So the broker grants it only to a process that is not t
 ## Other walls
 
 - One text of rules is compiled for both ABIs, so a refusal cannot be forgotten for one. The broker makes a `socketcall`'s socket under that same filter.
-- ICMP sockets hold unread packets that no cgroup is charged for, so the worker counts them.
+- ICMP sockets hold unread packets that no cgroup is charged for. At first the worker counted them, but by reading, a disconnected socket leaves `/proc/net/icmp` and keeps its packets. So the broker makes them, and allows 16 at once.
 - A writable `/proc` lets a program renice its autogroup, which was the helpers'. A container's program now has its own session. Without an image `/proc` stays read-only, since a session costs a scheduler group at each start, and gdb does without.
 - A change of user makes a process dumpable where `fs.suid_dumpable` is 1. So a helper keeps a capability that no program has until it has cleared that flag.
 - glibc finds no IPv4 name with `AI_ADDRCONFIG` if 127.0.0.1 is the only address, so loopback has 127.0.0.2 too. A veth pair inside the namespace was built, so that browsers would look online, and removed:

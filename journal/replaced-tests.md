@@ -609,7 +609,7 @@ The independent check and the rig of the known issues run `swarmbox init` when t
 
 - Four tests of `ledger/state` moved the clock and asked for a verdict. They now log the silences meanwhile, as a ledger does. Their limits are the same.
 - `TestNoAnswerGivesALeaseThatOutlastsTheVerdict` and `TestASilenceThatARenewalHasEndedCountsForNothing` required that no verdict was due, which would now hold for want of a suspicion. They compare the ledger's count of the lease instead, with no margin.
-| `TestMemoryThatNoCgroupCountsIsLimitedToo`, `TestALeanSandboxIsNotBlamedForItsNeighboursSockets` | Spliced pages are now charged to the sandbox's 32 MiB beside Python itself, where they had 32 MiB apart. So 12 MiB must pass where 24 did, and 32 must fail where 40 did. Unaccepted connections and ICMP are added. | |
+| `TestMemoryThatNoCgroupCountsIsLimitedToo`, `TestALeanSandboxIsNotBlamedForItsNeighboursSockets` | Spliced pages are now charged to the sandbox's 32 MiB beside Python itself, where they had 32 MiB apart. So 12 MiB must pass where 24 did, and 32 must fail where 40 did. Unaccepted connections are added. | |
 | `TestPagesThatANeighbourPinsAreNotTheProgramsFault` | Now `TestANeighbourCannotPinTheCachedPagesOfAProgram`: the victim and its command must complete, where they had to be `lost`. The cases in which a program tried to get itself `lost` went with that verdict. | |
 | `TestCannotGainPrivileges`, `TestCannotReachOtherProcesses`, `root.py` | `ptrace`, `process_vm_readv`, `name_to_handle_at` and raw ICMP are allowed, as under Docker. The tests now require that tracing a helper, `open_by_handle_at` and other raw sockets are refused. | |
 ## Slow deaths

@@ -1,6 +1,6 @@
 # One file in many sockets reads `out_of_memory`
 
-**Open.** `one_file_in_many_sockets_reads_out_of_memory` shows it.
+**Mended later, by [the broker](../broker.md).** This is how it stood in 0.4.0.
 
 **How it shows.** A sandbox of 32 MiB sends 200 KB of one file to 300 Unix sockets with `sendfile`, and uses some CPU before it reads them. It reads `out_of_memory`.
 That is wrong: the sockets refer to one copy, the kernel charges for one, and the kernel by itself lets the program run.

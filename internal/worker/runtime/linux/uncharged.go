@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The kernel charges no cgroup for file locks, for netlink's answers, for a datagram that is yet to be sent, or for one of ICMP that is unread.
+// The kernel charges no cgroup for file locks, for netlink's answers, or for a datagram that is yet to be sent.
 // No filter can refuse those and keep ordinary programs working, so the worker counts them. guard.go says when.
 
 const (
@@ -34,7 +34,7 @@ func (p *process) excess(ctx context.Context, pids []int) error {
 	if len(tasks) == 0 {
 		return nil
 	}
-	if held := unreadNetlinkBytes(tasks[0]) + unchargedDatagramBytes(tasks[0]); held > p.memoryBytes {
+	if held := unreadNetlinkBytes(tasks[0]) + unsentUDPBytes(tasks[0]); held > p.memoryBytes {
 		return fmt.Errorf("its sockets hold %d MiB", held>>20)
 	}
 	if held := p.berth.cgroups.bufferBytes() - p.earlierBuffers; held > 2*p.memoryBytes+spareBufferBytes {
@@ -164,25 +164,18 @@ func unreadNetlinkBytes(task string) (held int64) {
 	return held
 }
 
-// unchargedDatagramBytes counts the datagrams that wait for more, as MSG_MORE and UDP_CORK ask, and those of ICMP that are unread.
-func unchargedDatagramBytes(task string) (held int64) {
+// unsentUDPBytes counts the datagrams that wait for more, as MSG_MORE and UDP_CORK ask.
+func unsentUDPBytes(task string) (held int64) {
 	const queuesColumn = 4
-	for _, name := range []string{"udp", "udp6", "icmp", "icmp6", "raw", "raw6"} {
+	for _, name := range []string{"udp", "udp6"} {
 		table, _ := os.ReadFile(task + "/net/" + name)
 		for line := range strings.Lines(string(table)) {
 			if columns := strings.Fields(line); len(columns) > queuesColumn {
-				unsent, unread, _ := strings.Cut(columns[queuesColumn], ":")
-				held += parseHex(unsent)
-				if !strings.HasPrefix(name, "udp") {
-					held += parseHex(unread)
-				}
+				unsent, _, _ := strings.Cut(columns[queuesColumn], ":")
+				size, _ := strconv.ParseInt(unsent, 16, 64) // the heading is not a number
+				held += size
 			}
 		}
 	}
 	return held
-}
-
-func parseHex(text string) int64 {
-	size, _ := strconv.ParseInt(text, 16, 64) // a heading is not a number
-	return size
 }

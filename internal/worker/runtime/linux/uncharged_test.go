@@ -28,7 +28,7 @@ func TestMemoryThatNoCgroupCountsIsLimitedToo(t *testing.T) {
 	t.Parallel()
 	h := enclose(t, linux.Config{})
 	for way, amounts := range map[string]struct{ fine, tooMuch int }{
-		"splice": {12, 32}, "splice-in-flight": {12, 32}, "unaccepted": {12, 32}, "pings": {24, 40}, "netlink": {24, 40}, "corked": {24, 40},
+		"splice": {12, 32}, "splice-in-flight": {12, 32}, "unaccepted": {12, 32}, "netlink": {24, 40}, "corked": {24, 40},
 		"locks": {20_000, 70_000}, "ofd-locks": {20_000, 70_000}, "shared-locks": {1000, 3000}, "shared-flocks": {1000, 3000},
 	} {
 		fine, tooMuch := h.Begin(hoard(way, amounts.fine, 0.3)), h.Begin(hoard(way, amounts.tooMuch, 20))

@@ -41,14 +41,6 @@ def one_file():
     return pairs
 
 
-def pings():
-    for _ in range(amount * 8):
-        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM, socket.IPPROTO_ICMP) as ping:
-            for _ in range(2):
-                ping.sendto(b"\x08" + bytes(64000), ("127.0.0.1", 0))
-            ping.detach()
-
-
 def netlink():
     RTM_GETLINK, SO_MEMINFO, held = 18, 55, 0
     while held < amount << 20:
@@ -147,7 +139,6 @@ kept = {
     "splice-in-flight": lambda: splice(True),
     "unaccepted": unaccepted,
     "one-file": one_file,
-    "pings": pings,
     "netlink": netlink,
     "corked": corked,
     "connections": connections,

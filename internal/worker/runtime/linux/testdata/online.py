@@ -10,6 +10,10 @@ for kind in kinds:
         assert ping.recv(99)
         refused(ping.sendto, ECHO, (sys.argv[1], 0))
         refused(ping.setsockopt, socket.IPPROTO_IP, socket.IP_HDRINCL, 1)
+for _ in "at first", "and once those are closed":
+    pings = [socket.socket(socket.AF_INET, socket.SOCK_DGRAM, socket.IPPROTO_ICMP) for _ in range(16)]
+    refused(socket.socket, socket.AF_INET, kinds[-1], socket.IPPROTO_ICMP)
+    pings.clear()
 if os.getuid() != 0:
     refused(socket.socket, socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_ICMP)
 refused(socket.socket, socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW)

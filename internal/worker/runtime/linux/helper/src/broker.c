@@ -42,7 +42,7 @@ static bool take_call(struct call *call) {
 static long carry_out(struct call *call) {
     if ((errno = call->error)) return -1;
     switch (call->kind) {
-    case RAW_SOCKET:
+    case ICMP_SOCKET:
         return serve_socket(call);
     case SOCKETCALL:
         return serve_socketcall(call);

@@ -5,8 +5,9 @@
 #include <linux/capability.h>
 #include <linux/seccomp.h>
 
-// A broker's descriptors: the listener of one program's seal, and a /proc of the sandbox that can be written.
-enum { LISTENER_FD, PROC_FD };
+// A broker's descriptors: the listener of one program's seal, a /proc of the sandbox that can be written, and an epoll
+// that has the sandbox's ICMP sockets.
+enum { LISTENER_FD, PROC_FD, ICMP_SOCKETS_FD };
 
 // With these it reaches into a caller. It has none while it uses what it has taken from there.
 #define OVER_CALLERS (1u << CAP_SYS_PTRACE | 1u << CAP_DAC_OVERRIDE | 1u << CAP_KILL)

@@ -14,7 +14,7 @@ struct filter_options {
 };
 
 // The calls that the seal sends to a broker.
-enum brokered { SENDFILE, SENDFILE_32, SPLICE, VMSPLICE, RAW_SOCKET, SOCKETCALL, TRACE_EXITS };
+enum brokered { SENDFILE, SENDFILE_32, SPLICE, VMSPLICE, ICMP_SOCKET, SOCKETCALL, TRACE_EXITS };
 
 struct abi {
     unsigned architecture, pointer_bytes;

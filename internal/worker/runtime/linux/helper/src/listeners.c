@@ -10,7 +10,7 @@ enum { REST_US = 100 * 1000 };
 
 static int events = -1; // an epoll, which visitors share
 static int listeners_in;
-static int private_proc = -1;
+static int private_proc = -1, icmp_sockets = -1;
 
 void prepare_for_brokers(void) {
     int ends[2];
@@ -45,6 +45,7 @@ void tend_listeners(void) {
     if (event.data.fd == listeners_in) return take_listener();
     if (event.events & EPOLLIN) {
         prepare_for_tracers();
+        if (icmp_sockets < 0) icmp_sockets = must(epoll_create1(EPOLL_CLOEXEC), "make an epoll");
         return send_frame(FRAME_WANTS_BROKER, event.data.fd, NULL, 0);
     }
     // Every process that had this seal has gone.
@@ -55,7 +56,8 @@ void tend_listeners(void) {
 void keep_broker(struct request *request) {
     int listener = take_number(request);
     int proc = rootless ? private_proc : must(mount_private_proc(), "mount /proc");
-    pid_t broker = spawn(FORKED, (int[]){[LISTENER_FD] = listener, [PROC_FD] = proc, -1}, run_broker, request);
+    int fds[] = {[LISTENER_FD] = listener, [PROC_FD] = proc, [ICMP_SOCKETS_FD] = icmp_sockets};
+    pid_t broker = spawn(FORKED, fds, run_broker, request);
     close(proc);
     send_frame(FRAME_OK, 0, NULL, 0);
     close(channel);

@@ -1,18 +1,38 @@
 // The brokered calls that move no data.
 #include "broker.h"
 #include <linux/net.h>
+#include <netinet/in.h>
+#include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 
-enum { MAX_OPTION_BYTES = 256, MAX_PIDS = 1 << 22 };
+enum { MAX_ICMP_SOCKETS = 16, MAX_OPTION_BYTES = 256, MAX_PIDS = 1 << 22 };
 
 // A broker is under the main filter too, so the calls below are refused whatever a 64-bit program would be.
 
+// No cgroup is charged for the packets that wait in one, and a disconnected one is in no list. So a sandbox may have only a few.
+// An epoll counts them, since it forgets a socket exactly when the last process has closed it.
+static bool admit_icmp_socket(int fd) {
+    if (epoll_ctl(ICMP_SOCKETS_FD, EPOLL_CTL_ADD, fd, &(struct epoll_event){0}) < 0) return false;
+    char text[4096], path[32];
+    snprintf(path, sizeof path, "self/fdinfo/%d", ICMP_SOCKETS_FD);
+    int info = openat(PROC_FD, path, O_RDONLY | O_CLOEXEC), count = 0;
+    ssize_t size = read(info, text, sizeof text - 1);
+    close(info);
+    text[MAX(size, 0)] = '\0';
+    for (char *line = text; (line = strstr(line, "\ntfd:")); line++) count++;
+    return count > 0 && count <= MAX_ICMP_SOCKETS;
+}
+
 // A container's network namespace is not its own, so its CAP_NET_RAW means nothing to the kernel. Old pings need that.
 static long make_socket(struct call *call, int family, int type, int protocol) {
-    uint32_t lent = family == AF_INET || family == AF_INET6 ? 1u << CAP_NET_RAW : 0;
-    use_capabilities(status_field(call->status, "\nCapEff:", 16) & lent);
-    return give_fd(call, socket(family, type, protocol), type & SOCK_CLOEXEC);
+    bool is_icmp = (family == AF_INET || family == AF_INET6) && (protocol == IPPROTO_ICMP || protocol == IPPROTO_ICMPV6);
+    use_capabilities(is_icmp ? status_field(call->status, "\nCapEff:", 16) & 1u << CAP_NET_RAW : 0);
+    int fd = socket(family, type, protocol);
+    if (fd < 0 || !is_icmp || admit_icmp_socket(fd)) return give_fd(call, fd, type & SOCK_CLOEXEC);
+    close(fd);
+    errno = ENOBUFS;
+    return -1;
 }
 
 long serve_socket(struct call *call) { return make_socket(call, call->args[0], call->args[1], call->args[2]); }

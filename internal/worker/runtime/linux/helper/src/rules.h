@@ -184,7 +184,8 @@ static size_t write_seal_rules(struct filter_options options, struct sock_filter
 
         // transfer.c and mediate.c say why each of these needs a broker.
         BROKERED(sendfile), BROKERED(splice), BROKERED(vmsplice),
-        IF_EQUAL(__NR_socket, LOAD(args[0]), IF_NOT(AF_INET, IF_NOT(AF_INET6, ALLOW)), LOAD_SOCKET_TYPE, IF_EQUAL(SOCK_RAW, ASK_BROKER), ALLOW),
+        IF_EQUAL(__NR_socket, LOAD(args[0]), IF_NOT(AF_INET, IF_NOT(AF_INET6, ALLOW)),
+                 LOAD(args[2]), IF_NOT(IPPROTO_ICMP, IF_NOT(IPPROTO_ICMPV6, ALLOW)), ASK_BROKER),
         IF_EQUAL(__NR_ptrace,
             LOAD(args[0]), IF_NOT(PTRACE_SEIZE, IF_NOT(PTRACE_SETOPTIONS, IF_NOT(OLD_SETOPTIONS, ALLOW))),
             LOAD(args[3]), IF_ANY(PTRACE_O_TRACEEXIT, ASK_BROKER), ALLOW),
@@ -214,7 +215,7 @@ static enum brokered name_call(int number) {
     case __NR_vmsplice:
         return VMSPLICE;
     case __NR_socket:
-        return RAW_SOCKET;
+        return ICMP_SOCKET;
     case __NR_ptrace:
         return TRACE_EXITS;
 #ifdef FOR_I386
