@@ -20,6 +20,16 @@ An overlay cuts FIFOs and sockets off from the host, so those of a named root ar
 
 Lean sandboxes still share their root. Every superblock costs every memory cgroup of the host, which is what `--lean` is there to save. Without root, an overlay can show no device.
 
+## What a start pays
+
+The first version made the overlays for every start. On 32 quiet cores the highest rate fell from 4,300 starts a second to about 2,100, together with the new mounts of `/sys`. There were two causes.
+
+- An event pins its mount, so the worker's close was often the last, and waited for RCU while it held the lock that every verdict needs. Those closes now run apart.
+- Each overlay, bind and cgroup mount takes the host's mount lock. So a view, with its berth's cgroups, is now kept as a mount namespace for that berth's next sandbox, which only copies it.
+  An overlay caches names, even missing ones, so a kept view would show an old root. A remount empties that cache. What a mount itself pins is checked by its time, and the view is made anew if that has changed.
+
+A berth's first sandbox still pays for the mounts, and for one more copy of the namespace.
+
 ## Changes
 
 | | |

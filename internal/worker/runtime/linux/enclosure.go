@@ -42,6 +42,7 @@ type enclosure struct {
 	pings   pings
 	guard   guard
 	changes rootChanges
+	views   keptViews
 	drawn   chan struct{}  // a start has taken from the pools
 	users   sync.WaitGroup // starts in flight, and calls of done that are still owed
 
@@ -153,6 +154,7 @@ func (e *enclosure) setUp() error {
 	}
 	q.views(roots, e.dock.firstUID)
 	ready, err := e.spawner.call(q)
+	e.views.begin(e.berths.slots, e.spareFiles)
 	e.changes.begin(ready.file, roots)
 	if err == nil && ready.file == nil && roots[0].view != nil {
 		err = errNoDescriptor
@@ -293,4 +295,5 @@ func (e *enclosure) endHolder() {
 	e.lease.Close()
 	e.spawner.Close()
 	e.changes.opens.Close()
+	e.views.close()
 }

@@ -39,6 +39,25 @@ func TestALockOnTheRootHoldsOnlyInItsOwnSandbox(t *testing.T) {
 	}
 }
 
+func TestAViewThatIsUsedAgainShowsTheRootAsItIsNow(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	dir := tinyRoot(t)
+	time.Sleep(30 * time.Millisecond)
+	h := enclose(t, linux.Config{Slots: 1, Spares: 1, Roots: map[string]string{"tiny": dir}})
+	for i := range 6 {
+		name := []string{"/etc/deep/file", "/etc/deep/added", "/top"}[i/2]
+		s := h.Begin(inRoot("tiny", false, "cat "+name+"; true"))
+		s.Wait()
+		<-s.Gone()
+		require.NoError(t, os.WriteFile(dir+name+".new", fmt.Append(nil, i), 0o644))
+		require.NoError(t, os.Rename(dir+name+".new", dir+name))
+		s = h.Begin(inRoot("tiny", false, "cat "+name))
+		require.Equal(t, fmt.Sprint(i), string(s.Wait().Stdout))
+		<-s.Gone()
+	}
+}
+
 func TestAPrivateRootHasTheHostsInodeNumbers(t *testing.T) {
 	t.Parallel()
 	const script = "stat -c %i /usr/bin /usr/bin/env /usr/lib"

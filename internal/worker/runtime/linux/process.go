@@ -200,14 +200,17 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	q.number(int64(spec.MemoryMib) << 20 / scratchFraction)
 	q.number(int64(spec.CpuMillis))
 	q.number(int64(spec.MaxResultBytes))
+	p.root = newRootWatch(root)
 	if spec.WritableRoot && p.container == nil {
 		q.number(writableRoot)
 		q.text(p.berth.cgroups.berthName())
+		q.keptView(p, false)
 		q.recipe(root.writable)
 		q.texts(slices.Sorted(maps.Keys(root.writable.overlays())))
 	} else {
 		q.number(int64(root.number))
 		q.text(p.berth.cgroups.berthName())
+		q.keptView(p, p.container == nil && root.view != nil)
 	}
 	if err := q.container(p.container, spec.Root != ""); err != nil {
 		return err
@@ -230,7 +233,6 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	if e.fenced() { // the wait at the gate may have been long
 		return runtime.ErrFenced
 	}
-	p.root = newRootWatch(root)
 	p.init, err = e.spawner.branch(orderBranch, 0)
 	if err != nil {
 		return err
@@ -253,6 +255,8 @@ func (p *process) awaitStart(q *request, socketCount int) (started frame, socket
 	f, err := p.init.call(q)
 	for ; err == nil && f.kind != frameOK; f, err = p.init.receive() {
 		switch {
+		case f.kind == frameView:
+			p.enclosure.views.keep(p.viewKey(), keptView{f.file, f.value})
 		case f.kind == frameWatchedMounts:
 			p.root.takeMounts(f.body)
 		case f.file == nil:

@@ -95,6 +95,7 @@ const (
 	frameDrained       // a command has been killed with its sandbox, and all its output that can be read has been sent
 	frameWantsBroker   // a program waits on the listener whose number in the init is the value
 	frameWatchedMounts // the body has their IDs
+	frameView          // a mount namespace for the berth's next sandbox; the value is when it was made
 )
 
 type orderKind int64

@@ -85,7 +85,8 @@ enum frame_kind {
     FRAME_LAST_OUTPUT,
     FRAME_DRAINED,
     FRAME_WANTS_BROKER,
-    FRAME_WATCHED_MOUNTS
+    FRAME_WATCHED_MOUNTS,
+    FRAME_VIEW
 };
 // Sends a frame whose body is the parts joined, with fd unless that is -1.
 void send_parts(enum frame_kind, int64_t value, const struct iovec *parts, int count, int fd);
@@ -215,15 +216,17 @@ void build_sys(struct request *setup);
 // Clones a berth's cgroups, unless its name is empty. The caller must enter a template next. Or it takes the whole
 // of /sys too, and stays where it is.
 void clone_sys(const char *berth, bool whole);
+bool sys_has_its_cgroups(void); // false if they have been removed since it was made
 void close_sys(void);
 void attach_sys(void); // what has been cloned
 
 // ---- private.c: a sandbox's own view of a read-only root ----
 
 int prepare_views(struct request *setup); // returns the fanotify group that watches them, or -1
-// Returns where it is, or NULL if sandboxes share the template itself.
-const char *mount_view(int root);
-void enter_view(const char *view);
+const char *mount_view(int root); // for a container, in a copy of the template; returns where it is
+// Any other sandbox enters a mount namespace whose root is the view, copies that, and then begins to use it.
+void take_view(int root, const char *berth, struct request *);
+void begin_view(int root);
 void watch_writable_root(struct request *);
 void close_views(void);
 void cover_root(const char *new_root);

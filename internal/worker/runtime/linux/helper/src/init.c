@@ -40,8 +40,14 @@ static void enter_root(struct request *request) {
     int self = rootless ? must(open("/proc/self", O_PATH | O_CLOEXEC), "/proc/self") : -1;
     int root = take_number(request);
     sandbox.shares_root = root != WRITABLE_ROOT;
-    clone_sys(take_string(request), root == WRITABLE_ROOT);
-    if (root != WRITABLE_ROOT) enter_template(root);
+    const char *berth = take_string(request);
+    bool has_view = take_number(request);
+    if (has_view) {
+        take_view(root, berth, request);
+    } else {
+        clone_sys(berth, root == WRITABLE_ROOT);
+        if (root != WRITABLE_ROOT) enter_template(root);
+    }
     close_templates();
     must(unshare(CLONE_NEWNS | CLONE_NEWUTS | (lean ? 0 : CLONE_NEWIPC)), "make namespaces");
     if (root == WRITABLE_ROOT) {
@@ -53,8 +59,7 @@ static void enter_root(struct request *request) {
         enter_container(request, root);
         sandbox.shares_root = false;
     } else {
-        const char *view = root == WRITABLE_ROOT ? NULL : mount_view(root);
-        if (view) enter_view(view);
+        if (has_view) begin_view(root);
         sandbox.proc = mount_proc();
         mount_private_directories();
     }

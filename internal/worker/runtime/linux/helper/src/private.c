@@ -15,6 +15,8 @@ static struct view {
     struct view_step *steps;
 } *views; // for each root
 
+enum { LONGEST_TICK_NS = 10 * 1000 * 1000 };
+
 static char *overlay_options;
 static int opens = -1; // a fanotify group
 
@@ -81,7 +83,6 @@ int prepare_views(struct request *setup) {
 }
 
 const char *mount_view(int root) {
-    if (!views) return NULL;
     const struct view *view = &views[root];
     int32_t watched[view->step_count];
     int count = 0;
@@ -101,10 +102,61 @@ void watch_writable_root(struct request *request) {
     if (views) send_frame(FRAME_WATCHED_MOUNTS, 0, watched, sizeof watched);
 }
 
-void enter_view(const char *view) {
-    must(chdir(view), view);
-    must(mount_on("sys", "/sys", NULL, MS_MOVE, NULL), "move /sys");
-    cover_root(view);
+// Where a step's mount is once the view is the root.
+static const char *path_of(const struct view *view, const struct view_step *step) {
+    return step->target + strlen(view->steps[0].target);
+}
+
+// A mount holds on to what it shows, even if the host replaces that.
+static bool is_current(const struct view *view, int64_t made_ns) {
+    for (const struct view_step *step = view->steps; step < view->steps + view->step_count; step++) {
+        struct stat status;
+        if (!step->is_watched) continue;
+        if (stat(path_of(view, step), &status) < 0) return false;
+        // A file's time can be a tick behind the clock.
+        if (status.st_ctim.tv_sec * 1000000000L + status.st_ctim.tv_nsec + LONGEST_TICK_NS >= made_ns) return false;
+    }
+    return sys_has_its_cgroups();
+}
+
+void take_view(int root, const char *berth, struct request *request) {
+    const struct view *view = &views[root];
+    int proc = must(open("/proc", O_PATH | O_CLOEXEC), "/proc");
+    int kept = take_fd(request);
+    int64_t made_ns = take_number(request);
+    if (kept >= 0) must(setns(kept, CLONE_NEWNS), "enter the root");
+    if (kept < 0 || !is_current(view, made_ns)) {
+        if (kept >= 0) close(kept);
+        made_ns = now_us(CLOCK_REALTIME) * 1000;
+        clone_sys(berth, false);
+        enter_template(root);
+        must(unshare(CLONE_NEWNS), "make a mount namespace");
+        kept = must(openat(proc, "self/ns/mnt", O_RDONLY | O_CLOEXEC), "open the mount namespace");
+        attach_sys();
+        for (int i = 0; i < view->step_count; i++) follow(&view->steps[i]);
+        must(chdir(view->steps[0].target), "enter the root");
+        must(mount_on("sys", "/sys", NULL, MS_MOVE, NULL), "move /sys");
+        cover_root(".");
+        send_parts(FRAME_VIEW, made_ns, NULL, 0, kept);
+    }
+    close(kept);
+    close(proc);
+}
+
+// A remount drops the names that an overlay has cached, so the sandbox sees the root as it is now. It takes no lock of the whole host for long.
+void begin_view(int root) {
+    const struct view *view = &views[root];
+    int32_t watched[view->step_count];
+    int count = 0;
+    for (const struct view_step *step = view->steps; step < view->steps + view->step_count; step++) {
+        if (!step->is_watched) continue;
+        const char *path = path_of(view, step);
+        int result = mount_on(path, NULL, NULL, MS_REMOUNT | MS_RDONLY | MS_NOSUID | MS_NODEV, NULL);
+        if (result < 0 && (errno == EINVAL || errno == ENOENT)) continue; // it has left the host, and is no mount
+        must(result, path);
+        watched[count++] = watch(path);
+    }
+    send_frame(FRAME_WATCHED_MOUNTS, 0, watched, count * sizeof *watched);
 }
 
 void close_views(void) {

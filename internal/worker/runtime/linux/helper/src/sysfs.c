@@ -43,6 +43,15 @@ void clone_sys(const char *berth, bool whole) {
     close(ours);
 }
 
+bool sys_has_its_cgroups(void) {
+    for (int i = 0; i < hierarchies; i++) {
+        char path[128];
+        snprintf(path, sizeof path, "%s/cgroup.procs", cgroup_paths[i]);
+        if (access(path, F_OK) < 0) return false;
+    }
+    return true;
+}
+
 void close_sys(void) {
     if (!lean) close(namespace);
 }
@@ -51,4 +60,5 @@ void attach_sys(void) {
     if (sys_clone >= 0) attach(sys_clone, "/sys");
     sys_clone = -1;
     for (int i = 0; i < cgroups_cloned; i++) attach(cgroup_clones[i], cgroup_paths[i]);
+    cgroups_cloned = 0;
 }

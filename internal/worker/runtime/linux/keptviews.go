@@ -1,0 +1,89 @@
+package linux
+
+import (
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// Kept views may take this fraction of the descriptors that the slots leave.
+const keptViewsFraction = 16
+
+// keptViews are views that outlive their sandboxes. Mounting one takes a lock of the whole host many times, so the next
+// sandbox in that berth and root gets a copy of the same one. It holds nothing of the last: locks end with their processes, and its init
+// empties its caches. See take_view in helper/src/private.c.
+type keptViews struct {
+	limit int
+
+	mu    sync.Mutex
+	views map[viewKey]keptView
+}
+
+// A view has its berth's cgroups under /sys.
+type viewKey struct {
+	root  *root
+	berth string
+}
+
+type keptView struct {
+	namespace *os.File // nil for none
+	madeNs    int64
+}
+
+func (k *keptViews) begin(slots int, spare spareFiles) {
+	k.limit, k.views = min(berthsFor(slots), int(spare)/keptViewsFraction), map[viewKey]keptView{}
+}
+
+// find returns a view whose namespace the caller must close. It is only a saving, so it returns none if it cannot.
+func (k *keptViews) find(key viewKey) keptView {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	view, ok := k.views[key]
+	if !ok {
+		return keptView{}
+	}
+	fd, err := unix.FcntlInt(view.namespace.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return keptView{}
+	}
+	return keptView{os.NewFile(uintptr(fd), "view"), view.madeNs}
+}
+
+func (k *keptViews) keep(key viewKey, view keptView) {
+	if view.namespace == nil {
+		return
+	}
+	k.mu.Lock()
+	replaced, ok := k.views[key]
+	if !ok && len(k.views) >= k.limit {
+		for other := range k.views { // any one
+			replaced = k.views[other]
+			delete(k.views, other)
+			break
+		}
+	}
+	k.views[key] = view
+	k.mu.Unlock()
+	replaced.namespace.Close()
+}
+
+// close is called once no sandbox is left.
+func (k *keptViews) close() {
+	for _, view := range k.views {
+		view.namespace.Close()
+	}
+	clear(k.views)
+}
+
+func (p *process) viewKey() viewKey { return viewKey{p.root.root, p.berth.cgroups.berthName()} }
+
+// keptView writes what take_view reads, after a flag that says whether to call it.
+func (q *request) keptView(p *process, isWanted bool) {
+	q.flag(isWanted)
+	if isWanted {
+		view := p.enclosure.views.find(p.viewKey())
+		q.file(view.namespace)
+		q.number(view.madeNs)
+	}
+}
