@@ -43,4 +43,14 @@ A file whose owner is above 65,535 used to go to root, which changed who could r
 
 ## Measurements
 
-Not yet taken.
+Three runs of each, in turn, on a machine that others kept at a load of over 100. So trust the ratios only.
+
+| | before | after |
+|---|---|---|
+| starts a second in an image (`startbench -image`, 24 at once) | 220, 212, 187 | 828, 805, 491 |
+| the first read of 128 MiB, s | 0.38, 0.18, 0.16 | 0.17, 0.51, 0.35 |
+| the second, s | 0.00, 0.01, 0.00 | 0.00, 0.00, 0.00 |
+| the first `find` of 20,000 files, s | 1.25, 2.77, 1.12 | 2.87, 5.34, 3.64 |
+| the second, s | 0.07, 0.10, 0.06 | 0.06, 0.07, 0.09 |
+
+Warm reads never reach the server. A first look at an inode is now a read of its own, where four shared one, so a first listing takes two to three times as long. That is once for each image on a worker, while the kernel keeps it.

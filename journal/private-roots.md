@@ -66,4 +66,11 @@ An image's mend needs inodes that are 2,048 apart, and a host's are not. These w
 
 ## Measurements
 
-Not yet taken.
+`startbench rate`, 24 at once, in turn, on a machine that others kept at a load of over 100.
+
+| starts a second | |
+|---|---|
+| a shared root | 1,260, 1,667, 1,318 |
+| a view made at each start, as first built | 692, 816, 595 |
+
+Later runs, at a load of over 200, could not tell the two mends apart: one build gave from 218 to 1,370. By `strace`, a start in a kept view mounts no overlay and no cgroup, and its remount takes about 0.3 ms.
