@@ -97,7 +97,7 @@ func serveLocal(ctx context.Context, c *cluster.Cluster, baseImage string) (url 
 	for _, n := range c.Role(cluster.Scheduler) {
 		schedulers = append(schedulers, n.Address)
 	}
-	url, config.Others = "http://"+c.ProxyAddress, proxy.Relay(schedulers, nil)
+	url, config.Relay = "http://"+c.ProxyAddress, proxy.NewRelay(schedulers, nil)
 	if c.TLS {
 		set := cluster.CredentialsIn(c.Dir)
 		secrets, secretsErr := set.Client()
@@ -105,7 +105,7 @@ func serveLocal(ctx context.Context, c *cluster.Cluster, baseImage string) (url 
 		if err := errors.Join(secretsErr, err); err != nil {
 			return "", err
 		}
-		url, config.Others = "https://"+c.ProxyAddress, proxy.Relay(schedulers, secrets.TLS)
+		url, config.Relay = "https://"+c.ProxyAddress, proxy.NewRelay(schedulers, secrets.TLS)
 		if config.Credentials, err = credentials.LoadNode(set.RoleDir(credentials.Scheduler), credentials.Scheduler); err != nil {
 			return "", err
 		}

@@ -33,8 +33,8 @@ type Config struct {
 	E2BBaseImage string
 	// Credentials, if set, are a scheduler's. They turn on TLS, and ask each caller for the cluster's token.
 	Credentials *credentials.Node
-	// Others, if set, answers every other path.
-	Others http.Handler
+	// Relay, if set, gets gRPC and every other path.
+	Relay  *Relay
 	Logger *slog.Logger
 }
 
@@ -48,22 +48,18 @@ func Serve(ctx context.Context, config Config) error {
 		routes.Handle(pattern, requireToken(config.Credentials, tokens, handler))
 	}
 	routes.Handle("POST "+runCodePath, requireToken(config.Credentials, nil, runcode.Handler(config.Client, config.Logger)))
-	if config.Others != nil {
-		routes.Handle("/", config.Others)
-	}
 
 	// No connection is closed for being idle, since its caller might be sending a call just then.
 	server := &http.Server{
-		Handler:   refuseOtherSites(port.Site{Trusting: config.Credentials == nil}, routes),
-		Protocols: &http.Protocols{},
+		Handler: refuseOtherSites(port.Site{Trusting: config.Credentials == nil}, routes),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connKey{}, conn)
 		},
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
-	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetHTTP2(true)
-	server.Protocols.SetUnencryptedHTTP2(true)
+	if config.Relay != nil {
+		config.Relay.serveBehind(server, routes)
+	}
 	listener := config.Listener
 	if config.Credentials != nil {
 		secure := config.Credentials.PublicTLS()

@@ -14,36 +14,68 @@ import (
 	"github.com/swarmbox/swarmbox/internal/rpc/tunnel"
 )
 
-// Relay passes requests on to the first of some schedulers that takes a connection, so that one address can serve the
-// public API too. secure is nil for a cluster without credentials.
-func Relay(schedulers []string, secure *tls.Config) http.Handler {
-	r := &relay{schedulers: schedulers, secure: secure}
-	r.plain, r.grpc = r.reverseProxy(false), r.reverseProxy(true)
-	return r
-}
-
-type relay struct {
-	schedulers  []string
-	secure      *tls.Config
-	plain, grpc http.Handler
+// A Relay passes requests on to the first of some schedulers that takes a connection, so that one address can serve the
+// public API too.
+type Relay struct {
+	schedulers []string
+	secure     *tls.Config
+	plain      http.Handler
 }
 
 // idleFor is less than a scheduler allows, so that it closes no connection just as that is used again.
 const idleFor = time.Minute
 
-func (r *relay) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	switch {
-	case request.ProtoMajor == 2: // which to a scheduler means gRPC
-		r.grpc.ServeHTTP(w, request)
-	case request.Header.Get("Upgrade") != "" || !request.ProtoAtLeast(1, 1):
-		r.splice(w, request)
-	default:
-		_ = http.NewResponseController(w).EnableFullDuplex() // a server in a sandbox may answer before it has read the request
-		r.plain.ServeHTTP(w, request)
+// NewRelay is given no secure for a cluster without credentials.
+func NewRelay(schedulers []string, secure *tls.Config) *Relay {
+	r := &Relay{schedulers: schedulers, secure: secure}
+	scheme := "http"
+	if secure != nil {
+		scheme = "https"
 	}
+	r.plain = &httputil.ReverseProxy{
+		Rewrite: func(p *httputil.ProxyRequest) {
+			p.Out.URL.Scheme, p.Out.URL.Host, p.Out.URL.RawQuery = scheme, schedulers[0], p.In.URL.RawQuery
+		},
+		Transport:     &http.Transport{DialContext: r.dial, TLSClientConfig: secure.Clone(), DisableCompression: true, IdleConnTimeout: idleFor},
+		FlushInterval: -1,
+		ErrorHandler:  writeUnavailable,
+		ErrorLog:      log.New(io.Discard, "", 0), // its callers see each failure
+	}
+	return r
 }
 
-func (r *relay) dial(ctx context.Context, _, _ string) (conn net.Conn, err error) {
+// serveBehind gives the relay all that a server's routes lack, and every connection of HTTP/2, which to a scheduler means
+// gRPC. Those are handed on whole: a reverse proxy loses the status of some answers that have no body, and queues calls
+// beyond its own limit on streams.
+func (r *Relay) serveBehind(server *http.Server, routes *http.ServeMux) {
+	routes.HandleFunc("/", r.serveHTTP1)
+	next := server.Handler
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if request.Method == "PRI" && request.ProtoMajor == 2 { // with no TLS, HTTP/2 begins as if it were this request
+			r.hijack(w, request, []byte("PRI * HTTP/2.0\r\n\r\n"))
+			return
+		}
+		next.ServeHTTP(w, request)
+	})
+	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){"h2": func(_ *http.Server, caller *tls.Conn, _ http.Handler) {
+		if scheduler, err := r.dial(context.Background(), "", ""); err == nil { // or else the caller's connection is closed
+			r.splice(caller, scheduler, "h2", nil)
+		}
+	}}
+}
+
+func (r *Relay) serveHTTP1(w http.ResponseWriter, request *http.Request) {
+	// Here data ends with its connection, and a reverse proxy would turn a break into an orderly end.
+	if request.Header.Get("Upgrade") != "" || !request.ProtoAtLeast(1, 1) {
+		head, _ := httputil.DumpRequest(request, false) // it reads no body, and so cannot fail
+		r.hijack(w, request, head)
+		return
+	}
+	_ = http.NewResponseController(w).EnableFullDuplex() // a server in a sandbox may answer before it has read the request
+	r.plain.ServeHTTP(w, request)
+}
+
+func (r *Relay) dial(ctx context.Context, _, _ string) (conn net.Conn, err error) {
 	for _, address := range r.schedulers {
 		if conn, err = new(net.Dialer).DialContext(ctx, "tcp", address); err == nil {
 			break
@@ -52,29 +84,8 @@ func (r *relay) dial(ctx context.Context, _, _ string) (conn net.Conn, err error
 	return conn, err
 }
 
-func (r *relay) reverseProxy(http2 bool) http.Handler {
-	scheme, protocols := "http", &http.Protocols{}
-	if r.secure != nil {
-		scheme = "https"
-	}
-	protocols.SetHTTP1(!http2)
-	protocols.SetHTTP2(http2)
-	protocols.SetUnencryptedHTTP2(http2)
-	return &httputil.ReverseProxy{
-		Rewrite: func(p *httputil.ProxyRequest) {
-			p.Out.URL.Scheme, p.Out.URL.Host, p.Out.URL.RawQuery = scheme, r.schedulers[0], p.In.URL.RawQuery
-		},
-		Transport:     &http.Transport{DialContext: r.dial, TLSClientConfig: r.secure.Clone(), Protocols: protocols, DisableCompression: true, IdleConnTimeout: idleFor},
-		FlushInterval: -1,
-		ErrorHandler:  writeUnavailable,
-		ErrorLog:      log.New(io.Discard, "", 0), // its callers see each failure
-	}
-}
-
-// splice hands the whole connection on. It is for data that ends with its connection, where a reverse proxy would turn a
-// break into an orderly end.
-func (r *relay) splice(w http.ResponseWriter, request *http.Request) {
-	head, _ := httputil.DumpRequest(request, false) // it reads no body, and so cannot fail
+// hijack hands on a request's whole connection. head is what the server has read of it.
+func (r *Relay) hijack(w http.ResponseWriter, request *http.Request, head []byte) {
 	scheduler, err := r.dial(request.Context(), "", "")
 	if err != nil {
 		writeUnavailable(w, request, err)
@@ -86,12 +97,19 @@ func (r *relay) splice(w http.ResponseWriter, request *http.Request) {
 		writeUnavailable(w, request, err)
 		return
 	}
+	early, _ := buffered.Peek(buffered.Reader.Buffered())
+	r.splice(caller, scheduler, "http/1.1", append(head, early...))
+}
+
+// splice closes both connections. protocol is what to ask for if there is TLS.
+func (r *Relay) splice(caller, scheduler net.Conn, protocol string, first []byte) {
 	if r.secure != nil {
-		scheduler = tls.Client(scheduler, r.secure)
+		secure := r.secure.Clone()
+		secure.NextProtos = []string{protocol}
+		scheduler = tls.Client(scheduler, secure)
 	}
 	inside, outside := endOf(scheduler), endOf(caller)
-	early, _ := buffered.Peek(buffered.Reader.Buffered())
-	_, _ = inside.Write(append(head, early...)) // Join finds out
+	_, _ = inside.Write(first) // Join finds out
 	tunnel.Join(outside, inside)
 }
 

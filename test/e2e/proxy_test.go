@@ -96,6 +96,30 @@ func TestUpsAddressServesTheAPIWithoutItsFirstScheduler(t *testing.T) {
 	require.Equal(t, http.StatusOK, response.StatusCode)
 }
 
+func TestUpsAddressServesGRPCAsASchedulerDoes(t *testing.T) {
+	for name, flags := range map[string][]string{"plain": nil, "with TLS": {"--tls"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := clustertest.Dir(t)
+			u := beginUp(t, dir, append(flags, "--workers", "1")...)
+			u.waitToPrint("\n")
+			config := client.Config{URLs: []string{regexp.MustCompile(`https?://[\d.:]+`).FindString(u.stdout.String())}, RetryFor: -1}
+			if flags != nil {
+				var err error
+				config.CAFile, config.Token, err = cluster.CredentialsIn(dir).ClientSettings()
+				require.NoError(t, err)
+			}
+			box, err := client.New(config)
+			require.NoError(t, err)
+			defer box.Close()
+			for range 500 {
+				_, err := box.Inspect(t.Context(), "nonsense")
+				require.ErrorIs(t, err, client.ErrNotFound)
+			}
+		})
+	}
+}
+
 // everyPort starts a proxy, and returns its address and all those of a cluster that has metrics.
 func everyPort(t *testing.T, c *cluster.Cluster) []string {
 	proxy := swarmbox(t, "proxy", "--dir", c.Dir, "--", "sh", "-c", "echo ${E2B_API_URL#http://}; sleep 3600").begin()
