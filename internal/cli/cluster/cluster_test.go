@@ -99,6 +99,21 @@ func TestOnlyALedgerMustKeepItsAddress(t *testing.T) {
 	require.ErrorContains(t, err, "ledger-1 must listen on")
 }
 
+func TestADirectoryOf040KeepsTheAddressThatUpPrinted(t *testing.T) {
+	dir := t.TempDir()
+	old := open(t, dir, small())
+	printed := old.Role(Scheduler)[0].Address
+	delete(old.layout.Addresses, "proxy")
+	require.NoError(t, writeJSON(filepath.Join(dir, layoutFile), old.layout))
+	old.Close()
+	for range 2 {
+		c := open(t, dir, small())
+		require.Equal(t, printed, c.ProxyAddress)
+		require.NotEqual(t, printed, c.Role(Scheduler)[0].Address)
+		c.Close()
+	}
+}
+
 func TestStartFailsWithTheLogOfANodeThatDies(t *testing.T) {
 	binary := script(t, `[ "$1" = collector ] && { echo "no such bucket"; exit 3; }; exec sleep 600`)
 	c, err := New(Config{Plan: small(), Dir: t.TempDir(), Binary: binary})

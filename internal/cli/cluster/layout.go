@@ -20,7 +20,13 @@ func (c *Cluster) layOut(saved layout) error {
 	c.add(Worker, c.WorkerCount(), func(i int) int { return i % c.Cells })
 	c.add(Scheduler, c.Schedulers, func(int) int { return 0 })
 
-	addresses := map[string]netip.AddrPort{}
+	// The proxy's is the address that `up` prints. In a directory of 0.4.0 that was the first scheduler's, which now moves.
+	proxy, err := c.claimOrPick(cmp.Or(saved.Addresses["proxy"], saved.Addresses["scheduler-0"]), localhost, 1)
+	if err != nil {
+		return err
+	}
+	c.ProxyAddress = proxy.String()
+	addresses := map[string]netip.AddrPort{"proxy": proxy}
 	c.Ledgers = make(topology.Ledgers, c.Cells)
 	ledgerHost := privateLoopback()
 	for _, n := range c.Nodes {
@@ -33,11 +39,6 @@ func (c *Cluster) layOut(saved layout) error {
 			c.Ledgers[n.Cell] = append(c.Ledgers[n.Cell], n.Address)
 		}
 	}
-	proxy, err := c.claimOrPick(saved.Addresses["proxy"], localhost, 1)
-	if err != nil {
-		return err
-	}
-	addresses["proxy"], c.ProxyAddress = proxy, proxy.String()
 	for _, n := range c.Nodes {
 		n.Command = append(n.command(c.Binary, n.Address, c.Ledgers), c.planFlags(n)...)
 		n.Command = append(n.Command, c.Flags[n.Role]...)
