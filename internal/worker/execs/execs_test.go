@@ -2,6 +2,7 @@ package execs
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,11 +31,12 @@ type fake struct {
 	stdinRoom int
 	closed    bool
 	failure   error // in place of the exit
+	reason    apiv1.Reason
 }
 
 func (f *fake) Pid() uint32 { return 7 }
 
-func (f *fake) Elapsed() time.Duration { return 0 }
+func (f *fake) Elapsed() time.Duration { return time.Second }
 func (f *fake) Signal(int)             {}
 
 func (f *fake) Follow(emit func(*apiv1.ExecEvent) error) error {
@@ -44,7 +46,7 @@ func (f *fake) Follow(emit func(*apiv1.ExecEvent) error) error {
 	if f.failure != nil {
 		return f.failure
 	}
-	return emit(&apiv1.ExecEvent{Exit: &apiv1.ExecEvent_Exit{ExitCode: 3, Reason: apiv1.Reason_completed}})
+	return emit(&apiv1.ExecEvent{Exit: &apiv1.ExecEvent_Exit{ExitCode: 3, Reason: cmp.Or(f.reason, apiv1.Reason_completed)}})
 }
 
 func (f *fake) WriteStdin(ctx context.Context, data []byte, last bool) (int, error) {
@@ -195,6 +197,33 @@ func TestUnreadOutputWaitsAndHoldsUpNoOtherCommand(t *testing.T) {
 		require.EqualValues(t, 2, b.starts.Load(), "a key outlives its output")
 		require.Zero(t, b.log.unsentBytes)
 	})
+}
+
+func TestATimeoutAfterALongWaitForAReaderCannotBeScored(t *testing.T) {
+	for _, c := range []struct {
+		reason   apiv1.Reason
+		wait     time.Duration
+		scorable bool
+	}{
+		{apiv1.Reason_timeout, sandbox.MaxFrozen / 2, true},
+		{apiv1.Reason_timeout, 2 * sandbox.MaxFrozen, false},
+		{apiv1.Reason_completed, 2 * sandbox.MaxFrozen, true},
+	} {
+		run(t, func(t *testing.T, b *bench) {
+			f := b.launch("k")
+			f.reason = c.reason
+			f.flood(2 * minKeptBytes / pieceBytes)
+			time.Sleep(c.wait)
+			require.Equal(t, c.wait > sandbox.MaxFrozen, b.Running()[0].ElapsedS == 0, c)
+			var exit *apiv1.ExecEvent_Exit
+			require.NoError(t, b.Exec(t.Context(), request("k"), func(event *apiv1.ExecEvent) error {
+				exit = event.Exit
+				return nil
+			}))
+			require.Equal(t, c.reason, exit.Reason)
+			require.Equal(t, c.scorable, sandbox.Scorable(exit.Usage), c)
+		})
+	}
 }
 
 func TestAKilledCommandThatGoesOnPrintingStaysWithinTheLimit(t *testing.T) {

@@ -342,7 +342,10 @@ func (t *Table) Running() (list []*apiv1.Details_Command) {
 	for _, e := range t.log.active {
 		if e.running != nil {
 			c := e.running.listed.CloneVT()
-			c.Pid, c.ElapsedS = e.pid, e.running.command.Elapsed().Seconds()
+			c.Pid = e.pid
+			if e.output.heldUp() <= sandbox.MaxFrozen {
+				c.ElapsedS = e.running.command.Elapsed().Seconds()
+			}
 			list = append(list, c)
 		}
 	}
