@@ -22,8 +22,11 @@ The reproduction runs that machine's share, 400 workers on 8 cores, while a real
 | 0.4.0 | 526 | 6.7 s | 9,747 |
 | sandboxes weigh as a quarter of the workers; a ping of the spawner; no burst once a third of the last 3 s of starts were late | 5 | 2.1 s | 10,695 |
 | and a slow host allows half of what it finished in 400 ms, once a tenth were late | 0 | 1.0 s | 11,597 |
+| the same once every sandbox also had a meter of stalls, with the machine's load average at 170 | 0 | 1.2 s | 8,176 |
+| all that follows, with the load average at 190 | 0 | 1.8 s | 6,609 |
 
-The stricter host accepts more, since less of its CPU goes on work that is waiting.
+The second step accepted more than the first. The later runs are not comparable with those, since the machine was far busier.
+No run lost a sandbox.
 
 Not built:
 
@@ -40,16 +43,30 @@ The ping waits behind the same orders, and for the same CPUs, as a start. It cos
 ## Renewals
 
 Refusing early is what keeps leases. Besides, a worker whose lease is 3 s old boosts its session until it is renewed, so it goes ahead of its host's starts.
-That works only where the kernel groups sessions. No run above renewed late, so what it gains by itself is not measured.
+That works only where the kernel groups sessions. Only a few renewals were late in any run, and what it gains by itself is not measured.
 
 ## Wrong guesses
 
 - The first window looked back 3 s to call a host slow, and so took over a second to notice. It now also looks at the last 400 ms.
 - One run at 80% had starts of 15 s. Workers of 0.4.0, in another cluster on the machine, had put the shared weight back to 1024. That run is what the window gains without the weight: too little.
 
+## The moment that the CPU goes
+
+What a host accepts before it notices is what starts latest. With 75% taken for 5 s, three times, 40 started over 3 s late. Then a host counted as slow once many starts had waited
+for 100 to 200 ms, and sandboxes weighed twice as much: 23 did. The load average was over 200 in both runs, so that difference may be chance.
+
+- **A host that finished next to nothing looked like one in a passing stall**, and took a whole burst. It now stays slow until it has caught up.
+- **A stall must not count as slowness.** The first rule refused a quarter of the creates in a simulated stall of 1.5 s. So a slow host is one that goes on finishing starts, late.
+- **The guard's looks at idle sandboxes** took a fifth of the CPU that was left at 80%. They now wait until the worker's sandboxes have used some CPU together, and take 6%.
+- **A short scheduler slice for helpers** (200 µs) was tried once, and gave 62 late starts at a load average of 380. That shows nothing either way, and it was not kept.
+- **The weight grows only beyond 64 workers**, since spinning sandboxes with a large weight would slow a small cluster that is pinned to a few CPUs.
+
 ## What remains
 
-Idle workers cost CPU whatever they refuse: 200 of them used 0.6 of a core, a quarter of it on the guard's looks at idle sandboxes. A host that has less left than that cannot keep its promises.
+- The whole reproduction, of 400 workers, ran twice on the busy machine, before the last two changes. It lost nothing, but 4 and 5 of about 40,000 started over 3 s late, where 1,300 had.
+  In the second run the one that was shown had been accepted in the first second of the fault. It has yet to pass on a quiet machine.
+- With 80% taken, 125 started late, before the last changes. With 60% taken in slices of up to 800 ms, 6 did. Neither lost a sandbox or a lease.
+- Idle workers cost CPU whatever they refuse: 200 of them used over half a core. A host that has little more left than that starts what it has accepted slowly.
 
 ## Deaths
 

@@ -35,16 +35,16 @@ const workerShares, mostShares = 1024, 1 << 18
 
 // sandboxShares weighs all of a host's sandboxes together against its workers, under v1.
 //
-// Beside a few workers they weigh no more than one does on each CPU, however many spin. Beside hundreds, that would leave
+// Beside a few dozen workers they weigh no more than one does on each CPU, however many spin. Beside hundreds, that would leave
 // them no CPU to start or die on whenever the host is short of it. So they weigh as a fraction of the workers, up to a
 // bound that still leaves any one worker a seventeenth of a CPU. See journal/starved-host.md.
 func sandboxShares(workers, cpus int, sessionsGrouped bool) int {
-	const workersPerShare, mostPerCPU = 2, 16
+	const fewWorkers, workersPerShare, mostPerCPU = 64, 2, 16
 	least := cpus // each of a worker's threads has its own shares
 	if sessionsGrouped {
 		least = 1
 	}
-	return min(workerShares*max(least, min(workers/workersPerShare, mostPerCPU*cpus)), mostShares)
+	return min(workerShares*max(least, min((workers-fewWorkers)/workersPerShare, mostPerCPU*cpus)), mostShares)
 }
 
 // countWorkers counts the cgroups under all workers' together, by its links. It includes any that have lately stopped.
