@@ -74,3 +74,11 @@ An image's mend needs inodes that are 2,048 apart, and a host's are not. These w
 | a view made at each start, as first built | 692, 816, 595 |
 
 Later runs, at a load of over 200, could not tell the two mends apart: one build gave from 218 to 1,370. By `strace`, a start in a kept view mounts no overlay and no cgroup, and its remount takes about 0.3 ms.
+
+The CPU of the bench's own processes moved less. In three turns, from the busiest to the quietest:
+
+| ms for each start | |
+|---|---|
+| a shared root, with the cgroups mounted at each start | 12.0, 5.4, 5.4 |
+| a view made at each start | 9.0, 7.1, 5.3 |
+| a kept view | 10.3, 4.9, 3.6 |
