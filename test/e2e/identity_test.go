@@ -55,7 +55,7 @@ func TestACellThatHasLostItsLedgerAndItsStoreIsRebuiltUnderItsWorkersID(t *testi
 		require.NoError(t, os.MkdirAll(filepath.Join(c.DefaultStore(), "cell-0"), 0o700))
 		require.NoError(t, os.WriteFile(filepath.Join(c.DefaultStore(), "cell-0", "id-"+cellID), nil, 0o600))
 	})
-	awaitReason(a, "its store belongs to the cell " + cellID)
+	awaitReason(a, "its store belongs to the cell "+cellID)
 	found, accepted := filepath.Join(ledgers[0].Dir, "loss-found"), filepath.Join(ledgers[0].Dir, "accept-loss")
 	within(t, patience, "a loss-found that names the workers' ID", func() bool {
 		loss, _ := os.ReadFile(found)
