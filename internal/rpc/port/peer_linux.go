@@ -33,13 +33,16 @@ type (
 	}
 )
 
+// loopbackIndex is the same in every network namespace. Naming it also finds a socket that is bound to that device.
+const loopbackIndex = 1
+
 var errPeerGone = errors.New("no process of this machine has the connection's other end open")
 
 // peerOf asks the kernel about the other end of a loopback connection. The netlink package's own SocketGet would scan
 // every socket of the machine.
 func peerOf(conn net.Conn) (peer socketState, err error) {
 	ours, theirs := conn.LocalAddr().(*net.TCPAddr).AddrPort(), conn.RemoteAddr().(*net.TCPAddr).AddrPort()
-	query := socketQuery{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, ID: socketID{Cookie: ^uint64(0)}}
+	query := socketQuery{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, ID: socketID{Interface: loopbackIndex, Cookie: ^uint64(0)}}
 	if theirs.Addr().Unmap().Is4() {
 		query.Family = unix.AF_INET
 	}

@@ -3,11 +3,29 @@ package port
 import (
 	"net"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
+
+func TestACallerThatIsBoundToTheLoopbackDeviceIsFound(t *testing.T) {
+	listener, err := Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { require.NoError(t, syscall.BindToDevice(int(fd), "lo")) })
+	}}
+	caller, err := dialer.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer caller.Close()
+	conn, err := listener.Accept()
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = peerOf(conn)
+	require.NoError(t, err)
+}
 
 func TestTheKernelSaysWhoIsCallingAndWhetherTheyAreStillThere(t *testing.T) {
 	listener, err := ListenForOwner("127.0.0.1:0")
