@@ -3,6 +3,7 @@ package gateway
 import (
 	"encoding/base64"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -61,18 +62,29 @@ func confineHeaders(resp *http.Response, prefix string) {
 	confineRedirect(resp, prefix)
 }
 
+// escapedCookie is a name and a quoted value with escapes, as Python's servers write them. Go's parser refuses those.
+var escapedCookie = regexp.MustCompile(`^([\w.-]+=)("(?:[^"\\;[:cntrl:]]|\\[\w"\\])*")(;.*)?$`)
+
 // confineCookies drops those that cannot be parsed, since clients would each read them in their own way.
 func confineCookies(resp *http.Response, prefix string) {
-	cookies := resp.Cookies()
+	lines := resp.Header.Values("Set-Cookie")
 	resp.Header.Del("Set-Cookie")
-	for _, cookie := range cookies {
+	for _, line := range lines {
+		var keptValue string
+		if parts := escapedCookie.FindStringSubmatch(line); parts != nil {
+			line, keptValue = parts[1]+parts[3], parts[2]
+		}
+		cookie, err := http.ParseSetCookie(line)
+		if err != nil {
+			continue
+		}
 		cookie.Domain = ""
 		if strings.HasPrefix(cookie.Path, "/") {
 			cookie.Path = prefix + cookie.Path
 		} else {
 			cookie.Path = "" // which means the request's own directory
 		}
-		resp.Header.Add("Set-Cookie", cookie.String())
+		resp.Header.Add("Set-Cookie", strings.Replace(cookie.String(), "=", "="+keptValue, 1))
 	}
 }
 

@@ -100,3 +100,9 @@ func TestASandboxCanNeitherImitateTheSchedulerNorSetCookiesForOthers(t *testing.
 	require.Empty(t, imitation.Header.Values("Clear-Site-Data"))
 	require.Empty(t, imitation.Trailer.Values("Set-Cookie"))
 }
+
+func TestACookieThatPythonHasQuotedIsKeptAndConfined(t *testing.T) {
+	resp := &http.Response{Header: http.Header{"Set-Cookie": {`a="x\073 \"y\""; Path=/; Domain=example.com`, `b="x; Path=/"`, `c="\" Path=/ d="e"`}}}
+	confineCookies(resp, "/port")
+	require.Equal(t, []string{`a="x\073 \"y\""; Path=/port/`}, resp.Header.Values("Set-Cookie"))
+}
