@@ -7,6 +7,8 @@ from ._types import ExecResult, Reason
 
 _MAX_ARGUMENT_BYTES = 1 << 20  # more than Linux takes, and less than the platform does
 _FAILED_TO_START_CODE = 127
+# For a task that names no limit, and so has the whole host under Docker.
+MEMORY_WITH_NO_LIMIT_MIB = 2048
 
 
 def failure_to_start(command: Sequence[str]) -> ExecResult | None:

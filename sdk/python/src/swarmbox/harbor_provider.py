@@ -17,7 +17,7 @@ from harbor.environments.capabilities import (
 )
 from harbor.models.task.config import NetworkMode
 
-from ._adapters import check_scorable, failure_to_start
+from ._adapters import MEMORY_WITH_NO_LIMIT_MIB, check_scorable, failure_to_start
 from ._client import AsyncClient
 from ._errors import Conflict, SandboxLost
 from ._sandbox import AsyncSandbox
@@ -29,7 +29,6 @@ _ALLOWED_PORTS = 80, 443
 _MAX_DOWNLOAD_BYTES = 1 << 30
 _MAX_OUTPUT_BYTES = 16 << 20
 # For a task that names no limit, and so has the whole host under Docker.
-_MEMORY_WITH_NO_LIMIT_MIB = 2048
 _CPU_WITH_NO_LIMIT_MILLIS, _CPU_REQUEST_MILLIS = 4000, 1000
 _DISK_WITH_NO_LIMIT_MIB, _DISK_REQUEST_MIB = 64 << 10, 4 << 10
 # GNU tar exits with 1 for these, and with 2 if it failed. Other tars fail with 1.
@@ -99,7 +98,7 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
             env=self._startup_env(),
             labels={"task": self.environment_name, "trial": self.session_id},
             cpu_millis=round(1000 * (self._effective_cpus or 0)),
-            memory_mib=self._effective_memory_mb or _MEMORY_WITH_NO_LIMIT_MIB,
+            memory_mib=self._effective_memory_mb or MEMORY_WITH_NO_LIMIT_MIB,
             disk_mib=self._effective_storage_mb or 0,
             timeout_s=self._sandbox_timeout_s,
             allow_network=self._destinations(),
@@ -216,7 +215,7 @@ class SwarmboxEnvironment(BaseEnvironment):  # type: ignore[misc]
             self._spoiled = error
         if done.memory_kills and not self._effective_memory_mb:
             self._spoiled = SandboxLost(
-                f"the task names no memory_mb, and needed over {_MEMORY_WITH_NO_LIMIT_MIB} MiB: "
+                f"the task names no memory_mb, and needed over {MEMORY_WITH_NO_LIMIT_MIB} MiB: "
                 "set that in task.toml, or give --override-memory-mb"
             )
         if self._spoiled:

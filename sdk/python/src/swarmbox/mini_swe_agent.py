@@ -10,8 +10,9 @@ from typing import Any
 from minisweagent.exceptions import Submitted
 from pydantic import BaseModel
 
-from ._adapters import check_scorable, failure_to_start
+from ._adapters import MEMORY_WITH_NO_LIMIT_MIB, check_scorable, failure_to_start
 from ._blocking import Client
+from ._errors import SandboxLost
 from ._types import Job, Reason
 
 _RUN = "mini-swe-agent"
@@ -46,7 +47,7 @@ class SwarmboxEnvironment:
             image=config.image,
             env=config.env,
             cpu_millis=config.cpu_millis,
-            memory_mib=config.memory_mib,
+            memory_mib=config.memory_mib or MEMORY_WITH_NO_LIMIT_MIB,
             timeout_s=config.sandbox_timeout_s,
             allow_network=config.allow_network,
         )
@@ -66,6 +67,10 @@ class SwarmboxEnvironment:
             command, cwd=cwd or self.config.cwd, timeout_s=timeout
         )
         check_scorable(done)
+        if done.memory_kills and not self.config.memory_mib:
+            raise SandboxLost(
+                f"the environment names no memory_mib, and needed over {MEMORY_WITH_NO_LIMIT_MIB}"
+            )
         output = (done.stdout + done.stderr).decode(errors="replace")
         first_line, _, rest = output.lstrip().partition("\n")
         if done.ok and not done.truncated and first_line.strip() == _SUBMIT:

@@ -6,8 +6,32 @@ import sys
 import tarfile
 from pathlib import Path
 
-from ..cluster import REPOSITORY, up
+import pytest
+
+from swarmbox import SandboxLost
+
+from ..cluster import REPOSITORY, Cluster, up
 from ..registry import extend_debian
+
+
+def test_the_model_is_shown_only_a_memory_limit_that_was_named(
+    cluster: Cluster, registry: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("SWARMBOX_URL", ",".join(cluster.urls))
+    monkeypatch.setenv("MSWEA_GLOBAL_CONFIG_DIR", str(tmp_path))  # which the import makes
+    from swarmbox.mini_swe_agent import SwarmboxEnvironment
+
+    def code_of_taking(mib: int, limit_mib: int = 0) -> object:
+        box = SwarmboxEnvironment(image=f"{registry}/debian:test", memory_mib=limit_mib)
+        try:
+            done = box.execute({"command": f"dd if=/dev/zero of=/dev/null bs={mib}M count=1"})
+            return done["returncode"]
+        finally:
+            box.cleanup()
+
+    assert (code_of_taking(700), code_of_taking(700, limit_mib=256)) == (0, 137)
+    with pytest.raises(SandboxLost, match="names no memory_mib"):
+        code_of_taking(2100)
 
 
 def test_it_fixes_the_bug_though_schedulers_are_killed(registry: str, tmp_path: Path) -> None:
