@@ -15,7 +15,7 @@ demo: build
 	bin/swarmbox demo
 
 # quick needs no root, and none of its tests waits on the wall clock: they have no time, or their own.
-QUICK_PACKAGES := claim/... results/segment ledger/state ledger/raftlog/core sandbox scheduler/gateway/runcode scheduler/placement \
+QUICK_PACKAGES := claim/... results/segment ledger/state ledger/raftlog/core sandbox proxy/runcode scheduler/placement \
 	scheduler/dispatch timing worker/admission worker/lease lab/bench/report lab/bench/workload lab/history lab/history/check \
 	async/batch memory/... process/version rpc/credentials rpc/redial topology wal
 quick:
