@@ -542,9 +542,9 @@ Each test keeps its fault, its waits, its sizes and its verdict. Each was seen t
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| `racedNewLife` | As proposed above: a worker's unfinished processes that no client killed date its fence, and only an exit from a second before it until its last death is excused. Two stories plant a result that is dropped 3 s before the fence, and one just after it. | |
-| `mayHaveAbandoned` | Counts only faults between the sandbox's own worker and its key's home cell, and is cut to what the old rule excused. Four stories that the old rule excused now break `P9.explained`. | |
-| `Cluster.pause` of the independent check | With seed 5108 two pauses hit one worker, and the shorter one's end woke it while the record said that it was stopped. A node now goes on only when its last pause ends, so the fault is what the judge takes it for. | |
+| `racedNewLife` | As proposed above: a worker's unfinished processes that no client killed date its fence, and only an exit from a second before it until its last death is excused. Two stories plant a result that is dropped 3 s before the fence, and one just after it. | Stricter. Its first condition is the old rule, so it can excuse nothing new, and the rest is the proposal word for word. |
+| `mayHaveAbandoned` | Counts only faults between the sandbox's own worker and its key's home cell, and is cut to what the old rule excused. Four stories that the old rule excused now break `P9.explained`. | Stricter. Its times lie within the old ones, and a shorter interval never excuses more. Its home cell is the first map's, so it must follow the map once ranges move. |
+| `Cluster.pause` of the independent check | With seed 5108 two pauses hit one worker, and the shorter one's end woke it while the record said that it was stopped. A node now goes on only when its last pause ends, so the fault is what the judge takes it for. | As strict. No draw or time changed, and every pause of every plan ends through this count. |
 
 ## The independent check put a damaged segment back
 
@@ -555,19 +555,19 @@ Each test keeps its fault, its waits, its sizes and its verdict. Each was seen t
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| `sdk_e2b_late_write_undoes_removal`, and the two conformance tests of a held write | One test holds a write, a command and input between the proxy and the scheduler, where the network now is. A relay in front of the proxy is no longer covered: a held call and a new one are the same bytes. | |
-| `test_a_scheduler_that_is_stopped_answers_e2b_and_run_code`, `test_a_refusal_and_a_loss_are_504` | They wanted an error that is not scored. Their successors want the right answer, with a scheduler and a worker killed. | |
-| `test_commands` | A timeout of 0.5 s may be tried five times, since a start that is 0.3 s late now reads as the platform's fault. | |
-| `TestOnlyACommandThatIsSeenToOverrunTimesOut` | Cuts up to 0.35 s before the deadline must be caught, where it was 1.1 s. It no longer wants a timeout over round trips of 0.4 to 1.9 s, where nothing can be known in time. | |
+| `sdk_e2b_late_write_undoes_removal`, and the two conformance tests of a held write | One test holds a write, a command and input between the proxy and the scheduler, where the network now is. A relay in front of the proxy is no longer covered: a held call and a new one are the same bytes. | As strict for the link that is left. That a relay before the proxy voids the promise is in docs/e2b.md. |
+| `test_a_scheduler_that_is_stopped_answers_e2b_and_run_code`, `test_a_refusal_and_a_loss_are_504` | They wanted an error that is not scored. Their successors want the right answer, with a scheduler and a worker killed. | Stricter: an answer that was only not scored must now be right. |
+| `test_commands` | A timeout of 0.5 s may be tried five times, since a start that is 0.3 s late now reads as the platform's fault. | **Looser, and left so.** One try would fail a right answer on a busy machine. Each other try must now give the one error that says that its time was nearly up, and the test below has this timeout with no second try. |
+| `TestOnlyACommandThatIsSeenToOverrunTimesOut` | Cuts up to 0.35 s before the deadline must be caught, where it was 1.1 s. It no longer wants a timeout over round trips of 0.4 to 1.9 s, where nothing can be known in time. | Stricter about cuts. **Not as strict** about slow links and early cuts, whose cases were dropped. They are back, and over a slow link a call must fail as the platform's before its deadline. A real overrun there was scored, and no longer is. |
 ## A quicker `make test`
 
 No seed, deadline, load or rule has changed. [test-time.md](test-time.md) has the times.
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| The heavy and outage scenarios | One begins when the last one's cluster has fallen idle, and not when it has stopped. Idle clusters stop together after the wave. | |
-| All scenarios | The waves' order is outage, steady, heavy. The simulation, the models and lint run beside them, on half of the cores at idle priority. | |
-| The known issues | They run by `make known`. `make test` still compiles them and checks their list, which is all that could fail it. | |
+| The heavy and outage scenarios | One begins when the last one's cluster has fallen idle, and not when it has stopped. Idle clusters stop together after the wave. | As strict. Each runs the same checks to their end, and more load beside it excuses nothing. |
+| All scenarios | The waves' order is outage, steady, heavy. The simulation, the models and lint run beside them, on half of the cores at idle priority. | Every step of the old `make test` still runs. **Not as strict** in one way: the script passed unless it had written `FAILED`, so a killed step or a full disk passed. It now needs each step's `passed`. |
+| The known issues | They run by `make known`. `make test` still compiles them and checks their list, which is all that could fail it. | As strict: only their list could fail it, and `make lint` checks that. |
 
 ## A `pids` cgroup in place of `RLIMIT_NPROC`
 

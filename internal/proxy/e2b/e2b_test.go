@@ -123,12 +123,20 @@ func TestOnlyACommandThatIsSeenToOverrunTimesOut(t *testing.T) {
 		blamed                  bool
 	}{
 		{timeout: 100 * ms, cutAfter: never, blamed: true},
+		{timeout: 500 * ms, cutAfter: never, trip: 50 * ms, blamed: true},
 		{timeout: time.Second, cutAfter: 0},
+		{timeout: time.Second, cutAfter: 200 * ms},
 		{timeout: time.Second, cutAfter: never, blamed: true},
 		{timeout: 6 * time.Second, cutAfter: 5650 * ms},
 		{timeout: 6 * time.Second, cutAfter: never, withheld: 300 * ms},
 		{timeout: 6 * time.Second, cutAfter: never, trip: 80 * ms, blamed: true},
+		{timeout: time.Minute, cutAfter: 0},
+		{timeout: time.Minute, cutAfter: 12 * time.Second},
 		{timeout: time.Minute, cutAfter: 59400 * ms},
+		// On such links the worker's word cannot come in time, so the call must fail as the platform's.
+		{timeout: 500 * ms, cutAfter: never, trip: 200 * ms},
+		{timeout: time.Minute, cutAfter: never, trip: 300 * ms},
+		{timeout: time.Minute, cutAfter: never, trip: 950 * ms},
 		{timeout: time.Minute, cutAfter: never, trip: 150 * ms, blamed: true},
 		{timeout: time.Minute, cutAfter: never, withheld: 100 * ms, blamed: true},
 		{timeout: 30 * time.Minute, cutAfter: never, withheld: sandbox.MaxFrozen - 300*ms},

@@ -109,7 +109,9 @@ def test_commands(box: e2b.Sandbox) -> None:
         """A start that a busy machine delays is the platform's fault, and a trainer tries again."""
         with pytest.raises(e2b.SandboxException) as raised:
             box.commands.run("sleep 600", timeout=0.5)
-        return isinstance(raised.value, e2b.TimeoutException)
+        timed_out = isinstance(raised.value, e2b.TimeoutException)
+        assert timed_out or "the call's time is nearly up" in str(raised.value)
+        return timed_out
 
     assert any(times_out() for _ in range(5))
     eventually(lambda: not box.commands.list())
