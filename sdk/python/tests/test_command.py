@@ -7,6 +7,7 @@ import http.server
 import os
 import secrets
 import signal
+import ssl
 import threading
 import urllib.request
 from collections.abc import Iterator
@@ -143,20 +144,27 @@ async def test_commands_run_once_and_lose_no_output_as_schedulers_fail(
                 cluster.signal("scheduler", index, signal.SIGCONT)
 
 
-def test_a_port_inside_is_reached_and_sees_no_token(client: swarmbox.Client) -> None:
+def test_a_port_inside_is_reached_and_sees_no_token() -> None:
     server = """import http.server as h
 class Echo(h.BaseHTTPRequestHandler):
     def do_GET(self):
         self.send_response(200); self.end_headers()
         self.wfile.write(f"{self.path} {self.headers}".encode())
 server = h.HTTPServer(("", 8000), Echo); print(flush=True); server.serve_forever()"""
-    with client.start() as box:
-        next(box.spawn(["python3", "-c", server]).output())
-        tokens = dict.fromkeys(["Authorization", "X-API-Key", "X-Access-Token"], "secret")
-        request = urllib.request.Request(box.url(8000) + "a?b", headers=tokens)
-        with urllib.request.urlopen(request) as response:
-            seen = response.read()
-    assert seen.startswith(b"/a?b ") and b"secret" not in seen
+    with up("--workers=1", "--tls") as cluster:
+        ca_file = cluster.directory / "credentials/client/ca.pem"
+        token = ca_file.with_name("token").read_text().strip()
+        headers = dict.fromkeys(["X-API-Key", "X-Access-Token"], token)
+        headers |= {"Authorization": f"Bearer {token}", "Cookie": "its=own"}
+        tls = ssl.create_default_context(cafile=ca_file)
+        tls.check_hostname = False  # the URL has an address, and the certificate a name
+        client = swarmbox.Client(cluster.urls, ca_file=ca_file, token=token)
+        with client, client.start() as box:
+            next(box.spawn(["python3", "-c", server]).output())
+            request = urllib.request.Request(box.url(8000) + "a?b", headers=headers)
+            with urllib.request.urlopen(request, context=tls) as response:
+                seen = response.read().decode()
+    assert seen.startswith("/a?b ") and "its=own" in seen and token not in seen
 
 
 def test_only_named_destinations_are_reached() -> None:
