@@ -12,6 +12,7 @@ All of it ran on real processes, on a machine with a load of 150 to 300.
 | Both schedulers stopped for 2.2 s, under a command that prints 30 MB and needs 2.6 s of its 4 | It blocked on its output and read `timeout`, through E2B and through the SDK. | A timeout has its longest such wait in `frozen_s`. Through E2B, 8 of 9 were then not scored, and through the SDK 3 of 5. |
 | mini-swe-agent with no limit named | It had the 512 MiB that Harbor's adapter used to invent. | As Harbor's. |
 | A cookie that Python has quoted, such as `"x\073y"` | The port proxy dropped it. | It is kept and confined. |
+| SIGHUP or SIGQUIT for every process of a job | The keeper died of it, and so killed the trainer before its handler had run. | The keeper outlives both. |
 | A caller that is bound to the device `lo` | Its connection was reset. | It is found. |
 | `scripts/test`, with a step killed or the disk full (the first with a stub for `make`) | It passed. | It needs each step's word. |
 

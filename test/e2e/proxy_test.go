@@ -48,6 +48,12 @@ func TestProxy(t *testing.T) {
 		require.Contains(t, trainer.signal(syscall.SIGTERM).exits(3).stdout.String(), `"stdout":"saved\n"`)
 	})
 
+	t.Run("a signal for every process leaves the trainer time to act", func(t *testing.T) {
+		for _, signal := range []string{"HUP", "QUIT", "TERM"} {
+			proxy(t, "--", "bash", "-c", `trap 'sleep 0.2; exit 3' $0; kill -$0 $PPID $$`, signal).exits(3)
+		}
+	})
+
 	for _, victim := range []string{"proxy", "keeper", "group", "trainer"} {
 		t.Run("no descendant outlives or sees the death of the "+victim, func(t *testing.T) {
 			left, scored := newSleepers(), filepath.Join(t.TempDir(), "scored")

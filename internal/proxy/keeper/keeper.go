@@ -43,6 +43,7 @@ const exitCannotRun, exitNotFound, exitSignalled = 126, 127, 128
 // Keep is the keeper's process. link is its socket to the server, and group is the server's process group.
 func Keep(link, group int, command []string) (exitCode int, _ error) {
 	syscall.CloseOnExec(link)
+	catchSignals() // a service manager may signal every process, and the command must have time to act on it
 	if err := adoptOrphans(); err != nil {
 		return exitCannotRun, err
 	}

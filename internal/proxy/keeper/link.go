@@ -20,12 +20,22 @@ const Subcommand = "keeper"
 
 var passedSignals = []os.Signal{unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGUSR1, unix.SIGUSR2}
 
+func catchSignals() <-chan os.Signal {
+	signals := make(chan os.Signal, len(passedSignals))
+	for _, s := range passedSignals {
+		if !signal.Ignored(s) { // as under nohup, and then the command ignores it too
+			signal.Notify(signals, s)
+		}
+	}
+	return signals
+}
+
 // A Link is the server's side of a keeper.
 type Link struct {
 	socket  int
 	keeper  int
 	sockets atomic.Uint64
-	signals chan os.Signal
+	signals <-chan os.Signal
 }
 
 // Start starts a command under a keeper. This process must have no other children.
@@ -40,12 +50,7 @@ func Start(command, env []string) (*Link, error) {
 	}
 	defer unix.Close(ends[1])
 	unix.CloseOnExec(ends[0])
-	l := &Link{socket: ends[0], signals: make(chan os.Signal, len(passedSignals))}
-	for _, s := range passedSignals {
-		if !signal.Ignored(s) { // as under nohup, and then the command ignores it too
-			signal.Notify(l.signals, s)
-		}
-	}
+	l := &Link{socket: ends[0], signals: catchSignals()}
 	// With a name and a process group of its own, the keeper survives what is aimed at the server's.
 	cmd := &exec.Cmd{
 		Path: "/proc/self/exe", Args: append([]string{Subcommand, Subcommand, strconv.Itoa(ends[1]), strconv.Itoa(unix.Getpgrp())}, command...),
