@@ -7,6 +7,7 @@
 package server
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -35,6 +36,7 @@ type Server struct {
 type process struct {
 	cmd            *exec.Cmd
 	root, lifeline *os.File
+	stat           *os.File // its /proc/PID/stat
 
 	mu       sync.Mutex
 	reports  int // the pipe on which it names each file whose read has failed, before it fails the read; -1 once it has ended
@@ -135,8 +137,9 @@ func start() (_ *process, err error) {
 		return nil, err
 	}
 	p.cmd = cmd
+	p.stat, err = os.Open(fmt.Sprintf("/proc/%d/stat", cmd.Process.Pid))
 	go cmd.Wait() // how it ended makes no difference
-	return p, nil
+	return p, err
 }
 
 func mount(connection int) (*os.File, error) {
@@ -162,10 +165,25 @@ func (p *process) failure(name string) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.readReports()
-	if p.failures[name] == nil && p.reports < 0 {
+	if p.failures[name] == nil && (p.reports < 0 || p.isDying()) {
 		return errEnded
 	}
 	return p.failures[name]
+}
+
+// isDying is true from the moment of a kill or a crash. Reads fail from then on, and its pipe closes only later.
+func (p *process) isDying() bool {
+	var buffer [2048]byte
+	n, _ := p.stat.ReadAt(buffer[:], 0)
+	fields := strings.Fields(string(buffer[bytes.LastIndexByte(buffer[:n], ')')+1 : n]))
+	const exitCode = 52 - 3 // proc_pid_stat(5) counts from 1, and from before the name
+	if len(fields) <= exitCode {
+		return true
+	}
+	// A process that is only stopped has that signal there.
+	code, _ := strconv.Atoi(fields[exitCode])
+	status := syscall.WaitStatus(code)
+	return status.ExitStatus() > 0 || status.Signal() == syscall.SIGKILL
 }
 
 func (p *process) readReports() {
@@ -203,6 +221,7 @@ func (p *process) stop() {
 	}
 	p.lifeline.Close()
 	p.root.Close()
+	p.stat.Close()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.closeReports()
