@@ -58,6 +58,37 @@ func TestAViewThatIsUsedAgainShowsTheRootAsItIsNow(t *testing.T) {
 	}
 }
 
+func TestAViewThatIsUsedAgainHasWhatTheHostHasPutBack(t *testing.T) {
+	needRoot(t)
+	t.Parallel()
+	dir := tinyRoot(t)
+	require.NoError(t, unix.Mkfifo(dir+"/etc/deep/fifo", 0o644))
+	h := enclose(t, linux.Config{Slots: 1, Spares: 1, Roots: map[string]string{"tiny": dir}})
+	run := func(script string) string {
+		time.Sleep(30 * time.Millisecond) // files' times move in ticks of up to 10 ms
+		s := h.Begin(inRoot("tiny", false, script))
+		defer func() { <-s.Gone() }()
+		return string(s.Wait().GetStdout())
+	}
+	for _, name := range []string{"/etc/deep/fifo", "/fifo"} {
+		for i := range 3 {
+			require.NoError(t, os.Remove(dir+name))
+			require.NoError(t, unix.Mkfifo(dir+name, 0o644))
+			fifo, err := os.OpenFile(dir+name, os.O_RDWR, 0)
+			require.NoError(t, err)
+			defer fifo.Close()
+			fmt.Fprintln(fifo, i)
+			require.Equal(t, fmt.Sprintln(i), run("timeout 5 head -n1 "+name), name)
+		}
+	}
+	want := run("cat /top")
+	require.NoError(t, os.Rename(dir+"/top", dir+"/away"))
+	run(":")
+	run(":")
+	require.NoError(t, os.Rename(dir+"/away", dir+"/top"))
+	require.Equal(t, want, run("cat /top"))
+}
+
 func TestAPrivateRootHasTheHostsInodeNumbers(t *testing.T) {
 	t.Parallel()
 	const script = "stat -c %i /usr/bin /usr/bin/env /usr/lib"

@@ -107,14 +107,31 @@ static const char *path_of(const struct view *view, const struct view_step *step
     return step->target + strlen(view->steps[0].target);
 }
 
-// A mount holds on to what it shows, even if the host replaces that.
+// A file's time can be a tick behind the clock.
+static bool is_unchanged(const char *path, int64_t since_ns) {
+    struct stat status;
+    return stat(path, &status) == 0 && status.st_ctim.tv_sec * 1000000000L + status.st_ctim.tv_nsec + LONGEST_TICK_NS < since_ns;
+}
+
+// A mount holds on to what it shows and to the directories above it, even if the host replaces those.
+static bool is_current_at(const char *path, bool is_watched, int64_t made_ns) {
+    struct stat status;
+    // A FIFO's own time moves with each write.
+    if (is_watched ? !is_unchanged(path, made_ns) : stat(path, &status) < 0 || status.st_nlink == 0) return false;
+    char above[strlen(path) + 1];
+    strcpy(above, path);
+    for (char *slash; (slash = strrchr(above, '/')) > above;) {
+        *slash = '\0';
+        if (!is_unchanged(above, made_ns)) return false;
+    }
+    return true;
+}
+
 static bool is_current(const struct view *view, int64_t made_ns) {
-    for (const struct view_step *step = view->steps; step < view->steps + view->step_count; step++) {
-        struct stat status;
-        if (!step->is_watched) continue;
-        if (stat(path_of(view, step), &status) < 0) return false;
-        // A file's time can be a tick behind the clock.
-        if (status.st_ctim.tv_sec * 1000000000L + status.st_ctim.tv_nsec + LONGEST_TICK_NS >= made_ns) return false;
+    const char *root = view->steps[0].target;
+    for (const struct view_step *step = view->steps + 1; step < view->steps + view->step_count; step++) {
+        bool is_inside = strncmp(step->target, root, strlen(root)) == 0;
+        if (is_inside && !is_current_at(path_of(view, step), step->is_watched, made_ns)) return false;
     }
     return sys_has_its_cgroups();
 }
@@ -133,11 +150,12 @@ void take_view(int root, const char *berth, struct request *request) {
         must(unshare(CLONE_NEWNS), "make a mount namespace");
         kept = must(openat(proc, "self/ns/mnt", O_RDONLY | O_CLOEXEC), "open the mount namespace");
         attach_sys();
-        for (int i = 0; i < view->step_count; i++) follow(&view->steps[i]);
+        bool is_whole = true; // or else it is not kept, since what has left the host may come back
+        for (int i = 0; i < view->step_count; i++) is_whole &= follow(&view->steps[i]);
         must(chdir(view->steps[0].target), "enter the root");
         must(mount_on("sys", "/sys", NULL, MS_MOVE, NULL), "move /sys");
         cover_root(".");
-        send_parts(FRAME_VIEW, made_ns, NULL, 0, kept);
+        if (is_whole) send_parts(FRAME_VIEW, made_ns, NULL, 0, kept);
     }
     close(kept);
     close(proc);
