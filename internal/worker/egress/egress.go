@@ -147,7 +147,7 @@ func (s *server) accept(file *os.File, d sandbox.Destination) {
 	defer context.AfterFunc(s.box.Live, func() { _ = tcp.SetDeadline(time.Now()) })()
 	// A program may connect, send and exit before its connection has been accepted.
 	for ended := false; s.ctx.Err() == nil && (!ended || hasWaiting(tcp)); {
-		conn, err := tcp.AcceptTCP()
+		conn, err := s.acceptDespiteShortage(tcp)
 		switch {
 		case err == nil:
 			s.admit(s.box.End(conn), d)
@@ -158,6 +158,15 @@ func (s *server) accept(file *os.File, d sandbox.Destination) {
 			ctxtime.Sleep(s.ctx, acceptPause)
 		}
 	}
+}
+
+// An accept fails for want of a descriptor even if no connection has come, and that holds up nothing.
+func (s *server) acceptDespiteShortage(listener *net.TCPListener) (*net.TCPConn, error) {
+	conn, err := listener.AcceptTCP()
+	if err != nil && isShortage(err) && hasWaiting(listener) {
+		return despiteShortage(s.ctx, s.box, listener.AcceptTCP)
+	}
+	return conn, err
 }
 
 // hasWaiting reports whether a connection is waiting to be accepted.

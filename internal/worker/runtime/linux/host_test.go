@@ -388,9 +388,18 @@ func TestAKillForMemoryIsCountedThoughTheWorkerIsShortOfDescriptors(t *testing.T
 }
 
 func TestAConnectionWaitsForTheWorkersDescriptors(t *testing.T) {
-	if !inOwnProcess(t) {
-		return
+	if inOwnProcess(t) {
+		connectWithDescriptors(t, 1) // enough to accept, and not to dial
 	}
+}
+
+func TestAConnectionWaitsToBeAccepted(t *testing.T) {
+	if inOwnProcess(t) {
+		connectWithDescriptors(t, 0)
+	}
+}
+
+func connectWithDescriptors(t *testing.T, count int) {
 	server, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer server.Close()
@@ -403,7 +412,7 @@ print("ready", flush=True), input()
 print(socket.create_connection(("127.0.0.1", %d)).recv(2))`, port)}}
 	d := converse(t, s, req)
 	d.hear("ready")
-	restore := leaveDescriptors(t, 1) // enough to accept, and not to dial
+	restore := leaveDescriptors(t, count)
 	d.say("go\n")
 	time.Sleep(2 * time.Second)
 	restore()
