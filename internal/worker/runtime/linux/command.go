@@ -258,7 +258,7 @@ func (c *command) WriteStdin(ctx context.Context, data []byte, last bool) (writt
 // explainClosedStdin blames the command only if its sandbox is still sound.
 func (c *command) explainClosedStdin(err error) error {
 	p := c.process
-	if p.enclosure.fenced() || p.init.peerIsGone() {
+	if p.enclosure.fenced() || !p.awaitInit() {
 		return p.explain(err)
 	}
 	if _, lost := p.vouch(); lost != nil {

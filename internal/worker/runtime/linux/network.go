@@ -158,9 +158,7 @@ func (p *process) loss() error {
 	if p.live.Err() == nil && p.enclosure.fenced() {
 		return sandbox.Unavailable("the worker of sandbox %s has lost its lease", p.id)
 	}
-	if p.init.peerIsGone() { // an init's socket closes before the kernel kills its sandbox
-		<-p.live.Done()
-	}
+	p.awaitInit()
 	if cause := context.Cause(p.live); cause != runtime.ErrEnded {
 		return cause
 	}

@@ -54,6 +54,7 @@ type process struct {
 	berth            *berth
 	container        *container // nil unless it has an image
 	init             channel
+	probe            probe
 	startedUs        int64
 	visits           atomic.Int32
 	dialled          atomic.Int32
@@ -106,6 +107,7 @@ func (e *enclosure) Start(ctx context.Context, id sandbox.ID, spec *sandbox.Spec
 func (e *enclosure) startProcess(ctx context.Context, id sandbox.ID, spec *sandbox.Spec, watch *startWatch) (*process, error) {
 	p := &process{enclosure: e, id: id, env: withThreadPools(spec), outputFiles: spec.OutputFiles, memoryBytes: int64(spec.MemoryMib) << 20, idle: spec.Idle, hasNetwork: len(spec.AllowNetwork) > 0}
 	p.live, p.end = context.WithCancelCause(context.Background())
+	p.probe.answer = make(chan struct{}, 1)
 	p.standing.refusedForks = e.forks.refused()
 	err := p.start(ctx, spec, watch)
 	if err == nil {
@@ -435,6 +437,8 @@ func (p *process) readResult() (*apiv1.Result, error) {
 			unread = append(unread, &apiv1.UnreadFile{Path: p.outputFiles[f.value], Error: describeFileError(unix.Errno(f.number()))})
 		case f.kind == frameWantsBroker:
 			p.enclosure.users.Go(func() { p.provideBroker(f.value) })
+		case f.kind == frameOK && f.value == 0: // that of a start has its time
+			p.probe.noteAnswer()
 		case f.kind == frameSlowToDie:
 			p.noteSlowDeath(&death, f.file)
 		case f.kind == frameEnded:

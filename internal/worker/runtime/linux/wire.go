@@ -203,21 +203,6 @@ func (c channel) hangUp() {
 	_ = c.raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_WR) })
 }
 
-// peerIsGone reports whether receive will fail, once it has returned what has been sent so far.
-func (c channel) peerIsGone() bool {
-	gone := true // if we have closed it
-	_ = c.raw.Control(func(fd uintptr) {
-		events := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
-		for {
-			if _, err := unix.Poll(events, 0); err != unix.EINTR {
-				break
-			}
-		}
-		gone = events[0].Revents != 0
-	})
-	return gone
-}
-
 // stopListening makes receive fail, once it has returned what has been sent so far.
 func (c channel) stopListening() {
 	_ = c.raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RD) })

@@ -62,7 +62,7 @@ struct order {
                        // to a visitor, that the worker has been awake for its command's timeout
         ORDER_SIGNAL,
         ORDER_RESIZE,
-        ORDER_PING // to the spawner, which answers with FRAME_OK
+        ORDER_PING // to the spawner or an init, which answers with FRAME_OK
     } kind;
     int64_t value;
     int fd;

@@ -73,6 +73,10 @@ static void enter_root(struct request *request) {
 }
 
 static void obey_for_sandbox(struct program *program, struct order order) {
+    if (order.kind == ORDER_PING) { // see ../../probe.go
+        if (!fence_has_begun()) send_frame(FRAME_OK, 0, NULL, 0);
+        return;
+    }
     if (order.kind == ORDER_BRANCH) {
         reap_in_background(&program->children); // or the visitor would keep its pid after its end
         if (program->children.has_reaper) return start_visitor(order.fd);

@@ -1,0 +1,36 @@
+package linux
+
+import "sync"
+
+// The kernel closes the pipes and sockets of a killed program just as the program would have. It can kill a sandbox before the
+// socket of its dying init has closed, and a fence can begin a little before the worker's clock says so. Only the init can rule those out.
+
+// A probe asks an init whether it lives. There is one question at a time, so the init never waits for room to answer.
+type probe struct {
+	asking sync.Mutex
+	answer chan struct{} // has room for one
+}
+
+// awaitInit returns true if the init has outlived all that we have seen so far, and its fence has not begun.
+// Otherwise it returns once p.live has ended.
+func (p *process) awaitInit() bool {
+	p.probe.asking.Lock()
+	defer p.probe.asking.Unlock()
+	if p.live.Err() != nil {
+		return false
+	}
+	_ = p.init.order(orderPing, 0) // this fails only in a sandbox that is ending
+	select {
+	case <-p.probe.answer:
+		return true
+	case <-p.live.Done():
+		return false
+	}
+}
+
+func (p *probe) noteAnswer() {
+	select {
+	case p.answer <- struct{}{}:
+	default:
+	}
+}
