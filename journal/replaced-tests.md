@@ -634,3 +634,9 @@ In return it no longer allows a sandbox that read `exited` to read `lost` after 
 | test | change | a non-author's verdict |
 |---|---|---|
 | `TestAWorkerThatCannotStartIsLeftAloneUntilItCan` | It waited for one create to be accepted by the stalled worker, which was the known issue, and wanted none after that. Now none may be accepted there at all. | |
+
+## A connection without descriptors
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| `TestAConnectionWaitsForTheWorkersDescriptors` | It counted the open descriptors to leave one free. On a busy host the worker closed another afterwards, so there was no shortage: 5 runs of 64, on one core. Now only descriptor 0 is below the limit. The wait and the assertions are the same, and it passed 48 runs of 48 there. `TestAConnectionWaitsToBeAccepted` is new. | |

@@ -389,17 +389,18 @@ func TestAKillForMemoryIsCountedThoughTheWorkerIsShortOfDescriptors(t *testing.T
 
 func TestAConnectionWaitsForTheWorkersDescriptors(t *testing.T) {
 	if inOwnProcess(t) {
-		connectWithDescriptors(t, 1) // enough to accept, and not to dial
+		connectWithoutDescriptors(t, true)
 	}
 }
 
 func TestAConnectionWaitsToBeAccepted(t *testing.T) {
 	if inOwnProcess(t) {
-		connectWithDescriptors(t, 0)
+		connectWithoutDescriptors(t, false)
 	}
 }
 
-func connectWithDescriptors(t *testing.T, count int) {
+// Only descriptor 0 is below the limit, so nothing that the worker closes meanwhile can end the shortage.
+func connectWithoutDescriptors(t *testing.T, hasOneToAccept bool) {
 	server, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer server.Close()
@@ -412,10 +413,15 @@ print("ready", flush=True), input()
 print(socket.create_connection(("127.0.0.1", %d)).recv(2))`, port)}}
 	d := converse(t, s, req)
 	d.hear("ready")
-	restore := leaveDescriptors(t, count)
+	var usual syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 1, Max: usual.Max}))
+	if hasOneToAccept {
+		require.NoError(t, os.Stdin.Close())
+	}
 	d.say("go\n")
 	time.Sleep(2 * time.Second)
-	restore()
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual))
 	require.NoError(t, server.(*net.TCPListener).SetDeadline(time.Now().Add(runtimetest.Patience/4)))
 	conn, err := server.Accept()
 	require.NoError(t, err)
