@@ -45,11 +45,13 @@ TEST_PACKAGES ?= $(filter-out %/test/faults %/test/siege,$(shell go list ./...))
 # These hold real sandboxes to deadlines. Other packages' tests can stall every start on the machine,
 # which no fault of theirs explains, so they come last, one at a time.
 TIMED_PACKAGES := %/internal/lab/bench %/test/e2e %/test/planted
+# These take minutes, so they come first.
+LONG_PACKAGES := %/runtime/linux %/raftlog/core %/test/images %/test/operator %/internal/wal
 go_test = $(if $(2),go test -race -count=1 -timeout 60m -p $(1) $(2))
 
 go-test: go-test-shared go-test-timed
 go-test-shared: test-deps
-	$(call go_test,$(TEST_PACKAGES_AT_ONCE),$(filter-out $(TIMED_PACKAGES),$(TEST_PACKAGES)))
+	$(call go_test,$(TEST_PACKAGES_AT_ONCE),$(filter $(LONG_PACKAGES),$(TEST_PACKAGES)) $(filter-out $(LONG_PACKAGES) $(TIMED_PACKAGES),$(TEST_PACKAGES)))
 go-test-timed: test-deps
 	@sync
 	$(call go_test,1,$(filter $(TIMED_PACKAGES),$(TEST_PACKAGES)))

@@ -557,7 +557,7 @@ Each test keeps its fault, its waits, its sizes and its verdict. Each was seen t
 |---|---|---|
 | `sdk_e2b_late_write_undoes_removal`, and the two conformance tests of a held write | One test holds a write, a command and input between the proxy and the scheduler, where the network now is. A relay in front of the proxy is no longer covered: a held call and a new one are the same bytes. | As strict for the link that is left. That a relay before the proxy voids the promise is in docs/e2b.md. |
 | `test_a_scheduler_that_is_stopped_answers_e2b_and_run_code`, `test_a_refusal_and_a_loss_are_504` | They wanted an error that is not scored. Their successors want the right answer, with a scheduler and a worker killed. | Stricter: an answer that was only not scored must now be right. |
-| `test_a_port_inside_is_reached_and_sees_no_token` | It wanted any value of three headers removed, and failed once an application's own were passed on. It now sends the cluster's real token in all three. | |
+| `test_a_port_inside_is_reached_and_sees_no_token` | It wanted any value of three headers removed, and failed once an application's own were passed on. It now sends the cluster's real token in all three. | As strict, by reading: it now sends a real token in all three headers, where it sent a word that was no token. |
 | `test_commands` | A timeout of 0.5 s may be tried five times, since a start that is 0.3 s late now reads as the platform's fault. | **Looser, and left so.** One try would fail a right answer on a busy machine. Each other try must now give the one error that says that its time was nearly up, and the test below has this timeout with no second try. |
 | `TestOnlyACommandThatIsSeenToOverrunTimesOut` | Cuts up to 0.35 s before the deadline must be caught, where it was 1.1 s. It no longer wants a timeout over round trips of 0.4 to 1.9 s, where nothing can be known in time. | Stricter about cuts. **Not as strict** about slow links and early cuts, whose cases were dropped. They are back, and over a slow link a call must fail as the platform's before its deadline. A real overrun there was scored, and no longer is. |
 ## A quicker `make test`
