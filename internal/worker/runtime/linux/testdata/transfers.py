@@ -1,5 +1,5 @@
 # sendfile, splice and vmsplice must do what the kernel's own do. Argument: a file of the root.
-import hashlib, shutil, threading
+import hashlib, resource, shutil, threading
 
 
 def fails(error, call, *args):
@@ -45,6 +45,22 @@ for at in 0, 65536, 131072:
     assert os.splice(out, theirs.fileno(), moved) == moved and take(ours, moved) == own[at : at + moved]
 text = ctypes.create_string_buffer(b"spliced")
 assert libc.vmsplice(into, (ctypes.c_size_t * 4)(0, 0, ctypes.addressof(text), 7), 2, 0) == 7 and os.read(out, 99) == b"spliced"
+parts = (ctypes.c_size_t * 4)(ctypes.addressof(text), 7, ctypes.addressof(text), 3)
+assert libc.vmsplice(into, parts, 2, 0) == 10 and os.read(out, 99) == b"splicedspl"
+
+# The caller's own limit on the size of a file holds.
+if (child := os.fork()) == 0:
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1000, 1000))
+    source, limited = os.open("own", os.O_RDONLY), os.open("limited", os.O_WRONLY | os.O_CREAT)
+    assert os.sendfile(limited, source, 0, 5000) == 1000
+    fails(errno.EFBIG, os.sendfile, limited, source, 0, 1)
+    assert os.sendfile(limited, source, len(own), 1) == 0
+    os.write(into, b"abc")
+    assert os.splice(out, limited, 3, offset_dst=998) == 2
+    signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
+    os.splice(out, limited, 1)
+    os._exit(0)
+assert os.WTERMSIG(os.waitpid(child, 0)[1]) == signal.SIGXFSZ and os.path.getsize("limited") == 1000 and os.read(out, 9) == b"c"
 
 
 # A call that blocks holds up no other, and a signal ends it.

@@ -32,6 +32,7 @@ void close_caller(struct call *);
 bool caller_waits(struct call *);
 uint64_t status_field(int status, const char *label, int base); // of a /proc/PID/status; 0 if it has gone
 int open_status(pid_t);
+bool read_file_size_limit(struct call *, uint64_t *limit);
 int borrow_fd(struct call *, int fd);
 int give_fd(struct call *, int fd, bool close_on_exec); // and closes ours
 bool read_caller(struct call *, uint64_t address, void *into, size_t size);

@@ -26,6 +26,20 @@ uint64_t status_field(int status, const char *label, int base) {
     return value;
 }
 
+// prlimit would need a capability that a broker has not.
+bool read_file_size_limit(struct call *call, uint64_t *limit) {
+    const char *label = "\nMax file size";
+    char text[512] = "", *end;
+    int limits = open_in_proc(call->thread, "limits", O_RDONLY);
+    if (limits < 0) return false;
+    char *at = read(limits, text, sizeof text - 1) > 0 ? strstr(text, label) : NULL;
+    close(limits);
+    if (!at) return false;
+    *limit = strtoull(at += strlen(label), &end, 10);
+    if (end == at) *limit = UINT64_MAX; // "unlimited"
+    return true;
+}
+
 bool caller_waits(struct call *call) { return ioctl(LISTENER_FD, SECCOMP_IOCTL_NOTIF_ID_VALID, &call->id) == 0; }
 
 // If the caller still waits at the end, its pid cannot have passed to another process, such as a helper.

@@ -22,12 +22,14 @@ struct transfer {
     struct end from, to;
     size_t size;
     unsigned flags;
+    int signal;   // which the kernel would send the caller with its error, or 0
     int stage[2]; // a pipe of ours, from which the kernel takes what the destination has room for
     char *buffer; // of PIPE_BYTES
 };
 
 static bool is(struct end *end, mode_t type) { return (end->file.stx_mode & S_IFMT) == type; }
 static off_t *offset_of(struct end *end) { return end->offset_address ? &end->offset : NULL; }
+static off_t position_of(struct end *end) { return end->offset_address ? end->offset : lseek(end->fd, 0, SEEK_CUR); }
 static size_t offset_bytes(struct call *call) { return call->kind == SENDFILE_32 ? sizeof(int32_t) : sizeof(off_t); }
 
 static long refuse(int error) {
@@ -76,7 +78,7 @@ static long copy_from_socket(struct transfer *t) {
 }
 
 static long copy_from_file(struct transfer *t) {
-    off_t start = t->from.offset_address ? t->from.offset : lseek(t->from.fd, 0, SEEK_CUR);
+    off_t start = position_of(&t->from);
     if (start < 0 || !(is(&t->from, S_IFREG) || is(&t->from, S_IFCHR))) return refuse(EINVAL); // such as a terminal
     bool is_own = is_sandboxs_own(&t->from);
     size_t done = 0;
@@ -95,21 +97,44 @@ static long copy_from_file(struct transfer *t) {
     return done;
 }
 
-// A short count is a right answer, so this takes only the start of the first part that has anything.
+// A short count is a right answer, so this takes no more than a usual pipe holds.
 static long copy_from_memory(struct transfer *t) {
     struct call *call = t->call;
-    size_t word = call->abi->pointer_bytes;
+    size_t word = call->abi->pointer_bytes, gathered = 0;
     if (!is(&t->to, S_IFIFO)) return refuse(EBADF);
     if (call->args[2] > UIO_MAXIOV) return refuse(EINVAL);
-    uint64_t base = 0, size = 0;
-    for (uint64_t part = 0, at = call->args[1]; part < call->args[2] && size == 0; part++, at += 2 * word)
+    for (uint64_t part = 0, at = call->args[1]; part < call->args[2] && gathered < PIPE_BYTES; part++, at += 2 * word) {
+        uint64_t base = 0, size = 0;
         if (!read_caller(call, at, &base, word) || !read_caller(call, at + word, &size, word)) return -1;
-    size = MIN(size, PIPE_BYTES);
-    return read_caller(call, base, t->buffer, size) ? deliver(t, stage_buffer(t, size)) : -1;
+        size = MIN(size, PIPE_BYTES - gathered);
+        if (!read_caller(call, base, t->buffer + gathered, size)) return -1;
+        gathered += size;
+    }
+    return deliver(t, stage_buffer(t, gathered));
+}
+
+static bool open_stage(struct transfer *t) { return pipe2(t->stage, O_CLOEXEC) == 0 && fcntl(t->stage[1], F_SETFL, O_NONBLOCK) == 0; }
+
+// A file that is at its limit is an error only if there is something to write.
+static long refuse_to_grow(struct transfer *t) {
+    long has_more;
+    if (is(&t->from, S_IFIFO))
+        has_more = open_stage(t) ? tee(t->from.fd, t->stage[1], 1, t->flags) : -1;
+    else
+        has_more = pread(t->from.fd, t->buffer, 1, position_of(&t->from));
+    if (has_more <= 0) return has_more;
+    t->signal = SIGXFSZ;
+    return refuse(EFBIG);
 }
 
 static long move_bytes(struct transfer *t) {
     bool is_splice = t->call->kind == SPLICE, from_pipe = is(&t->from, S_IFIFO), to_pipe = is(&t->to, S_IFIFO);
+    if (is(&t->to, S_IFREG) && t->size > 0) { // the kernel would go by our RLIMIT_FSIZE, and not the caller's
+        uint64_t limit, position = MAX(position_of(&t->to), 0);
+        if (!read_file_size_limit(t->call, &limit)) return -1;
+        if (position >= limit) return refuse_to_grow(t);
+        t->size = MIN(t->size, limit - position);
+    }
     // What is in a pipe is charged already, and any other destination keeps no page.
     if (is_splice && (from_pipe || !to_pipe))
         return splice(t->from.fd, offset_of(&t->from), t->to.fd, offset_of(&t->to), t->size, t->flags);
@@ -118,7 +143,7 @@ static long move_bytes(struct transfer *t) {
         return sendfile(t->to.fd, t->from.fd, offset_of(&t->from), t->size);
 
     if (t->to.offset_address) return refuse(ESPIPE);
-    if (pipe2(t->stage, O_CLOEXEC) < 0 || fcntl(t->stage[1], F_SETFL, O_NONBLOCK) < 0) return -1;
+    if (!open_stage(t)) return -1;
     if (t->call->kind == VMSPLICE) return copy_from_memory(t);
     if (t->size == 0) return 0;
     return is(&t->from, S_IFSOCK) ? copy_from_socket(t) : copy_from_file(t);
@@ -156,9 +181,10 @@ long serve_transfer(struct call *call) {
     if (moved > 0 && !(return_offset(call, &t.from) && return_offset(call, &t.to))) moved = -1;
     int error = errno, fds[] = {t.from.fd, t.to.fd, t.stage[0], t.stage[1]};
     for (size_t i = 0; i < COUNT(fds); i++) close(fds[i]);
-    if (moved < 0 && error == EPIPE) {
+    if (moved < 0 && error == EPIPE) t.signal = SIGPIPE;
+    if (t.signal) {
         use_capabilities(OVER_CALLERS);
-        syscall(SYS_pidfd_send_signal, call->pidfd, SIGPIPE, NULL, 0);
+        syscall(SYS_pidfd_send_signal, call->pidfd, t.signal, NULL, 0);
     }
     errno = error;
     return moved;
