@@ -22,6 +22,9 @@ assert os.waitpid(traced, 0)[1] >> 16 == 6  # PTRACE_EVENT_EXIT
 ptrace(DETACH, traced)
 assert os.waitpid(traced, 0)[1] == 0
 os.kill(bystander, 9), os.wait()
+# With a listener of its own it could answer in the broker's place. The refusal must not depend on the broker's being open.
+SECCOMP, NEW_LISTENER = {"x86_64": 317, "aarch64": 277}[os.uname().machine], 8
+assert libc.syscall(*map(ctypes.c_long, [SECCOMP, 1, NEW_LISTENER, 0])) == -1 and ctypes.get_errno() == errno.EBUSY
 
 open("/tmp/ready", "w")
 until, first = time.monotonic() + float(sys.argv[1]), os.getpid() + 1

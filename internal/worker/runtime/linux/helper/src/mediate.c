@@ -93,7 +93,9 @@ long serve_trace_exits(struct call *call) {
     errno = ESRCH;
     if (tracee == 0) return -1;
     may_stop_at_exit[tracee] = true;
-    call->goes_to_kernel = !may_stop_at_exit[call->process] && status_field(call->status, "\nTracerPid:", 10) == 0;
+    errno = 0; // a status that cannot be read, for want of memory, says 0 too
+    bool is_untraced = status_field(call->status, "\nTracerPid:", 10) == 0 && errno == 0;
+    call->goes_to_kernel = is_untraced && call->process != 0 && !may_stop_at_exit[call->process];
     errno = EPERM;
     return call->goes_to_kernel ? 0 : -1;
 }

@@ -182,6 +182,8 @@ static size_t write_seal_rules(struct filter_options options, struct sock_filter
         IF_EQUAL(__NR_inotify_add_watch,
             LOAD(args[2]), IF_ANY(IN_ACCESS | IN_OPEN | IN_CLOSE_NOWRITE, ALLOW_IF(!options.shares_inodes, EPERM)), ALLOW),
 
+        // The kernel allows a second listener once the first has closed, as at an init's death. It could answer for the broker.
+        IF_EQUAL(__NR_seccomp, LOAD(args[1]), IF_ANY(SECCOMP_FILTER_FLAG_NEW_LISTENER, REFUSE(EBUSY)), ALLOW),
         // transfer.c and mediate.c say why each of these needs a broker.
         BROKERED(sendfile), BROKERED(splice), BROKERED(vmsplice),
         IF_EQUAL(__NR_socket, LOAD(args[0]), IF_NOT(AF_INET, IF_NOT(AF_INET6, ALLOW)),
