@@ -19,6 +19,7 @@ type berth struct {
 	firstID int64 // of its range of IDs for containers, or 0 until it has had one
 	cgroups *cgroups
 	used    bool
+	freedAt time.Time
 	alarms  memoryAlarms
 	peak    *os.File // under v2, which has no alarms: see resetPeak
 	// Its last sandbox may have run out of memory, or left a debt. A fence has no time to look.

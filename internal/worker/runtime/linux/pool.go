@@ -2,7 +2,9 @@ package linux
 
 import (
 	"errors"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/swarmbox/swarmbox/internal/sandbox"
 )
@@ -11,11 +13,14 @@ import (
 // right shape is nearly always free. See journal/cold-slots.md.
 func berthsFor(slots int) int { return min(slots+slots/8, uidsPerDock) }
 
+// restTime lets the kernel free what a berth's last sandbox left, and show its debt.
+const restTime = 2 * debtShowsAfter
+
 var defaultLimits = limitsOf(&sandbox.Spec{CpuMillis: sandbox.DefaultCPUMillis, MemoryMib: sandbox.DefaultMemoryMiB}, DefaultProcesses)
 
 // A berthPool matches berths by their CPU quota, since changing that walks every cgroup of the host
-// under one lock. It goes round those of a quota in turn, which gives the kernel time to free what the
-// last sandbox left.
+// under one lock. Among those of a quota it keeps to the ones that have been used, whose views are made and whose
+// files are cached. But it lets them rest if it can. See journal/cost-of-right-answers.md.
 type berthPool struct {
 	dock    *dock
 	cgroups *cgroups
@@ -64,11 +69,11 @@ func (p *berthPool) choose(quotaMillis int64) *berth {
 	defer p.mu.Unlock()
 	for _, suitable := range []int64{quotaMillis, noQuota, inheritedLimits.quotaMillis, 0} {
 		if len(p.free[suitable]) > 0 {
-			return p.pop(suitable)
+			return p.pop(suitable, readiest(p.free[suitable]))
 		}
 	}
-	if spares := p.free[defaultLimits.quotaMillis]; len(spares) > 0 && !spares[0].used {
-		return p.pop(defaultLimits.quotaMillis)
+	if at := slices.IndexFunc(p.free[defaultLimits.quotaMillis], isSpare); at >= 0 {
+		return p.pop(defaultLimits.quotaMillis, at)
 	}
 	if p.made < berthsFor(p.slots) {
 		return p.next()
@@ -82,18 +87,30 @@ func (p *berthPool) choose(quotaMillis int64) *berth {
 			commonest = quota
 		}
 	}
-	return p.pop(commonest)
+	return p.pop(commonest, 0)
+}
+
+func isSpare(b *berth) bool { return !b.used }
+
+// readiest is the place of the used berth that has rested longest, if that is long enough, or else of a spare, if there is one.
+func readiest(free []*berth) int {
+	at := slices.IndexFunc(free, func(b *berth) bool { return b.used })
+	if at < 0 || time.Since(free[at].freedAt) < restTime {
+		return max(slices.IndexFunc(free, isSpare), 0)
+	}
+	return at
 }
 
 // pop and next are called with mu held.
-func (p *berthPool) pop(quotaMillis int64) *berth {
+func (p *berthPool) pop(quotaMillis int64, at int) *berth {
 	berths := p.free[quotaMillis]
-	p.free[quotaMillis] = berths[1:]
+	b := berths[at]
+	p.free[quotaMillis] = slices.Delete(berths, at, at+1)
 	if len(berths) == 1 {
 		delete(p.free, quotaMillis)
 	}
 	p.idle--
-	return berths[0]
+	return b
 }
 
 func (p *berthPool) next() *berth {
@@ -112,6 +129,7 @@ func (p *berthPool) give(b *berth) {
 	p.shared.owed.Delete(b)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	b.freedAt = time.Now()
 	p.free[b.limits.quotaMillis] = append(p.free[b.limits.quotaMillis], b)
 	p.idle++
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -52,4 +53,22 @@ func TestBerthsAreTakenWhileASharedQuotaEnds(t *testing.T) {
 		written, _ := os.ReadFile(fifo)
 		return string(written) == "200000"
 	}, 10*time.Second, time.Millisecond)
+}
+
+func TestASteadyLoadKeepsToTheBerthsThatItHasUsed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := newBerthPool(100, nil, &dock{})
+		for pool.addSpare() {
+		}
+		freedAt := map[*berth]time.Time{}
+		for range 100 {
+			b, err := pool.take(defaultLimits)
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, time.Since(freedAt[b]), restTime)
+			pool.give(b)
+			freedAt[b] = time.Now()
+			time.Sleep(restTime / 5)
+		}
+		require.Len(t, freedAt, 5)
+	})
 }
