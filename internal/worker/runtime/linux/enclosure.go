@@ -35,14 +35,14 @@ type enclosure struct {
 	broken  context.Context // ends once the spawner has begun to die
 	empty   chan struct{}   // closed once it, and so every sandbox, is gone
 
-	namespace uint32 // the inode of its pid namespace
+	namespace   uint32 // the inode of its pid namespace
+	isForSpares bool   // see stockUp
 
 	forks   forkRefusals
 	awake   awakeClock
 	pings   pings
 	guard   guard
 	changes rootChanges
-	views   keptViews
 	drawn   chan struct{}  // a start has taken from the pools
 	users   sync.WaitGroup // starts in flight, and calls of done that are still owed
 
@@ -154,7 +154,6 @@ func (e *enclosure) setUp() error {
 	}
 	q.views(roots, e.dock.firstUID)
 	ready, err := e.spawner.call(q)
-	e.views.begin(e.berths.slots, e.spareFiles)
 	e.changes.begin(ready.file, roots)
 	if err == nil && ready.file == nil && roots[0].view != nil {
 		err = errNoDescriptor
@@ -278,6 +277,9 @@ func (e *enclosure) Close() error {
 	e.endHolder()
 	e.pidfd.Close()
 	e.forks.close()
+	if !e.isForSpares { // the next has templates of its own, which may be newer
+		_ = e.views.close()
+	}
 	if c := e.berths.cgroups; c != nil && !e.holder.ProcessState.Success() {
 		_ = c.weigh() // it may have been killed with them raised; the next fence would also do this
 	} else if c != nil {
@@ -295,5 +297,4 @@ func (e *enclosure) endHolder() {
 	e.lease.Close()
 	e.spawner.Close()
 	e.changes.opens.Close()
-	e.views.close()
 }

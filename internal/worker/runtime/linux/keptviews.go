@@ -69,11 +69,12 @@ func (k *keptViews) keep(key viewKey, view keptView) {
 }
 
 // close is called once no sandbox is left.
-func (k *keptViews) close() {
+func (k *keptViews) close() error {
 	for _, view := range k.views {
 		view.namespace.Close()
 	}
 	clear(k.views)
+	return nil
 }
 
 func (p *process) viewKey() viewKey { return viewKey{p.root.root, p.berth.cgroups.berthName()} }
@@ -82,8 +83,11 @@ func (p *process) viewKey() viewKey { return viewKey{p.root.root, p.berth.cgroup
 func (q *request) keptView(p *process, isWanted bool) {
 	q.flag(isWanted)
 	if isWanted {
-		view := p.enclosure.views.find(p.viewKey())
-		q.file(view.namespace)
-		q.number(view.madeNs)
+		q.view(p.enclosure.views.find(p.viewKey()))
 	}
+}
+
+func (q *request) view(view keptView) {
+	q.file(view.namespace)
+	q.number(view.madeNs)
 }

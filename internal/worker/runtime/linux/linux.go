@@ -80,6 +80,7 @@ type linuxRuntime struct {
 	program  *os.File // the helper's executable
 	berths   *berthPool
 	networks chan *os.File // namespaces that are as good as new
+	views    keptViews
 	roots    map[string]*root
 	undo     []func() error
 
@@ -161,7 +162,8 @@ func (r *linuxRuntime) open(config Config) (err error) {
 		return err
 	}
 	r.berths, r.networks = newBerthPool(config.Slots, cgroups, r.dock), make(chan *os.File, config.Slots)
-	r.undo = append(r.undo, r.berths.close, r.closeNetworks)
+	r.views.begin(config.Slots, r.spareFiles)
+	r.undo = append(r.undo, r.berths.close, r.closeNetworks, r.views.close)
 	if cgroups != nil {
 		r.berths.alarm, err = newMemoryAlarm(cgroups)
 		if err != nil {

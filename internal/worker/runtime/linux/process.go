@@ -193,9 +193,9 @@ func (p *process) launch(ctx context.Context, spec *sandbox.Spec, root *root, wa
 	if err != nil {
 		return err
 	}
+	q.number(forSandbox)
 	q.file(e.takeNetwork())
 	e.noteDrawn()
-	q.flag(true)
 	q.sockets(network.Sockets)
 	q.number(uid)
 	q.number(p.berth.processRlimit(p.maxProcesses))

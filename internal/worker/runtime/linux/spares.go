@@ -14,8 +14,15 @@ import (
 	apiv1 "github.com/swarmbox/swarmbox/proto/api/v1"
 )
 
-// Making a berth's cgroups and a network namespace takes locks of the whole host, and ten times as
-// long as using old ones. So both are pooled, and some are made ahead.
+// Making a berth's cgroups, its view of a root and a network namespace takes locks of the whole host, and ten times as
+// long as using old ones. So all are pooled, and some are made ahead.
+
+// What an init is for, as in helper/src/init.c.
+const (
+	forSandbox = iota
+	forNetwork
+	forView
+)
 
 // By default a worker of the usual size has all of its berths before it joins: on a host with thousands
 // they cannot be made as fast as a run is launched. Network namespaces cost no more there than anywhere.
@@ -66,9 +73,11 @@ func (r *linuxRuntime) stockUp() error {
 	if err != nil {
 		return err
 	}
+	e.isForSpares = true
 	err = e.trySandbox()
 	if err == nil && !r.returning {
 		e.restock()
+		e.makeViews()
 	}
 	return errors.Join(err, e.Close())
 }
@@ -126,17 +135,42 @@ func (r *linuxRuntime) closeNetworks() error {
 	return nil
 }
 
-// makeNetwork asks an init for a namespace and no sandbox. If that fails, a start will say why.
 func (e *enclosure) makeNetwork() *os.File {
+	q := newRequest()
+	q.number(forNetwork)
+	q.file(nil)
+	return e.askInit(q).file
+}
+
+// makeViews makes as many views as there are spare berths. The roots share them equally, each in the berths that are taken first.
+func (e *enclosure) makeViews() {
+	if e.roots[""].view == nil {
+		return
+	}
+	for number := range min(min(e.spareBerths, e.views.limit)/len(e.roots), e.berths.freeCount()) {
+		for _, root := range e.roots {
+			key, q := viewKey{root, e.berths.cgroups.child(number).berthName()}, newRequest()
+			q.number(forView)
+			q.number(int64(root.number))
+			q.text(key.berth)
+			q.view(keptView{})
+			answer := e.askInit(q)
+			if answer.file == nil {
+				return
+			}
+			e.views.keep(key, keptView{answer.file, answer.value})
+		}
+	}
+}
+
+// askInit has an init make a spare. If that fails, the answer has no file, and a start will say why.
+func (e *enclosure) askInit(q *request) frame {
 	init, err := e.spawner.branch(orderBranch, 0)
 	if err != nil {
-		return nil
+		return frame{}
 	}
 	defer init.Close()
-	q := newRequest()
-	q.file(nil)
-	q.flag(false)
 	answer, err := init.call(q)
 	e.forks.excuse(err)
-	return answer.file
+	return answer
 }

@@ -7,6 +7,8 @@
 #include <sys/eventfd.h>
 
 enum { WRITABLE_ROOT = -1 };
+// The worker may only want a spare for one of its pools: see ../../spares.go.
+enum purpose { FOR_SANDBOX, FOR_NETWORK, FOR_VIEW };
 // Most sandboxes die with their program's process group within this time, which saves looking for
 // other processes.
 enum { PROMPT_DEATH_MS = 25 };
@@ -158,10 +160,17 @@ static void send_output_files(struct request *request) {
 void run_init(void) {
     signal(SIGCHLD, SIG_DFL);
     struct request request = receive_request();
+    enum purpose purpose = take_number(&request);
+    if (purpose == FOR_VIEW) {
+        int root = take_number(&request);
+        const char *berth = take_string(&request);
+        take_view(root, berth, &request);
+        _exit(0);
+    }
     int network = take_fd(&request);
     prepare_for_brokers(); // whose sockets would keep the sandbox's network from being used again
     if (!lean) network = enter_network(network);
-    if (!take_number(&request)) { // the worker only wants a namespace for its pool
+    if (purpose == FOR_NETWORK) {
         send_parts(FRAME_OK, 0, NULL, 0, network);
         _exit(0);
     }
