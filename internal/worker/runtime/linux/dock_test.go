@@ -298,3 +298,21 @@ func TestTheWorkersOfAClusterKnowThatTheyShareADisk(t *testing.T) {
 	require.NotNil(t, one.host.Promises)
 	require.NotEqual(t, one.host.Row, other.host.Row)
 }
+
+func TestANewWorkerHasViewsOfEachRootBeforeItsFirstStart(t *testing.T) {
+	t.Parallel()
+	opened, err := Open(Config{Dir: t.TempDir(), Slots: 4, Roots: map[string]string{"empty": t.TempDir()}, AllowNoLimits: true, AllowUntraced: true})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, opened.Close()) }()
+	r := opened.(*linuxRuntime)
+	if r.rootless { // whose sandboxes share their root
+		require.Empty(t, r.views.views)
+		return
+	}
+	first := r.berths.choose(defaultLimits.quotaMillis)
+	defer r.berths.give(first)
+	require.Len(t, r.views.views, 4)
+	for _, root := range r.roots {
+		require.Contains(t, r.views.views, viewKey{root, first.cgroups.berthName()})
+	}
+}

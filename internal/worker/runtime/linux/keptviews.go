@@ -70,6 +70,8 @@ func (k *keptViews) keep(key viewKey, view keptView) {
 
 // close is called once no sandbox is left.
 func (k *keptViews) close() error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	for _, view := range k.views {
 		view.namespace.Close()
 	}
