@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -18,7 +19,25 @@ const (
 	maxFencedAtOnce = 64
 )
 
-// askWorkers is for sandboxes whose ledger gives no answer. It returns, by ID, those that their workers say were fenced.
+// askWorkersOfUnknown replaces a ledger's retryable errors where a worker knows better. A ledger that has no quorum, or whose
+// disks hang, can log no verdict.
+func (s *Scheduler) askWorkersOfUnknown(ctx context.Context, ids []*nodev1.ID, statuses []*nodev1.Status) {
+	var unknown []*nodev1.ID
+	for i, id := range ids {
+		if statuses[i].Error.GetRetryable() {
+			unknown = append(unknown, id)
+		}
+	}
+	if len(unknown) == 0 {
+		return
+	}
+	lost := s.askWorkers(ctx, unknown)
+	for i, id := range ids {
+		statuses[i] = cmp.Or(lost[sandbox.IDOf(id).String()], statuses[i])
+	}
+}
+
+// askWorkers returns, by ID, the sandboxes that their workers say were fenced.
 func (s *Scheduler) askWorkers(ctx context.Context, ids []*nodev1.ID) map[string]*nodev1.Status {
 	byWorker := map[rpc.Target][]*nodev1.ID{}
 	for _, id := range ids {

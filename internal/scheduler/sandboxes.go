@@ -62,15 +62,12 @@ func (s *Scheduler) statuses(ctx context.Context, texts []string, patience time.
 			req.Ids = append(req.Ids, ids[i])
 		}
 		resp, err := s.cellStatuses(ctx, cell, req, patience)
-		if err == nil {
-			for j, i := range indexes {
-				statuses[i] = resp.Statuses[j]
-			}
-			return
+		if err != nil {
+			resp = &nodev1.StatusResponse{Statuses: slices.Repeat([]*nodev1.Status{{Error: apiv1.ErrorOf(err)}}, len(indexes))}
 		}
-		lost := s.askWorkers(ctx, req.Ids)
-		for _, i := range indexes {
-			statuses[i] = cmp.Or(lost[sandbox.IDOf(ids[i]).String()], &nodev1.Status{Error: apiv1.ErrorOf(err)})
+		s.askWorkersOfUnknown(ctx, req.Ids, resp.Statuses)
+		for j, i := range indexes {
+			statuses[i] = resp.Statuses[j]
 		}
 	})
 	return statuses
