@@ -104,6 +104,16 @@ func writeError(w http.ResponseWriter, err error) {
 
 // errorJSON leaves out when to retry, which HTTP has a header for.
 func errorJSON(e *apiv1.Error) []byte {
-	data, _ := json.Marshal(map[string]any{"code": e.Code.String(), "message": e.Message, "retryable": e.Retryable}) // it cannot fail
+	fields := map[string]any{"code": e.Code.String(), "message": e.Message, "retryable": e.Retryable}
+	if e.Cursor != nil {
+		fields["cursor"] = *e.Cursor
+	}
+	if e.ObjectFailing != nil {
+		fields["object_failing"] = *e.ObjectFailing
+	}
+	if e.SchedulerTimeUs != nil {
+		fields["scheduler_time_us"] = fmt.Sprint(*e.SchedulerTimeUs) // a string, like every int64 of the API
+	}
+	data, _ := json.Marshal(fields) // it cannot fail
 	return data
 }
