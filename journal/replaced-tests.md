@@ -550,7 +550,7 @@ Each test keeps its fault, its waits, its sizes and its verdict. Each was seen t
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| `Cluster.damage_store`, in *store-damage* | If two faults draw the same segment, both put back the bytes that it had before the first. The second used to put back the first's flipped bit, [and the judge then blamed the system](unreadable-results.md#seed-5108-of-store-damage-was-the-checks-own-bug). Draws, times and rules are the same. | |
+| `Cluster.damage_store`, in *store-damage* | If two faults draw the same segment, both put back the bytes that it had before the first. The second used to put back the first's flipped bit, [and the judge then blamed the system](unreadable-results.md#seed-5108-of-store-damage-was-the-checks-own-bug). Draws, times and rules are the same. | As strict. The draw is made before the change, and the first bytes are the stored ones. |
 ## E2B and `/run_code` move into `swarmbox proxy`
 
 | test | change | a non-author's verdict |
@@ -623,11 +623,34 @@ The independent check and the rig of the known issues run `swarmbox init` when t
 ## The independent check's S3 server can copy
 
 Collectors now [ask for a copy](marks.md), for which it used to write an empty object. No fault or rule changed.
+*Non-author:* as strict. A copy reads the same objects as any call, so it fails in a dead, hung or empty store.
 
 ## A sandbox whose ledger's disks and worker's disk are both lost
 
 It [now gets 503](losses-that-were-not-noted.md#the-other-way-round) where it read `lost`. The independent judge allows that 503 if the worker's disk was lost during the repair and no result of the sandbox was stored.
 In return it no longer allows a sandbox that read `exited` to read `lost` after a repair.
+
+*Non-author:* **stricter on wrong answers, and wider than it needed to be on 503.** It had never run: the self-test failed, since its clean record still had `exited` and then `lost`.
+It also excused a sandbox whose loss had been noted long before, and one created after its worker's disk was replaced. Both are now breaks. What remains gives up "lost within 15 s" for such sandboxes, which is W27.
+
+## The independent check, before its ninth run
+
+| change | a non-author's verdict |
+|---|---|
+| `capacity` sums requests, and a `Job` can have one | As strict. A job with no request has its old key, and counts as its limit. No load sent one, so the plan *requests* now does. |
+| `swarmbox init` at the start, and for the foreign cluster | As strict. It runs once, before the load, and in no repair. |
+| Each plan has `cpuacct` and `pids` cgroups | As strict. They have no limits, and the CPU's weight is the same. |
+| Overlapping pauses | As strict, as was found above. |
+| E1 names `swarmbox proxy` | No rule checks it. It is a narrower promise, and the changelog says so. |
+
+The check's runner, who wrote none of the system, made these changes. The 29 older plans have the same draws and load.
+
+| change | why | a non-author's verdict |
+|---|---|---|
+| `slowdisk.py` holds an fsync by ptrace, where it used a seccomp listener | No worker starts under a listener now, so *slow-disks* could not be carried out. The same two calls wait for the same times. A traced node's signals now pass through the tracer too. | |
+| `lost` may no longer become `exited` after a repair. Such a sandbox may get 503, if it read `lost` in the last 5 s before the repair or while no note could be stored. | The system now says that it does not know. These are some of the sandboxes that could change their end before. | |
+| A timeout in a worker's pause may no longer read `lost`. An object that gives errors no longer excuses `result_lost`. | The documents no longer allow either. | |
+| `timeout` leaves out a freeze, `cursor-holds` lets a reader `with_unreadable` catch up without what the page lists, and hung disks excuse late statuses and results | Only the new plans have such a fault or reader. | |
 
 ## A stalled spawner
 
