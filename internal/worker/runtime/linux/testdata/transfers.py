@@ -1,5 +1,5 @@
 # sendfile, splice and vmsplice must do what the kernel's own do. Argument: a file of the root.
-import hashlib, resource, shutil, threading
+import hashlib, resource, select, shutil, threading
 
 
 def fails(error, call, *args):
@@ -55,12 +55,21 @@ if (child := os.fork()) == 0:
     assert os.sendfile(limited, source, 0, 5000) == 1000
     fails(errno.EFBIG, os.sendfile, limited, source, 0, 1)
     assert os.sendfile(limited, source, len(own), 1) == 0
-    os.write(into, b"abc")
+    threading.Timer(0.05, os.write, [into, b"abc"]).start()
+    fails(errno.EFBIG, os.splice, out, limited, 1)
     assert os.splice(out, limited, 3, offset_dst=998) == 2
     signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
     os.splice(out, limited, 1)
     os._exit(0)
 assert os.WTERMSIG(os.waitpid(child, 0)[1]) == signal.SIGXFSZ and os.path.getsize("limited") == 1000 and os.read(out, 9) == b"c"
+
+# A caller that was killed while it waited takes nothing that comes later.
+for source, feed, sink in 3 * [(out, into, ours.fileno()), (theirs.fileno(), ours.fileno(), into)]:
+    if (child := os.fork()) == 0:
+        os.splice(source, sink, 9)
+    time.sleep(0.05), os.kill(child, signal.SIGKILL), os.waitpid(child, 0)
+    os.write(feed, b"later"), time.sleep(0.02)
+    assert select.select([source], [], [], 0)[0] and os.read(source, 9) == b"later"
 
 
 # A call that blocks holds up no other, and a signal ends it.

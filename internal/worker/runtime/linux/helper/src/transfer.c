@@ -69,10 +69,14 @@ static ssize_t deliver(struct transfer *t, ssize_t staged) {
     return staged <= 0 ? staged : splice(t->stage[0], NULL, t->to.fd, NULL, staged, t->flags);
 }
 
+// We hear of a caller's death only at the next look. What has come since then is for another reader.
+static ssize_t unless_killed(struct transfer *t, ssize_t peeked) { return peeked <= 0 || caller_waits(t->call) ? peeked : refuse(EINTR); }
+
 // Bytes leave the socket only once the pipe has taken them.
 static long copy_from_socket(struct transfer *t) {
     if (t->from.offset_address || !is(&t->to, S_IFIFO)) return refuse(EINVAL);
-    ssize_t moved = deliver(t, stage_buffer(t, recv(t->from.fd, t->buffer, MIN(t->size, PIPE_BYTES), MSG_PEEK)));
+    ssize_t peeked = unless_killed(t, recv(t->from.fd, t->buffer, MIN(t->size, PIPE_BYTES), MSG_PEEK));
+    ssize_t moved = deliver(t, stage_buffer(t, peeked));
     if (moved > 0) recv(t->from.fd, t->buffer, moved, MSG_DONTWAIT);
     return moved;
 }
@@ -113,15 +117,18 @@ static long copy_from_memory(struct transfer *t) {
     return deliver(t, stage_buffer(t, gathered));
 }
 
-static bool open_stage(struct transfer *t) { return pipe2(t->stage, O_CLOEXEC) == 0 && fcntl(t->stage[1], F_SETFL, O_NONBLOCK) == 0; }
+// Waits for a pipe's next byte as the caller's splice would, and leaves it there. Returns 0 at the pipe's end.
+static long peek_at_pipe(struct transfer *t) {
+    struct pollfd pipe = {t->from.fd, POLLIN, 0};
+    if (poll(&pipe, 1, 0) > 0 && pipe.revents & POLLIN) return unless_killed(t, 1);
+    bool must_not_wait = is(&t->to, S_IFIFO) && fcntl(t->to.fd, F_GETFL) & O_NONBLOCK;
+    if (pipe2(t->stage, O_CLOEXEC) < 0) return -1;
+    return unless_killed(t, tee(t->from.fd, t->stage[1], 1, t->flags | (must_not_wait ? SPLICE_F_NONBLOCK : 0)));
+}
 
 // A file that is at its limit is an error only if there is something to write.
 static long refuse_to_grow(struct transfer *t) {
-    long has_more;
-    if (is(&t->from, S_IFIFO))
-        has_more = open_stage(t) ? tee(t->from.fd, t->stage[1], 1, t->flags) : -1;
-    else
-        has_more = pread(t->from.fd, t->buffer, 1, position_of(&t->from));
+    long has_more = is(&t->from, S_IFIFO) ?: pread(t->from.fd, t->buffer, 1, position_of(&t->from));
     if (has_more <= 0) return has_more;
     t->signal = SIGXFSZ;
     return refuse(EFBIG);
@@ -129,6 +136,11 @@ static long refuse_to_grow(struct transfer *t) {
 
 static long move_bytes(struct transfer *t) {
     bool is_splice = t->call->kind == SPLICE, from_pipe = is(&t->from, S_IFIFO), to_pipe = is(&t->to, S_IFIFO);
+    if (from_pipe && !is_splice) return refuse(EINVAL);
+    if (from_pipe && t->size > 0 && !t->from.offset_address) {
+        long has_more = peek_at_pipe(t);
+        if (has_more <= 0) return has_more;
+    }
     if (is(&t->to, S_IFREG) && t->size > 0) { // the kernel would go by our RLIMIT_FSIZE, and not the caller's
         uint64_t limit, position = MAX(position_of(&t->to), 0);
         if (!read_file_size_limit(t->call, &limit)) return -1;
@@ -138,12 +150,11 @@ static long move_bytes(struct transfer *t) {
     // What is in a pipe is charged already, and any other destination keeps no page.
     if (is_splice && (from_pipe || !to_pipe))
         return splice(t->from.fd, offset_of(&t->from), t->to.fd, offset_of(&t->to), t->size, t->flags);
-    if (from_pipe) return refuse(EINVAL);
     if (t->call->kind != VMSPLICE && !to_pipe && !is(&t->to, S_IFSOCK))
         return sendfile(t->to.fd, t->from.fd, offset_of(&t->from), t->size);
 
     if (t->to.offset_address) return refuse(ESPIPE);
-    if (!open_stage(t)) return -1;
+    if (pipe2(t->stage, O_CLOEXEC) < 0 || fcntl(t->stage[1], F_SETFL, O_NONBLOCK) < 0) return -1;
     if (t->call->kind == VMSPLICE) return copy_from_memory(t);
     if (t->size == 0) return 0;
     return is(&t->from, S_IFSOCK) ? copy_from_socket(t) : copy_from_file(t);
