@@ -584,7 +584,7 @@ No seed, deadline, load or rule has changed. [test-time.md](test-time.md) has th
 | `TestAChmodOfACachedImageLosesNothingAndHidesNothing` | It wanted `lost` after damage to a file that the sandbox had already read. It now wants the right bytes, which the kernel still has. `TestSilentDamageLosesItsReaderAndIsFetchedAgain` wants `lost` for the same damage to a file not yet read. | |
 | `worker/images/mounted_test.go` | Deleted with the scrub and the rule on times that it tested. `TestNoDamagedByteIsPassedOn` and `test/images/damage_test.go` take its place. | |
 | `TestAnyRefusalOfAPasswordWithdrawsItsImage` | Its realm is on the registry's own host, since another is now refused. | |
-| `leaveDescriptors`, in the runtime's tests | It takes the lowest of three counts, 20 ms apart. The worker now holds a few descriptors for a moment, five times a second, and one count could leave more free than a test asked for. | |
+| `leaveDescriptors`, in the runtime's tests | It takes the lowest of three counts, 20 ms apart. The worker now holds a few descriptors for a moment, five times a second, and one count could leave more free than a test asked for. | As strict, but not enough: see *A connection without descriptors*. |
 ## Signals from the host, and pauses of the worker
 
 | test | change | a non-author's verdict |
@@ -610,9 +610,9 @@ The independent check and the rig of the known issues run `swarmbox init` when t
 
 - Four tests of `ledger/state` moved the clock and asked for a verdict. They now log the silences meanwhile, as a ledger does. Their limits are the same.
 - `TestNoAnswerGivesALeaseThatOutlastsTheVerdict` and `TestASilenceThatARenewalHasEndedCountsForNothing` required that no verdict was due, which would now hold for want of a suspicion. They compare the ledger's count of the lease instead, with no margin.
-| `TestMemoryThatNoCgroupCountsIsLimitedToo`, `TestALeanSandboxIsNotBlamedForItsNeighboursSockets` | Spliced pages are now charged to the sandbox's 32 MiB beside Python itself, where they had 32 MiB apart. So 12 MiB must pass where 24 did, and 32 must fail where 40 did. Unaccepted connections are added. | |
-| `TestPagesThatANeighbourPinsAreNotTheProgramsFault` | Now `TestANeighbourCannotPinTheCachedPagesOfAProgram`: the victim and its command must complete, where they had to be `lost`. The cases in which a program tried to get itself `lost` went with that verdict. | |
-| `TestCannotGainPrivileges`, `TestCannotReachOtherProcesses`, `root.py` | `ptrace`, `process_vm_readv`, `name_to_handle_at` and raw ICMP are allowed, as under Docker. The tests now require that tracing a helper, `open_by_handle_at` and other raw sockets are refused. | |
+| `TestMemoryThatNoCgroupCountsIsLimitedToo`, `TestALeanSandboxIsNotBlamedForItsNeighboursSockets` | Spliced pages are now charged to the sandbox's 32 MiB beside Python itself, where they had 32 MiB apart. So 12 MiB must pass where 24 did, and 32 must fail where 40 did. Unaccepted connections are added. | Stricter about too much, and **looser** about what must fit. That follows the design, and Docker's: the pages now share the limit with the program. `TestOneFileInManySocketsCountsOnce` guards against counting them twice. |
+| `TestPagesThatANeighbourPinsAreNotTheProgramsFault` | Now `TestANeighbourCannotPinTheCachedPagesOfAProgram`: the victim and its command must complete, where they had to be `lost`. The cases in which a program tried to get itself `lost` went with that verdict. | Stricter: a right result in place of `lost`, and the neighbour also strands its copies. No verdict of `lost` is left for the dropped cases to abuse. |
+| `TestCannotGainPrivileges`, `TestCannotReachOtherProcesses`, `root.py` | `ptrace`, `process_vm_readv`, `name_to_handle_at` and raw ICMP are allowed, as under Docker. The tests now require that tracing a helper, `open_by_handle_at` and other raw sockets are refused. | As strict for what is still promised. Attaching to the init and reading its memory are now tried with real arguments, and `tracing.py` tries every new helper. |
 ## Slow deaths
 
 | test | change | a non-author's verdict |
@@ -663,3 +663,10 @@ The check's runner, who wrote none of the system, made these changes. The 29 old
 | test | change | a non-author's verdict |
 |---|---|---|
 | `TestAConnectionWaitsForTheWorkersDescriptors` | It counted the open descriptors to leave one free. On a busy host the worker closed another afterwards, so there was no shortage: 5 runs of 64, on one core. Now only descriptor 0 is below the limit. The wait and the assertions are the same, and it passed 48 runs of 48 there. `TestAConnectionWaitsToBeAccepted` is new. | |
+
+## A sandbox's own `/sys`
+
+| test | change | a non-author's verdict |
+|---|---|---|
+| `files.py` | `/sys/firmware` must be absent, where `/sys/fs` had to be. The environment has three more variables. | As strict for what is still promised: the host has that path too, and the list of variables is still exact. By hand, no other sandbox's cgroup could be found, and nothing there could be written. |
+| `TestNamedRoot` | The listing of `/` has `/sys`. | As strict: it is still exact, and the directory must still be unchanged. |
