@@ -49,6 +49,9 @@ type rootChanges struct {
 	closing chan struct{}
 	// missedNs is when an event was last found to be missing.
 	missedNs int64
+	// readThrough is a time before which every event has been read. Verdicts that wait together share one read, since
+	// sandboxes can keep the queue full.
+	readThrough time.Time
 }
 
 // A rootWatch is one sandbox's part of a rootChanges.
@@ -106,9 +109,10 @@ func (c *rootChanges) check(w *rootWatch) error {
 }
 
 func (c *rootChanges) latestIn(mounts []int32) (latestNs, missedNs int64, err error) {
+	asked := time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for began := time.Now(); !c.readOpens(); time.Sleep(readOpensEvery) {
+	for began := time.Now(); !c.readThrough.After(asked) && !c.readOpens(); time.Sleep(readOpensEvery) {
 		if time.Since(began) > descriptorPatience {
 			return 0, 0, unix.EMFILE
 		}
@@ -122,6 +126,7 @@ func (c *rootChanges) latestIn(mounts []int32) (latestNs, missedNs int64, err er
 // readOpens reads only what is queued now, so that no sandbox can keep it going. It fails if the worker has no descriptor to spare.
 func (c *rootChanges) readOpens() (done bool) {
 	defer c.closeHeld()
+	began := time.Now()
 	raw, _ := c.opens.SyscallConn() // fails only for nil
 	_ = raw.Control(func(group uintptr) {
 		var events [opensPerRead]unix.FanotifyEventMetadata
@@ -144,6 +149,9 @@ func (c *rootChanges) readOpens() (done bool) {
 		}
 		done = left == 0
 	})
+	if done {
+		c.readThrough = began
+	}
 	return done
 }
 
