@@ -43,3 +43,9 @@ func hasShutDown(dir string) bool {
 	_, err := unix.Getxattr(dir, "user.swarmbox", nil)
 	return err == unix.EIO
 }
+
+func isOnLoopDevice(dir string) bool {
+	const loopMajor = 7
+	var stat unix.Stat_t
+	return unix.Stat(dir, &stat) != nil || unix.Major(stat.Dev) == loopMajor
+}

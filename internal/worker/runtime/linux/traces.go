@@ -70,11 +70,14 @@ type traces struct {
 	account     *tracing.Account
 	disk, image *tracing.Watch // nil unless it has an image
 	rootDir     string         // empty if it has only an image
+	// anyLoop says that its root may be on a loop device. Otherwise it reads only its container's, which are watched one by one.
+	anyLoop bool
 }
 
 func (t *traces) begin(e *enclosure, uid, memoryBytes int64, c *container, root string) (err error) {
 	if c == nil || root != "" {
 		t.rootDir = e.rootDirs[root]
+		t.anyLoop = c == nil || isOnLoopDevice(t.rootDir)
 	}
 	t.account, err = e.tracer.OpenAccount(tracing.Key{Number: uint32(uid), Namespace: e.namespace}, memoryBytes)
 	if err != nil || c == nil {
@@ -92,7 +95,7 @@ func (t *traces) check() error {
 	switch faults := t.account.HostFaults(); {
 	case faults.Signalled:
 		return errors.New("a program of its host signalled one of its processes")
-	case faults.BadDisk || faults.BadLoopDevice && t.rootDir != "": // a container's own loop devices are watched one by one
+	case faults.BadDisk || faults.BadLoopDevice && t.anyLoop:
 		return errors.New("a disk that it has read from has failed a read")
 	case t.rootDir != "" && hasShutDown(t.rootDir):
 		return errors.New("the filesystem of its root has shut down")
