@@ -551,7 +551,6 @@ Each test keeps its fault, its waits, its sizes and its verdict. Each was seen t
 | test | change | a non-author's verdict |
 |---|---|---|
 | `Cluster.damage_store`, in *store-damage* | If two faults draw the same segment, both put back the bytes that it had before the first. The second used to put back the first's flipped bit, [and the judge then blamed the system](unreadable-results.md#seed-5108-of-store-damage-was-the-checks-own-bug). Draws, times and rules are the same. | As strict. The draw is made before the change, and the first bytes are the stored ones. |
-| `Cluster.damage_store`, in *store-damage* | If two faults draw the same segment, both put back the bytes that it had before the first. The second used to put back the first's flipped bit, [and the judge then blamed the system](unreadable-results.md#seed-5108-of-store-damage-was-the-checks-own-bug). Draws, times and rules are the same. | As strict, and the check was wrong. The plan draws *missing* right after *flipped*, so on one segment it saved the flipped bytes and put them back last. No excuse has grown. Seed 5108 now passes. |
 
 ## E2B and `/run_code` move into `swarmbox proxy`
 
@@ -582,16 +581,11 @@ No seed, deadline, load or rule has changed. [test-time.md](test-time.md) has th
 
 | test | change | a non-author's verdict |
 |---|---|---|
-| The bench's observer and its payload | `alive` is a FIFO and not a regular file, and is opened without blocking. The host no longer sees a sandbox's locks on a regular file of its root. The locks and the probes are the same. | |
-| `TestAChmodOfACachedImageLosesNothingAndHidesNothing` | It wanted `lost` after damage to a file that the sandbox had already read. It now wants the right bytes, which the kernel still has. `TestSilentDamageLosesItsReaderAndIsFetchedAgain` wants `lost` for the same damage to a file not yet read. | |
-| `worker/images/mounted_test.go` | Deleted with the scrub and the rule on times that it tested. `TestNoDamagedByteIsPassedOn` and `test/images/damage_test.go` take its place. | |
-| `TestAnyRefusalOfAPasswordWithdrawsItsImage` | Its realm is on the registry's own host, since another is now refused. | |
 | `leaveDescriptors`, in the runtime's tests | It takes the lowest of three counts, 20 ms apart. The worker now holds a few descriptors for a moment, five times a second, and one count could leave more free than a test asked for. | As strict, but not enough: see *A connection without descriptors*. |
 | The bench's observer and its payload | `alive` is a FIFO and not a regular file, and is opened without blocking. The host no longer sees a sandbox's locks on a regular file of its root. The locks and the probes are the same. | As strict, by reading. The lock, its byte and the probe are the same, and a FIFO of a named root is the host's own inode. |
 | `TestAChmodOfACachedImageLosesNothingAndHidesNothing` | It wanted `lost` after damage to a file that the sandbox had already read. It now wants the right bytes, which the kernel still has. `TestSilentDamageLosesItsReaderAndIsFetchedAgain` wants `lost` for the same damage to a file not yet read. | As strict. It still allows no wrong byte. |
 | `worker/images/mounted_test.go` | Deleted with the scrub and the rule on times that it tested. `TestNoDamagedByteIsPassedOn` and `test/images/damage_test.go` take its place. | As strict. Its three cases were ways to miss damage between two looks, and every read is now checked. |
 | `TestAnyRefusalOfAPasswordWithdrawsItsImage` | Its realm is on the registry's own host, since another is now refused. | As strict. No assertion has changed. |
-| `leaveDescriptors`, in the runtime's tests | It takes the lowest of three counts, 20 ms apart. The worker now holds a few descriptors for a moment, five times a second, and one count could leave more free than a test asked for. | As strict. It can only leave fewer. |
 ## Signals from the host, and pauses of the worker
 
 | test | change | a non-author's verdict |
@@ -631,7 +625,6 @@ The independent check and the rig of the known issues run `swarmbox init` when t
 
 Collectors now [ask for a copy](marks.md), for which it used to write an empty object. No fault or rule changed.
 *Non-author:* as strict. A copy reads the same objects as any call, so it fails in a dead, hung or empty store.
-Collectors now [ask for a copy](marks.md), for which it used to write an empty object. No fault or rule changed. A non-author found it as strict: a copy passes through the same hangs and outages as a put.
 
 ## A sandbox whose ledger's disks and worker's disk are both lost
 
